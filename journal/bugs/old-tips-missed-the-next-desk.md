@@ -10,9 +10,9 @@
 A second sealing of an old tip names the first, and has an id that is made from that name and the thread's key. The desk works out both ids from either sealing, and shows one.
 Naming the first had been rejected, since a replica knows the name and could have the true tip dropped. With the key in the id it can only drop its own.
 
-A phone can't see a take-over that an earlier release made, so it also seals such a tip afresh when that is next due to go again.
-
 **Also.** A fresh sealing waited for 6 KiB of room in the vault, which it seldom needs. It now waits for what it adds.
+
+[Every such tip is sealed afresh](upgrade-then-new-root.md), whether or not the phone sees a take-over.
 
 **Cost.** One byte in each tip. A tip that goes late has less than 15 days at the mailbox.
 

@@ -369,21 +369,24 @@ impl Mail {
             if cx.view.is_current() {
                 thread.meet(Addressee::at(thread.mailbox, cx.view.newest()));
             }
+            let mut oldest =
+                cx.view.directories.all().map(|one| Addressee::at(thread.mailbox, one));
+            let oldest = oldest.find(|one| *one != Addressee::default()).unwrap_or_default();
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
-                let is_replaced = desk.is_some_and(|desk| kept.meet(desk));
+                let is_replaced = kept.meet(desk, oldest);
                 if let Some(desk) = desk {
                     kept.heed(desk, thread.conversation.is_some(), cx.round);
                 }
                 if let Some(conversation) = &thread.conversation
                     && kept.is_inherited
-                    && (is_replaced || cx.round >= kept.again)
+                    && (is_replaced || kept.state == State::Stored)
                     && !self.hold_polls
                 {
                     let later = thread.written - number - 1;
-                    kept.adopt(conversation.heading_of(params, &kept.tip, later));
+                    kept.adopt(conversation.heading_of(params, &kept.tip, later), params);
                 }
                 let is_stranded = is_replaced && kept.sealing.is_none() && !kept.is_inherited;
                 if is_stranded || confirmed >= kept.send_by() && kept.is_dated() {

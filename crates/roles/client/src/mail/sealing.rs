@@ -64,7 +64,7 @@ pub(super) struct Sealing {
     key: Option<Digest>,
     /// The network has borne out the heading's era.
     pub is_dated: bool,
-    /// When it expires, if it has been sealed for another desk. It may be sent until then.
+    /// When it expires, if it is for a desk that may not be its first. It may be sent until then.
     until: Option<Round>,
     /// It has borne out the key too, since this was written or loaded.
     #[borsh(skip)]
@@ -84,20 +84,21 @@ impl Kept {
         self.sealing.as_ref().and_then(|sealing| sealing.until).unwrap_or(self.tip.send_by)
     }
 
-    /// Lets an inherited tip be sealed afresh. No card has the key that it is then said to have.
-    pub(super) fn adopt(&mut self, heading: Heading) {
-        let (key, until) = (Some(Digest::default()), None);
+    /// Has an inherited tip sealed afresh, since nothing says whose key it is under. No card has the
+    /// one that it is then said to have.
+    pub(super) fn adopt(&mut self, heading: Heading, params: &Params) {
+        let (key, until) = (Some(Digest::default()), Some(self.tip.expires(params)));
         self.sealing = Some(Sealing { heading, key, is_dated: true, until, is_checked: false });
         self.is_inherited = false;
     }
 
     /// Returns whether it was sealed for another desk. One that an earlier release sealed is taken
-    /// to be for this root.
-    pub(super) fn meet(&mut self, desk: Addressee) -> bool {
-        if self.state <= State::Stored {
-            self.addressee.root = self.addressee.root.or(desk.root);
+    /// to be for the `oldest` root that the phone knows.
+    pub(super) fn meet(&mut self, desk: Option<Addressee>, oldest: Addressee) -> bool {
+        if self.is_inherited {
+            self.addressee.root = self.addressee.root.or(oldest.root);
         }
-        desk.has_replaced(self.addressee)
+        desk.is_some_and(|desk| desk.has_replaced(self.addressee))
     }
 
     /// Has a stored tip that won't be sealed afresh go again as it is, once for each new card of its desk.
@@ -124,9 +125,10 @@ impl Kept {
 
 impl Thread {
     /// A new root key comes with empty replicas, so its desk numbers the niches from the start.
+    /// An earlier release didn't note whose letters it read, so those may have been another's.
     pub(super) fn meet(&mut self, desk: Addressee) {
         if let Some(conversation) = &mut self.conversation
-            && desk.has_another_root(std::mem::replace(&mut self.addressee, desk))
+            && desk.root != std::mem::replace(&mut self.addressee, desk).root
         {
             conversation.rewind();
         }
@@ -204,9 +206,10 @@ impl Mail {
             };
             let (key, desk) = (key_of(card), Addressee::of(card, cx.view.newest()));
             thread.kept.iter().find_map(|(number, kept)| {
-                let (sealed_to, held) = (kept.sealing.as_ref()?.key, kept.tip.bytes.len());
+                let Sealing { key: sealed_to, until, .. } = *kept.sealing.as_ref()?;
+                let held = kept.tip.bytes.len();
                 // Once its time for sending is over, only another desk needs it.
-                let is_wanted = held > 0 || desk.has_replaced(kept.addressee);
+                let is_wanted = held > 0 || until.is_some() || desk.has_replaced(kept.addressee);
                 let is_due = sealed_to.is_none() || is_current && sealed_to != key && is_wanted;
                 let id = MessageId { phone: cx.phone, thread: *id, number: *number };
                 let fits = || conversation.sealed_len(cx.view.params(), len_of(id)) <= held + room;
@@ -273,6 +276,9 @@ impl Mail {
 
 #[cfg(test)]
 mod tests {
+    use lanternwire_crypto::Secret;
+    use lanternwire_message::{Answer, Conversation, Letter, Niche, Polled, ThreadKey};
+
     use super::*;
 
     #[test]
@@ -287,26 +293,59 @@ mod tests {
         );
     }
 
+    fn opened() -> (Mail, ThreadId, ThreadKey) {
+        let (mut mail, secret) = (Mail::default(), Secret([1; 32]));
+        let parts: [&[u8]; 3] = [&secret.0, &[0; 2], &[0; 4]];
+        let id = mail.open(Conversation::new(&secret, MailboxId(0), 0));
+        (mail, id, ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)))
+    }
+
+    fn meet(mail: &mut Mail, id: ThreadId, root: u8) {
+        mail.threads.get_mut(&id).unwrap().meet(Addressee { root: Some([root; 8]), serial: 0 });
+    }
+
+    fn takes_first_letter(mail: &mut Mail, id: ThreadId, key: &ThreadKey) -> bool {
+        let (params, rng) = (Params::default(), &mut rand::SeedableRng::seed_from_u64(1));
+        let first = key.seal(&params, Niche::default(), &Letter::default(), Round(0), rng);
+        let answer = Answer::Parcel { which: 0, fragment: first.fragment(&params, 0).unwrap() };
+        mail.conversation(id).unwrap().take(answer) != Polled::Nothing
+    }
+
     #[test]
     fn a_phone_reads_a_new_roots_letters_from_the_first_niche_though_it_was_stored_meanwhile() {
-        use lanternwire_message::{Answer, Conversation, Letter, Niche, Polled, ThreadKey};
-        let (params, secret) = (Params::default(), lanternwire_crypto::Secret([1; 32]));
-        let parts: [&[u8]; 3] = [&secret.0, &[0; 2], &[0; 4]];
-        let key =
-            ThreadKey(lanternwire_crypto::Secret(Digest::of("lanternwire/1/thread-key", &parts).0));
-        let rng = &mut rand::SeedableRng::seed_from_u64(1);
-        let mut mail = Mail::default();
-        let id = mail.open(Conversation::new(&secret, MailboxId(0), 0));
+        let (mut mail, id, key) = opened();
         let taken = [1, 1, 2].map(|root| {
             let (stored, sealings) =
                 borsh::from_slice(&codec::bare(&(&mail, mail.sealings()))).unwrap();
             mail = Mail::with_sealings(stored, sealings);
-            mail.threads.get_mut(&id).unwrap().meet(Addressee { root: Some([root; 8]), serial: 0 });
-            let first =
-                key.seal(&params, Niche::default(), &Letter::default(), Default::default(), rng);
-            let answer = Answer::Parcel { which: 0, fragment: first.fragment(&params, 0).unwrap() };
-            mail.conversation(id).unwrap().take(answer) != Polled::Nothing
+            meet(&mut mail, id, root);
+            takes_first_letter(&mut mail, id, &key)
         });
         assert_eq!(taken, [true, false, true]);
+    }
+
+    /// A conversation that has read its first letter, as an earlier release stored it.
+    fn inherited() -> (Mail, ThreadId, ThreadKey) {
+        let (mut mail, id, key) = opened();
+        assert!(takes_first_letter(&mut mail, id, &key));
+        (mail.with_sealings(Sealings::default()), id, key)
+    }
+
+    #[test]
+    fn so_does_a_phone_whose_earlier_release_noted_no_root() {
+        let (mut mail, id, key) = inherited();
+        meet(&mut mail, id, 2);
+        assert!(takes_first_letter(&mut mail, id, &key));
+    }
+
+    #[test]
+    #[should_panic(expected = "the stolen key is still the conversation's")]
+    fn a_key_from_the_old_roots_desk_is_of_no_use_under_the_new_root() {
+        let (mut mail, id, stolen) = opened();
+        [1, 2].into_iter().for_each(|root| meet(&mut mail, id, root));
+        assert!(
+            !takes_first_letter(&mut mail, id, &stolen),
+            "the stolen key is still the conversation's"
+        );
     }
 }

@@ -35,7 +35,7 @@ impl Rig {
     }
 
     /// Stores a conversation's tips as an earlier release did: with no stamp, and nothing to seal them again by.
-    fn inherit(&mut self, texts: &[&str]) {
+    fn inherit(&mut self, texts: &[&str], while_off: impl FnOnce(&mut Self)) {
         self.with(|phone, io| {
             let seed = draw_seed(io);
             let id = phone.start(seed.clone(), seed.conversation()).unwrap();
@@ -49,13 +49,13 @@ impl Rig {
             }
         });
         self.until(60, "they are stored", |rig| rig.thread(0).leaving() == 0);
+        self.stop();
+        while_off(self);
+        self.start();
         self.with(|phone, _| {
             let mail = phone.phones.mail(ME);
             *mail = mail.clone().with_sealings(Sealings::default());
         });
-        self.stop();
-        self.start();
-        self.run(20);
     }
 
     /// The fragments that have lately left, once so many more rounds have passed.
@@ -184,8 +184,10 @@ fn such_a_tip_does_not_go_again_for_a_plain_change_of_key() {
 fn a_tip_that_an_earlier_release_sealed_reaches_a_new_desk_and_its_receipt_counts() {
     let mut rig = Rig::new(params());
     rig.world.kill(rig.desk);
-    rig.inherit(&["first", "second"]);
-    rig.take_over();
+    rig.inherit(&["first", "second"], |rig| {
+        rig.take_over();
+        rig.run(20);
+    });
     rig.until(60, "they arrive", |rig| rig.tips().len() == 2);
     let mut shown =
         Vec::from_iter(rig.shown.borrow().iter().map(|it| (it.number, it.text.clone())));
@@ -198,15 +200,15 @@ fn a_tip_that_an_earlier_release_sealed_reaches_a_new_desk_and_its_receipt_count
 }
 
 #[test]
-fn such_a_tip_is_sealed_afresh_when_it_next_goes_and_the_desk_that_has_it_shows_it_once() {
-    let mut rig = Rig::new(params());
-    rig.inherit(&["once"]);
-    let first = codec::bare(&rig.phone().phones.mail_of(ME).sealings());
-    rig.run(2 * ERA + 30);
-    assert!(codec::bare(&rig.phone().phones.mail_of(ME).sealings()).len() > first.len());
-    assert_eq!(rig.tips(), ["once"]);
-    rig.open_tip();
-    rig.until(40, "its receipt counts", |rig| rig.state() == Progress::Read);
+fn such_a_tip_is_sealed_afresh_at_any_age_with_no_sign_of_a_new_desk_and_is_shown_once() {
+    for eras in [0, 5] {
+        let mut rig = Rig::new(short_epochs());
+        rig.inherit(&["once"], |rig| rig.run(20 + eras * ERA));
+        assert_eq!(rig.fragments_in(40), 2);
+        assert_eq!(rig.tips(), ["once"]);
+        rig.open_tip();
+        rig.until(40, "its receipt counts", |rig| rig.state() == Progress::Read);
+    }
 }
 
 /// A phone gives a tip up only by the date of a directory.
