@@ -149,8 +149,12 @@ impl Placement {
             (Position::Entry(entry), Body::Requests(requests), _) => {
                 entry.take_requests(from, batch.first(), requests, cx)
             }
-            (Position::Entry(entry), Body::Ready(lacks), Some(hop)) => {
-                if batch.round <= self.place.roster.starts.max(cx.round + 1) + 1 {
+            (Position::Entry(entry), Body::Ready(lacks, time_ms), Some(hop)) => {
+                // Without witnesses, either clock may be wrong. A hop ignores batches that seem early.
+                let time = cx.node.follower.clock().time(cx.io.now);
+                if time.saturating_sub(Duration::from_millis(time_ms)) <= cx.params().round()
+                    && batch.round <= self.place.roster.starts.max(cx.round + 1) + 1
+                {
                     entry.opening.ready(hop, batch.round);
                 }
                 let rounds = [cx.round, cx.round + 1].into_iter().filter(|_| lacks);
@@ -309,7 +313,8 @@ impl Placement {
             return due - now;
         }
         self.said_ready = Some(now);
-        let ready = Body::Ready(self.board.placard(round).is_none());
+        let time_ms = cx.node.follower.clock().time(cx.io.now).as_millis() as u64;
+        let ready = Body::Ready(self.board.placard(round).is_none(), time_ms);
         cx.signal(self.place.relay(Hop::ENTRY), self.place.batch(round), ready);
         gap
     }

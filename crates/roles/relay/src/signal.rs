@@ -20,8 +20,8 @@ pub struct Signal {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Body {
     /// From a mate to the entry: "I can take batches from this round on." With whether it lacks the
-    /// placard.
-    Ready(bool),
+    /// placard, and its time in milliseconds.
+    Ready(bool, u64),
     /// From the entry to a mate.
     Placard(Box<Signed<Placard>>),
     /// From a door to the entry: "I have no terms for this round."

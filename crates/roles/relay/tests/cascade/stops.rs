@@ -25,6 +25,27 @@ fn a_relay_that_drains_and_comes_back_on_a_new_disk_costs_no_link() {
     rig.assert_only_closed_for(30);
 }
 
+#[test]
+fn a_relay_that_drains_and_comes_back_on_a_wrong_clock_while_no_witness_answers_costs_no_link() {
+    let cases = [(0, 7), (0, 30), (0, -8), (1, -7), (2, -8), (2, 9), (4, -20)];
+    at_each(0..cases.len(), |case| {
+        let (mut rig, (hop, seconds)) = (long_term(5), cases[case]);
+        let (relay, witnesses) = (rig.at(hop), rig.witnesses.clone());
+        rig.world.with(relay, |relay, _| relay.drain());
+        rig.run_until(20, |rig| rig.status(hop)["drained"] == true);
+        rig.world.kill(relay);
+        rig.run(6);
+        witnesses.iter().for_each(|one| rig.world.kill(*one));
+        rig.world.skew(relay, seconds * 1000);
+        rig.world.start(relay).unwrap();
+        rig.run(16);
+        witnesses.iter().for_each(|one| rig.world.start(*one).unwrap());
+        rig.run(16);
+        assert_eq!(rig.tap().cuts(), [].into(), "hop {hop}, {seconds} s out");
+        assert_eq!(rig.status(0)["cascades"][0]["state"], "open");
+    });
+}
+
 /// A placed relay leaves, and the spare does at some moment before the repair that would place it.
 #[test]
 fn a_spare_that_drains_stays_until_no_repair_can_place_it() {

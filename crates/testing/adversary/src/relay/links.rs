@@ -217,7 +217,7 @@ impl HostileRelay {
                 }
             }
             (Shirk, message) => {
-                !(matches!(signal(&message), Some(Body::Ready(_))) && self.pick(&batch, 0))
+                !(matches!(signal(&message), Some(Body::Ready(..))) && self.pick(&batch, 0))
             }
             (PrivateNotice, message) => self.excuse_at_door(message, out, io),
             (Withhold | DropNoAck, _) => !self.picked.contains(&batch),

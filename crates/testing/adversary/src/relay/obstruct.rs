@@ -134,7 +134,7 @@ impl HostileRelay {
     fn keeps_back(&mut self, message: &Message) -> bool {
         let Some((batch, body)) = subject(message).zip(signal(message)) else { return false };
         match (self.tactic_for(&batch), body) {
-            (Some(DrainAndStay), Body::Ready(_)) => self.relay.mixer().picks_batch(&batch),
+            (Some(DrainAndStay), Body::Ready(..)) => self.relay.mixer().picks_batch(&batch),
             (Some(DrainAndStay), Body::Placard(one) | Body::Terms(one, _)) => {
                 one.body.says != Says::Closed && self.relay.mixer().picks_batch(&batch)
             }
