@@ -82,7 +82,7 @@ pub struct Mailbox {
     unopened: Option<(Error, Steady)>,
     retired: Retired,
     /// What each server has had decoded in a round.
-    decoded: (Round, Allowance<NodeId>),
+    decoded: (u64, Allowance<NodeId>),
     hears_witnesses: bool,
     wall_error_ms: i64,
 }
@@ -155,7 +155,7 @@ impl Mailbox {
     pub fn open(Config { network, identity }: Config, io: &mut Io) -> Result<Self, Error> {
         let follower = Follower::open(network, identity.id(), io);
         let (replica, unopened, retired, hears_witnesses, wall_error_ms) = Default::default();
-        let decoded = (Round(0), Allowance::new(DECODED_BYTES));
+        let decoded = (0, Allowance::new(DECODED_BYTES));
         let mut mailbox = Self {
             follower,
             identity,
@@ -180,8 +180,8 @@ impl Mailbox {
         if bulk::is_opaque(bytes) {
             return true;
         }
-        let ((round, allowance), now) = (&mut self.decoded, self.follower.round(io.now));
-        if std::mem::replace(round, now) != now {
+        let ((beat, allowance), now) = (&mut self.decoded, self.follower.beat(io.now));
+        if std::mem::replace(beat, now) != now {
             allowance.renew();
         }
         let price = if self.follower.newest().is_witness(from) { 1 } else { OTHERS_SHARE };
