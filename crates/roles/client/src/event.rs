@@ -67,6 +67,9 @@ pub enum Event {
         sent: Arc<Sent>,
         doors: Vec<NodeId>,
     },
+    /// No door has given a packet's answer, but the entry's checked return lists its slice as failed.
+    /// It may be told twice. The try goes on as any other, or that would show its mailbox.
+    SliceFailed(Arc<Sent>),
     /// An accepted try is over, in round `at`.
     Ended {
         slot: Slot,

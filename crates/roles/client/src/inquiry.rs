@@ -151,6 +151,15 @@ impl Inquiries {
             Need::EntrysVerdict(_) | Need::Directory | Need::Trail => Duration::ZERO,
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
+        if let (Need::Verdict(slot) | Need::EntrysVerdict(slot), Some(Response::Verdict(verdict))) =
+            (need, &response)
+            && let Some(Accepted { sent, roster, .. }) = self.open.get(&slot)
+            && let Some(Verdict::Returned(both)) =
+                checks.verdict(batch, verdict.clone(), roster).as_deref()
+            && both.1.body.failed.contains(&sent.mailbox)
+        {
+            events.push(Event::SliceFailed(sent.clone()));
+        }
         match (need, response) {
             (Need::Verdict(slot), Some(Response::Verdict(verdict))) => {
                 let roster = self.open.get(&slot).map(|packet| &packet.roster);

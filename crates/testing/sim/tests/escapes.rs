@@ -217,9 +217,8 @@ fn a_verdict_comes_in_ten_rounds_though_the_hops_after_a_dribbler_keep_their_rec
     simulation.finish().assert_passed();
 }
 
-/// A witness answers a first question only with "pending", and the phone then asks each of the others.
+/// A witness answers a first question only with "pending", so the word comes from the entry.
 #[test]
-#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
 fn a_phone_learns_in_ten_rounds_that_its_slice_failed_though_no_door_gives_it_the_answer() {
     let mut simulation = Simulation::of(
         r#"
@@ -242,7 +241,9 @@ fault = [{ at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 16
         }
         _ => Fate::Pass,
     });
-    simulation.finish().assert_passed();
+    let report = simulation.finish();
+    report.assert_passed();
+    assert_eq!(report.timing.rounds_to_verdict, Some(9));
 }
 
 #[test]

@@ -9,8 +9,9 @@ use lanternwire_client::{
     self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
 };
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
+use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Round, Schedule};
+use lanternwire_protocol::{Digest, Round, Schedule};
 
 use super::fetches::Fetches;
 use super::real::Writer;
@@ -37,6 +38,8 @@ pub struct Sources {
     phones: Phones,
     accounts: Accounts,
     slices: Slices,
+    /// The open tries that have been accounted for, since their slices are known to have failed.
+    ended_early: BTreeSet<Digest>,
     waits: Waits,
     unanswered: Unanswered,
     part: Part,
@@ -89,6 +92,7 @@ impl Sources {
             phones,
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
+            ended_early: BTreeSet::new(),
             waits: Waits::default(),
             unanswered,
             part,
@@ -204,6 +208,25 @@ impl Sources {
         }
     }
 
+    fn account_for(
+        &mut self,
+        sent: Arc<Sent>,
+        ending: &Ending,
+        at: Round,
+        record: &mut Record,
+        io: &mut Io,
+    ) {
+        // A phone's clock may be a little behind.
+        let at = at.max(self.stage.cast.round_at(crate::millis(io.now.wall)));
+        let Some(sent) = self.accounts.ended(sent, ending, at, record) else { return };
+        match (ending, self.accounts.entry(&sent.batch)) {
+            (Ending::SliceFailed, Some(entry)) => {
+                self.slices.ask(sent, entry, self.stage.cast.plan.params.rounds(2), io);
+            }
+            _ => self.phones.trace(sent),
+        }
+    }
+
     fn take(&mut self, event: Event, record: &mut Record, io: &mut Io) {
         match (&mut self.part, &event, self.phones.roster()) {
             (Part::Real(writer), ..) => {
@@ -233,15 +256,14 @@ impl Sources {
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
+            Event::SliceFailed(sent) => {
+                if self.ended_early.insert(sent.digest(0)) {
+                    self.account_for(sent, &Ending::SliceFailed, self.round(io), record, io);
+                }
+            }
             Event::Ended { sent, ending, at, .. } => {
-                // A phone's clock may be a little behind.
-                let at = at.max(self.stage.cast.round_at(crate::millis(io.now.wall)));
-                let Some(sent) = self.accounts.ended(sent, &ending, at, record) else { return };
-                match (ending, self.accounts.entry(&sent.batch)) {
-                    (Ending::SliceFailed, Some(entry)) => {
-                        self.slices.ask(sent, entry, self.stage.cast.plan.params.rounds(2), io);
-                    }
-                    _ => self.phones.trace(sent),
+                if self.ended_early.is_empty() || !self.ended_early.remove(&sent.digest(0)) {
+                    self.account_for(sent, &ending, at, record, io);
                 }
             }
             Event::Traced { sent, verdict, .. } => {
