@@ -205,6 +205,48 @@ def test_typing_goes_on_in_its_box_though_send_is_clicked_again_before_the_page_
     assert editor.input_value(REPLY) == f"{first}hush" and marks(newsroom, word) == [set()]
 
 
+def test_a_click_outside_the_box_while_a_page_loads_leaves_it_in_its_turn(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    open_thread(editor, newsroom.spare_tip()).fill(REPLY, "Thank you.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Control+Enter")
+        editor.keyboard.type("PS")
+        editor.click("#messages .text")
+    await_turns(editor)
+    editor.keyboard.type("nThe deputy")
+    assert (editor.input_value(REPLY), editor.input_value("#notes-text")) == ("PS", "The deputy")
+
+
+def test_a_menu_that_is_opened_while_a_page_loads_gets_the_name_that_follows(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.spare_tip()
+    open_thread(editor, word)
+    with slow_answers(editor, "*/act*"):
+        editor.click("#star")
+        editor.click("#assign")
+        editor.keyboard.type("hugo")
+    await_turns(editor)
+    assert editor.is_visible("#assign-menu") and marks(newsroom, word) == [{"starred"}]
+
+
+def test_a_reply_that_has_gone_is_not_called_undone_after_a_second_click(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    open_thread(editor, newsroom.spare_tip()).fill(REPLY, "Thank you.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.click("#send")
+        editor.keyboard.press("End")
+        editor.mouse.move(0, 0)
+        editor.click("#send")
+    await_turns(editor)
+    assert "Thank you." in editor.inner_text("#messages")
+    assert "nothing was" not in editor.inner_text("#desk")
+
+
 def test_a_tick_that_is_made_while_a_page_loads_takes_the_next_shortcut(
     editor: Page, newsroom: Newsroom
 ) -> None:

@@ -14,7 +14,7 @@ from terminal import Demo, Phone
 
 from .source_steps import address, begin_conversation, expect_draft, second_tab, unlock
 from .steps import Visit, press, send, settle, start, type_phrase, words, write
-from .timing import await_quiet_pulse
+from .timing import await_quiet_pulse, slow_answers
 
 either_way = pytest.mark.parametrize("scripts", [True, False])
 
@@ -49,6 +49,24 @@ def test_a_tab_warns_when_another_has_sent_half_its_draft_and_keeps_it_at_a_lock
     expect(page.locator("#trouble")).to_contain_text("no longer kept")
     press(page, "Lock")
     expect_draft(unlock(page, owner), "First half. Second half.")
+
+
+@pytest.mark.parametrize("then_locks", [True, False])
+def test_a_send_that_waits_for_its_draft_goes_whatever_is_pressed_next(
+    page: Page, owner: Phone, demo: Demo, then_locks: bool
+) -> None:
+    write(page, demo, "In a")
+    settle(page)
+    with slow_answers(page, "*/draft*") as await_first:
+        page.fill("#text", "In a hurry")
+        await_first()
+        press(page, "Send")
+        press(page, "Lock") if then_locks else page.get_by_label("Back").click()
+    if then_locks:
+        unlock(page, owner)
+        assert page.locator("a.draft").count() == 0
+        page.click("a.thread")
+    expect(page.locator("article.mine")).to_contain_text(["In a hurry"])
 
 
 @either_way

@@ -20,7 +20,8 @@ const session = (() => {
   // A page's arrival is use, however long it was on its way.
   let launch, number, idleMs = Infinity, lastUse = Date.now(), lastPulse = lastUse, used = true;
   let reachable = true, refused = false, ended = false, leaving = false, saving = null;
-  let finishTurns = null;
+  // `pressed` is the submission that waits for a draft to be saved.
+  let finishTurns = null, pressed = null;
 
   const onPage = (fields) => [...fields].filter((field) => field.isConnected);
   const atRisk = () => onPage(new Set([...unsaved, ...replaced]));
@@ -128,6 +129,12 @@ const session = (() => {
     await handIn();
   }
 
+  function submission({ target: form, submitter }) {
+    const address = submitter?.getAttribute("formaction") ?? form.getAttribute("action") ?? location.href;
+    const body = new URLSearchParams(new FormData(form, submitter));
+    return [address, { method: form.method, body, redirect: "manual" }];
+  }
+
   // Takes everything off the screen at once, whether or not the program answers. Text that is not
   // saved waits out of sight for one more idle limit, unless its writer was warned that it wouldn't.
   async function end(lockAt = null) {
@@ -139,9 +146,10 @@ const session = (() => {
     // A save that is on its way may yet fail, and may never end, so the texts are copied first.
     const fields = [...document.querySelectorAll("[data-draft]")];
     const all = new Map(fields.map((field) => [field, { route: field.dataset.draft, request: posting(field) }]));
-    const risked = atRisk();
+    const [risked, last] = [atRisk(), pressed && submission(pressed)];
     document.body.replaceChildren(cover);
     await saving;
+    if (last && reachable) await fetch(...last).catch(() => null);
     parting = [...all].filter(([field]) => risked.includes(field) || unsaved.has(field)).map(([, draft]) => draft);
     [all, unsaved, replaced].forEach((held) => held.clear());
     fields.forEach((field) => (field.value = field.defaultValue = ""));
@@ -219,12 +227,18 @@ const session = (() => {
   }
 
   // A form or a link waits for the drafts, and goes nowhere while it would only reach an error.
+  // Nothing that is pressed meanwhile takes a waiting form's place, and a lock sends it first.
   const byBrowser = new AbortController();
   function holdBack(event, again) {
-    if (event.defaultPrevented || (reachable && !saving)) return;
+    if (event.defaultPrevented || (reachable && !saving && !pressed)) return;
     event.preventDefault();
     event.stopImmediatePropagation();
-    saving?.then(() => reachable && setTimeout(again));
+    if (pressed || !saving) return;
+    if (event.type === "submit") pressed = event;
+    saving.then(() => setTimeout(() => {
+      if (pressed === event) pressed = null;
+      if (reachable && !ended && !pressed) again();
+    }));
   }
   addEventListener("submit", (event) => {
     holdBack(event, () => event.target.requestSubmit(event.submitter));

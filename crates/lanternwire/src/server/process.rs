@@ -1,7 +1,8 @@
 //! Finding a server's running process from its home.
 //!
 //! The process holds a lock on `run.json` for as long as it lives, so a file left by a crash is
-//! never believed, and its process id is never signalled.
+//! never believed, and its process id is never signalled. While it can't write that file, it holds
+//! a lock on the home itself.
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
@@ -10,13 +11,15 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lanternwire_node::{Listening, Traffic};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 const FILE: &str = "run.json";
 const RETRY: Duration = Duration::from_secs(1);
+const MUTE: &str = "the server is running, but its disk is too full or too faulty for it to write \
+                    this file; mend that, and ask again";
 
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Process {
@@ -48,7 +51,7 @@ impl Process {
     ) -> Announced {
         let (pid, release) = (std::process::id(), Some(lanternwire_machine::RELEASE));
         let own = Self { pid, namespace: own_namespace(), release, listening };
-        let (home, mut held) = (home.to_owned(), None);
+        let (folder, home, mut held) = (File::open(home), home.to_owned(), None);
         let mut attempt = move || {
             let (path, mut options) = (home.join(FILE), File::options());
             let file: &File = match &held {
@@ -64,6 +67,7 @@ impl Process {
             written
         };
         let mut outcome = attempt();
+        let folder = folder.ok().filter(|folder| outcome.is_err() && folder.lock().is_ok());
         if let Err(error) = &outcome {
             tracing::warn!("`status` and `drain` can't reach me until I can write {FILE}: {error}");
         }
@@ -73,6 +77,7 @@ impl Process {
             {
                 outcome = attempt();
             }
+            drop(folder);
             dropped.recv().ok();
         });
         Announced { _until_dropped: announced }
@@ -85,18 +90,17 @@ impl Process {
 
     pub fn find(home: &Path) -> Result<Option<Self>> {
         let path = home.join(FILE);
+        let is_mute = File::open(home)
+            .is_ok_and(|folder| matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)));
         let find = || match File::open(&path) {
+            _ if is_mute => bail!(MUTE),
             Err(error) if error.kind() == ErrorKind::NotFound => anyhow::Ok(None),
             file => match file.as_ref().map(File::try_lock_shared) {
                 Ok(Ok(())) => Ok(None),
                 Ok(Err(TryLockError::Error(error))) => Err(error.into()),
                 _ => {
                     let text = std::io::read_to_string(file?)?;
-                    ensure!(
-                        !text.is_empty(),
-                        "the server is running, but its disk is too full or too faulty for it to \
-                         write this file; make room, and ask again"
-                    );
+                    ensure!(!text.is_empty(), MUTE);
                     Ok(Some(serde_json::from_str(&text)?))
                 }
             },
@@ -190,6 +194,16 @@ mod tests {
             Process::find(home.path()).ok()
         });
         assert_eq!(found.flatten().map(|one| one.pid), Some(std::process::id()));
+    }
+
+    #[test]
+    fn a_server_that_cannot_even_open_its_file_is_called_running() {
+        let home = tempfile::tempdir().unwrap();
+        std::fs::create_dir(home.path().join(FILE)).unwrap();
+        assert!(Process::find(home.path()).unwrap().is_none());
+        let _announced = Process::announce(home.path(), Listening::default());
+        let told = format!("{:#}", Process::find(home.path()).err().unwrap());
+        assert!(told.contains("is running, but its disk"), "{told}");
     }
 
     #[test]

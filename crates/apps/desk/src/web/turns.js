@@ -150,14 +150,16 @@ const turns = (() => {
 
   // A button that is pressed on a page that is going acts on the next only if it means the same there.
   function pressLater(button) {
-    const meant = meaning(button);
+    const [meant, isSending] = [meaning(button), turning === button && button.id === "send"];
     inTurn(() => {
+      // The reply has gone, and nothing has been typed since.
+      if (isSending && !one("#reply-text")?.value) return;
       const again = all("form button").find((it) => it.type === "submit" && meaning(it) === meant);
       again ? again.click() : refuse(CHANGED);
     });
   }
 
-  // The same for a box or a tick. If the next page has none, what followed the press has no place either.
+  // The same for a box, a tick or a menu. If the next page has none, what followed the press has no place either.
   function useLater(control, use) {
     const thread = control.closest("#reader") && openThread();
     inTurn(() => {
@@ -168,19 +170,23 @@ const turns = (() => {
     });
   }
 
-  // Held keys go to whatever has the focus, so a press on a box moves that only in its turn. Any
-  // other leaves it where it is, or the rest of a sentence would run as shortcuts.
+  // Held keys go to whatever has the focus, so a press moves that only in its turn. One on a box's
+  // button or on a scroll bar leaves it where it is, or the rest of a sentence would run as shortcuts.
   addEventListener("mousedown", (event) => {
-    const isBox = isField(event.target);
-    if (!held.length && (!turning || isBox || !event.target.closest("#reply, #notes"))) return;
+    const { target, offsetX } = event;
+    const [isBox, isBeside] = [isField(target), target.closest("#reply, #notes")];
+    if (!held.length && (!turning || isBox || !isBeside)) return;
     event.preventDefault();
-    if (isBox) useLater(event.target, focusOn);
+    const isOnBar = target.scrollHeight > target.clientHeight && target.clientWidth && offsetX >= target.clientWidth;
+    if (isBox) useLater(target, focusOn);
+    else if (!isBeside && !isOnBar) inTurn(() => isField(document.activeElement) && document.activeElement.blur());
   }, { capture: true });
 
   document.addEventListener("click", (event) => {
-    if (!turning || !event.target.matches("[type=checkbox]")) return;
+    const control = event.target.closest("[type=checkbox], [popovertarget]");
+    if (!turning || !control) return;
     event.preventDefault();
-    useLater(event.target, (box) => (box.focus(), box.click()));
+    useLater(control, (again) => (again.focus(), again.click()));
   });
 
   // The second half of a double click must not land on whatever the first has brought under it.
