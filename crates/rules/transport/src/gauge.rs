@@ -153,7 +153,7 @@ impl Gauge {
         queue: Queue,
         now: Duration,
     ) {
-        if flight.bytes <= SMALL && !flight.on_side {
+        if flight.bytes <= SMALL && flight.side.is_none() {
             self.echoes.retain(|(other, _)| *other != peer);
             self.echoes.push_front((peer, queue));
             self.echoes.truncate(ECHOES);
@@ -179,7 +179,7 @@ impl Gauge {
         let Some(trial) = self.trials.iter_mut().nth_back(age) else { return };
         trial.bytes += flight.bytes;
         trial.end = trial.end.max(flight.sent + delay);
-        if flight.bytes > SMALL && !flight.on_side {
+        if flight.bytes > SMALL && flight.side.is_none() {
             trial.peers.insert(peer);
             trial.least_queue = trial.least_queue.min(queue.len);
         }

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::freight::Mark;
+
 /// The longest queue that a sender keeps up, when the pace alone doesn't shorten it.
 const QUEUE: Duration = Duration::from_millis(50);
 
@@ -32,6 +34,9 @@ const PROBE_GAP: Duration = Duration::from_secs(1);
 
 /// A probe with no echo after this long is taken for lost.
 const LOST: Duration = Duration::from_secs(5);
+
+/// A piece that has been lost once is echoed in under this many round trips.
+const STALLED_TRIPS: u32 = 3;
 
 /// Asks for an [`Echo`] at once. Nobody who has not read it can guess it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +71,9 @@ pub(crate) struct Flight {
     /// Whether the node had been sending nothing.
     pub after_pause: bool,
     /// A side connection may be holding its bytes back, so their delay says nothing of a queue.
-    pub on_side: bool,
+    pub side: Option<usize>,
+    /// Where they belong, if they are a piece.
+    pub piece: Option<Mark>,
 }
 
 /// The wait that a probe met on its way out.
@@ -107,6 +114,11 @@ impl Path {
         self.least.map(|least| least.round_trip)
     }
 
+    /// The one to reckon with.
+    pub(crate) fn trip(&self) -> Duration {
+        self.round_trip().map_or(FAR, |trip| trip.min(FAR))
+    }
+
     pub(crate) fn wants_sounding(&self, now: Duration) -> bool {
         self.flying.is_empty() || now >= self.sounded + SOUNDING_GAP
     }
@@ -122,9 +134,28 @@ impl Path {
         if self.flying.is_empty() {
             self.window = None;
         }
-        let trip = self.least.map_or(FAR, |least| least.round_trip.min(FAR));
+        let trip = self.trip();
         let [least, most] = [trip / 4, trip + OVERDUE].map(|time| rate * time.as_secs_f64());
         self.flying_bytes as f64 <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
+    }
+
+    fn on_side(&self, side: usize) -> impl Iterator<Item = &Flight> {
+        self.flying.iter().map(|(one, _)| one).filter(move |one| one.side == Some(side))
+    }
+
+    /// The side connection with the least on its way. Equal ones take turns.
+    pub(crate) fn emptiest(&self, sides: usize, turn: usize) -> Option<usize> {
+        let in_turn = (turn..turn + sides).map(|side| side % sides);
+        in_turn.min_by_key(|side| self.on_side(*side).map(|one| one.bytes).sum::<usize>())
+    }
+
+    /// The pieces on side connections that have fallen behind while another has nothing to carry.
+    pub(crate) fn stalled(&self, sides: usize, now: Duration) -> Vec<(Mark, usize)> {
+        let has_idle = (0..sides).any(|side| self.on_side(side).next().is_none());
+        let is_overdue = |one: &Flight| now > one.sent + self.trip() * STALLED_TRIPS + OVERDUE;
+        let behind = (0..sides).filter(|side| has_idle && self.on_side(*side).any(is_overdue));
+        let flights = behind.flat_map(|side| self.on_side(side));
+        flights.filter_map(|one| Some((one.piece?, one.bytes))).collect()
     }
 
     fn forget_lost(&mut self, now: Duration) {
@@ -143,7 +174,7 @@ impl Path {
         self.forget_lost(flight.sent);
         self.flying_bytes += flight.bytes;
         self.probed = Some(flight.sent);
-        self.sounded = if flight.on_side { self.sounded } else { flight.sent };
+        self.sounded = if flight.side.is_some() { self.sounded } else { flight.sent };
         self.flying.push_back((flight, self.flying_bytes));
     }
 
@@ -173,7 +204,7 @@ impl Path {
         // The round trip alone would count the queue that the echo met on its way back.
         let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
         let delay = out.min(round_trip - least.round_trip);
-        if flight.on_side {
+        if flight.side.is_some() {
             return Some((flight, delay));
         }
         let queue = delay.saturating_sub(Duration::from_secs_f64(flight.bytes as f64 / rate));

@@ -20,7 +20,7 @@ use lanternwire_machine::NodeId;
 use lanternwire_protocol::bulk::{PIECE, Urgency};
 
 use crate::Limits;
-use crate::freight::{Frame, LEAST_PIECE, Outgoing, Rank, SMALL};
+use crate::freight::{Frame, LEAST_PIECE, Mark, Outgoing, Rank, SMALL};
 use crate::gauge::Gauge;
 use crate::glut::Glut;
 use crate::path::{Echo, Flight, Probe};
@@ -87,6 +87,7 @@ impl Shaper {
     pub fn release(&mut self, senders: &mut [Sender], now: Duration) -> Vec<Release> {
         let mut released = Vec::new();
         for sender in senders.iter_mut() {
+            sender.outgoing.mind_sides(sender.sides, now);
             self.release_unpaced(sender, now, &mut released);
         }
         loop {
@@ -107,7 +108,7 @@ impl Shaper {
             }
             if sender.outgoing.path.wants_sounding(now) {
                 // With no bytes ahead of it, it meets the line's queue and not their connection's.
-                let frame = Frame::Probe(self.probe(sender.outgoing, 0, false, now));
+                let frame = Frame::Probe(self.probe(sender.outgoing, 0, (None, None), now));
                 released.push(Release { peer: sender.peer, side: None, frame, probe: None });
             }
             released.push(self.take(sender, true, now));
@@ -123,7 +124,7 @@ impl Shaper {
     /// The probe for a new connection, which is empty and so shows the path as it is.
     pub fn greet(&mut self, outgoing: &mut Outgoing, now: Duration) -> Probe {
         outgoing.path = Default::default();
-        self.probe(outgoing, 0, false, now)
+        self.probe(outgoing, 0, (None, None), now)
     }
 
     pub fn echoed(&mut self, peer: NodeId, outgoing: &mut Outgoing, echo: Echo, now: Duration) {
@@ -133,7 +134,7 @@ impl Shaper {
             self.glut.forget(peer);
         } else if let Some((flight, delay)) = landed {
             self.gauge.arrived(peer, flight, delay, outgoing.path.queue, now);
-            if !flight.on_side {
+            if flight.side.is_none() {
                 self.glut.echoed(peer, outgoing.path.lag, now);
             }
         }
@@ -188,7 +189,8 @@ impl Shaper {
         let size = if is_paced { fits.clamp(LEAST_PIECE, PIECE) } else { PIECE };
         let (side, frame, len) = outgoing.next(sender.sides, size);
         let is_probed = is_paced || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
-        let probe = is_probed.then(|| self.probe(outgoing, len, side.is_some(), now));
+        let piece = if let Frame::Piece(mark, _) = frame { Some(mark) } else { None };
+        let probe = is_probed.then(|| self.probe(outgoing, len, (side, piece), now));
         if let Some(trip) = outgoing.path.round_trip().filter(|_| is_probed && side.is_none()) {
             self.glut.probed(peer, trip, now);
         }
@@ -211,14 +213,20 @@ impl Shaper {
         takes
     }
 
-    fn probe(&mut self, to: &mut Outgoing, bytes: usize, on_side: bool, now: Duration) -> Probe {
+    fn probe(
+        &mut self,
+        to: &mut Outgoing,
+        bytes: usize,
+        (side, piece): (Option<usize>, Option<Mark>),
+        now: Duration,
+    ) -> Probe {
         let mut hasher = DefaultHasher::new();
         self.probes += 1;
         (self.secret, self.probes).hash(&mut hasher);
         let probe = Probe(hasher.finish());
         let after_pause = self.free_at + CREDIT < now;
         let trial = self.gauge.trial(after_pause, now);
-        to.path.launch(Flight { probe, sent: now, bytes, on_side, trial, after_pause });
+        to.path.launch(Flight { probe, sent: now, bytes, side, piece, trial, after_pause });
         probe
     }
 }

@@ -64,6 +64,12 @@ impl Incoming {
             return Err(BadPiece);
         }
         let Some(mut mark) = self.follow(place.run, now) else { return Ok(()) };
+        // It may have come on another connection too.
+        if place.at.saturating_add(piece.len() as u64) <= mark.at
+            || self.early.get(&place.at).is_some_and(|(_, held)| held.len() == piece.len())
+        {
+            return Ok(());
+        }
         if self.held() == 0 {
             self.began = now;
         }

@@ -1,6 +1,6 @@
 //! The messages that wait for their turn to go to one peer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes};
@@ -38,6 +38,9 @@ pub struct Outgoing {
     start: u64,
     sent: u64,
     got: u64,
+    /// By their offsets: the pieces that are to go again, with their lengths, and all that were chosen to.
+    again: BTreeMap<u64, usize>,
+    doubled: BTreeSet<u64>,
     pieces: usize,
     tries: u8,
     pub(crate) padding: Padding,
@@ -139,9 +142,20 @@ impl Outgoing {
                 .is_some_and(|((_, message), at)| at == 0 && message.len() > WORTH_SIDES)
     }
 
+    /// After losses one connection may crawl for seconds, and the whole run would wait for it. So its
+    /// pieces go again on the others, once.
+    pub(crate) fn mind_sides(&mut self, sides: Option<usize>, now: Duration) {
+        for (Mark { run, at, .. }, len) in self.path.stalled(sides.unwrap_or(0), now) {
+            if run == self.run && at >= self.got && self.doubled.insert(at) {
+                self.again.insert(at, len);
+            }
+        }
+    }
+
     /// The long message that goes on next, and how much of it has gone.
     fn unsent(&self) -> Option<(&(Awake, Bytes), usize)> {
-        let mut at = (self.sent - self.start) as usize;
+        let next = self.again.keys().next().unwrap_or(&self.sent);
+        let mut at = (next - self.start) as usize;
         for one in &self.long {
             match at.checked_sub(one.1.len()) {
                 Some(rest) => at = rest,
@@ -158,11 +172,10 @@ impl Outgoing {
     /// `None` unless it has a frame that its connections have room for.
     pub(crate) fn rank(&self, sides: Option<usize>, is_mate: bool) -> Option<Rank> {
         let window = sides.map_or(3 * PIECE, |sides| sides.clamp(1, SIDES) * STREAM_WINDOW);
+        let has_room = !self.again.is_empty() || (self.sent - self.got) as usize + PIECE <= window;
         let ((since, message), left) = match (self.short.front(), self.unsent()) {
             (Some(short), _) => (short, 0),
-            (None, Some((long, at))) if (self.sent - self.got) as usize + PIECE <= window => {
-                (long, long.1.len() - at)
-            }
+            (None, Some((long, at))) if has_room => (long, long.1.len() - at),
             (None, _)
                 if self.padding.left > 0 && (sides == Some(SIDES) || !self.padding.takes_sides) =>
             {
@@ -189,11 +202,17 @@ impl Outgoing {
             return (None, Frame::Short(message), len);
         }
         self.pieces += 1;
-        let side = self.pieces.checked_rem(sides.unwrap_or(0));
+        let side = self.path.emptiest(sides.unwrap_or(0), self.pieces);
         let Some(((_, message), at)) = self.unsent() else {
             let zeros = self.padding.take(size);
             return (side, Frame::Padding(zeros.clone()), zeros.len());
         };
+        if let Some((&offset, &len)) = self.again.first_key_value() {
+            let mark = Mark { run: self.run, at: offset, len: message.len() as u64 };
+            let piece = message.slice(at..at + len);
+            self.again.remove(&offset);
+            return (side, Frame::Piece(mark, piece), len);
+        }
         let left = message.len() - at;
         let (side, len) = if left > TAIL { (side, size.min(left - TAIL)) } else { (None, left) };
         let mark = Mark { run: self.run, at: self.sent, len: message.len() as u64 };
@@ -210,6 +229,8 @@ impl Outgoing {
             return heads;
         }
         self.got = mark.at;
+        self.again = self.again.split_off(&mark.at);
+        self.doubled = self.doubled.split_off(&mark.at);
         while let Some((_, whole)) =
             self.long.pop_front_if(|(_, message)| self.start + message.len() as u64 <= mark.at)
         {
@@ -246,7 +267,7 @@ impl Outgoing {
     }
 
     fn begin(&mut self, tries: u8) {
-        (self.start, self.sent, self.got) = (0, 0, 0);
+        (self.start, self.sent, self.got, self.again, self.doubled) = Default::default();
         (self.run, self.tries) = (self.run.wrapping_add(1), tries);
     }
 }

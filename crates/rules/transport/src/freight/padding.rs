@@ -15,8 +15,9 @@ use crate::path::Path;
 /// Two round trips of a line of 300 Mbit/s.
 const MOST: usize = 6 << 20;
 
-/// What has not gone in this time is dropped.
+/// What has not gone in this time, or in so many round trips if that is longer, is dropped.
 const LIFE: Duration = Duration::from_secs(3);
+const LIFE_TRIPS: u32 = 30;
 
 static ZEROS: [u8; PIECE] = [0; PIECE];
 
@@ -36,7 +37,8 @@ impl Padding {
     }
 
     pub fn may_go(&mut self, path: &Path, now: Duration) -> bool {
-        if now > *self.ends.get_or_insert(now + LIFE) {
+        let life = LIFE.max(path.trip() * LIFE_TRIPS);
+        if now > *self.ends.get_or_insert(now + life) {
             self.left = 0;
         }
         if path.queue.at(now).is_some_and(|queue| queue > FULL) {

@@ -76,6 +76,14 @@ fn stragglers_from_an_earlier_try_are_ignored_and_the_third_try_is_the_last() {
 }
 
 #[test]
+fn a_piece_that_comes_twice_counts_once() {
+    let ((messages, mut out), mut incoming) = (sending([2 * PIECE]), Incoming::default());
+    let pieces = pieces(&mut out);
+    let twice = [1, 1, 0, 0, 1, 2, 2].map(|at| pieces[at].clone());
+    assert!(take(&mut incoming, twice).unwrap() == messages && incoming.held() == 0);
+}
+
+#[test]
 fn pieces_that_break_a_rule_are_refused() {
     let bytes = Bytes::from(vec![0; PIECE + 1]);
     for pieces in [
@@ -86,7 +94,7 @@ fn pieces_that_break_a_rule_are_refused() {
         vec![(5, 0, 6)],
         vec![(9, 0, 5), (10, 5, 4)],
         vec![(9, 0, 5), (9, 4, 5)],
-        vec![(9, 5, 4), (9, 5, 4)],
+        vec![(9, 5, 4), (9, 5, 3)],
         (1..WINDOW / PIECE + 2).map(|at| (WINDOW, at, PIECE)).collect(),
         (1..5000).map(|at| (WINDOW, at, 1)).collect(),
     ] {

@@ -1,0 +1,127 @@
+//! A long message on four side connections, of which one may crawl, as TCP does after losses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanternwire_machine::{Awake, Bytes, NodeId};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Batch, bulk};
+use lanternwire_transport::Limits;
+use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
+use lanternwire_transport::shaper::{Release, Sender, Shaper};
+
+const MS: Duration = Duration::from_millis(1);
+const ROUND: Duration = Duration::from_secs(4);
+const PEER: NodeId = NodeId([1; 32]);
+const BATCH: usize = 5_000_000;
+/// In bytes a second, for each connection.
+const QUICK: f64 = 8e6;
+
+struct Link {
+    shaper: Shaper,
+    outgoing: Outgoing,
+    incoming: Incoming,
+    one_way: Duration,
+    /// Each side's rate, and when it is next free. The main connection is the last.
+    connections: [(f64, Duration); SIDES + 1],
+    /// On their ways in either direction, by their times and then in the order that they were sent.
+    frames: BTreeMap<(Duration, usize), Frame>,
+    serial: usize,
+    now: Duration,
+    sent: usize,
+}
+
+impl Link {
+    fn new(one_way: Duration, first_side: f64) -> Self {
+        let (outgoing, incoming, frames, serial, now, sent) = Default::default();
+        let mut connections = [(QUICK, Duration::ZERO); SIDES + 1];
+        connections[0].0 = first_side;
+        let shaper = Shaper::new(1, &Limits::new(&Default::default()));
+        let mut link =
+            Self { shaper, outgoing, incoming, one_way, connections, frames, serial, now, sent };
+        let probe = link.shaper.greet(&mut link.outgoing, link.now);
+        link.post(link.now, Frame::Probe(probe));
+        (0..1000).for_each(|_| link.tick());
+        link
+    }
+
+    fn post(&mut self, leaves: Duration, frame: Frame) {
+        self.serial += 1;
+        self.frames.insert((leaves + self.one_way, self.serial), frame);
+    }
+
+    fn tick(&mut self) {
+        self.now += MS;
+        let now = self.now;
+        while let Some(due) = self.frames.first_entry().filter(|one| one.key().0 <= now) {
+            match due.remove() {
+                Frame::Probe(probe) => self.post(now, Frame::Echo(probe.echo(now))),
+                Frame::Echo(echo) => self.shaper.echoed(PEER, &mut self.outgoing, echo, now),
+                Frame::Got(mark) => _ = self.outgoing.got(mark, Awake(now), ROUND),
+                Frame::Piece(mark, piece) => {
+                    let (at, incoming) = (Awake(now), &mut self.incoming);
+                    incoming.receive(PEER, (mark, piece), 1 << 30, at, ROUND, &mut vec![]).unwrap();
+                    incoming
+                        .take_owed()
+                        .into_iter()
+                        .for_each(|got| self.post(now, Frame::Got(got)));
+                }
+                Frame::Short(_) | Frame::Padding(_) => {}
+            }
+        }
+        let (outgoing, sides) = (&mut self.outgoing, Some(SIDES));
+        let sender = Sender { peer: PEER, outgoing, sides, is_mate: true };
+        for Release { side, frame, probe, .. } in self.shaper.release(&mut [sender], now) {
+            let len = match &frame {
+                Frame::Piece(_, bytes) | Frame::Padding(bytes) => bytes.len(),
+                _ => 0,
+            };
+            let (rate, free) = &mut self.connections[side.unwrap_or(SIDES)];
+            *free = now.max(*free) + Duration::from_secs_f64(len as f64 / *rate);
+            let leaves = *free;
+            self.sent += len;
+            self.post(leaves, frame);
+            probe.into_iter().for_each(|probe| self.post(leaves, Frame::Probe(probe)));
+        }
+    }
+
+    /// How long it takes until nothing is left to send or to be acknowledged.
+    fn run(&mut self) -> Duration {
+        let began = self.now;
+        while !self.outgoing.is_empty() {
+            self.tick();
+        }
+        self.now - began
+    }
+
+    fn cross(&mut self) -> Duration {
+        let head = Batch { receipts: vec![], lists: vec![], packets: Bytes::new() };
+        let batch = bulk::encode(&Message::Batch(head), &[vec![0; BATCH]]);
+        self.outgoing.push_long(batch, Awake(self.now));
+        self.run()
+    }
+}
+
+#[test]
+fn a_batch_crosses_in_half_a_round_though_one_side_crawls_or_stands_still() {
+    for rate in [1e6, 300e3, 100e3, 1e3] {
+        let mut link = Link::new(100 * MS, rate);
+        let took = link.cross();
+        assert!(took < ROUND / 2 && link.sent < BATCH * 5 / 4, "{rate}: {took:?} {}", link.sent);
+    }
+}
+
+#[test]
+fn nothing_goes_twice_while_the_sides_keep_up() {
+    let mut link = Link::new(100 * MS, QUICK);
+    link.cross();
+    assert_eq!(link.sent / 1000, BATCH / 1000);
+}
+
+#[test]
+fn all_the_padding_goes_on_a_long_path_too() {
+    let mut link = Link::new(150 * MS, QUICK);
+    link.outgoing.expect(BATCH, Awake(link.now));
+    link.run();
+    assert!(link.sent >= BATCH, "{}", link.sent);
+}
