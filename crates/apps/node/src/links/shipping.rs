@@ -161,11 +161,13 @@ impl Links {
         }
         let peer = self.peer(from);
         if let Some(mark) = peer.incoming.take_owed() {
-            let main = peer.links.first().copied().unwrap_or(slot);
-            self.links[main].push(Frame::Got(mark));
-            // The machine may now compute for a second, and the sender's window waits on this.
-            self.links[main].flush(net);
-            self.list(main);
+            // The sender would not notice the loss of any but the one that it sends on.
+            for main in if peer.links.is_empty() { vec![slot] } else { peer.links.clone() } {
+                self.links[main].push(Frame::Got(mark));
+                // The machine may now compute for a second, and the sender's window waits on this.
+                self.links[main].flush(net);
+                self.list(main);
+            }
         }
         Ok(())
     }

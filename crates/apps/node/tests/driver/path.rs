@@ -5,7 +5,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use lanternwire_machine::{Action, Duration, Peer};
+use lanternwire_machine::{Action, Duration, Input, Peer};
 use lanternwire_node::Options;
 use socket2::SockRef;
 
@@ -90,6 +90,29 @@ fn what_is_written_to_a_host_that_lost_power_reaches_its_new_process() {
         one.send(2, message.clone());
         assert!(new.message(1) == message);
     }
+}
+
+/// When both ends call at once, each sends on the connection that it dialled.
+#[test]
+fn a_batch_is_acknowledged_though_the_receivers_own_connection_has_gone_silent() {
+    let patient = |seed| Probe::start(Options { round: PATIENCE, ..server(seed) });
+    let (one, two) = (patient(1), patient(2));
+    let path = TcpListener::bind("127.0.0.1:0").unwrap();
+    one.admit(2, Some(&two));
+    two.act(Action::Admit(vec![Peer {
+        id: id(1),
+        address: Some(address(path.local_addr().ok())),
+    }]));
+    two.send(1, "lost");
+    // The path passes the caller's first words and all the answers, which opens the caller's end.
+    let (mut caller, mut hello) = (path.accept().unwrap().0, vec![0; 64 << 10]);
+    let mut called = TcpStream::connect(one.node.listening.peers.unwrap()).unwrap();
+    let len = caller.read(&mut hello).unwrap();
+    called.write_all(&hello[..len]).unwrap();
+    thread::spawn(move || std::io::copy(&mut called, &mut caller));
+    two.until(|traffic| traffic.link_bytes_received > 0);
+    one.send(2, long(300 << 10));
+    while !matches!(one.next(), Input::Underway { is_whole: true, .. }) {}
 }
 
 #[test]
