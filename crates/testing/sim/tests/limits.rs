@@ -63,7 +63,7 @@ fn a_given_delay_is_paid_at_every_crossing_and_is_refused_beside_limits() {
     let refusal =
         |text: &str| Scenario::parse(text).and_then(Plan::new).err().map(|e| e.to_string());
     assert_eq!(refusal(day), None);
-    for bad in [day.replace("[40, 40]", "[40, 39]"), format!("{day}\n[limits]\nrtt_ms = 80")] {
+    for bad in [day.replace("[40, 60]", "[40, 39]"), format!("{day}\n[limits]\nrtt_ms = 80")] {
         assert!(refusal(&bad).is_some_and(|why| why.contains("delay_ms")));
     }
 }
