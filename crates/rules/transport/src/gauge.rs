@@ -19,6 +19,10 @@ use crate::path::{Flight, Queue};
 const FIRST: f64 = 5e6;
 const LEAST: f64 = 250e3;
 
+/// Nor is less than this part of the charter's line. Lost packets delay echoes as a queue does, and
+/// would otherwise bring the rate down and down on a line that has room.
+const LEAST_PART: f64 = 1.0 / 8.0;
+
 /// A trial covers what is sent in this time without a pause.
 const TRIAL: Duration = Duration::from_millis(100);
 const TRIALS_KEPT: usize = 64;
@@ -65,6 +69,7 @@ pub struct Gauge {
     /// In this period and the one before.
     best: [Best; 2],
     queued_bytes: usize,
+    least: f64,
     guess: f64,
     /// For the best rate, and for the one that counts for all.
     searches: [Search; 2],
@@ -108,7 +113,8 @@ impl Gauge {
         let first = FIRST.min(least_line as f64 / SEARCH_GAIN);
         let best = [first / 2.0, first].map(Best::of);
         let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
-        Self { trials, begun, best, queued_bytes, guess, searches, eased, echoes }
+        let least = (least_line as f64 * LEAST_PART).clamp(LEAST, FIRST);
+        Self { trials, begun, best, queued_bytes, least, guess, searches, eased, echoes }
     }
 
     /// In bytes a second, for what goes to this peer or to the public.
@@ -116,7 +122,7 @@ impl Gauge {
         let shown = |best: &Best| {
             if peer.is_some() && peer == best.peer { best.first } else { best.second }
         };
-        self.best.iter().map(shown).fold(self.guess.max(LEAST), f64::max)
+        self.best.iter().map(shown).fold(self.guess.max(self.least), f64::max)
     }
 
     /// How fast to send, in the same terms.
@@ -198,5 +204,24 @@ impl Gauge {
         } else {
             best.second = best.second.max(rate);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::path::Probe;
+
+    #[test]
+    fn echoes_that_are_always_late_leave_an_eighth_of_the_charters_line() {
+        let (mut gauge, late) = (Gauge::new(32_000_000), Duration::from_millis(300));
+        for turn in 0..100_000 {
+            let (peer, sent) = (NodeId([turn as u8; 32]), TRIAL * turn);
+            let (trial, after_pause, side, piece) = (gauge.trial(true, sent), true, None, None);
+            let flight =
+                Flight { probe: Probe(0), sent, bytes: SMALL, trial, after_pause, side, piece };
+            gauge.arrived(peer, flight, late, Queue::new(late, sent + late), sent + late);
+        }
+        assert_eq!(gauge.rate(None), 4e6);
     }
 }

@@ -99,6 +99,10 @@ impl Probe {
 }
 
 impl Queue {
+    pub fn new(len: Duration, now: Duration) -> Self {
+        Self { len, stale_at: now + FRESH }
+    }
+
     pub fn at(self, now: Duration) -> Option<Duration> {
         (now < self.stale_at).then_some(self.len)
     }
@@ -209,7 +213,7 @@ impl Path {
         }
         let queue = delay.saturating_sub(Duration::from_secs_f64(flight.bytes as f64 / rate));
         self.lag = round_trip - least.round_trip - delay;
-        self.queue = Queue { len: queue, stale_at: now + FRESH };
+        self.queue = Queue::new(queue, now);
         self.window = (queue > QUEUE).then(|| {
             let part = (round_trip - queue + QUEUE).div_duration_f64(round_trip);
             (all_bytes as f64 * part) as usize
