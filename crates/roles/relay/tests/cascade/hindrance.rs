@@ -83,6 +83,16 @@ fn answers_that_start_back_late_and_are_slow_at_every_hindered_hop_cost_no_link(
     rig.assert_blame_stops_at(&[]);
 }
 
+/// An accepted packet is owed its delivery or a named link within ten rounds, however slow the host.
+#[test]
+#[should_panic(expected = "links {2} are cut")]
+fn a_batch_that_stands_for_eight_rounds_while_every_hop_is_hindered_costs_no_link() {
+    let mut rig = Rig::with(1, params(), 5, 12);
+    hold_batches_for(&mut rig, 2, 8);
+    run_hindered(&mut rig, &[0, 1, 2, 3, 4], 12);
+    rig.assert_blame_stops_at(&[]);
+}
+
 /// To the hop before it, it is a relay that ignores a batch, which must cost the link in one round.
 #[test]
 #[should_panic(expected = "links {2} are cut")]
