@@ -212,7 +212,10 @@ impl<M: Machine + 'static> Node<M> {
         let began = Instant::now();
         self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
         self.deliver();
-        self.public.iter_mut().for_each(|public| public.took(began.elapsed(), &self.net));
+        // Without batches to carry, callers are better off in the machine's queues, where they take turns.
+        let has_mates = self.links.as_ref().is_some_and(Links::has_mates);
+        let held_up = if has_mates { began.elapsed() } else { Duration::ZERO };
+        self.public.iter_mut().for_each(|public| public.adapt(held_up, &self.net));
         Ok(())
     }
 

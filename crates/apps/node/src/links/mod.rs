@@ -143,6 +143,11 @@ impl Links {
         self.reserved = peers.into_iter().collect();
     }
 
+    /// Whether this is a relay with a place in a cascade.
+    pub fn has_mates(&self) -> bool {
+        !self.reserved.is_empty()
+    }
+
     /// The peers that share a bound, with the bytes of each: all but those within their own room.
     fn sharers(
         &self,

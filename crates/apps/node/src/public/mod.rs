@@ -248,10 +248,10 @@ impl Public {
         }
     }
 
-    /// Notes how long a turn took, with the machine's work on its requests. Links wait meanwhile, and
-    /// a late batch costs a link where a late phone only tries again.
-    pub fn took(&mut self, time: Duration, net: &Net) {
-        let next = match time > net.options.gather() {
+    /// Sets the next turn's bounds by how long the last one held up batches. A late batch costs a link,
+    /// where a late phone only tries again.
+    pub fn adapt(&mut self, held_up: Duration, net: &Net) {
+        let next = match held_up > net.options.gather() {
             true => self.arrivals / 2,
             false => self.arrivals + self.arrivals / 8,
         };

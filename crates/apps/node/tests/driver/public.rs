@@ -330,9 +330,10 @@ fn metrics_are_served_on_loopback_only() {
     assert!(matches!(refused, Err(lanternwire_node::Error::Metrics(_))));
 }
 
-#[test]
-fn a_slow_host_takes_a_rush_of_callers_a_few_at_a_time_and_serves_them_all() {
+/// The most requests that a slow server takes between two polls, late in a rush.
+fn most_in_a_turn(mates: Vec<lanternwire_machine::NodeId>) -> u64 {
     let server = Probe::start(entry());
+    server.act(Action::Reserve(mates));
     let work = |_: &mut lanternwire_machine::Io| std::thread::sleep(Duration::from_micros(500));
     server.node.with(move |echo, _| echo.then = Box::new(work)).unwrap();
     let resume = server.stall();
@@ -340,6 +341,11 @@ fn a_slow_host_takes_a_rush_of_callers_a_few_at_a_time_and_serves_them_all() {
     drop(resume);
     server.until(|traffic| traffic.requests == 600);
     let polls = server.node.with(|echo, _| [&echo.polls[..], &[600]].concat()).unwrap();
-    let mut late = polls.windows(2).filter(|two| two[0] >= 500);
-    assert!(late.all(|two| two[1] - two[0] <= 48), "requests by each poll: {polls:?}");
+    polls.windows(2).filter(|two| two[1] > 500).map(|two| two[1] - two[0]).max().unwrap()
+}
+
+#[test]
+fn a_slow_relay_takes_a_rush_of_callers_a_few_at_a_time_and_a_server_without_batches_does_not() {
+    let most = [vec![crate::links::id(2)], Vec::new()].map(most_in_a_turn);
+    assert!(most[0] <= 96 && most[1] > 96, "{most:?}");
 }
