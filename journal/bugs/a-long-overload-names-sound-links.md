@@ -21,6 +21,8 @@
 
 One seed's figure varies tenfold from deal to deal, so only the step from one change to both is clear. No combination named nobody on all three.
 
+`siege-fifth` with a 25th of its load and of its lines shows the same kind. Simulated once after the fix, it didn't collapse at the kill, but 16,007 of 568,424 tries named sound links, and 17 were cut.
+
 ## What we left out
 
 - **Smaller pieces.** On so thin a line a whole batch or trail is a short message. It overtakes older batches, and is sent again for each reminder. On the 250 Mbit/s that the charter asks by default it takes 8 ms, so

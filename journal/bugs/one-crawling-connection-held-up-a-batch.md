@@ -8,4 +8,6 @@
 - **Tests.** `a_batch_crosses_in_half_a_round_though_one_side_crawls_or_stands_still`, `nothing_goes_twice_while_the_sides_keep_up`, `a_piece_that_comes_twice_counts_once`, `all_the_padding_goes_on_a_long_path_too`.
 - **Cost.** A peer that holds back its echoes can be sent a long message twice over.
 - **What we got wrong.** We suspected the shaper's window, and then cold connections. With longer padding alone, 4 of about 130 crossings still took over 4.4 s. With the fix, the longest of about 160 took 2.7 s.
-- **What remains.** A first batch on connections that had no padding takes over 4 s at 300 ms and 1%. The main connection has no second, so a receipt that is lost four times running is still late.
+- **What remains.** The tester's network still had a link cut after both this fix and [the next](losses-were-taken-for-a-slow-line.md), in one run on a very busy host. We didn't trace that one.
+  A first batch on connections that had no padding takes over 4 s at 300 ms and 1%. The main connection has no second, so a receipt that is lost four times running is still late:
+  `a_batch_crosses_in_a_round_though_losses_hold_up_the_main_connection` is expected to fail.

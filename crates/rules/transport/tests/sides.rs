@@ -111,6 +111,15 @@ fn a_batch_crosses_in_half_a_round_though_one_side_crawls_or_stands_still() {
     }
 }
 
+/// Its last piece, and every receipt, has no other way to go.
+#[test]
+#[should_panic(expected = "it waited for the main connection")]
+fn a_batch_crosses_in_a_round_though_losses_hold_up_the_main_connection() {
+    let mut link = Link::new(100 * MS, QUICK);
+    link.connections[SIDES].1 = link.now + ROUND;
+    assert!(link.cross() < ROUND, "it waited for the main connection");
+}
+
 #[test]
 fn nothing_goes_twice_while_the_sides_keep_up() {
     let mut link = Link::new(100 * MS, QUICK);

@@ -2,7 +2,7 @@
 
 use lanternwire_adversary::relay::Behaviour::{self, DropNoAck, Withhold};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{HOPS, Owed, Schedule};
+use lanternwire_protocol::{Evidence, HOPS, Owed, Schedule};
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -102,4 +102,19 @@ fn a_relay_that_alone_is_overloaded_for_two_rounds_keeps_its_links() {
     run_hindered(&mut rig, &[2], 2);
     rig.run(12);
     rig.assert_blame_stops_at(&[]);
+}
+
+/// It uses all its grace, which leaves an eighth of a round for its notice to reach the hop before.
+#[test]
+#[should_panic(expected = "links {2, 3} are cut")]
+fn a_hop_whose_disk_holds_its_notice_for_a_sixth_of_a_round_keeps_the_link_before_it() {
+    let mut rig = Rig::with(1, params(), 5, 12);
+    let slow = rig.at(2).0;
+    rig.meddle(move |passing, message| match message {
+        Message::Evidence(Evidence::Notice(_)) if passing.from == slow => Fate::Delay(ROUND / 6),
+        _ => Fate::Pass,
+    });
+    rig.corrupt_one(3, DropNoAck);
+    run_hindered(&mut rig, &[2], 6);
+    rig.assert_blame_stops_at(&[3]);
 }
