@@ -6,7 +6,7 @@
   The other cascades have up to six full rounds on their way by then, and each link needs two or three rounds for a batch. Their entries went on offering all their room.
 - **Partly fixed.** An entry offers less while a batch is overdue at any link, where it looked only at the first. A door counts the phones that a closed cascade turned away against its room, as it did those that a full one had.
 - **Tests.** `an_entry_offers_less_only_while_a_batch_is_late_at_some_link_…`, `phones_that_a_closed_cascade_turns_away_…`. `a_long_overload_names_no_sound_link_…` is still expected to fail.
-- **Cost.** None that we could see: `overload-third` confirms 1,835 a second, against 1,822.
+- **Cost.** `overload-third` confirms 1,835 a second, against 1,822. But `overload-tenfold` fell from 1,185 to 909, under the 945 that it asks for. That is one run each, with other changes between, and these two rules are the likeliest cause.
 
 | Tried, on three seeds, one run each | Tries wrongly named | Sound links cut |
 | --- | --- | --- |

@@ -10,7 +10,7 @@
 - **Tests.** `a_link_sends_again_within_a_second_of_its_line_clearing`, `both_ends_of_a_link_have_tcp_send_again_…`, `a_link_that_is_silent_for_three_rounds_…`.
 - **Cost.** One packet a second to a peer that has gone, for three rounds. Kernels before 6.15 refuse the option.
 
-The mended model is most of the gain: six seeds of the surge pass with it and no bound. With both, `overload-tenfold` confirms 1,185 a second, where it confirmed 894 and asks for 945.
+The mended model is most of the gain: six seeds of the surge pass with it and no bound. With both, `overload-tenfold` confirmed 1,185 a second, where it had confirmed 894 and asks for 945. It [fell again](a-long-overload-names-sound-links.md) later.
 
 We measured the bound on Linux 7.3 with BBR, through a TUN device with a round trip of 130 ms. It dropped 60% of packets in the part of each round where slots fall, and 20% otherwise. Each connection sent 500 bytes a round.
 
