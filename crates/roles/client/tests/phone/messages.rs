@@ -143,18 +143,28 @@ fn cover_and_tips_alike_avoid_a_mailbox_that_is_down_and_return_to_it() {
 }
 
 #[test]
-fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires() {
+fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires_unless_it_has_all_left() {
+    assert_eq!(backs_off(&"more fragments than get a slot ".repeat(640)), State::Failed);
+    backs_off(&"ten fragments ".repeat(640));
+    assert_eq!(backs_off("one fragment"), State::InDoubt);
+}
+
+/// Sends a tip to a dead mailbox, and returns the state in which it ends.
+fn backs_off(text: &str) -> State {
     let mut rig = Rig::new(Params { keep_rounds: 600, list_rounds: 30, ..params() }, 5);
     let phone = rig.phones(1);
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
-    rig.send(phone, &"more fragments than get a slot ".repeat(640));
+    rig.send(phone, text);
     rig.world.with(phone, |one, _| one.phones.poll_now(ME));
-    rig.until(450, "it fails", |rig| rig.phone(phone).states().contains(&State::Failed));
+    rig.until(450, "it ends", |rig| rig.phone(phone).states().len() > 2);
     let phone = rig.phone(phone);
-    assert_eq!(phone.states(), [State::Queued, State::Accepted, State::Failed]);
+    let has_left = phone.count(|event| matches!(event, Event::Left(_))) > 0;
+    let end = if has_left { State::InDoubt } else { State::Failed };
+    assert_eq!(phone.states(), [State::Queued, State::Accepted, end]);
     assert!((5..=12).contains(&phone.count(|event| matches!(event, Event::Carries(..)))));
     assert!(phone.count(|e| matches!(e, Event::Ended { ending: Ending::SliceFailed, .. })) >= 5);
     assert_eq!(phone.count(|event| matches!(event, Event::Complained { .. })), 0);
+    end
 }
 
 #[test]

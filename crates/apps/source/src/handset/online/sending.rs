@@ -204,7 +204,12 @@ fn such_a_tip_is_sealed_afresh_at_any_age_with_no_sign_of_a_new_desk_and_is_show
     for eras in [0, 5] {
         let mut rig = Rig::new(short_epochs());
         rig.inherit(&["once"], |rig| rig.run(20 + eras * ERA));
+        let sealings = |rig: &Rig| codec::bare(&rig.phone().phones.mail_of(ME).sealings()).len();
+        let inherited = sealings(&rig);
         assert_eq!(rig.fragments_in(40), 2);
+        assert!(sealings(&rig) > inherited, "it has no sealing of its own");
+        // Long enough for the desk to fetch that copy, and any that is sent on schedule.
+        rig.run(if eras == 0 { 2 * ERA } else { 30 });
         assert_eq!(rig.tips(), ["once"]);
         rig.open_tip();
         rig.until(40, "its receipt counts", |rig| rig.state() == Progress::Read);
