@@ -189,6 +189,9 @@ impl Desk {
             self.inbox.mark_deleted(tip.id);
             self.unsaved.owed |= self.owed.deleted.insert(tip.id);
         }
+        if self.holds_replies {
+            self.queued.retain(|_, thread| erased.iter().all(|one| one.id != *thread));
+        }
         // A receipt still on its way is the last copy of its thread's key.
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
     }

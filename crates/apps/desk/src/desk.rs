@@ -49,8 +49,8 @@ pub struct Desk {
     pub(crate) unsaved: Unsaved,
     /// The replies that are not yet stored, each with its thread.
     pub(crate) queued: HashMap<MessageId, ThreadId>,
-    /// Whether those that were queued at its unlock have been handed to the inbox.
-    has_posted: bool,
+    /// Whether the inbox has yet to be handed any of them.
+    pub(crate) holds_replies: bool,
     pub(crate) order: u64,
     /// What `order` was before this desk had fetched anything.
     pub(crate) order_at_unlock: u64,
@@ -180,7 +180,7 @@ impl Desk {
             today: Day::of(io.now.wall.0.as_millis() as u64),
             unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
-            has_posted: false,
+            holds_replies: true,
             swept: None,
             room: crate::room::ROOM,
             rationed: None,
@@ -213,8 +213,6 @@ impl Desk {
     fn resume(&mut self) -> Result<(), Error> {
         self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
         self.owed.deleted.iter().for_each(|tip| self.inbox.mark_deleted(*tip));
-        self.queued.clear();
-        self.has_posted = false;
         if self.vault.0.len() > 1 {
             self.rewrite_all();
         }
@@ -223,14 +221,11 @@ impl Desk {
 
     /// A backup that is only being tried sends none, since the real desk may have erased them.
     fn post_queued(&mut self) -> Result<(), Error> {
-        if !self.inbox.keys().is_on_trial() && !std::mem::replace(&mut self.has_posted, true) {
-            let posted = self.queued.clone();
-            for id in self.store.ids(|it| it.messages.iter().any(|one| one.state == State::Queued))
-            {
-                self.post(id, |reply| !posted.contains_key(&reply))?;
-            }
-        }
-        Ok(())
+        self.queued.clear();
+        self.holds_replies = self.inbox.keys().is_on_trial();
+        let mut ids = self.store.ids(|it| it.messages.iter().any(|one| one.state == State::Queued));
+        ids.sort_by_key(|id| self.store.get(*id).map(|thread| thread.order));
+        ids.into_iter().try_for_each(|id| self.post(id, |_| true))
     }
 
     pub fn network(&self) -> &Network {
@@ -351,7 +346,9 @@ impl Desk {
     ) -> Duration {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
-        self.post_queued().expect("each was checked when it was written");
+        if self.holds_replies && !self.inbox.keys().is_on_trial() {
+            self.post_queued().expect("each was checked when it was written");
+        }
         self.ration(io.now.steady);
         let wait = self.inbox.poll(io);
         self.waited = io.now.steady - self.opened > self.network.params.rounds(REACHING_ROUNDS);

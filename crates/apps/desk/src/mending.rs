@@ -8,7 +8,8 @@ use crate::thread::{Message, State, Thread};
 use crate::{Day, Error};
 
 impl Desk {
-    /// Hands the inbox those of a thread's queued replies that pass the test.
+    /// Hands the inbox those of a thread's queued replies that pass the test. While it holds
+    /// replies they are only counted, so that none overtakes another.
     pub(crate) fn post(
         &mut self,
         id: ThreadId,
@@ -17,7 +18,9 @@ impl Desk {
         let thread = self.store.get(id).ok_or(Error::NoThread)?;
         for reply in self.replies(thread, |one| one.state == State::Queued && test(one.id)) {
             self.queued.insert(reply.id, id);
-            self.inbox.reply(&thread.key, reply)?;
+            if !self.holds_replies {
+                self.inbox.reply(&thread.key, reply)?;
+            }
         }
         Ok(())
     }

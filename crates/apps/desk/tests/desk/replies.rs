@@ -318,3 +318,19 @@ fn a_reply_that_was_queued_in_a_backup_waits_until_that_is_put_to_use_and_is_nev
     let letters = office.rig.letters(0, &mut source);
     assert!(!letters.is_empty() && letters.iter().all(|one| one.reply.is_none()), "{letters:?}");
 }
+
+#[test]
+fn a_restored_desk_counts_its_queued_replies_and_sends_them_ahead_of_a_new_one() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    let saved = office.with(|desk, ada, io| {
+        desk.reply(ada, thread, "come", io).unwrap();
+        desk.backup(ada, io).unwrap()
+    });
+    office.restore(&saved);
+    let counted = office.report().replies_queued;
+    office.reply(thread, "do not come");
+    let replies = office.rig.replies(0, &mut source);
+    assert_eq!((counted, replies), (1, vec!["come".to_owned(), "do not come".to_owned()]));
+    assert_eq!(office.report().replies_queued, 0);
+}
