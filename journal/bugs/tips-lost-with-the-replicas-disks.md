@@ -7,7 +7,7 @@
 **Cause.** Only the phone still had the tip, and nothing told it.
 
 **Fix.** A replica notes when it began on an empty disk, and tells its desk. A desk replaces a card that is older than two replicas' disks. Every phone fetches cards alike, and already sealed its unread tips
-afresh for a new one. It now also sends again those that it can't seal: cleared ones, and all while it is locked. The rule needs no state at the desk, so a crash can't skip it.
+afresh for a new one. It now also sends again those that it can't seal: cleared ones, and all while it is locked. A crash can't skip the rule. It caused [one exposure](feigned-losses-resent-tips.md) and missed [two losses](lost-tips-that-never-went-again.md).
 
 **Rejected.** Sending unread tips again sooner. Each sending helps a broken mailbox to find the source, and nearly all would be needless.
 

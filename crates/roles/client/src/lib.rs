@@ -32,6 +32,6 @@ pub use cohort::Cohort;
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
-pub use mail::{Addressee, Mail, PACE, Sealings};
+pub use mail::{Addressee, Hurried, Mail, PACE, Sealings};
 pub use phones::{Config, Phones};
 pub use view::SURVEYED;

@@ -7,20 +7,21 @@
 //! card stays with it until enough replicas have stored the spares that hold the card's key.
 //!
 //! A new card has phones send their unread tips again. So it is also how a desk gets back those that
-//! the replicas lost with their disks.
+//! the replicas lost with their disks. One that is on trial signs the same key again for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Io, Rng};
 use lanternwire_mailbox::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_mailbox::papers::{Papers, Spares};
 use lanternwire_mailbox::talk::{Talk, copies};
-use lanternwire_message::TAKE_OVER;
+use lanternwire_message::{Era, TAKE_OVER};
 use lanternwire_protocol::{NewsroomCard, Round, Signed};
 
 use crate::Config;
 use crate::feed::Feed;
+use crate::register::{Name, Register};
 
 /// A dated key that no replica has listed after this many rounds is made afresh. The network may
 /// hold a lost one of the same round, which outranks it.
@@ -29,8 +30,8 @@ const LISTING_ROUNDS: u64 = 8;
 /// No tip is stored within this many rounds of its card, and a desk's time may be as far out.
 const MARGIN_ROUNDS: u64 = 2;
 
-/// A desk with this many reading keys draws no more for lost disks, which broken replicas can feign.
-const MAX_KEYS: usize = 64;
+/// The most cards for lost disks in an era's time, since broken replicas can feign those. A further one waits.
+const MAX_RECALLS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -108,7 +109,7 @@ impl Publisher {
     pub(crate) fn renew(
         &mut self,
         config: &mut Config,
-        feeds: &mut [Feed],
+        (feeds, register): (&mut [Feed], &mut Register),
         (now, confirmed): (Round, Confirmed),
         rng: &mut Rng,
     ) -> bool {
@@ -131,10 +132,19 @@ impl Publisher {
             }
             return changed;
         }
-        let keeps = self.keeps_the_card(config);
-        let card = self.own_card(config).filter(|Signed { body, .. }| {
-            keeps || body.lapses > now + keep && !outlives_disks(body, config, feeds, now)
-        });
+        let (keeps, own) = (self.keeps_the_card(config), self.own_card(config));
+        let outlived = own.filter(|card| is_recall_due(&card.body, config, (feeds, register), now));
+        if let Some(Signed { body, .. }) = outlived {
+            let serial = self.next_serial(config);
+            register.add(Name::Recall(serial, now), Era::of(&config.network.params, now));
+            if keeps {
+                let card =
+                    Signed::new(NewsroomCard { serial, ..body.clone() }, &config.keys.root());
+                self.publish(Papers { card: Some(card), spares: None }, config, feeds);
+                return changed;
+            }
+        }
+        let card = own.filter(|card| keeps || card.body.lapses > now + keep && outlived.is_none());
         if self.leaves_the_papers(config) {
             return changed;
         } else if card.is_some() && self.is_settled(config) {
@@ -243,11 +253,20 @@ impl Publisher {
 }
 
 /// Whether every replica that confirmed some tip to this card may since have lost its disk.
-fn outlives_disks(card: &NewsroomCard, config: &Config, feeds: &[Feed], now: Round) -> bool {
-    let issued = card.lapses - 2 * config.network.params.keep_rounds;
+fn is_recall_due(
+    card: &NewsroomCard,
+    config: &Config,
+    (feeds, register): (&[Feed], &Register),
+    now: Round,
+) -> bool {
+    let (params, recalls) = (&config.network.params, || register.recalls(card.serial));
+    let begun = recalls().filter(|(serial, _)| *serial == card.serial).map(|(_, round)| round);
+    let issued = begun.fold(card.lapses - 2 * params.keep_rounds, Round::max);
     let origins = feeds.iter().filter_map(|feed| feed.origin);
     let later = origins.filter(|origin| issued + MARGIN_ROUNDS < *origin && *origin <= now);
-    later.count() >= copies(feeds.len()) && config.keys.ring.reading.len() < MAX_KEYS
+    let recent = recalls().filter(|(_, round)| now < *round + Era(1).start(params).0);
+    later.count() >= copies(feeds.len())
+        && BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
 }
 
 /// Whether a card is as the desk's owner wants it.

@@ -14,7 +14,7 @@ use lanternwire_machine::{Disk, NodeId};
 use lanternwire_mailbox::record::Key;
 use lanternwire_mailbox::talk::Cursor;
 use lanternwire_message::{Era, MessageId, Niche, ThreadKey};
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{Params, Round};
 use lanternwire_store::{Error, Journal};
 
 use crate::Intake;
@@ -68,6 +68,8 @@ pub(crate) enum Name {
     Left(Intake),
     /// A niche of a blind era, whose thread's receipts have been stored again since.
     Retold(MessageId),
+    /// The card of this serial was begun in this round, because replicas had lost their disks.
+    Recall(u32, Round),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -137,6 +139,16 @@ impl Register {
     pub(crate) fn blind(&self, now: Era) -> impl Iterator<Item = Era> {
         let eras = self.names.range(Name::Blind(Era(0))..Name::Blind(now)).map(|(_, era)| *era);
         eras.filter(move |era| !era.has_expired(now))
+    }
+
+    /// Each [`Name::Recall`] up to the card of this serial.
+    pub(crate) fn recalls(&self, serial: u32) -> impl Iterator<Item = (u32, Round)> {
+        let all =
+            self.names.range(Name::Recall(0, Round(0))..=Name::Recall(serial, Round(u64::MAX)));
+        all.filter_map(|(name, _)| match *name {
+            Name::Recall(serial, round) => Some((serial, round)),
+            _ => None,
+        })
     }
 
     /// It no longer knows which of the tips that had expired by this era were shown.

@@ -183,8 +183,9 @@ impl Inbox {
             self.feeds.iter_mut().for_each(|feed| feed.rewind(io.now.steady));
         }
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
-            let time = (round, self.confirmed);
-            if self.publisher.renew(&mut self.config, &mut self.feeds, time, io.rng) {
+            let (time, heard) =
+                ((round, self.confirmed), (&mut self.feeds[..], &mut self.register));
+            if self.publisher.renew(&mut self.config, heard, time, io.rng) {
                 self.events.push(Event::KeysChanged);
             }
             self.audit(io.now.steady);

@@ -55,7 +55,7 @@ pub struct Seen(Vec<[u8; 4]>);
 pub struct SealedTip {
     /// What the desk knows its first sealing by. See [`Tip::ids`].
     pub id: MessageId,
-    /// From this round on, it is sent only to a desk that has taken the newsroom over.
+    /// From this round on, it is sent only if a mailbox may have lost it, or to a new desk.
     pub send_by: Round,
     pub bytes: Vec<u8>,
 }

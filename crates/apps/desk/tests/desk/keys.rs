@@ -474,3 +474,46 @@ fn a_desk_replaces_its_card_once_if_two_replicas_have_lost_their_disks_and_not_f
         }
     }
 }
+
+/// Two replicas start on empty disks.
+fn lose_disks(office: &mut Office) {
+    office.rig.run(4);
+    office.rig.replicas.clone()[..2].iter().for_each(|replica| office.rig.wipe(*replica));
+    office.rig.run(20);
+}
+
+#[test]
+fn disks_that_are_lost_again_and_again_get_three_cards_in_five_days_and_the_last_loss_has_its_own()
+{
+    let mut office = office();
+    let before = card(&office).serial;
+    for _ in 0..8 {
+        lose_disks(&mut office);
+        office.restart();
+    }
+    assert_eq!(card(&office).serial, before + 3);
+    for _ in 0..2 {
+        office.pass(6);
+        office.rig.run(10);
+        assert_eq!(card(&office).serial, before + 4);
+    }
+}
+
+#[test]
+fn a_backup_on_trial_has_lost_tips_sent_again_once_by_a_card_that_keeps_the_real_desks_key() {
+    let mut office = office();
+    let saved = office.backup();
+    office.rig.run(6);
+    let (before, real) = (card(&office), office.disk());
+    office.restore(&saved);
+    lose_disks(&mut office);
+    for _ in 0..2 {
+        assert_eq!(card(&office), NewsroomCard { serial: before.serial + 1, ..before.clone() });
+        office.restart();
+        office.rig.run(10);
+    }
+    office.swap(real);
+    assert_eq!(alarm(&mut office), (false, 0));
+    assert!(!office.warns("backup that") && !office.warns("Another copy"));
+    assert!(opens_a_later_tip(&mut office, &saved));
+}

@@ -47,7 +47,7 @@ impl Handset {
 
     pub(super) fn seal(&mut self, io: &mut Io) -> Result<(), SourceError> {
         if let Some(postscript) = &mut self.postscript {
-            postscript.seal_into(&mut self.vault, io.rng);
+            postscript.seal_into(&mut self.vault, self.phones.mail_of(ME).hurried(), io.rng);
         }
         let (Some(contents), Some(open)) = (self.contents(), &self.unlocked) else { return Ok(()) };
         self.vault = Vault::seal(&open.key, &contents, io.rng).ok_or(SourceError::Full)?;

@@ -233,7 +233,8 @@ impl Handset {
         let sealed = self.seal(io);
         // The key is wiped where it lies, since a move would leave a copy there.
         if let Some(open) = &self.unlocked {
-            self.postscript = Some(Postscript::new(&open.key, open.unlocks));
+            let hurried = self.phones.mail_of(ME).hurried();
+            self.postscript = Some(Postscript::new(&open.key, open.unlocks, hurried));
         }
         self.unlocked = None;
         let mail = self.phones.mail(ME);

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_client::{Event, MessageId, State, ThreadId};
+use lanternwire_client::{Event, Hurried, MessageId, State, ThreadId};
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::packet::Sent;
@@ -31,6 +31,7 @@ pub struct News {
     packets: BTreeMap<ThreadId, Arc<Sent>>,
     /// Those of which every fragment has left.
     left: BTreeSet<(ThreadId, u32)>,
+    hurried: Hurried,
 }
 
 /// The news since a lock.
@@ -41,8 +42,8 @@ pub struct Postscript {
 }
 
 impl Postscript {
-    pub fn new(key: &Key, unlocks: u32) -> Self {
-        let news = News { unlocks, ..News::default() };
+    pub fn new(key: &Key, unlocks: u32, hurried: Hurried) -> Self {
+        let news = News { unlocks, hurried, ..News::default() };
         Self { key: key.for_postscript(), news, is_sealed: true }
     }
 
@@ -63,7 +64,9 @@ impl Postscript {
     }
 
     /// Leaves the vault as it is if nothing has happened. The states always fit.
-    pub fn seal_into(&mut self, vault: &mut Vault, rng: &mut Rng) {
+    pub fn seal_into(&mut self, vault: &mut Vault, hurried: Hurried, rng: &mut Rng) {
+        self.is_sealed &= self.news.hurried == hurried;
+        self.news.hurried = hurried;
         if !std::mem::replace(&mut self.is_sealed, true) {
             let news = &mut self.news;
             while codec::bare(news).len() > POSTSCRIPT
@@ -118,6 +121,7 @@ impl Handset {
         for ((thread, number), state) in std::mem::take(&mut news.states) {
             mail.catch_up(thread, number, state);
         }
+        mail.note_hurried(&news.hurried);
         news.left.iter().for_each(|(thread, number)| mail.note_left(*thread, *number));
         for (id, record) in self.unlocked.iter_mut().flat_map(|open| &mut open.history) {
             for (number, message) in (0..).zip(record.written()) {

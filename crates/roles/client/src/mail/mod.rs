@@ -3,6 +3,9 @@
 //! A fragment is sent until the mailbox confirms it, and a message is kept until the desk has read
 //! it. A mailbox can link a resend to the first copy, so after a miss the whole
 //! conversation waits a long random time, and then sends one fragment.
+//!
+//! Broken replicas can get new cards out of their desk. So whatever cards come, a message starts
+//! over at once only [`HURRIES`] times, and otherwise an era or more after its last sending.
 
 mod sealing;
 
@@ -15,7 +18,7 @@ use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
 use rand::Rng as _;
 
 use self::sealing::Sealing;
-pub use self::sealing::{Addressee, Sealings};
+pub use self::sealing::{Addressee, Hurried, Sealings};
 use crate::cargo::{Cargo, Purpose};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
@@ -30,6 +33,9 @@ pub(crate) const QUICK: u8 = 2;
 
 /// A parcel of which this many polls in a row have brought no piece has stalled.
 const STALLED: u8 = 3;
+
+/// So many new cards have a message start over at once. For any more it waits its turn.
+const HURRIES: u8 = 2;
 
 const NEVER: Round = Round(u64::MAX);
 
@@ -86,6 +92,12 @@ struct Kept {
     /// An earlier release sealed it, and it has yet to be given a `sealing`.
     #[borsh(skip)]
     is_inherited: bool,
+    /// How often a new card has had it start over at once.
+    #[borsh(skip)]
+    hurried: u8,
+    /// Its next turn counts even after its time for sending: that is its first, or a card waits for it.
+    #[borsh(skip)]
+    is_owed: bool,
 }
 
 /// A fragment that relays keep from its mailbox costs one slot, this many times in a row. After that
@@ -152,6 +164,18 @@ impl Kept {
     fn queue(&mut self, params: &Params, round: Round) {
         self.unconfirmed = (0..self.tip.fragments(params)).map(|index| (index, round)).collect();
         self.again = NEVER;
+        self.is_owed = self.state < State::Stored;
+    }
+
+    /// Has it start over for a new card. That is free while no entry has taken any of it.
+    fn recall(&mut self, params: &Params, round: Round) {
+        if self.state == State::Queued || self.hurried < HURRIES {
+            self.hurried += u8::from(self.state > State::Queued);
+            self.queue(params, round);
+        } else {
+            self.unconfirmed.clear();
+            self.is_owed = true;
+        }
     }
 
     fn rest(&mut self, cx: &mut Context) {
@@ -320,7 +344,8 @@ impl Mail {
     pub(crate) fn load(&mut self, round: Round, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.age(cx);
         let reached = self.threads.iter().filter(|(_, thread)| cx.reaches(thread.mailbox));
-        let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, cx.round));
+        let time = (cx.view.params(), cx.round);
+        let turns = reached.flat_map(|(id, thread)| thread.turns(*id, !self.hold_polls, time));
         // Nothing came before a conversation's first fragment, so there is no gap to hide.
         let opens = |id: &ThreadId, purpose: &Purpose| {
             !self.threads[id].repeats(purpose)
@@ -377,8 +402,8 @@ impl Mail {
                     kept.check(params, Era::of(params, cx.round), card);
                 }
                 let is_replaced = kept.meet(desk, oldest);
-                if let Some(desk) = desk {
-                    kept.heed(desk, thread.conversation.is_some(), cx.round);
+                if let Some((desk, card)) = desk.zip(card) {
+                    kept.heed((desk, card), thread.conversation.is_some(), params, cx.round);
                 }
                 if let Some(conversation) = &thread.conversation
                     && kept.is_inherited
@@ -389,7 +414,7 @@ impl Mail {
                     kept.adopt(conversation.heading_of(params, &kept.tip, later), params);
                 }
                 let is_stranded = is_replaced && kept.sealing.is_none() && !kept.is_inherited;
-                if is_stranded || confirmed >= kept.send_by() && kept.is_dated() {
+                if is_stranded || confirmed >= kept.kept_until(params) && kept.is_dated() {
                     kept.unconfirmed.clear();
                     kept.tip.bytes = Vec::new();
                     let state = kept.outcome(is_stranded, confirmed >= kept.tip.expires(params));
@@ -397,7 +422,7 @@ impl Mail {
                         (kept.sealing, kept.is_inherited) = (None, false);
                     }
                     kept.reach(state, *id, *number, cx);
-                } else if cx.round >= kept.again {
+                } else if cx.round >= kept.again && (cx.round < kept.send_by() || kept.is_owed) {
                     kept.queue(params, cx.round);
                 } else if kept.again == NEVER && kept.unconfirmed.is_empty() && cx.view.is_current()
                 {
@@ -464,9 +489,19 @@ impl Thread {
         cx: &mut Context,
     ) -> MessageId {
         let (state, again) = (State::Queued, NEVER);
-        let (unconfirmed, left, is_inherited) = Default::default();
-        let mut kept =
-            Kept { tip, state, unconfirmed, left, again, sealing, addressee, is_inherited };
+        let (unconfirmed, left, is_inherited, hurried, is_owed) = Default::default();
+        let mut kept = Kept {
+            tip,
+            state,
+            unconfirmed,
+            left,
+            again,
+            sealing,
+            addressee,
+            is_inherited,
+            hurried,
+            is_owed,
+        };
         kept.queue(cx.view.params(), cx.round);
         let id = MessageId { phone: cx.phone, thread, number: self.written };
         self.kept.insert(id.number, kept);
@@ -490,12 +525,14 @@ impl Thread {
         &self,
         id: ThreadId,
         polling: bool,
-        now: Round,
+        (params, now): (&Params, Round),
     ) -> impl Iterator<Item = (Round, ThreadId, Purpose)> {
         // A look may find the receipt that makes a second sending needless.
         let is_looking = polling && self.poll.is_some_and(|poll| poll.quick > 0);
         let free = self.kept.iter().filter(move |(_, kept)| {
-            now < kept.send_by() && kept.may_leave() && !(is_looking && kept.state >= State::Stored)
+            now < kept.kept_until(params)
+                && kept.may_leave()
+                && !(is_looking && kept.state >= State::Stored)
         });
         let fragments = free.flat_map(move |(&number, kept)| {
             kept.unconfirmed.iter().map(move |(&index, &due)| {

@@ -24,9 +24,13 @@ const WORK_STEP: u64 = 2048;
 /// What a host stores beside [`Mail`], whose own format has no place for it.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Sealings {
-    tips: BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee, bool)>,
+    tips: BTreeMap<(ThreadId, u32), (Option<Sealing>, Addressee, u8)>,
     threads: BTreeMap<ThreadId, Addressee>,
 }
+
+/// How often new cards have hurried each message. A host keeps it while the rest can't be stored.
+#[derive(Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hurried(BTreeMap<(ThreadId, u32), u8>);
 
 /// Tells a desk from one that has taken the newsroom over, or that has its next root key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +88,23 @@ impl Kept {
         self.sealing.as_ref().and_then(|sealing| sealing.until).unwrap_or(self.tip.send_by)
     }
 
+    /// A mailbox may lose a stored tip at any age, so that can go again until it expires.
+    pub(super) fn kept_until(&self, params: &Params) -> Round {
+        // An earlier release let go of the bytes at its `send_by`.
+        let is_held = self.state == State::Stored && !self.tip.bytes.is_empty();
+        if is_held { self.tip.expires(params) } else { self.send_by() }
+    }
+
+    /// In one byte that is always stored, so that a new card takes no room in a full vault.
+    fn notes(&self) -> u8 {
+        u8::from(self.is_inherited) | u8::from(self.is_owed) << 1 | self.hurried << 2
+    }
+
+    fn take_notes(&mut self, notes: u8) {
+        (self.is_inherited, self.is_owed, self.hurried) =
+            (notes & 1 != 0, notes & 2 != 0, notes >> 2);
+    }
+
     /// Has an inherited tip sealed afresh, since nothing says whose key it is under. No card has the
     /// one that it is then said to have.
     pub(super) fn adopt(&mut self, heading: Heading, params: &Params) {
@@ -102,11 +123,23 @@ impl Kept {
     }
 
     /// Has a stored tip that won't be sealed afresh go again as it is, once for each new card of its desk.
-    pub(super) fn heed(&mut self, desk: Addressee, is_unlocked: bool, now: Round) {
-        let is_sealable = is_unlocked && self.sealing.is_some();
+    pub(super) fn heed(
+        &mut self,
+        (desk, card): (Addressee, &NewsroomCard),
+        is_unlocked: bool,
+        params: &Params,
+        now: Round,
+    ) {
         let is_news = desk.serial > self.addressee.serial && !desk.has_replaced(self.addressee);
-        if is_news && self.state == State::Stored && !is_sealable {
-            (self.addressee.serial, self.again) = (desk.serial, now);
+        let is_sealed_afresh =
+            || is_unlocked && self.sealing.as_ref().is_some_and(|one| one.key != key_of(card));
+        if is_news
+            && self.state == State::Stored
+            && !self.tip.bytes.is_empty()
+            && !is_sealed_afresh()
+        {
+            self.addressee.serial = desk.serial;
+            self.recall(params, now);
         }
     }
 
@@ -141,7 +174,7 @@ impl Mail {
             // A vault of an earlier release may be full, so it takes no more room than it did.
             let is_known = |it: &Kept| !it.is_inherited || it.addressee != Addressee::default();
             thread.kept.iter().filter(move |(_, it)| is_known(it)).map(|(number, it)| {
-                ((*id, *number), (it.sealing.clone(), it.addressee, it.is_inherited))
+                ((*id, *number), (it.sealing.clone(), it.addressee, it.notes()))
             })
         });
         let threads = self.threads.iter().map(|(id, thread)| (*id, thread.addressee)).collect();
@@ -153,12 +186,32 @@ impl Mail {
         for (id, thread) in &mut self.threads {
             thread.addressee = threads.get(id).copied().unwrap_or_default();
             for (number, kept) in &mut thread.kept {
-                let inherited = (None, Addressee::default(), kept.state <= State::Stored);
-                (kept.sealing, kept.addressee, kept.is_inherited) =
+                let inherited = (None, Addressee::default(), (kept.state <= State::Stored).into());
+                let notes;
+                (kept.sealing, kept.addressee, notes) =
                     tips.remove(&(*id, *number)).unwrap_or(inherited);
+                kept.take_notes(notes);
             }
         }
         self
+    }
+
+    pub fn hurried(&self) -> Hurried {
+        let all = self.threads.iter().flat_map(|(id, thread)| {
+            let counted =
+                thread.kept.iter().filter(|(_, it)| it.hurried > 0 && it.state <= State::Stored);
+            counted.map(|(number, it)| ((*id, *number), it.hurried))
+        });
+        Hurried(all.collect())
+    }
+
+    /// Takes counts that were reached after this copy was made.
+    pub fn note_hurried(&mut self, Hurried(counts): &Hurried) {
+        for (&(thread, number), &count) in counts {
+            self.kept_mut(thread, number)
+                .into_iter()
+                .for_each(|it| it.hurried = it.hurried.max(count));
+        }
     }
 
     /// Whether a message has yet to be sealed at all.
@@ -204,13 +257,10 @@ impl Mail {
                 true => cx.view.card(thread.mailbox, cx.round).ok()?,
                 false => cx.view.keys.card(thread.mailbox)?,
             };
-            let (key, desk) = (key_of(card), Addressee::of(card, cx.view.newest()));
+            let key = key_of(card);
             thread.kept.iter().find_map(|(number, kept)| {
-                let Sealing { key: sealed_to, until, .. } = *kept.sealing.as_ref()?;
-                let held = kept.tip.bytes.len();
-                // Once its time for sending is over, only another desk needs it.
-                let is_wanted = held > 0 || until.is_some() || desk.has_replaced(kept.addressee);
-                let is_due = sealed_to.is_none() || is_current && sealed_to != key && is_wanted;
+                let (sealed_to, held) = (kept.sealing.as_ref()?.key, kept.tip.bytes.len());
+                let is_due = sealed_to.is_none() || is_current && sealed_to != key;
                 let id = MessageId { phone: cx.phone, thread: *id, number: *number };
                 let fits = || conversation.sealed_len(cx.view.params(), len_of(id)) <= held + room;
                 (is_due && fits()).then_some(id)
@@ -246,7 +296,7 @@ impl Mail {
             kept.state = State::Queued;
             cx.events.push(Event::Message { id, state: kept.state });
         }
-        kept.queue(params, cx.round);
+        kept.recall(params, cx.round);
         if std::mem::take(&mut thread.resend.out) {
             thread.resend.due = cx.round;
         }

@@ -67,6 +67,19 @@ impl Rig {
         }
         slots.len()
     }
+
+    /// The fragments that leave while the desk makes so many cards, one after another.
+    fn fragments_over_cards(&mut self, cards: usize) -> usize {
+        let before = Vec::from_iter(self.phone().carrying.keys().copied());
+        let mut slots = std::collections::BTreeSet::new();
+        for _ in 0..cards {
+            let serial = self.card().serial;
+            self.rotate();
+            assert!(self.card().serial > serial);
+            slots.extend(self.phone().carrying.keys().filter(|it| !before.contains(it)).copied());
+        }
+        slots.len()
+    }
 }
 
 #[test]
@@ -172,12 +185,14 @@ fn a_tip_that_is_past_its_time_for_sending_still_goes_to_a_new_desk_and_keeps_it
 }
 
 #[test]
-fn such_a_tip_does_not_go_again_for_a_plain_change_of_key() {
+fn such_a_tip_goes_again_once_for_a_new_card_and_not_unasked() {
     let mut rig = Rig::new(short_epochs());
     rig.deliver("old");
-    rig.run(4 * ERA + 50);
-    rig.rotate();
-    assert_eq!((rig.fragments_in(20), rig.thread(0).busy), (0, false));
+    rig.run(4 * ERA + 70);
+    assert_eq!((rig.fragments_in(ERA / 2), rig.thread(0).busy), (0, false));
+    rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+    assert_eq!((rig.fragments_in(2 * ERA), rig.thread(0).busy), (2, false));
+    assert_eq!(rig.tips(), ["old"]);
 }
 
 #[test]
@@ -219,6 +234,11 @@ fn such_a_tip_is_sealed_afresh_at_any_age_with_no_sign_of_a_new_desk_and_is_show
 /// A phone gives a tip up only by the date of a directory.
 fn short_epochs() -> Params {
     Params { epoch_rounds: 50, ..params() }
+}
+
+/// No tip is due to go again by itself for ten times [`ERA`].
+fn long_days() -> Params {
+    Params { keep_rounds: 60 * ERA, ..params() }
 }
 
 /// The desk is lost, a tip to it is stored, and a desk with other keys takes over.
@@ -355,8 +375,7 @@ fn a_source_who_comes_back_gets_the_reply_first_and_a_tip_that_was_read_does_not
 #[test]
 fn tips_that_the_replicas_lose_with_their_disks_go_again_once_the_desk_is_back() {
     for (is_cleared, is_locked) in [(false, false), (true, false), (false, true)] {
-        // Its days are long, so that no tip is due to go again by itself.
-        let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+        let mut rig = Rig::new(long_days());
         rig.world.kill(rig.desk);
         rig.send("lost");
         rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
@@ -373,9 +392,102 @@ fn tips_that_the_replicas_lose_with_their_disks_go_again_once_the_desk_is_back()
 }
 
 #[test]
+fn so_do_they_for_a_backup_that_is_only_on_trial() {
+    let mut rig = Rig::new(long_days());
+    rig.world.kill(rig.desk);
+    rig.send("lost");
+    rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+    let key = rig.card().reading_key;
+    rig.wipe_replicas();
+    rig.run(20);
+    rig.world.start(rig.desk).unwrap();
+    rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().set_on_trial(true));
+    rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
+    assert_eq!(rig.card().reading_key, key);
+}
+
+#[test]
+fn they_go_again_though_their_source_is_away_until_their_time_for_sending_is_over() {
+    for is_cleared in [false, true] {
+        let mut rig = Rig::new(short_epochs());
+        rig.world.kill(rig.desk);
+        rig.send("lost");
+        rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+        rig.run(2 * ERA + 20);
+        if is_cleared {
+            rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+        }
+        rig.stop();
+        rig.wipe_replicas();
+        rig.run(20);
+        rig.world.start(rig.desk).unwrap();
+        rig.run(2 * ERA + 50);
+        rig.start();
+        rig.until(60, "it arrives", |rig| rig.tips() == ["lost"]);
+    }
+}
+
+#[test]
+fn a_tip_that_has_gone_only_once_goes_again_with_no_new_card_however_late_its_source_is_back() {
+    let mut rig = Rig::new(short_epochs());
+    rig.deliver("tip");
+    rig.stop();
+    rig.run(4 * ERA + 70);
+    rig.start();
+    assert_eq!(rig.fragments_in(ERA), 2);
+}
+
+#[test]
+fn endless_new_cards_send_an_unread_tip_again_only_twice_however_its_phone_is_used() {
+    let uses: [fn(&mut Rig); 4] = [
+        |_| (),
+        |rig| rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap_or_default(),
+        |rig| {
+            rig.stop();
+            rig.start();
+        },
+        |rig| {
+            rig.stop();
+            rig.start();
+            rig.lock();
+        },
+    ];
+    for (number, between) in uses.into_iter().enumerate() {
+        let mut rig = Rig::new(long_days());
+        rig.deliver("tip");
+        let sent = [(); 3].map(|()| {
+            between(&mut rig);
+            rig.run(10);
+            rig.fragments_over_cards(3)
+        });
+        assert_eq!(sent, [4, 0, 0], "use {number}");
+    }
+}
+
+#[test]
+fn nor_do_they_start_a_long_tip_over_more_often_and_it_arrives_in_its_turn() {
+    let mut rig = Rig::new(Params { keep_rounds: 18 * ERA, ..params() });
+    rig.send(&"x".repeat(20_000));
+    rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
+    rig.fragments_over_cards(3);
+    assert_eq!((rig.fragments_over_cards(5), rig.state()), (0, Progress::Accepted));
+    rig.until(7 * ERA, "it arrives", |rig| rig.tips().len() == 1);
+}
+
+#[test]
+fn a_tip_that_cards_can_hurry_no_more_still_goes_for_the_next_after_its_time_for_sending() {
+    let mut rig = Rig::new(short_epochs());
+    rig.deliver("tip");
+    rig.fragments_over_cards(2);
+    rig.run(4 * ERA + 20);
+    rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+    assert_eq!(rig.fragments_in(2 * ERA), 2);
+}
+
+#[test]
 #[should_panic(expected = "it arrives")]
 fn so_do_tips_that_they_lose_by_being_put_back_to_a_copy() {
-    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    let mut rig = Rig::new(long_days());
     rig.world.kill(rig.desk);
     let copies =
         Vec::from_iter(rig.replicas.iter().map(|one| (*one, rig.world.disk(*one).clone())));
