@@ -66,7 +66,7 @@ impl WallClock {
     /// has run since.
     pub(crate) fn confirmed(&self, clock: &RoundClock, newest: &Roster, now: Now) -> Confirmed {
         let Known { round, leap } = self.known(clock, newest, now);
-        Confirmed::new(round, leap)
+        Confirmed::new(round, leap.filter(|leap| leap.from < leap.to))
     }
 
     fn known(&self, clock: &RoundClock, newest: &Roster, now: Now) -> Known {
@@ -77,9 +77,10 @@ impl WallClock {
             run.max(self.past(newest))
         };
         let (from, day) = (self.known.round, clock.rounds_in(GREAT_LEAP));
-        // A new disk holds nothing from before.
-        let leapt = round > from + day && (self.at_start.is_some() || from > Round(0));
-        let leap = if leapt { Some(Leap { from, to: round }) } else { self.known.leap };
+        // A new disk holds nothing from before, so its leap has no length. It still breaks the time.
+        let is_new = self.at_start.is_none() && from == Round(0);
+        let leap = Leap { from: if is_new { round } else { from }, to: round };
+        let leap = if round > from + day { Some(leap) } else { self.known.leap };
         Known { round, leap: leap.filter(|leap| round < leap.to + day) }
     }
 

@@ -119,3 +119,16 @@ fn witnesses_whose_time_has_leapt_move_no_running_relay_for_a_day() {
         }
     }
 }
+
+#[test]
+fn witnesses_that_lock_to_a_wrong_date_on_new_disks_do_not_vouch_for_it_after_a_restart() {
+    let mut servers = Servers::new();
+    servers.1[..RELAY].iter_mut().for_each(|witness| witness.disk = MemoryDisk::new());
+    for later in [400 * DAY, Duration::ZERO] {
+        servers.restart(later);
+        assert!(!servers.is_level());
+    }
+    // A new disk holds nothing that the leap could erase.
+    let (confirmed, round) = servers.with(0, |one, io| (one.confirmed(io.now), one.round(io.now)));
+    assert_eq!(confirmed.round(), round);
+}
