@@ -53,6 +53,26 @@ impl Desk {
         self.inbox.summary().caught_up || self.waited
     }
 
+    /// Warnings of files that were found damaged. Those of a mended one last only until it is locked.
+    pub fn damage(&self) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.store.has_mended {
+            warnings.push(
+                "One of the desk's files was damaged or missing, and its second copy has replaced it. \
+                 Check the disk, and make a backup."
+                    .into(),
+            );
+        }
+        warnings.extend(self.store.damaged.iter().map(|file| {
+            format!(
+                "Some threads were lost in a damaged or missing file. Tips that the mailbox still held are \
+                 back. For the rest, restore a backup into another folder. This warning stays \
+                 until data/{file} is moved out of the desk's folder."
+            )
+        }));
+        warnings
+    }
+
     pub(crate) fn warnings(&self, report: &Report) -> Vec<String> {
         let Report { replicas_up, replicas, canary, line, .. } = report;
         let mut warnings = Vec::new();
@@ -92,20 +112,7 @@ impl Desk {
                 "{canary}. Sources may not be getting through: check the coalition's status page."
             ));
         }
-        if self.store.has_mended {
-            warnings.push(
-                "One of the desk's files was damaged or missing, and its second copy has replaced it. \
-                 Check the disk, and make a backup."
-                    .into(),
-            );
-        }
-        warnings.extend(self.store.damaged.iter().map(|file| {
-            format!(
-                "Some threads were lost in a damaged or missing file. Tips that the mailbox still held are \
-                 back. For the rest, restore a backup into another folder. This warning stays \
-                 until data/{file} is moved out of the desk's folder."
-            )
-        }));
+        warnings.extend(self.damage());
         if let Some((from, to)) = self.settings.attendance.0.gap {
             warnings.push(format!(
                 "The desk fetched nothing between {} and {}. Tips from that time may have expired \

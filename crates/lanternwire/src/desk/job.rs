@@ -93,7 +93,8 @@ impl Job {
         is_wanted: impl FnOnce() -> std::io::Result<()>,
     ) -> Result<Done, Error> {
         let Self { name, passphrase, json, timeout, action } = self;
-        service.briefly(&name, &passphrase, |login, as_of| match action {
+        let is_status = matches!(action, Action::Status);
+        let work = |login, as_of| match action {
             Action::Link => {
                 let url = served.unwrap_or_default();
                 Ok(Done {
@@ -108,6 +109,19 @@ impl Job {
                 served.is_none(),
                 is_wanted,
             ),
+        };
+        service.briefly(&name, &passphrase, |login, as_of| {
+            let done = work(login, as_of);
+            // The unlock has mended what it could, so no later command would find it.
+            let damage = service.with(|desk, _| Ok(desk.damage())).unwrap_or_default();
+            if damage.is_empty() || is_status && done.is_ok() {
+                return done;
+            }
+            let failed =
+                |error: Error| Done { unfinished: Some(error.to_string()), ..Done::default() };
+            let done = done.unwrap_or_else(failed);
+            let warnings = Vec::from_iter(done.warning.iter().cloned().chain(damage));
+            Ok(Done { warning: Some(warnings.join("\n")), ..done })
         })
     }
 }
@@ -366,18 +380,42 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_command_that_has_acted_does_not_fail_for_a_lock_while_it_waits_for_the_mailbox() {
-        const PASSPHRASE: &str = "lantern wire harbour heron";
+    const PASSPHRASE: &str = "lantern wire harbour heron";
+
+    /// A desk's folder, the mailbox that never answers it, and the key of a backup.
+    fn lonely_desk() -> (tempfile::TempDir, std::net::TcpListener, Recovery) {
         let (home, rng) = (tempfile::tempdir().unwrap(), &mut Rng::seed_from_u64(1));
         let mut spec = Spec::named(Params::default(), 1, 0, 1);
         let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
         let Coalition { network, newsrooms, .. } = Coalition::generate(spec, rng).unwrap();
         let keys = DeskKeys::generate(&newsrooms[0].root, rng);
-        let action = Action::RecordBackup(keys.back_up(rng).unwrap().1);
+        let recovery = keys.back_up(rng).unwrap().1;
         let setup = Setup { network, directory: None, keys, work_bits: 0 };
         lanternwire_desk::create(home.path(), setup, "ada", PASSPHRASE).unwrap();
+        (home, silent, recovery)
+    }
+
+    #[test]
+    fn a_command_that_mends_a_file_says_so_even_if_it_fails() {
+        let (home, _silent, _) = lonely_desk();
+        for (action, fails) in [(Action::Backup, false), (Action::Read("nobody".into()), true)] {
+            std::fs::write(home.path().join("data/settings"), "damaged").unwrap();
+            let warnings = [(); 2].map(|()| {
+                let (name, passphrase, action) = ("ada".into(), PASSPHRASE.into(), action.clone());
+                let job = Job { name, passphrase, json: false, timeout: 0, action };
+                let done = job.run(&Service::new(home.path(), false).unwrap(), None, || Ok(()));
+                assert_eq!(done.as_ref().map_or(true, |done| done.unfinished.is_some()), fails);
+                done.ok().and_then(|done| done.warning).unwrap_or_default()
+            });
+            assert_eq!(warnings.map(|all| all.contains("its second copy")), [true, false]);
+        }
+    }
+
+    #[test]
+    fn a_command_that_has_acted_does_not_fail_for_a_lock_while_it_waits_for_the_mailbox() {
+        let (home, _silent, recovery) = lonely_desk();
+        let action = Action::RecordBackup(recovery);
         let service = Service::new(home.path(), false).unwrap();
         let ada = service.sign_in("ada", PASSPHRASE).unwrap();
         let (name, passphrase) = ("ada".into(), PASSPHRASE.into());

@@ -262,7 +262,10 @@ impl Args {
             }
             None => std::io::stdout().write_all(&done.output)?,
         }
-        done.warning.iter().for_each(|warning| eprintln!("lanternwire: {warning}"));
+        done.warning
+            .iter()
+            .flat_map(|all| all.lines())
+            .for_each(|warning| eprintln!("lanternwire: {warning}"));
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }
