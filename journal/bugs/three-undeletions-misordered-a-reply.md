@@ -6,6 +6,6 @@
 
 **Cause.** A reply noted only the newer thread's place among threads, which joining raises.
 
-**Fix.** It notes that thread's last tip too, and stays behind it. We didn't run the tester's model again, so longer histories may still go wrong.
+**Fix.** It notes that thread's last tip too, and stays behind it. Longer histories still went wrong, and [a count has replaced this](two-replies-swapped-at-an-undeletion.md).
 
 **Test.** `a_reply_stays_after_the_tips_before_it_though_their_thread_has_been_joined_to_a_later_one`.

@@ -45,8 +45,10 @@ impl Desk {
             messages.filter(|one| is_news(one)).for_each(|one| one.state = State::Seen);
         }
         let written = self.day_of(tip.written.start(&self.network.params)).min(self.today);
+        let turn = self.next_turn(source, id).map(|turn| (tip.id, turn));
         if let Some(thread) = self.store.get_mut(id) {
             thread.order = self.order;
+            thread.turns.extend(turn);
             return thread.add_tip(message, tip.number, written);
         }
         let part = self.parts(source).max_by_key(|one| one.order);
@@ -67,10 +69,17 @@ impl Desk {
             notes_by: None,
             drafts: Vec::new(),
             quoted: Default::default(),
-            overtook: Default::default(),
+            turns: turn.into_iter().collect(),
             folded: Default::default(),
         };
         self.store.insert(thread);
+    }
+
+    /// The turn of a new message in a thread, if its source has others that it may be joined to.
+    pub(crate) fn next_turn(&self, source: ThreadId, thread: ThreadId) -> Option<u64> {
+        let all = || self.store.of_source(source);
+        let last = || all().flat_map(|one| one.turns.values().copied()).max();
+        all().any(|one| one.id != thread).then(|| last().unwrap_or(0) + 1)
     }
 
     /// A source's threads that are not deleted.

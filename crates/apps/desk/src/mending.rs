@@ -28,20 +28,19 @@ impl Desk {
     /// Those of a thread's unseen replies that pass the test. Each names the ones before it, in
     /// whichever part they are.
     fn replies(&self, thread: &Thread, test: impl Fn(&Message) -> bool) -> Vec<Reply> {
-        let is_unseen = |one: &&Message| matches!(one.state, State::Queued | State::Stored);
-        let older = self.store.of_source(thread.key.id()).filter(|part| part.order < thread.order);
-        let mut older = Vec::from_iter(older);
-        older.sort_by_key(|part| part.order);
-        let before = older.iter().flat_map(|part| &part.messages).filter(is_unseen);
-        let (mut before, mut replies) = (Vec::from_iter(before.map(|one| one.id)), Vec::new());
-        for one in thread.messages.iter().filter(is_unseen) {
-            if test(one) {
-                let earlier = Earlier::of(before.iter().rev().copied());
-                replies.push(Reply { earlier, ..Reply::new(one.id, &one.text) });
-            }
-            before.push(one.id);
-        }
-        replies
+        let mut all =
+            Vec::from_iter(self.store.of_source(thread.key.id()).flat_map(|part| {
+                part.in_turn().into_iter().map(move |(turn, one)| (turn, part, one))
+            }));
+        all.retain(|(.., one)| matches!(one.state, State::Queued | State::Stored));
+        all.sort_by_key(|(turn, part, _)| (*turn, part.order));
+        let asked =
+            all.iter().enumerate().filter(|(_, (_, part, one))| part.id == thread.id && test(one));
+        let reply = |(place, (.., one)): (usize, &(u64, &Thread, &Message))| {
+            let earlier = Earlier::of(all[..place].iter().rev().map(|(.., one)| one.id));
+            Reply { earlier, ..Reply::new(one.id, &one.text) }
+        };
+        asked.map(reply).collect()
     }
 
     /// A thread's newest part goes first, since each call puts its replies ahead of the last's.

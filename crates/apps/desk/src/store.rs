@@ -300,7 +300,7 @@ impl BorshSerialize for Page {
             (one.deleted, one.grace, &one.notes_by, &one.drafts).serialize(to)
         })?;
         Vec::from_iter(self.0.iter().map(|one| &one.quoted)).serialize(to)?;
-        Vec::from_iter(self.0.iter().map(|one| &one.overtook)).serialize(to)
+        Vec::from_iter(self.0.iter().map(|one| &one.turns)).serialize(to)
     }
 }
 
@@ -313,9 +313,9 @@ impl BorshDeserialize for Page {
                 (one.deleted, one.grace, one.notes_by, one.drafts) =
                     BorshDeserialize::deserialize(rest)?;
             }
-            let Later((quoted, overtook)): Later<(Vec<_>, Vec<_>)> = Later::deserialize(rest)?;
-            for (one, later) in threads.iter_mut().zip(quoted.into_iter().zip(overtook)) {
-                (one.quoted, one.overtook) = later;
+            let Later((quoted, turns)): Later<(Vec<_>, Vec<_>)> = Later::deserialize(rest)?;
+            for (one, later) in threads.iter_mut().zip(quoted.into_iter().zip(turns)) {
+                (one.quoted, one.turns) = later;
             }
         }
         Ok(Self(threads))

@@ -42,10 +42,9 @@ pub(crate) struct Thread {
     /// The lines of the notes that their last writer kept from others, each with its author if known.
     #[borsh(skip)]
     pub(crate) quoted: BTreeMap<String, Option<String>>,
-    /// The replies that were written here while its source had a newer thread, each with that one's
-    /// `order`. So is that one's last tip.
+    /// Numbers the messages that came while its source had other threads, in one count for them all.
     #[borsh(skip)]
-    pub(crate) overtook: BTreeMap<MessageId, u64>,
+    pub(crate) turns: BTreeMap<MessageId, u64>,
     #[borsh(skip)]
     pub(crate) folded: Folded,
 }
@@ -177,7 +176,7 @@ impl Thread {
     pub(crate) fn write_notes(&mut self, by: &str, notes: &str) {
         if self.notes != notes {
             let mut quoted = self.notes_not_by(by);
-            quoted.retain(|line, _| notes.contains(line));
+            quoted.retain(|line, _| has_words(notes, line));
             (self.notes, self.notes_by, self.quoted) =
                 (notes.to_owned(), Some(by.to_owned()), quoted);
         }
@@ -193,42 +192,42 @@ impl Thread {
         all
     }
 
+    /// Each message with its turn, lowered to that of any that stands after it. One that came while
+    /// the thread was its source's only one has 0, since it is older than every other thread.
+    pub(crate) fn in_turn(&self) -> Vec<(u64, &Message)> {
+        let turns = self.messages.iter().rev().scan(u64::MAX, |next, one| {
+            *next = self.turns.get(&one.id).map_or(0, |turn| *turn.min(next));
+            Some((*next, one))
+        });
+        Vec::from_iter(turns).into_iter().rev().collect()
+    }
+
     /// Takes in an older thread of the same source.
     pub(crate) fn absorb(&mut self, mut older: Self) {
         older.messages.retain(|old| !self.has(old.id));
-        // Either may have come back first, and taken tips from both sides of the other's.
-        let is_before = |own: &Message, old: &Message| match (&own.from, &old.from) {
-            (Author::Source(ours), Author::Source(theirs)) if own.day == old.day => {
-                ours < theirs && (is_one_run(*ours, *theirs) || older.order > self.order)
+        // Either may have come back first, and taken messages from both sides of the other's.
+        let is_before = |(ours, own): (u64, &Message), (theirs, old): (u64, &Message)| {
+            match (&own.from, &old.from) {
+                (Author::Source(a), Author::Source(b))
+                    if own.day == old.day && is_one_run(*a, *b) =>
+                {
+                    a < b
+                }
+                _ if ours != theirs => ours < theirs,
+                // An earlier release noted no turns.
+                (Author::Source(_), Author::Source(_)) => own.day < old.day,
+                _ => old.is_tip(),
             }
-            _ => own.day < old.day,
         };
-        self.overtook.append(&mut older.overtook);
-        let is_after = |reply: &Message, order| {
-            !reply.is_tip() && self.overtook.get(&reply.id) >= Some(&order)
-        };
-        let mut place = 0;
-        for old in older.messages {
-            if is_after(&old, self.order) {
-                place = self.messages.len();
-            }
-            let is_overtaken = |own: &Message| {
-                own.is_tip()
-                    && self.overtook.get(&own.id).is_some_and(|order| is_after(&old, *order))
-            };
-            place += self.messages[place..].iter().rposition(is_overtaken).map_or(0, |at| at + 1);
-            while let Some(own) = self.messages.get(place)
-                && old.is_tip()
-                && !is_after(own, older.order)
-                && (!own.is_tip() || is_before(own, &old))
-            {
-                place += 1;
-            }
-            self.messages.insert(place, old);
-            place += 1;
+        let (mut own, mut joined) = (self.in_turn().into_iter().peekable(), Vec::new());
+        for old in older.in_turn() {
+            joined.extend(std::iter::from_fn(|| own.next_if(|own| is_before(*own, old))));
+            joined.push(old);
         }
+        self.messages = joined.into_iter().chain(own).map(|(_, one)| one.clone()).collect();
+        self.turns.append(&mut older.turns);
         self.order = self.order.max(older.order);
-        if !self.notes.contains(&older.notes) {
+        if !has_words(&self.notes, &older.notes) {
             self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
             (self.notes_by, self.quoted) = Default::default();
         }
@@ -300,6 +299,21 @@ fn place_of(number: u32, written: Day, messages: &[Message]) -> usize {
     };
     let tips = messages.iter().enumerate().filter(|(_, one)| one.is_tip());
     tips.rev().take_while(is_later).last().map_or(messages.len(), |(place, _)| place)
+}
+
+/// Whether a text is in another, and no word or number at either end of it runs on there.
+pub(crate) fn has_words(whole: &str, part: &str) -> bool {
+    fn runs_on(last: Option<char>, mut beyond: impl Iterator<Item = char>) -> bool {
+        match (last, beyond.next(), beyond.next()) {
+            (Some(last), Some('.' | ','), Some(next)) => last.is_numeric() && next.is_numeric(),
+            (Some(last), Some(next), _) => last.is_alphanumeric() && next.is_alphanumeric(),
+            _ => false,
+        }
+    }
+    whole.match_indices(part).any(|(at, _)| {
+        !runs_on(part.chars().next(), whole[..at].chars().rev())
+            && !runs_on(part.chars().next_back(), whole[at + part.len()..].chars())
+    })
 }
 
 /// Whether one phone numbered both tips.

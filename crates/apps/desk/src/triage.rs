@@ -7,7 +7,7 @@ use lanternwire_machine::Io;
 use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
 use lanternwire_protocol::fold;
 
-use crate::thread::{Author, Grace, Message, State, Thread};
+use crate::thread::{Author, Grace, Message, State, Thread, has_words};
 use crate::{Desk, Error, Login, ThreadView};
 
 const MAX_NOTES: usize = 64 << 10;
@@ -99,7 +99,7 @@ impl Desk {
         also: impl Fn(&mut Thread),
     ) -> Result<(), Error> {
         let (from, day) = (Author::Staff(self.member(login)?.name.clone()), self.today);
-        let (mut new, mut overtook) = (Vec::new(), BTreeMap::new());
+        let (mut new, mut turns) = (Vec::new(), BTreeMap::new());
         for &(id, thread, text) in replies {
             check_text(text)?;
             if fold(text).chars().all(|c| c.is_control() || c == ' ') {
@@ -107,20 +107,15 @@ impl Desk {
             } else if !self.undeleted(thread)?.has(id) {
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
                 new.push((thread, Message { id, day, from, state, text }));
-                let own = self.undeleted(thread)?;
-                let newest = self.store.of_source(own.key.id()).max_by_key(|one| one.order);
-                if let Some(newer) = newest.filter(|one| one.order > own.order) {
-                    let tips = newer.messages.iter().filter(|one| one.is_tip());
-                    let named = tips.map(|one| one.id).next_back().into_iter().chain([id]);
-                    overtook.insert(id, Vec::from_iter(named.map(|one| (one, newer.order))));
-                }
+                let next = self.next_turn(self.undeleted(thread)?.key.id(), thread);
+                turns.extend(next.map(|next| (id, next + turns.len() as u64)));
             }
         }
         let threads: Vec<ThreadId> = replies.iter().map(|(_, thread, _)| *thread).collect();
         let saved = self.edit(&threads, io, |thread| {
             for (_, reply) in new.iter().filter(|(to, _)| *to == thread.id) {
                 thread.messages.push(reply.clone());
-                thread.overtook.extend(overtook.get(&reply.id).into_iter().flatten().copied());
+                thread.turns.extend(turns.get_key_value(&reply.id));
             }
             thread.junk = false;
             also(thread);
@@ -189,7 +184,7 @@ impl Desk {
                 let overwrites = |one: &Thread| {
                     let mut theirs = one.notes_not_by(&me).into_iter();
                     theirs.any(|(line, author)| {
-                        !notes.contains(&line) && (author.is_some() || !alone)
+                        !has_words(&notes, &line) && (author.is_some() || !alone)
                     })
                 };
                 if !self.those(&there, overwrites).is_empty() {

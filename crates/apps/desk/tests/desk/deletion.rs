@@ -1,6 +1,8 @@
 //! Deleting, undoing it, and erasing.
 
-use lanternwire_message::MessageId;
+use lanternwire_crypto::Secret;
+use lanternwire_inbox::{Event, Shown};
+use lanternwire_message::{MessageId, Order, ThreadKey};
 
 use super::*;
 
@@ -188,6 +190,102 @@ fn a_reply_stays_after_the_tips_before_it_though_their_thread_has_been_joined_to
     }
     let joined = office.list(Folder::All, "").threads[0].id;
     assert_eq!(office.texts(joined), ["first", "second", "answer", "third"]);
+}
+
+#[test]
+fn whatever_is_deleted_and_brought_back_a_sources_messages_end_up_in_the_order_in_which_they_came()
+{
+    use rand::{Rng as _, SeedableRng};
+    let mut office = office();
+    for seed in 0..150 {
+        let rng = &mut lanternwire_crypto::Rng::seed_from_u64(seed);
+        let (key, mut written) = (ThreadKey(Secret(rng.random())), Vec::new());
+        let (word, mut tips) = (format!("source{seed}x"), 0);
+        let threads = |office: &mut Office, folder| {
+            Vec::from_iter(office.list(folder, &word).threads.into_iter().map(|row| row.id))
+        };
+        for step in 0..24 {
+            let (open, deleted) =
+                (threads(&mut office, Folder::All), threads(&mut office, Folder::Deleted));
+            let text = format!("{word} {step}");
+            match (rng.random_range(0..7), open.first()) {
+                (0 | 1, Some(open)) => office.delete(*open),
+                (2 | 3, Some(open)) => {
+                    office.with(|desk, ada, io| desk.reply(ada, *open, &text, io)).unwrap();
+                    written.push(text);
+                }
+                (0..5, _) if !deleted.is_empty() => {
+                    office.undelete(deleted[rng.random_range(0..deleted.len())])
+                }
+                _ => {
+                    // Now and then the source goes on from a restored phone.
+                    tips = if rng.random_ratio(1, 4) {
+                        rng.random_range(1..999) << 16
+                    } else {
+                        tips + 1
+                    };
+                    let tip = Shown {
+                        id: MessageId(rng.random()),
+                        alias: None,
+                        thread: key.clone(),
+                        text: text.clone(),
+                        fresh: true,
+                        worked: true,
+                        written: Default::default(),
+                        number: tips,
+                        seen: Default::default(),
+                    };
+                    office.with(|desk, _, io| desk.take(&[Event::Tip(tip)], io)).unwrap();
+                    written.push(text);
+                }
+            }
+        }
+        while let Some(deleted) = threads(&mut office, Folder::Deleted).pop() {
+            office.undelete(deleted);
+        }
+        let joined = threads(&mut office, Folder::All)[0];
+        assert_eq!(office.texts(joined), written, "seed {seed}");
+        office.with(|desk, ada, io| desk.erase(ada, &[joined], io)).unwrap();
+    }
+}
+
+#[test]
+fn replies_in_two_threads_of_one_source_name_each_other_as_they_were_written() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    office.with(|desk, ada, io| {
+        desk.reply(ada, thread, "come", io).unwrap();
+        desk.delete(ada, &[thread], io).unwrap();
+    });
+    let first = office.list(Folder::Deleted, "first").threads[0].id;
+    office.undelete(first);
+    office.with(|desk, ada, io| desk.reply(ada, first, "do not come", io)).unwrap();
+    office.restart();
+    office.rig.run(4);
+    let replies = office.rig.letters(0, &mut source).into_iter().filter_map(|one| one.reply);
+    let (mut order, mut arrived) = (Order::default(), Vec::new());
+    for (number, reply) in (1..).zip(replies) {
+        order.take(number, reply.id, reply.earlier, reply.posted);
+        arrived.push((Some(number), reply.text));
+    }
+    let shown = Vec::from_iter(order.arrange(arrived).into_iter().map(|(_, text)| text));
+    assert_eq!(shown, ["come", "do not come"]);
+}
+
+#[test]
+fn joining_threads_keeps_a_note_that_is_only_part_of_a_word_in_the_other() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.change(thread, Change::Notes("verified".into()));
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    office.change(thread, Change::Notes("unverified".into()));
+    let first = office.list(Folder::Deleted, "").threads[0].id;
+    office.undelete(first);
+    let joined = office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap();
+    assert_eq!(joined.notes, "verified\n\nunverified");
 }
 
 #[test]

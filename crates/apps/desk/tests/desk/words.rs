@@ -83,4 +83,10 @@ fn notes_replace_your_own_but_not_a_colleagues() {
     let mut write = |change| office.with(|desk, _, io| desk.change(&bo, &[thread], change, io));
     assert!(matches!(write(Change::Notes("his".into())), Err(Error::ColleaguesNotes)));
     write(Change::Notes("hers, and his".into())).unwrap();
+    for (hers, his) in [("verified", "unverified"), ("paid 100", "paid 1000"), ("50", "50,000")] {
+        office.change(thread, Change::ReplaceNotes(hers.into()));
+        let written =
+            office.with(|desk, _, io| desk.change(&bo, &[thread], Change::Notes(his.into()), io));
+        assert!(matches!(written, Err(Error::ColleaguesNotes)), "{his}");
+    }
 }
