@@ -11,6 +11,6 @@ For a cleared tip it goes by the oldest directory that it holds, which is usuall
 
 **Cost.** Once after the upgrade, a phone fetches its unexpired letters again and sends its unread tips again.
 
-**What is left.** If the phone has run locked for long enough to replace that directory, a cleared tip says *stored* until it expires, and its source is told only then.
+**What is left.** A phone can replace that directory before it is unlocked, which was [the next bug](cleared-tip-stayed-stored-after-a-new-root.md).
 
 **Tests.** `so_does_a_phone_whose_earlier_release_noted_no_root` and `such_a_tip_is_sealed_afresh_at_any_age_with_no_sign_of_a_new_desk_and_is_shown_once`.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::Disk;
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Epoch, Network, Roster, Round};
+use lanternwire_protocol::{Certified, Epoch, MailboxId, Network, Roster, Round};
 use lanternwire_store::snapshot;
 
 use crate::PhoneId;
@@ -23,6 +23,8 @@ const HELD_BY_CROWD: usize = 16;
 
 pub struct Directories {
     held: BTreeMap<Epoch, Roster>,
+    /// The founding directory, and those that were on the disk at the start.
+    first: Vec<Roster>,
     phones: usize,
     /// The newest epoch that each phone of a crowd knows. While it is empty, they know all.
     known: Vec<Epoch>,
@@ -39,16 +41,22 @@ impl Directories {
         let stored: Vec<Certified> = snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
         let mut taken: Vec<_> =
             stored.into_iter().filter_map(|one| one.verify(network).ok()).collect();
+        let first = [&[Roster::founding(network)], &taken[..]].concat();
         if taken.is_empty() {
-            taken.push(Roster::founding(network));
+            taken.push(first[0].clone());
         }
         let held = taken.iter().map(|roster| (roster.epoch, roster.clone())).collect();
-        Ok(Self { held, phones: phones as usize, known: Vec::new(), taken })
+        Ok(Self { held, first, phones: phones as usize, known: Vec::new(), taken })
     }
 
     /// Oldest first.
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Roster> {
         self.held.values()
+    }
+
+    /// The oldest that lists this newsroom, of all that it has kept.
+    pub fn first_with(&self, mailbox: MailboxId) -> Option<&Roster> {
+        self.first.iter().chain(self.all()).find(|one| one.newsroom(mailbox).is_some())
     }
 
     pub fn newest(&self) -> &Roster {

@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternwire_inbox::{Config, Event, Inbox, Shown};
+use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_protocol::{Identity, Network};
+use lanternwire_protocol::{Identity, MailboxId, Network, Newsroom};
 use lanternwire_world::{Handle, Place, World};
 
 /// Each tip that a desk has shown as new, across its restarts.
@@ -25,6 +25,23 @@ pub fn add_desk(
     world.add(Place::server(root.id()), move |io| {
         let usual = Config::new(network.clone(), root.clone()).expect("the genesis lists it");
         Inbox::open(Config { work_bits, ..usual }, io).map(|inbox| Desk(inbox, shown.clone()))
+    })
+}
+
+/// The desk of a root key that the genesis doesn't list.
+pub fn add_later_desk(
+    world: &mut World,
+    network: &Network,
+    (mailbox, newsroom): (MailboxId, Newsroom),
+    root: &Identity,
+    shown: &Tips,
+) -> Handle<Desk> {
+    let (network, root, shown) = (network.clone(), root.clone(), shown.clone());
+    world.add(Place::server(root.id()), move |io| {
+        let (network, newsroom, keys) =
+            (network.clone(), newsroom.clone(), DeskKeys::from_root(&root));
+        let config = Config { network, mailbox, newsroom, keys, work_bits: 0 };
+        Inbox::open(config, io).map(|inbox| Desk(inbox, shown.clone()))
     })
 }
 

@@ -16,7 +16,7 @@ use lanternwire_protocol::{Address, Endpoint, Identity, Network};
 use lanternwire_world::{Handle, Place, World};
 use rand::SeedableRng;
 
-pub use desk::{Desk, Tips, add_desk};
+pub use desk::{Desk, Tips, add_desk, add_later_desk};
 pub use lies::{Lies, Lying};
 
 /// A coalition, and an empty world that begins with its round 0.

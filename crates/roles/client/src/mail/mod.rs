@@ -394,9 +394,8 @@ impl Mail {
             if cx.view.is_current() {
                 thread.meet(Addressee::at(thread.mailbox, cx.view.newest()));
             }
-            let mut oldest =
-                cx.view.directories.all().map(|one| Addressee::at(thread.mailbox, one));
-            let oldest = oldest.find(|one| *one != Addressee::default()).unwrap_or_default();
+            let oldest = cx.view.directories.first_with(thread.mailbox);
+            let oldest = oldest.map(|one| Addressee::at(thread.mailbox, one)).unwrap_or_default();
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), card);

@@ -114,7 +114,7 @@ impl Kept {
     }
 
     /// Returns whether it was sealed for another desk. One that an earlier release sealed is taken
-    /// to be for the `oldest` root that the phone knows.
+    /// to be for the `oldest` root that the phone knows, since those releases replaced none.
     pub(super) fn meet(&mut self, desk: Option<Addressee>, oldest: Addressee) -> bool {
         if self.is_inherited {
             self.addressee.root = self.addressee.root.or(oldest.root);

@@ -1,6 +1,7 @@
 //! A phone with its vault, on a simulated network with one newsroom.
 
 mod reading;
+mod roots;
 mod sending;
 
 use lanternwire_directory::Authority;
@@ -31,6 +32,7 @@ struct Rig {
     coalition: Coalition,
     params: Params,
     replicas: Vec<Handle<Mailbox>>,
+    witness: Handle<Witness>,
     desk: Handle<Desk>,
     shown: Tips,
     phone: Handle<Handset>,
@@ -41,8 +43,8 @@ fn params() -> Params {
     Params { keep_rounds: 6 * ERA, lanes: 1, relay_loops: 0, witness_loops: 0, ..short }
 }
 
-fn draw_seed(io: &mut Io) -> Seed {
-    borsh::from_slice(&codec::bare(&(io.rng.random::<u128>(), NEWSROOM))).unwrap()
+fn draw_seed(newsroom: MailboxId, io: &mut Io) -> Seed {
+    borsh::from_slice(&codec::bare(&(io.rng.random::<u128>(), newsroom))).unwrap()
 }
 
 impl Rig {
@@ -51,14 +53,14 @@ impl Rig {
         let (mut world, coalition) = found(Spec::named(params, 1, 5, 1), 1);
         let (network, shown) = (coalition.network.clone(), Tips::default());
         (0..5).for_each(|n| _ = add_relay(&mut world, &coalition, n, Relay::open));
-        add_witness(&mut world, &coalition, 0, Witness::open);
+        let witness = add_witness(&mut world, &coalition, 0, Witness::open);
         add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
         let keys = &coalition.newsrooms[0];
         let add = |one| add_replica(&mut world, &network, one, Mailbox::open);
         let replicas = keys.replicas.iter().map(add).collect();
         let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
         let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
-        let mut rig = Self { world, coalition, params, replicas, desk, shown, phone };
+        let mut rig = Self { world, coalition, params, replicas, witness, desk, shown, phone };
         rig.until(200, "the phone connects", |rig| {
             rig.phone().answered >= 3 && rig.phone().phones.card(NEWSROOM).is_ok()
         });
@@ -131,7 +133,7 @@ impl Rig {
 
     fn send(&mut self, text: &str) -> ThreadId {
         self.with(|phone, io| {
-            let seed = draw_seed(io);
+            let seed = draw_seed(NEWSROOM, io);
             let mut conversation = seed.conversation();
             if let Some(card) = phone.likely_card(NEWSROOM).unwrap() {
                 conversation.work(&card, u64::MAX);

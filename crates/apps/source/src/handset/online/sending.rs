@@ -37,7 +37,7 @@ impl Rig {
     /// Stores a conversation's tips as an earlier release did: with no stamp, and nothing to seal them again by.
     fn inherit(&mut self, texts: &[&str], while_off: impl FnOnce(&mut Self)) {
         self.with(|phone, io| {
-            let seed = draw_seed(io);
+            let seed = draw_seed(NEWSROOM, io);
             let id = phone.start(seed.clone(), seed.conversation()).unwrap();
             for text in texts {
                 phone

@@ -1,0 +1,84 @@
+//! A newsroom that replaces its root key just after an upgrade.
+
+use lanternwire_machine::{Origin, RequestId};
+use lanternwire_protocol::{
+    Address, Admission, Change, Identity, NodeId, Replica, Signed, Succession,
+};
+use lanternwire_rig::add_later_desk;
+
+use super::*;
+use crate::Message;
+
+impl Rig {
+    /// Has a directory list a new root key, and starts its replica and its desk.
+    fn admit(&mut self, mailbox: MailboxId, replaces: Option<NodeId>) -> NodeId {
+        let [root, replica] = [(); 2].map(|()| Identity::generate(self.world.rng()));
+        let (network, seat) = (&self.coalition.network, &self.coalition.authorities[0].authority);
+        let address =
+            Address { host: format!("replica-{}", self.world.elapsed().as_secs()), port: 1 };
+        let newsroom = lanternwire_protocol::Newsroom {
+            name: format!("Newsroom number {}", mailbox.0),
+            root: root.id(),
+            replicas: vec![Replica { id: replica.id(), address }],
+        };
+        let admission = Admission { network: network.id(), newsroom: newsroom.clone() };
+        let change = match replaces {
+            None => Change::Newsroom(vec![Signed::new(admission, seat)]),
+            Some(replaces) => {
+                Change::Succession(vec![Signed::new(Succession { admission, replaces }, seat)])
+            }
+        };
+        let bytes = codec::encode(&Request::Change(Box::new(change)));
+        let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
+        let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
+        self.world.with(self.witness, |witness, io| witness.handle(input, io));
+        add_replica(&mut self.world, network, &replica, Mailbox::open);
+        add_later_desk(&mut self.world, network, (mailbox, newsroom), &root, &self.shown);
+        self.run(3 * self.params.epoch_rounds);
+        root.id()
+    }
+}
+
+/// The state of an earlier release's cleared tip, if its source is shown it.
+fn after_a_new_root(is_founder: bool, restarts_locked: bool) -> Option<Progress> {
+    let mut rig = Rig::new(Params { epoch_rounds: 30, keep_rounds: 60 * ERA, ..params() });
+    let mailbox = if is_founder { NEWSROOM } else { MailboxId(NEWSROOM.0 + 1) };
+    let founder = rig.coalition.newsrooms[0].root.id();
+    let old = if is_founder { founder } else { rig.admit(mailbox, None) };
+    rig.with(|phone, io| {
+        let seed = draw_seed(mailbox, io);
+        let id = phone.start(seed.clone(), seed.conversation()).unwrap();
+        phone.record(id).unwrap().messages.push(Message::new("tip".into(), Progress::Queued));
+        phone.phones.follow_up(ME, id, "tip", io).unwrap();
+    });
+    rig.until(60, "it is stored", |rig| rig.state() == Progress::Stored);
+    rig.with(|phone, _| phone.clear(ThreadId(0))).unwrap();
+    rig.stop();
+    rig.admit(mailbox, Some(old));
+    for _ in 0..=usize::from(restarts_locked) {
+        rig.world.kill(rig.phone);
+        rig.world.start(rig.phone).unwrap();
+        rig.run(70);
+    }
+    rig.unlock();
+    rig.with(|phone, _| {
+        let mail = phone.phones.mail(ME);
+        *mail = mail.clone().with_sealings(Sealings::default());
+    });
+    rig.run(20);
+    rig.thread(0).messages.first().map(|one| one.state)
+}
+
+#[test]
+fn an_earlier_releases_cleared_tip_is_in_doubt_after_a_new_root_though_the_phone_runs_locked_first()
+{
+    for (is_founder, restarts_locked) in [(true, false), (true, true), (false, false)] {
+        assert_eq!(after_a_new_root(is_founder, restarts_locked), Some(Progress::InDoubt));
+    }
+}
+
+#[test]
+#[should_panic(expected = "its source is not told")]
+fn so_is_one_to_a_newsroom_that_joined_later_though_the_locked_phone_has_restarted() {
+    assert_eq!(after_a_new_root(false, true), Some(Progress::InDoubt), "its source is not told");
+}
