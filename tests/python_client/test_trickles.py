@@ -41,6 +41,8 @@ async def trickling(network: Network, is_whole: bool) -> AsyncIterator[list[int]
                 await writer.drain()
                 await asyncio.sleep(0.005)
         writer.close()
+        with suppress(OSError):
+            await writer.wait_closed()
 
     async def connect(id: bytes, server: Endpoint) -> wire.Call:
         return wire.Call(id, *await asyncio.open_connection(*address))
