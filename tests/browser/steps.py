@@ -56,13 +56,17 @@ def settle(page: Page) -> None:
 
 
 def write(phone: Page, demo: dict[str, str], text: str) -> None:
-    """A phone that has only just started may not have the newsroom's key yet."""
+    """A phone that has only just started may not have the newsroom's key yet.
+
+    A page without scripts learns of it only by a reload.
+    """
 
     def is_open() -> bool:
         expect(phone.locator("#text")).to_be_visible()
         if demo["newsroom"] in phone.locator("#newsroom option").all_text_contents():
             return True
-        phone.reload()
+        if phone.locator("noscript.keeping button").count():
+            phone.reload()
         return False
 
     press(phone, "Write to a newsroom")

@@ -1,5 +1,8 @@
 """The source's page under Back, locks, two tabs, a bad link and no scripts."""
 
+from contextlib import ExitStack
+from pathlib import Path
+
 import pytest
 from playwright.sync_api import Page, expect
 
@@ -378,3 +381,15 @@ def test_a_wrong_passphrase_stays_in_its_form_once(locked: Page, owner: Phone) -
     assert locked.input_value("#phrase") == wrong
     locked.reload()
     assert locked.input_value("#phrase") == ""
+
+
+def test_a_newsroom_that_is_reached_later_can_be_chosen_without_a_reload(
+    visit: Visit, own_demo: Demo, tmp_path: Path
+) -> None:
+    with ExitStack() as stack:
+        with frozen(own_demo, "witness"):
+            owner = Phone(own_demo, tmp_path / "phone")
+            page = unlock(visit(stack.enter_context(owner.serving())), owner)
+            press(page, "Write to a newsroom")
+            expect(page.locator("#newsroom")).to_contain_text("not reachable yet")
+        expect(page.locator("#newsroom option")).to_have_text(["Choose one", own_demo["newsroom"]])

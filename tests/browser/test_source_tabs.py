@@ -69,6 +69,35 @@ def test_a_send_that_waits_for_its_draft_goes_whatever_is_pressed_next(
     expect(page.locator("article.mine")).to_contain_text(["In a hurry"])
 
 
+def test_closing_a_tab_that_is_locking_asks_first_while_its_text_is_not_saved(
+    page: Page, owner: Phone, demo: Demo
+) -> None:
+    write(page, demo, "")
+    os.kill(owner.pid, signal.SIGSTOP)
+    try:
+        page.locator("#text").press_sequentially("Unheard")
+        press(page, "Lock")
+        expect(page.locator("#cover")).to_contain_text("Locking")
+        with page.expect_event("dialog") as asked:
+            page.close(run_before_unload=True)
+        assert asked.value.type == "beforeunload"
+    finally:
+        os.kill(owner.pid, signal.SIGCONT)
+
+
+def test_a_button_leads_back_to_its_own_draft_though_another_is_newer(
+    page: Page, demo: Demo
+) -> None:
+    begin_conversation(page, demo, "Two drafts follow")
+    other = second_tab(page, "thread-1")
+    for tab, text in [(page, "Ready to go"), (other, "Half written")]:
+        tab.fill("#text", text)
+        settle(tab)
+    with page.expect_navigation():
+        press(page, "Look for replies")
+    expect(page.locator("#text")).to_have_value("Ready to go")
+
+
 @either_way
 def test_a_tab_that_only_shows_a_draft_makes_no_copy(page: Page, demo: Demo, scripts: bool) -> None:
     write(page, demo, "One draft, long")

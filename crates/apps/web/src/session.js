@@ -110,6 +110,8 @@ const session = (() => {
 
   // What is left to hand in once the page is empty, and where the session is still to be ended.
   let parting = [], toLock = null;
+  // The page has ended, and a press or a save from before that is not through yet.
+  let finishing = false;
 
   // The program must be known to answer before a text goes to its port.
   async function handIn() {
@@ -139,7 +141,7 @@ const session = (() => {
   // saved waits out of sight for one more idle limit, unless its writer was warned that it wouldn't.
   async function end(lockAt = null) {
     if (ended) return;
-    [ended, toLock] = [true, lockAt];
+    [ended, finishing, toLock] = [true, true, lockAt];
     const [wasWarned, since] = [!reachable && (lockAt || hasLapsed()), Date.now()];
     showCover(lockAt ? "Locking…" : "Locked", "");
     if (lockAt) await Promise.race([finishTurns?.(), pause(LAST_TURN_MS)]);
@@ -151,6 +153,7 @@ const session = (() => {
     await saving;
     if (last && reachable) await fetch(...last).catch(() => null);
     parting = [...all].filter(([field]) => risked.includes(field) || unsaved.has(field)).map(([, draft]) => draft);
+    finishing = false;
     [all, unsaved, replaced].forEach((held) => held.clear());
     fields.forEach((field) => (field.value = field.defaultValue = ""));
     let lost = false;
@@ -251,7 +254,8 @@ const session = (() => {
 
   addEventListener("beforeunload", (event) => {
     const inDoubt = settled !== doubts && isTypedIn();
-    if (ended ? parting.length : !leaving && (saving || inDoubt || atRisk().length)) event.preventDefault();
+    const mayLose = ended ? finishing || parting.length : !leaving && (saving || inDoubt || atRisk().length);
+    if (mayLose) event.preventDefault();
     leaving = false;
   });
 

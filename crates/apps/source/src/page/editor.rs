@@ -6,6 +6,7 @@
 //! what one tab sends or deletes, another doesn't bring back.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use axum::extract::{Form, Query, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -279,9 +280,13 @@ fn mark(salt: &str, newsroom: Option<u16>, text: &str) -> Digest {
 }
 
 impl Editor {
-    /// Its screen. That opens the newest draft, which is the one that it has just saved.
+    /// Its screen, with its own draft, which may not be the newest there.
     fn place(&self) -> String {
-        self.thread.map_or("write".to_owned(), |id| format!("thread-{id}"))
+        let screen = self.thread.map_or("write".to_owned(), |id| format!("thread-{id}"));
+        match self.draft.filter(|_| !self.spent) {
+            Some(id) => format!("{screen}?draft={id}"),
+            None => screen,
+        }
     }
 }
 
@@ -351,9 +356,8 @@ pub async fn submit(
     headers: HeaderMap,
     Form(written): Form<Written>,
 ) -> Reply {
-    let signed_in = page.signed_in(&headers).is_some();
-    let outcome = block_in_place(|| act(&page, &written, signed_in));
-    // A lock doesn't wait for the disk.
+    let outcome = block_in_place(|| act(&page, &written, &headers));
+    // A lock doesn't wait for the draft to reach the disk.
     if written.then == Then::Lock {
         page.lock()?;
     }
@@ -382,10 +386,12 @@ struct Outcome {
     seen: Option<(u32, u32)>,
 }
 
-fn act(page: &Page, written: &Written, signed_in: bool) -> Result<Outcome, SourceError> {
+fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outcome, SourceError> {
     let refused =
         |why: &str| Outcome { notice: Some(Notice::Refused(why.into())), ..Outcome::default() };
     let mut editors = held(&page.editors);
+    // Asked only now, since a lock waits for just the presses that have got this far.
+    let signed_in = page.signed_in(headers).is_some();
     let Some(mut editor) = editors.find(written, signed_in) else {
         return Ok(refused("that page was from before a wipe, so its text was not kept"));
     };

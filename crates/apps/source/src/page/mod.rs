@@ -9,7 +9,7 @@ mod editor;
 mod entry;
 mod views;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError, Weak};
 use std::time::{Duration, Instant};
 
 use axum::Router;
@@ -118,7 +118,9 @@ fn lock_when_idle(page: &Weak<Page>) {
         let unlocked = page.source.status().is_ok_and(|status| status.unlocked);
         if unlocked != page.sessions.any(Session::is_signed_in) {
             page.sessions.retain(|session| !session.is_signed_in());
-            page.source.lock().ok();
+            if !page.has_press_in_hand() {
+                page.source.lock().ok();
+            }
         }
         held(&page.mistyped).take_if(|mistyped| mistyped.at.elapsed() > MISTYPED_FOR);
         drop(door);
@@ -143,13 +145,21 @@ impl Page {
         SignedIn::of(self, self.sessions.get(headers))
     }
 
+    /// Signs every browser out at once. A Send that is being worked on is queued before the vault
+    /// closes, and the door is free meanwhile, so that it holds up no wipe.
     fn lock(&self) -> Result<(), SourceError> {
         block_in_place(|| {
+            self.sessions.retain(|_| false);
+            drop(held(&self.editors));
             let _door = held(&self.door);
             self.sessions.retain(|_| false);
             held(&self.mistyped).take();
             self.source.lock()
         })
+    }
+
+    fn has_press_in_hand(&self) -> bool {
+        matches!(self.editors.try_lock(), Err(TryLockError::WouldBlock))
     }
 
     fn take_notice(&self) -> Option<Notice> {

@@ -48,6 +48,16 @@ function reportSeen() {
   fetch(part.dataset.seen, request).catch(() => (reported = 0));
 }
 
+// In place, so that a choice stays made.
+function renewChoices() {
+  const list = document.getElementById("newsroom");
+  for (const { value, text } of document.getElementById("choices")?.content.children ?? []) {
+    const held = [...list.options].find((option) => option.value === value);
+    if (!held) list.add(new Option(text, value));
+    else if (held.text !== text) held.text = text;
+  }
+}
+
 async function refresh(part, last) {
   if (session.ended) return;
   let shown = last;
@@ -61,6 +71,7 @@ async function refresh(part, last) {
     const atEnd = part.getBoundingClientRect().bottom < innerHeight;
     // The server escaped every text, and the page's policy runs no inline script.
     part.innerHTML = shown;
+    renewChoices();
     if (atEnd && document.activeElement.id !== "text") replies()[before]?.scrollIntoView();
   }
   reportSeen();

@@ -137,11 +137,22 @@ fn mailbox_down(newsroom: &str) -> Markup {
     }
 }
 
-/// What may hold up a new tip.
+fn choices(newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
+    html! {
+        @for one in newsrooms {
+            option value=(one.id) selected[chosen == Some(one.id)] {
+                (one.name) @if !one.open { " (not reachable yet)" }
+            }
+        }
+    }
+}
+
+/// What may hold up a new tip, and the newsrooms, from which the script renews the form's list.
 pub fn outlook(status: &Status, newsrooms: &[Newsroom]) -> Markup {
     html! {
         (health_when_open(status))
         @for one in newsrooms.iter().filter(|one| one.mailbox_down) { (mailbox_down(&one.name)) }
+        template #choices { (choices(newsrooms, None)) }
     }
 }
 
@@ -306,11 +317,7 @@ pub fn compose(
             label for="newsroom" { "Newsroom" }
             select #newsroom name="newsroom" required autocomplete="off" {
                 option value="" disabled selected[chosen.is_none()] { "Choose one" }
-                @for one in &newsrooms {
-                    option value=(one.id) selected[chosen == Some(one.id)] {
-                        (one.name) @if !one.open { " (not reachable yet)" }
-                    }
-                }
+                (choices(&newsrooms, chosen))
             }
             (editor(source, &status, "Your tip", sheet, 11))
         }

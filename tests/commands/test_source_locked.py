@@ -1,0 +1,36 @@
+"""The source's page is locked while it works on a Send."""
+
+import os
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from screens import Screens
+from support import PROGRAM, until
+from terminal import Demo, Phone
+
+
+def lists(page: Screens, text: str) -> bool:
+    """A press first keeps its text as a draft, so this shows that it has begun."""
+    return text in page.get("live")
+
+
+def test_a_lock_during_the_newsrooms_work_drops_no_tip(own_demo: Demo, tmp_path: Path) -> None:
+    home = Path(own_demo["folder"]) / "lanternwire-desk"
+    desk = [PROGRAM, "desk", "--home", str(home), "--name", own_demo["desk_name"]]
+    environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": own_demo["desk_passphrase"]}
+    subprocess.run([*desk, "set", "--work-bits", "22"], env=environment, check=True)
+    # The work takes a random time, so one tip could be through before its lock.
+    phone, texts = Phone(own_demo, tmp_path / "phone"), ["Quarry", "Harbour", "Tunnel", "Bridge"]
+    with phone.serving() as url, ThreadPoolExecutor(1) as other_tab:
+        page = Screens(url)
+        for text in texts:
+            page.post("unlock", phrase=phone.passphrase)
+            fields = {"text": text, "then": "send", "newsroom": page.newsroom()}
+            sending = other_tab.submit(page.submit, "write", "editor", **fields)
+            until(partial(lists, page, text))
+            page.post("lock")
+            assert "Unlock" in page.get()
+            sending.result()
+    assert phone.texts() == texts
