@@ -21,6 +21,10 @@ struct Restore {
     /// So many of the ten relays are put back too, take no later directory, and so go on offering
     /// themselves for a lost epoch, as hostile ones might.
     stale_relays: usize,
+    /// For so many rounds, nothing comes from the servers that were not put back.
+    unheard_rounds: u64,
+    /// A round after the start, the witnesses stand still for so many.
+    paused_rounds: u64,
 }
 
 impl Restore {
@@ -53,8 +57,10 @@ impl Restore {
             *world.disk(*node) = if self.is_early { Default::default() } else { copy };
             world.start(*node).unwrap();
         }
-        let stale = put_back[seats.len()..].to_vec();
+        let (stale, witnesses) = (put_back[seats.len()..].to_vec(), seats[4..].to_vec());
+        let heard = world.elapsed() + params.rounds(self.unheard_rounds);
         world.watch(move |one| match one.via {
+            _ if one.at < heard && !put_back.contains(&one.from) => Fate::Lose,
             _ if stale.contains(&one.to) && has_directory(one.bytes) => Fate::Lose,
             Via::Link if self.is_early && !seats.contains(&one.from) => Fate::Lose,
             _ => Fate::Pass,
@@ -64,6 +70,10 @@ impl Restore {
             let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
             let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
             world.with(witness, |witness, io| witness.handle(input, io));
+        }
+        if self.paused_rounds > 0 {
+            world.run_for(params.round());
+            witnesses.iter().for_each(|one| world.pause(*one, params.rounds(self.paused_rounds)));
         }
         world.run_for(params.rounds(if self.has_copies { 100 } else { 30 }));
         for epoch in (1..=lost).map(Epoch) {
@@ -102,6 +112,21 @@ fn relays_that_are_put_back_too_do_not_make_the_seats_agree_afresh_while_one_kno
     for stale_relays in [5, 9] {
         assert_eq!(Restore { stale_relays, ..Restore::default() }.run().0["state"], FETCHING);
     }
+}
+
+#[test]
+fn seats_listen_for_one_that_knows_better_however_many_relays_were_put_back() {
+    for stale_relays in [6, 9, 10] {
+        let restore = Restore { stale_relays, unheard_rounds: 6, ..Restore::default() };
+        assert_eq!(restore.run().0["state"], FETCHING, "{stale_relays} relays");
+    }
+}
+
+#[test]
+fn rounds_in_which_its_witness_stands_still_do_not_count_as_listening() {
+    let restore =
+        Restore { stale_relays: 5, unheard_rounds: 16, paused_rounds: 10, ..Restore::default() };
+    assert_eq!(restore.run().0["state"], FETCHING);
 }
 
 #[test]

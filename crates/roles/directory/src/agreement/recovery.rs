@@ -13,7 +13,8 @@
 //! Until six answer it sits out, unless it started before this agreement could begin, or its witness
 //! remembers that it had not begun. Then it has no vote to forget, and after a wait five will do.
 //!
-//! Peers that were all put back with it know nothing, so it first listens for a later directory.
+//! Peers that were all put back with it know nothing, so it first listens for a later directory,
+//! unless six have recovered their own votes, and so have listened or had no need to.
 //!
 //! With 4, 7 or any 3f + 1 seats the number takes in a liar, whose silence then keeps it out. That
 //! is a wait, where any smaller number would allow a fork.
@@ -66,6 +67,7 @@ struct Answer {
     begun: Option<(u32, Option<Digest>)>,
     /// It will never vote, and so has left every view.
     stands_in: bool,
+    has_recovered: bool,
 }
 
 impl Recovery {
@@ -81,7 +83,13 @@ impl Recovery {
             self.idle.insert(seat);
         }
         let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
-        self.answers.insert(seat, Answer { epoch: hello.epoch, begun, stands_in: hello.stands_in });
+        let Hello { epoch, stands_in, has_recovered, .. } = *hello;
+        self.answers.insert(seat, Answer { epoch, begun, stands_in, has_recovered });
+    }
+
+    /// Whether enough peers have recovered that an honest one would know of a later directory.
+    pub fn has_sure_peers(&self, network: &Network) -> bool {
+        self.answers.values().filter(|one| one.has_recovered).count() >= Self::peers(network)
     }
 
     /// Votes for an epoch that has its document no longer matter.

@@ -47,8 +47,8 @@ pub struct Reporting {
     peak: (usize, Steady),
     quorum_since: Option<Steady>,
     enough_since: Option<Steady>,
-    /// When its witness first spoke since this start.
-    watched_since: Option<Steady>,
+    /// For how long its witness has kept speaking since this start, and when it last did.
+    watched: Option<(Duration, Steady)>,
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
     look: Look,
@@ -97,12 +97,15 @@ pub fn earliest_report_round(ledger: &Ledger) -> Round {
 
 impl Reporting {
     pub fn next_epoch(&mut self) {
-        let Self { quorum_since, watched_since, .. } = *self;
-        *self = Self { quorum_since, watched_since, ..Self::default() };
+        let Self { quorum_since, watched, .. } = *self;
+        *self = Self { quorum_since, watched, ..Self::default() };
     }
 
     pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
-        self.watched_since.get_or_insert(now.steady);
+        // A witness that is down or stands still hears of no directory.
+        let (watched, last) = self.watched.unwrap_or((Duration::ZERO, now.steady));
+        let gap = (now.steady - last).min(2 * tick(clerk.params()));
+        self.watched = Some((watched + gap, now.steady));
         let members = clerk.ledger.record().members.iter().enumerate();
         let offered = |relay| clerk.pool.get(&Subject::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
@@ -144,17 +147,15 @@ impl Reporting {
         clerk.pool.report(|relay| self.live.contains(&relay))
     }
 
-    /// Whether anybody who holds a later directory has had time to show it. A relay that is live
-    /// holds none, so most of those that were listed will do at once.
-    pub fn has_listened(&self, clerk: &Clerk, now: Now) -> bool {
-        let (last, members) = (clerk.ledger.roster(), &clerk.ledger.record().members);
-        let listed: Vec<_> = match last.cascades.is_empty() {
-            true => members.iter().filter(|one| !one.is_expelled()).map(|one| one.id).collect(),
-            false => last.relays().map(|(id, _)| id).collect(),
-        };
+    /// Whether anybody who holds a later directory has had time to show it. Live relays are no sign
+    /// that nobody does, since they may have been put back with the seats.
+    ///
+    /// Only a genesis that was made in one process, as a demo's is, lists relays. It begins once all are there.
+    pub fn has_listened(&self, clerk: &Clerk) -> bool {
+        let founders = clerk.ledger.network().relays.len();
         let patience = clerk.params().rounds(LISTENING_ROUNDS);
-        2 * listed.iter().filter(|id| self.live.contains(id)).count() > listed.len()
-            || self.watched_since.is_some_and(|since| now.steady - since >= patience)
+        clerk.ledger.epoch() == Epoch(0) && founders > 0 && self.live.len() == founders
+            || self.watched.is_some_and(|(watched, _)| watched >= patience)
     }
 
     pub fn live(&self) -> usize {
