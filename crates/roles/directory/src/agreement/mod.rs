@@ -49,6 +49,8 @@ pub(crate) struct Agreement {
     unsynced: Vec<Signed<Vote>>,
     /// Whether the disk shows that this authority has begun on this epoch.
     on_disk: bool,
+    /// A view that the disk shows it to have reached, while it may not vote.
+    kept_view: u32,
     /// Since when it has held a quorum of fresh reports.
     quorum_since: Option<Awake>,
     /// Whether it has ever seen a quorum of reports, one by one or as a basis.
@@ -70,6 +72,7 @@ impl Agreement {
             engine: None,
             unsynced: Vec::new(),
             on_disk: false,
+            kept_view: 0,
             quorum_since: None,
             had_quorum: false,
         }
@@ -104,11 +107,37 @@ impl Agreement {
         }
         let mut ballot = self.ballot(ledger, me);
         ballot.votes.splice(..0, self.unsynced.iter().cloned());
+        self.save(ballot, disk)?;
+        self.tally.take(ledger, self.unsynced.clone());
+        Ok(std::mem::take(&mut self.unsynced))
+    }
+
+    /// The latest view that it is in, and that the same votes would put it in after a restart.
+    fn sure_view(&self) -> u32 {
+        self.view().min(self.tally.view())
+    }
+
+    pub fn has_unkept_view(&self) -> bool {
+        self.sure_view() > self.kept_view
+    }
+
+    /// Makes durable the others' votes that have led to its view, and none that it still holds back.
+    pub fn keep_view(
+        &mut self,
+        ledger: &Ledger,
+        me: u8,
+        disk: &mut dyn Disk,
+    ) -> Result<(), store::Error> {
+        self.save(self.ballot(ledger, me), disk)?;
+        self.kept_view = self.sure_view();
+        Ok(())
+    }
+
+    fn save(&mut self, ballot: Ballot, disk: &mut dyn Disk) -> Result<(), store::Error> {
         let lock = ballot.lock.and_then(|lock| self.basis(&lock));
         snapshot::save(disk, VOTES_FILE, VERSION, &(ballot, lock))?;
         self.on_disk = true;
-        self.tally.take(ledger, self.unsynced.clone());
-        Ok(std::mem::take(&mut self.unsynced))
+        Ok(())
     }
 
     pub fn is_on_disk(&self) -> bool {
@@ -150,6 +179,16 @@ impl Agreement {
             seed_part: self.seal.own_part,
             signature: self.seal.own_signature,
         }
+    }
+
+    /// All that it may say while it may not vote. Peers that restart wait to hear which views it has left.
+    pub fn onlookers_ballot(&self, ledger: &Ledger) -> Ballot {
+        let blank = Ballot { epoch: ledger.next_epoch(), ..Ballot::default() };
+        if self.kept_view == 0 {
+            return blank;
+        }
+        let lock = self.lock().and_then(|lock| lock.basis);
+        Ballot { view: self.kept_view, lock, votes: self.tally.signed(), ..blank }
     }
 
     pub fn take_ballot(&mut self, ledger: &Ledger, seat: u8, ballot: Ballot) {

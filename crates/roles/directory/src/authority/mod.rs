@@ -19,7 +19,7 @@ use lanternwire_store as store;
 
 use crate::agreement::{Agreement, Recovery, Stage};
 use crate::clerk::{Clerk, tick};
-use crate::talk::{Ballot, Hello, Talk};
+use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Ledger};
 use pledge::Pledge;
 use reporting::{Holdup, Reporting, report_round};
@@ -151,7 +151,7 @@ impl Authority {
         self.recovery.stage == Stage::Done
     }
 
-    /// Whether it must keep its votes and its view to itself for now. It asks its witness if need be.
+    /// Whether it must keep its votes to itself for now. It asks its witness if need be.
     fn is_held_back(&mut self) -> bool {
         let epoch = self.ledger().next_epoch();
         if self.waits_for_the_draw() {
@@ -266,7 +266,7 @@ impl Authority {
         let begun = self.pledge.begun(ledger.epoch());
         for to in std::mem::take(&mut self.to_greet) {
             let ballot = (speaks && ledger.seat_of(to).is_some()).then(|| match is_held_back {
-                true => Ballot { epoch: ledger.next_epoch(), ..Ballot::default() },
+                true => self.agreement.onlookers_ballot(ledger),
                 false => self.agreement.ballot(ledger, self.keys.seat()),
             });
             let begun = (to == self.own_witness()).then_some(begun);

@@ -3,8 +3,8 @@
 //! A disk can be put back, and a running process's memory can't. So a witness that has outlived an
 //! authority can tell the next one that it has no vote to forget. See `journal/vote-recovery.md`.
 //!
-//! Invariant: an authority sends no vote or view for an epoch while its witness could still say that it
-//! has not begun on it.
+//! Invariant: while its witness could still say that it has not begun on an epoch, an authority sends no
+//! vote for that, and no view that its disk doesn't hold.
 
 use lanternwire_protocol::Epoch;
 

@@ -38,6 +38,9 @@ impl Authority {
         if self.agreement.has_unsynced() && self.sync(io) {
             wait = Duration::ZERO;
         }
+        if self.agreement.has_unkept_view() && self.is_held_back() {
+            self.keep_view(io);
+        }
         let seal = &self.agreement.seal;
         if sealed != (seal.own_part, seal.own_signature) || view != self.agreement.view() {
             self.greet_all();
@@ -120,6 +123,15 @@ impl Authority {
             self.greet_all();
         }
         true
+    }
+
+    /// Its witness may say that it has not begun, so only its disk can keep it from a view that it has left.
+    fn keep_view(&mut self, io: &mut Io) {
+        self.clerk.archive.flush(io.disk);
+        if !self.clerk.archive.is_behind() {
+            let kept = self.agreement.keep_view(&self.clerk.ledger, self.keys.seat(), io.disk);
+            self.disk_trouble = kept.err().map(|error| error.to_string());
+        }
     }
 
     fn tell_all(&self, talk: &Talk, io: &mut Io) {

@@ -289,6 +289,45 @@ fn three_of_four_go_on_when_an_authority_restarts_during_an_agreement() {
     put_back_during_an_agreement(true).next_within(3);
 }
 
+/// Seat 3 has lost its witness, and so can't vote. The authority of seat 0 loses its disk in mid-agreement.
+fn wiped_beside_an_authority_without_its_witness(has_room: bool) -> Rig {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    rig.world.crash(rig.witnesses[3].0);
+    rig.world.disk(rig.authorities[3]).set_full(!has_room);
+    rig.world.watch(|one| if has_precommits(one.bytes) { Fate::Lose } else { Fate::Pass });
+    rig.run_to_reports(Duration::ZERO);
+    rig.run(ROUND);
+    rig.world.crash(rig.authorities[0].0);
+    *rig.world.disk(rig.authorities[0]) = MemoryDisk::new();
+    rig.world.start(rig.authorities[0].0).unwrap();
+    rig.world.watch(|_| Fate::Pass);
+    rig
+}
+
+#[test]
+fn an_authority_that_has_lost_its_witness_keeps_no_restarted_peer_out() {
+    let mut rig = wiped_beside_an_authority_without_its_witness(true);
+    let signers = rig.next_within(3).certified.signatures.clone();
+    assert!(signers.iter().all(|(seat, _)| *seat != 3));
+}
+
+#[test]
+fn an_authority_without_its_witness_tells_only_a_view_that_a_restart_would_not_undo() {
+    let mut rig = wiped_beside_an_authority_without_its_witness(false);
+    rig.run(EPOCH * 2);
+    assert!(rig.status(0)["state"].as_str().unwrap().contains("sits out"));
+    let (view, onlooker) = (rig.status(3)["view"].clone(), rig.authorities[3].0);
+    rig.world.partition([onlooker]);
+    rig.world.disk(onlooker).set_full(false);
+    rig.run(ROUND);
+    rig.world.crash(onlooker);
+    rig.world.start(onlooker).unwrap();
+    assert!(view != 0 && rig.status(3)["view"] == view);
+    rig.world.heal();
+    rig.next_within(3);
+}
+
 #[test]
 fn a_stand_in_for_a_lost_seat_frees_one_that_rebooted_even_during_an_agreement() {
     for is_agreeing in [false, true] {
