@@ -83,9 +83,9 @@ impl Args {
         while audited.ledger.epoch() < source.last() {
             let rest = audited.ledger.next_epoch().0..=source.last().0;
             let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
-            let documents =
-                in_parallel(&epochs, |epoch| source.read(&network, *epoch).map(Arc::new));
-            let (passed, outcome) = check(&audited.ledger, &beacon, documents, source);
+            let documents = in_parallel(&epochs, |epoch| source.read(&network, *epoch));
+            let documents = documents.into_iter().collect::<Result<_>>()?;
+            let (passed, outcome) = check(&audited.ledger, &beacon, documents);
             for (document, convictions) in passed {
                 copy.iter_mut().try_for_each(|copy| keep(copy, &document))?;
                 audited
@@ -129,33 +129,34 @@ fn keep(copy: &mut dyn Disk, document: &Document) -> Result<()> {
     )
 }
 
+/// What one place had for an epoch. Each document may come from another witness.
+struct Read {
+    place: String,
+    document: Result<Document>,
+}
+
 type Passed = (Arc<Document>, Vec<Conviction>);
 
 /// Follows the certificates in order, then rebuilds the documents side by side. A failed rebuild
 /// is reported ahead of a failed certificate, because it says what was changed. It gives those
 /// before the first failure.
-fn check(
-    ledger: &Ledger,
-    beacon: &Beacon,
-    documents: Vec<Result<Arc<Document>>>,
-    source: &Source,
-) -> (Vec<Passed>, Result<()>) {
-    let fails = |epoch: Epoch| format!("the document of epoch {epoch} {} FAILS", source.place());
+fn check(ledger: &Ledger, beacon: &Beacon, documents: Vec<Read>) -> (Vec<Passed>, Result<()>) {
+    let fails = |epoch: Epoch, place: &str| format!("the document of epoch {epoch} {place} FAILS");
     let (mut head, mut steps, mut broken) = (ledger.clone(), Vec::new(), Ok(()));
-    for document in documents {
+    for Read { place, document } in documents {
         let epoch = head.next_epoch();
-        broken = document.and_then(|document| {
-            steps.push((head.clone(), document.clone()));
+        broken = document.map(Arc::new).and_then(|document| {
+            steps.push((head.clone(), document.clone(), place.clone()));
             Ok(head.append(document)?)
         });
         if broken.is_err() {
-            broken = broken.with_context(|| fails(epoch));
+            broken = broken.with_context(|| fails(epoch, &place));
             break;
         }
     }
-    let rebuilt = in_parallel(&steps, |(before, document)| {
+    let rebuilt = in_parallel(&steps, |(before, document, place)| {
         let convictions =
-            audit(before, beacon, document).with_context(|| fails(before.next_epoch()))?;
+            audit(before, beacon, document).with_context(|| fails(before.next_epoch(), place))?;
         Ok((document.clone(), convictions))
     });
     let mut passed = Vec::new();
@@ -185,20 +186,19 @@ impl Source {
         }
     }
 
-    fn place(&self) -> String {
-        match self {
-            Self::Witnesses(witnesses) => format!("at {}", witnesses.favourite()),
-            Self::Folder(path, _) => format!("in {}", path.display()),
-        }
+    fn read(&self, network: &Network, epoch: Epoch) -> Result<Read> {
+        Ok(match self {
+            Self::Witnesses(witnesses) => {
+                let (from, document) = witnesses.document_from(network, epoch, |_, it| Ok(it))?;
+                Read { place: format!("at {from}"), document }
+            }
+            Self::Folder(path, _) => {
+                Read { place: format!("in {}", path.display()), document: Self::load(path, epoch) }
+            }
+        })
     }
 
-    fn read(&self, network: &Network, epoch: Epoch) -> Result<Document> {
-        let folder = match self {
-            Self::Witnesses(witnesses) => {
-                return witnesses.document(network, epoch, |_, it| Ok(it));
-            }
-            Self::Folder(folder, _) => folder,
-        };
+    fn load(folder: &Path, epoch: Epoch) -> Result<Document> {
         // A running server holds its folder's lock, so the file is read through memory.
         let (name, mut disk) = (Archive::file_name(epoch), MemoryDisk::new());
         ensure!(folder.join(&name).exists(), "it is missing from the archive");
@@ -252,5 +252,93 @@ fn deed(conviction: &Conviction) -> &'static str {
         Lie::Omission => "left out a packet that it had signed for",
         Lie::Garbling => "altered an answer",
         Lie::Fork => "signed two different statements",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use lanternwire_machine::{Input, Io, Machine};
+    use lanternwire_node::{Node, Options, Running};
+    use lanternwire_protocol::wire::{Decline, Request, Response};
+    use lanternwire_protocol::{SignedGenesis, codec};
+
+    use super::*;
+
+    const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/archives/1");
+
+    /// Has these documents, but of the last only the directory. With none, it is busy.
+    struct Witness(Vec<Document>);
+
+    impl Machine for Witness {
+        fn handle(&mut self, input: Input, io: &mut Io) {
+            let Input::Request { request, bytes, .. } = input else { return };
+            let response = match codec::decode(&bytes).unwrap() {
+                Request::Document(epoch) => {
+                    (self.0.iter().rev().skip(1).find(|one| one.epoch() == epoch))
+                        .map(|one| Response::Document(codec::encode(one)))
+                }
+                _ => self.0.last().map(|one| Response::Directory(one.certified.clone().into())),
+            };
+            let why = if self.0.is_empty() { Decline::Busy } else { Decline::Unknown };
+            let missing = Response::Declined(why, Default::default());
+            io.finish(request, codec::encode(&response.unwrap_or(missing)));
+        }
+
+        fn poll(&mut self, _: &mut Io) -> Duration {
+            Duration::from_secs(1)
+        }
+
+        fn status(&self) -> serde_json::Value {
+            serde_json::Value::Null
+        }
+    }
+
+    fn network() -> Network {
+        let genesis = std::fs::read(format!("{ARCHIVE}/genesis.bin")).unwrap();
+        codec::decode::<SignedGenesis>(&genesis).unwrap().verify().unwrap()
+    }
+
+    fn document(epoch: u64) -> Document {
+        let (name, mut disk) = (Archive::file_name(Epoch(epoch)), MemoryDisk::new());
+        disk.write(&name, 0, &std::fs::read(format!("{ARCHIVE}/{name}")).unwrap()).unwrap();
+        Archive::load(&mut disk, Epoch(epoch)).unwrap().unwrap()
+    }
+
+    fn witness(documents: Vec<Document>) -> (Address, Running<Witness>) {
+        let options = Options { public: "127.0.0.1:0".parse().ok(), ..Options::new(&network()) };
+        let open = |_: &mut Io| Ok::<_, Infallible>(Witness(documents));
+        let running = Node::spawn(options, MemoryDisk::new(), open).unwrap();
+        (running.listening.public.unwrap().to_string().parse().unwrap(), running)
+    }
+
+    /// Why an audit fails that asks `first` first, and goes as far as `second` has a directory.
+    fn failure(first: &Address, second: &Address) -> String {
+        let mut witnesses = Witnesses::only(&network(), second.clone()).unwrap();
+        witnesses.addresses.insert(0, first.clone());
+        let args = <Args as clap::Args>::augment_args(clap::Command::new("audit"));
+        let args = args.get_matches_from(["audit", "--genesis", "unread"]);
+        let args: Args = clap::FromArgMatches::from_arg_matches(&args).unwrap();
+        let mut audited =
+            Audited { ledger: Ledger::founding(&network()), expulsions: Vec::new(), released: 0 };
+        format!("{:#}", args.audit(&Source::Witnesses(witnesses), &mut audited).unwrap_err())
+    }
+
+    #[test]
+    fn a_false_document_is_laid_to_the_witness_that_gave_it_and_not_to_the_last_to_give_one() {
+        let mut forged = document(1);
+        forged.certified.directory.starts.0 += 1;
+        let (liar, honest) =
+            (witness(vec![forged, document(2)]), witness((2..=4).map(document).collect()));
+        let said = failure(&liar.0, &honest.0);
+        assert!(said.contains(&format!("epoch 1 at {} FAILS: it is not what", liar.0)), "{said}");
+    }
+
+    #[test]
+    fn a_missing_document_is_laid_to_a_witness_that_said_so() {
+        let (busy, lacking) = (witness(Vec::new()), witness(vec![document(1)]));
+        let said = failure(&busy.0, &lacking.0);
+        assert!(said.contains(&format!("epoch 1 at {} FAILS: it is missing", lacking.0)), "{said}");
     }
 }

@@ -82,14 +82,14 @@ impl Canvass {
 }
 
 /// The first answer that `read` accepts, and who gave it. They are asked in turn, and a slow one gets a
-/// rival, as at a phone. If none is accepted, the error is the first refusal.
+/// rival, as at a phone. If none is accepted, it is the first refusal, or else one that was busy or silent.
 pub fn first<T: Send + 'static>(
     network: &Network,
     all: &[Address],
     request: &Request,
     patience: Duration,
     read: impl Fn(Response) -> Result<T> + Clone + Send + 'static,
-) -> Result<(Address, T)> {
+) -> Result<(Address, Result<T>)> {
     let (mut left, mut refusal) = (all.to_vec(), None);
     for _ in 0..TRIES {
         let (sender, answers) = mpsc::channel();
@@ -100,17 +100,17 @@ pub fn first<T: Send + 'static>(
         let _running = Node::spawn(Options::new(network), MemoryDisk::new(), open)?;
         for (at, answer) in answers {
             match answer {
-                Some(Ok(answer)) => return Ok((at, answer)),
-                Some(Err(why)) => _ = refusal.get_or_insert(why),
+                Some(Ok(answer)) => return Ok((at, Ok(answer))),
+                Some(refused) => _ = refusal.get_or_insert((at, refused)),
                 None => left.push(at),
             }
         }
         if left.is_empty() {
-            return Err(refusal.unwrap_or_else(|| anyhow!(SILENT)));
+            return Ok(refusal.unwrap_or_else(|| (all[0].clone(), Err(anyhow!(SILENT)))));
         }
         std::thread::sleep(PAUSE);
     }
-    Err(refusal.unwrap_or_else(|| anyhow!(BUSY)))
+    Ok(refusal.unwrap_or_else(|| (left[0].clone(), Err(anyhow!(BUSY)))))
 }
 
 /// Runs one errand.
@@ -230,7 +230,8 @@ mod tests {
     fn a_witness_that_trickles_is_overtaken_by_the_next() {
         let mut rig = Rig::new();
         let all = [rig.trickler(), rig.honest()];
-        assert_eq!(first(&rig.network, &all, &REQUEST, PATIENCE, Ok).unwrap().0, all[1]);
+        let (from, answer) = first(&rig.network, &all, &REQUEST, PATIENCE, Ok).unwrap();
+        assert!(from == all[1] && answer.is_ok());
     }
 
     #[test]
@@ -255,8 +256,9 @@ mod tests {
             rig.witness(vec![declined(Decline::Busy), Response::Done], None),
         ];
         let read = |response| matches!(response, Response::Done).then_some(()).context("missing");
-        assert_eq!(first(&rig.network, &all, &REQUEST, PATIENCE, read).unwrap().0, all[1]);
-        let refusal = first(&rig.network, &all[..1], &REQUEST, PATIENCE, read).unwrap_err();
-        assert_eq!(refusal.to_string(), "missing");
+        let (from, answer) = first(&rig.network, &all, &REQUEST, PATIENCE, read).unwrap();
+        assert!(from == all[1] && answer.is_ok());
+        let refusal = first(&rig.network, &all[..1], &REQUEST, PATIENCE, read).unwrap().1;
+        assert_eq!(refusal.unwrap_err().to_string(), "missing");
     }
 }

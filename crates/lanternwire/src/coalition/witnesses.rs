@@ -61,11 +61,6 @@ impl Witnesses {
         Ok(Self { addresses: vec![address], newest, favourite: 0.into() })
     }
 
-    /// The one that is asked first for a document.
-    pub fn favourite(&self) -> &Address {
-        &self.addresses[self.favourite.load(Ordering::Relaxed)]
-    }
-
     /// What `check` makes of an epoch's document, from the first witness whose document it accepts.
     pub fn document<T: Send + 'static>(
         &self,
@@ -73,6 +68,16 @@ impl Witnesses {
         epoch: Epoch,
         check: impl Fn(&Network, Document) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
+        self.document_from(network, epoch, check)?.1
+    }
+
+    /// The same, with the witness that gave it, or that the error speaks of.
+    pub fn document_from<T: Send + 'static>(
+        &self,
+        network: &Network,
+        epoch: Epoch,
+        check: impl Fn(&Network, Document) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<(Address, Result<T>)> {
         let mut in_turn = self.addresses.clone();
         in_turn.rotate_left(self.favourite.load(Ordering::Relaxed));
         let own = Arc::new(network.clone());
@@ -84,9 +89,11 @@ impl Witnesses {
         };
         let (from, checked) =
             asking::first(network, &in_turn, &Request::Document(epoch), TIMEOUT, read)?;
-        let from = self.addresses.iter().position(|one| *one == from);
-        self.favourite.store(from.expect("only these were asked"), Ordering::Relaxed);
-        Ok(checked)
+        if checked.is_ok() {
+            let at = self.addresses.iter().position(|one| *one == from);
+            self.favourite.store(at.expect("only these were asked"), Ordering::Relaxed);
+        }
+        Ok((from, checked))
     }
 
     /// The newest document. It is enough to judge a change by.
