@@ -8,4 +8,6 @@
 
 **Why not more.** Servers that have just started can't be told from ones that have voted and been put back, by the proof in `../vote-recovery.md`. Ones that have heard from all their peers could vote safely.
 But any later start in that epoch could then have voted, so a rekey with one seat down would stop agreement until that seat returned, where now it only waits for the draw.
-Having the peers remember that the new keys have run might give both, and was not built.
+
+Having the peers remember that the new keys have run doesn't give both. With no seat to spare, the new keys can tell only *q* − 1 peers before they vote, and ask only *q* − 1 after a start.
+Two such sets may share as few as 2*q* − *n* − 1, which is one of four seats and two of nine: just the liars. They would deny it, and the keys would vote again. So it was not built.

@@ -7,6 +7,7 @@ offered themselves for the lost epoch, kept it from looking. Its own witness mig
 
 **Fix.** A server sends its directory to witnesses that are behind, unless enough are level to include an honest one. A witness passes it to its authority, which then agrees on nothing.
 After a start, an authority gives them eight rounds before it votes, and looks in public meanwhile, unless over half of the listed relays are offering themselves for its next epoch.
+That exception [was a mistake](restored-relays-cut-the-listening-short.md), and has gone.
 
 **Why it is safe.** Each part only takes votes away, so no fork is new. That could have given a liar a stall: show a certificate, keep its document back, and the
 seats that hear of it never sign. So a seat that holds the draft takes the certificate's signatures. Every quorum has an honest seat that signed it.

@@ -20,7 +20,6 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | 13002189 | A hop sent four batches at once, two of them again for a hostile exit. Its connection to the hop before then stood still for a round, with receipts in it, and that sound link was named. We take it for loss on a full line. No test shows it without luck |
 | 13004051, 13004328, 13004657, 13005078, 13005137, 13005163, 13005327, 13005329, 13006041, 13006071, 13006391 | One seat of four is silent, and others restart or lose a disk. We went by their faults, and traced none |
 | 16002358 | An entry [kept its lists](cheats-that-leave-no-proof.md), and the second hop was down |
-| 16005034 | Three seats of four restart in turn. The fourth is hostile, and has named a witness that doesn't run, so they all sit out to the end of the run |
 | 16005805 | Two witnesses of four keep restarting, so relays plead again and again [against false disputes](false-dispute-after-a-setback.md) |
 | 16004908 | So many relays kept draining that five never offered themselves for over three rounds running, and the old epoch went on. The checker counts a draining relay as ready to serve |
 | 16001340, 16002846, 16004043 | As 9601794 |
