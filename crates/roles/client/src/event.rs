@@ -69,7 +69,7 @@ pub enum Event {
     },
     /// No door has given a packet's answer, but the entry's checked return lists its slice as failed.
     /// It may be told twice. The try goes on as any other, or that would show its mailbox.
-    SliceFailed(Arc<Sent>),
+    SliceFailed(Slot, Arc<Sent>),
     /// An accepted try is over, in round `at`.
     Ended {
         slot: Slot,

@@ -158,7 +158,7 @@ impl Inquiries {
                 checks.verdict(batch, verdict.clone(), roster).as_deref()
             && both.1.body.failed.contains(&sent.mailbox)
         {
-            events.push(Event::SliceFailed(sent.clone()));
+            events.push(Event::SliceFailed(slot, sent.clone()));
         }
         match (need, response) {
             (Need::Verdict(slot), Some(Response::Verdict(verdict))) => {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_client::{Event, Hurried, MessageId, State, ThreadId};
+use lanternwire_client::{Ending, Event, Hurried, MessageId, Slot, State, ThreadId};
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::packet::Sent;
@@ -100,10 +100,10 @@ impl Handset {
                 news.packets.insert(self.carrying.get(&slot)?.thread, sent);
             }
             Event::Ended { slot, sent, ending, .. } => {
-                let id = self.carrying.get(&slot)?;
-                let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
-                let why = trace::hindrance(&self.network, roster, &ending)?;
-                news.hindrances.insert((id.thread, id.number), why);
+                news.hindrances.extend([self.end_try(slot, &sent, &ending)?]);
+            }
+            Event::SliceFailed(slot, sent) => {
+                news.hindrances.extend([self.end_try(slot, &sent, &Ending::SliceFailed)?]);
             }
             _ => return None,
         }
@@ -112,6 +112,23 @@ impl Handset {
             None => self.enter(news),
         }
         Some(())
+    }
+
+    /// Why a slot's message is held up. The first word counts: the whole batch's verdict, which
+    /// follows the news of a failed slice, says less.
+    fn end_try(
+        &mut self,
+        slot: Slot,
+        sent: &Sent,
+        ending: &Ending,
+    ) -> Option<((ThreadId, u32), String)> {
+        let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
+        let why = trace::hindrance(&self.network, roster, ending)?;
+        let id = self.carrying.get(&slot).copied()?;
+        if matches!(ending, Ending::SliceFailed) {
+            self.carrying.remove(&slot);
+        }
+        Some(((id.thread, id.number), why))
     }
 
     /// Enters in an open history what was gathered while it was locked.

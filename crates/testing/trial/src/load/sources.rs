@@ -256,7 +256,7 @@ impl Sources {
             Event::Accepted { sent, .. } => {
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
-            Event::SliceFailed(sent) => {
+            Event::SliceFailed(_, sent) => {
                 if self.ended_early.insert(sent.digest(0)) {
                     self.account_for(sent, &Ending::SliceFailed, self.round(io), record, io);
                 }

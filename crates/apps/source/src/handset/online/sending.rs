@@ -527,3 +527,17 @@ fn news_from_before_an_unlock_does_not_confirm_a_sealing_that_was_made_after_it(
     rig.start();
     rig.until(40, "it arrives", |rig| rig.tips() == ["locked"]);
 }
+
+#[test]
+fn a_tip_whose_answer_no_door_gives_is_still_said_to_wait_for_its_mailbox() {
+    let mut rig = Rig::new(params());
+    rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
+    rig.lose_answers();
+    rig.send("for a mailbox that is down");
+    let why = |rig: &Rig| rig.phone().threads().unwrap()[0].messages[0].hindrance.clone();
+    rig.until(30, "a reason is given", |rig| why(rig).is_some());
+    for _ in 0..40 {
+        assert_eq!(why(&rig).unwrap(), "The newsroom's mailbox did not answer.");
+        rig.run(1);
+    }
+}
