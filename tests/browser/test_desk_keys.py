@@ -168,6 +168,22 @@ def test_keys_stay_in_their_box_though_another_is_clicked_before_the_page_comes(
     assert [editor.input_value(box) for box in (NOTES, REPLY)] == ["Doubtful. Liar?", "Thanks"]
 
 
+def test_a_click_on_send_before_the_page_comes_puts_no_note_into_an_empty_reply(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    open_thread(editor, newsroom.spare_tip()).fill(NOTES, "Checked.")
+    settle(editor)
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Control+Enter")
+        editor.keyboard.type(" Our other source.")
+        editor.keyboard.press("Escape")
+        editor.keyboard.type("rThanks")
+        editor.click("#send")
+    expect(editor.get_by_role("alert")).to_contain_text("page changed")
+    boxes = [editor.input_value(box) for box in (NOTES, REPLY)]
+    assert boxes == ["Checked. Our other source.", "Thanks"]
+
+
 def test_keys_stay_in_their_thread_though_another_is_opened_before_the_page_comes(
     editor: Page, newsroom: Newsroom
 ) -> None:

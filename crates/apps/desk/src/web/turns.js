@@ -189,6 +189,14 @@ const turns = (() => {
     useLater(control, (again) => (again.focus(), again.click()));
   });
 
+  // The browser would judge a form that still lacks the held keys, and move the focus out of turn.
+  document.addEventListener("click", (event) => {
+    const button = event.target.closest("button");
+    if (!turning || button?.type !== "submit" || button.formNoValidate || !button.form?.matches(":invalid")) return;
+    event.preventDefault();
+    pressLater(button);
+  });
+
   // The second half of a double click must not land on whatever the first has brought under it.
   let firstClick = null;
   const isNear = ({ x, y }) => firstClick && Math.hypot(x - firstClick.x, y - firstClick.y) <= DOUBLE_PX;
