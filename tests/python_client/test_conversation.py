@@ -98,8 +98,10 @@ def test_mistakes_are_named(demo, client, tmp_path):
         return client("send", tmp_path / "thread", "--to", newsroom, text=text, fails=True)
 
     assert demo["newsroom"] in refusal("The Nonesuch", b"a tip")
-    assert "not UTF-8" in refusal(demo["newsroom"], "a tip".encode("utf-16"))
-    assert "blank" in refusal(demo["newsroom"], b" \n")
+    for encoding in ("utf-16", "utf-16-le"):
+        assert "not UTF-8" in refusal(demo["newsroom"], "a tip".encode(encoding))
+    for blank in (" \n", "\u200b\n"):
+        assert "blank" in refusal(demo["newsroom"], blank.encode())
     assert "65537 bytes" in refusal(demo["newsroom"], b"x" * 65537)
     assert "does not hold" in client("verify", demo["genesis"], fails=True)
     assert "not a conversation" in client("read", demo["genesis"], fails=True)

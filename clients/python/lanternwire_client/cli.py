@@ -6,6 +6,7 @@ import fcntl
 import json
 import os
 import sys
+import unicodedata
 import tempfile
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
@@ -61,7 +62,10 @@ async def send(network: Network, arguments: Namespace) -> object:
         text = sys.stdin.buffer.read().decode("utf-8-sig")
     except UnicodeDecodeError:
         raise Invalid("the text is not UTF-8; save it again as that") from None
-    require(not text.isspace(), "the text is blank; write something first")
+    # UTF-16 with no byte order mark decodes, with a NUL beside each ASCII letter.
+    require("\0" not in text, "the text is not UTF-8; save it again as that")
+    shows = any(not c.isspace() and unicodedata.category(c) not in ("Cc", "Cf") for c in text)
+    require(shows, "the text is blank; write something first")
     await network.refresh()
     mailbox = find_mailbox(network, arguments.to)
     # The key and the tip's number must be safe before any packet leaves.
