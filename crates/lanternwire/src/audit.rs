@@ -54,7 +54,11 @@ struct Audited {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let network = self.genesis.read()?;
+        let network = self.genesis.read().inspect_err(|error| {
+            if self.json {
+                println!("{}", json!({ "holds": false, "error": format!("{error:#}") }));
+            }
+        })?;
         let mut audited =
             Audited { ledger: Ledger::founding(&network), expulsions: Vec::new(), released: 0 };
         let outcome = self.source(&network).and_then(|source| self.audit(&source, &mut audited));

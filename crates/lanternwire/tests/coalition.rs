@@ -398,3 +398,12 @@ fn a_charter_with_a_blank_name_or_a_start_in_other_units_is_refused_at_every_ste
         }
     }
 }
+
+#[test]
+fn an_audit_with_no_genesis_still_prints_its_json() {
+    let folder = tempfile::tempdir().unwrap();
+    let output = run(folder.path(), "audit --json --genesis missing.bin");
+    let said: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &said["holds"]), (Some(1), &false.into()));
+    assert!(said["error"].as_str().unwrap().contains("missing.bin"), "{said}");
+}
