@@ -6,8 +6,8 @@ import fcntl
 import json
 import os
 import sys
-import unicodedata
 import tempfile
+import unicodedata
 from argparse import ArgumentParser, Namespace
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
