@@ -84,7 +84,7 @@ A rule can get out only by making step 1 leave a mark that A will find, or by fo
 One case is outside the proof: an authority that restarts alone during an agreement, while its witness lives. The witness could remember a digest of each sync,
 and so vouch for the disk. That takes a round trip before every vote and view, and stops an authority whose witness fails in mid-agreement. It is not built.
 
-The tests of seeds excuse exactly the claim's faults, and only for that epoch. With nine seats *s* must be three, which liars alone can't supply.
+The tests of seeds excuse only the claim's faults: both servers stopped since the seat was last whole, and it then sat out until the liars spoke. It counts as down for that time, and for that epoch's deadline alone. With nine seats *s* must be three, which liars alone can't supply.
 
 ## For what
 

@@ -18,12 +18,11 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | Seed | Known issue |
 | --- | --- |
 | 13002189 | A hop sent four batches at once, two of them again for a hostile exit. Its connection to the hop before then stood still for a round, with receipts in it, and that sound link was named. We take it for loss on a full line. No test shows it without luck |
-| 13004051, 13004328, 13004657, 13005078, 13005137, 13005163, 13005327, 13005329, 13006041, 13006071, 13006391 | One seat of four is silent, and others restart or lose a disk. We went by their faults, and traced none |
 | 16002358 | An entry [kept its lists](cheats-that-leave-no-proof.md), and the second hop was down |
 | 16005805 | Two witnesses of four keep restarting, so relays plead again and again [against false disputes](false-dispute-after-a-setback.md) |
-| 16004908 | So many relays kept draining that five never offered themselves for over three rounds running, and the old epoch went on. The checker counts a draining relay as ready to serve |
+| 16004908 | No fault of the product's: so many relays kept draining that for ten rounds hardly five offered themselves. The next epoch was agreed seven rounds after five stayed. The checker counts a draining relay as ready to serve |
 | 16001340, 16002846, 16004043 | As 9601794 |
-| 21008372 | No fault of the product's: a dropper harmed one packet, and no honest sender missed one. We take it for a hostile client's, which the checker can't tell from an honest one |
+| 21008372 | No fault of the product's: a dropper harmed one packet, whose digest shows that a hostile client sent it. Nobody honest missed it, and the checker can't tell it from an honest one |
 | 13004057 | [Garbled answers went to a dead relay](cheats-that-leave-no-proof.md) |
 
 Seeds 12000913, 12001169 and 12001649 ended in `TooLate` at the second hop. In each the authorities' disks failed or they restarted, and the refusal came seven rounds or more after the start of the next epoch.

@@ -99,16 +99,9 @@ class Audit:
             while fault["role"] in (role, "any") and at < scenario["duration_s"]:
                 # A process takes two rounds to join.
                 began, over = zero + at / round_s, zero + at / round_s + rounds + 2
-                if kind in LOST_DISKS:
-                    over = self.keys_renewed(over)
                 if began <= last and first <= over:
                     yield fault | {"began": began, "rounds": rounds}
                 at += fault.get("every_s", inf)
-
-    def keys_renewed(self, round_: float) -> float:
-        """When the last epoch ends whose mix key was on a disk in that round. It holds two."""
-        starts = sorted(head.certified.directory.starts for head in self.epochs.values())
-        return float([*(one for one in starts if one > round_), inf, inf][1])
 
     def faults_of(self, part: Json, role: str, first: float, last: float) -> list[Json]:
         return [one for one in self.faults(role, first, last) if one["kind"] in part["faults"]]
@@ -291,7 +284,7 @@ class Audit:
             directory, expelled = head.certified.directory, standing(head, "Expelled")
             suspended = standing(head, "Suspended")
             placed = {relay.id for cascade in directory.cascades for relay in cascade}
-            for relay in (member.id for member in head.members):
+            for relay in sorted({member.id for member in head.members} | placed | {*self.lies}):
                 part, lied = self.part(relay), self.lies.get(relay, inf)
                 case, span = f"{part['name']} in epoch {epoch}", self.answerable(relay, epoch)
                 if relay in expelled and not part["behaviour"]:

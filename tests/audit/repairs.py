@@ -47,7 +47,8 @@ def faults_of(head: Value, last: Value, draw: Value) -> list[str]:
     working = sum(positions.keys() >= {*cascade} for cascade in cascades_of(last))
     is_drawn = {*map(frozenset, cascades)} <= {*map(frozenset, drawn)}
     left = RATION - (0 if begins_a_stint(head, last, draw) else last.rebuilt)
-    goes_back = is_drawn and len(cascades) > working + left
+    paid = sum(bool(standing(head, "Expelled") & {*cascade}) for cascade in cascades_of(last))
+    goes_back = is_drawn and len(cascades) > working + paid + left
     kept = drawn if goes_back or is_reset(head, last, draw) else cascades_of(last)
     whole = [cascade for cascade in kept if positions.keys() >= {*cascade}]
     # Only the relays of a cascade with a cut within it, before or after, may change their order.

@@ -237,6 +237,15 @@ def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
         assert bool(audit.broken["sound link named"]) == is_found
 
 
+@pytest.mark.parametrize("kind", ["restart", "wipe_disk", "old_disk"])
+def test_a_lost_disk_excuses_no_more_than_a_restart_does(run: Run, kind: str) -> None:
+    audit = faultless(run)
+    afflict_every_relay(audit.run, kind=kind, at_s=0)
+    fate = Fate("notice", tuple(audit.batch_of(answered(run)).relays[-2:]))
+    zero = int(run.network.rounds_at(run.zero))
+    assert [audit.is_fair(fate, zero + later) for later in (2, 4)] == [True, False]
+
+
 @pytest.mark.parametrize(
     ("hop", "does", "rounds", "is_late"),
     [

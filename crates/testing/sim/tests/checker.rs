@@ -4,11 +4,11 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lanternwire_protocol::{Digest, Epoch, NodeId, Verdict};
+use lanternwire_protocol::{Digest, Epoch, Hop, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    Cast, Charge, ChargeKind, Cheat, Document, FaultKind, MessageId, Node, Plan, Record, Report,
-    Role, Run, Showing, Slots, millis,
+    BatchKey, Cast, Charge, ChargeKind, Cheat, Document, FaultKind, MessageId, Node, Plan, Record,
+    Report, Role, Run, Showing, Slots, millis,
 };
 
 const SCENARIO: &str = r#"
@@ -374,6 +374,24 @@ fn a_slice_may_arrive_after_its_tenth_round_only_behind_a_notice() {
 }
 
 #[test]
+fn a_notice_that_reached_no_witness_counts_only_if_every_witness_was_away() {
+    let is_late = |away: usize| {
+        let report = check(|record, cast| {
+            let ((batch, _), at_ms) = record.arrived.iter_mut().next().unwrap();
+            *at_ms = cast.start_of(batch.round + 10);
+            let filed_ms = cast.start_of(batch.round + 9);
+            record.noticed.remove(batch);
+            record.filed.insert(*batch, filed_ms);
+            for witness in cast.plan.nodes_of(Role::Witness).take(away) {
+                record.outage(witness, FaultKind::Partition, filed_ms, Some(filed_ms + 1));
+            }
+        });
+        report.broken.concat().contains("late deliveries")
+    };
+    assert_eq!([0, 3, 4].map(is_late), [true, true, false]);
+}
+
+#[test]
 fn only_a_relay_that_had_trouble_of_its_own_may_rest_alone() {
     let is_wrong = |relay: fn(&Cast) -> NodeId| {
         let report = check(|record, cast| {
@@ -410,6 +428,53 @@ fn a_lost_disk_excuses_no_more_than_a_restart_does() {
             (FaultKind::WipeDisk, Duration::ZERO, Some(Duration::from_millis(1)));
     });
     assert_broke(&report, "verdicts that name sound links");
+}
+
+#[test]
+fn a_wiped_relay_counts_as_down_for_longer_only_while_every_witness_is_away() {
+    let is_wrong = |away: usize| {
+        let report = check_as_if(|plan| {
+            let mut cut_off = plan.faults[0].clone();
+            (cut_off.kind, cut_off.start) = (FaultKind::Partition, Duration::ZERO);
+            cut_off.nodes = plan.nodes_of(Role::Witness).take(away).collect();
+            let wipe = &mut plan.faults[0];
+            (wipe.kind, wipe.start, wipe.end) =
+                (FaultKind::WipeDisk, Duration::ZERO, Some(Duration::from_millis(1)));
+            plan.faults.push(cut_off);
+        });
+        report.packets.wrongly_named > 0
+    };
+    assert_eq!([3, 4].map(is_wrong), [true, false]);
+}
+
+#[test]
+fn a_lost_key_excuses_only_its_relays_own_refusal_for_that_reason_behind_a_hostile_entry() {
+    let (cast, record, zero_ms) = &*PASSED;
+    let is_wrong = |wiped: usize, is_keyless: bool, is_hostile: bool| {
+        let (mut plan, mut record) = (cast.plan.clone(), record.clone());
+        let first = record.epochs()[&Epoch(1)].certified.directory.clone();
+        let five = first.cascades[0].each_ref().map(|relay| relay.id);
+        let nodes = five.map(|id| cast.node(id).unwrap());
+        let orders = std::mem::take(&mut plan.hostile).into_values().next().unwrap();
+        plan.hostile.extend(is_hostile.then_some((nodes[0], orders)));
+        let wipe = &mut plan.faults[0];
+        (wipe.kind, wipe.start, wipe.end) =
+            (FaultKind::WipeDisk, Duration::ZERO, Some(Duration::from_millis(1)));
+        wipe.nodes = [nodes[wiped]].into();
+        record.outages.clear();
+        record.documents.values_mut().for_each(|one| one.cuts.clear());
+
+        let round = cast.round_at(*zero_ms) + 6;
+        let batch = BatchKey { epoch: first.epoch, cascade: 0, round, part: 0 };
+        let hop = Hop::ENTRY.next().and_then(Hop::next).unwrap();
+        let document = last_document(&mut record);
+        document.cuts.insert([five[1].min(five[2]), five[1].max(five[2])]);
+        document.charges = [Charge { batch, hop, kind: ChargeKind::Link, is_keyless }].into();
+        let cast = Cast::named(plan, cast.network().start_ms).unwrap();
+        Run::new(&cast, &record, *zero_ms).check().sanctions.sound_links_cut > 0
+    };
+    assert!(!is_wrong(2, true, true));
+    assert!(is_wrong(1, true, true) && is_wrong(2, false, true) && is_wrong(2, true, false));
 }
 
 #[test]

@@ -1,63 +1,121 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use lanternwire_protocol::Epoch;
 use lanternwire_sim::{Simulation, draw, run_seeds, threads};
-use lanternwire_trial::{Behaviour, Report, Role};
+use lanternwire_trial::{Behaviour, FaultKind, Node, Record, Report, Role, Run};
 
-/// The rounds in which seats agree, once nothing keeps them from it.
-const AGREEING_ROUNDS: u64 = 12;
+const OVERRUN: &str = "epochs that ran over";
+
+/// A witness that starts has heard from its authority within this many rounds.
+const GREETING_ROUNDS: u64 = 2;
+
+/// For each seat and epoch, from when the seat was last whole until it was first seen to sit out.
+type SatOut = BTreeMap<(Node, Epoch), Range<u64>>;
 
 /// The promises that a run breaks, less the one stall that no rule can end without allowing a fork.
 ///
 /// Its faults are those of the proof in `journal/vote-recovery.md`. The silent seats, the most liars and
-/// one more make a quorum, and an honest seat starts both its servers when it could have voted on the next
-/// epoch. That epoch alone may run over, for as long as the faults last, and only if that seat has sat out.
+/// one more make a quorum, and an honest seat starts both its servers afresh when it could have voted on
+/// the next epoch. For that epoch's deadline alone, the seat then counts as down until the liars speak.
 fn broken(mut simulation: Simulation) -> Vec<String> {
     let cast = simulation.stage.cast.clone();
     let (plan, network) = (&cast.plan, cast.network());
-    let (honest, liars): (Vec<_>, Vec<_>) =
-        plan.nodes_of(Role::Authority).partition(|seat| plan.is_honest(*seat));
-    let silent = liars.iter().filter(|seat| plan.hostile[seat].behaviour == Behaviour::Silent);
-    let could_fork = silent.count() + network.liars() + 1 >= network.quorum();
-
+    let liars = plan.hostile.iter().filter(|(node, _)| node.role == Role::Authority);
+    let silent = liars.filter(|(_, orders)| orders.behaviour == Behaviour::Silent);
+    if silent.clone().count() + network.liars() + 1 < network.quorum() {
+        return simulation.finish().broken;
+    }
     // Liars are silent until the load ends.
-    let mut sat_out = BTreeSet::new();
-    while could_fork && simulation.time() < Some(plan.duration()) && simulation.step() {
-        for seat in &honest {
-            let status = simulation.world.status(simulation.node(*seat));
-            if status["state"].as_str().is_some_and(|state| state.contains("sits out")) {
-                sat_out.extend(status["epoch"].as_u64().map(|epoch| (*seat, Epoch(epoch))));
+    let (sat_out, heard_ms) = (watch_seats(&mut simulation), simulation.now_ms());
+    let mut broken = simulation.finish().broken;
+    let Some(at) = broken.iter().position(|one| Report::kind_of(one) == OVERRUN) else {
+        return broken;
+    };
+    let overruns = simulation.read(|run| {
+        let from_s = silent.map(|(_, orders)| orders.from_s).fold(0.0, f64::max);
+        let silence = run.zero_ms + (from_s * 1000.0) as u64..heard_ms;
+        let mut record = run.record.clone();
+        for ((seat, epoch), since) in &sat_out {
+            if let Some(out) = kept_out(run, *seat, *epoch, since, &silence) {
+                record.outage(*seat, FaultKind::Partition, out.start, Some(out.end));
+            }
+        }
+        overruns_of(run, &record)
+    });
+    broken.splice(at..=at, overruns);
+    broken
+}
+
+fn overruns_of(run: &Run, record: &Record) -> Option<String> {
+    let broken = Run::new(run.cast, record, run.zero_ms).check().broken;
+    broken.into_iter().find(|one| Report::kind_of(one) == OVERRUN)
+}
+
+/// Runs to the end of the load. A seat is whole while its authority has its votes and can reach its
+/// witness, so that either can stop and the other will remember.
+fn watch_seats(simulation: &mut Simulation) -> SatOut {
+    let cast = simulation.stage.cast.clone();
+    let (plan, mut whole, mut sat_out) = (&cast.plan, BTreeMap::new(), SatOut::new());
+    while simulation.time() < Some(plan.duration()) && simulation.step() {
+        let (now_ms, time) = (simulation.now_ms(), simulation.time().unwrap_or_default());
+        for seat in plan.nodes_of(Role::Authority).filter(|seat| plan.is_honest(*seat)) {
+            let status = simulation.world.status(simulation.node(seat));
+            let (Some(state), Some(epoch)) = (status["state"].as_str(), status["epoch"].as_u64())
+            else {
+                continue;
+            };
+            let is_there = |node| {
+                let mut faults = plan.faults_of(node).filter(|fault| fault.covers(time));
+                simulation.world.is_up(simulation.node(node))
+                    && !faults
+                        .any(|one| [FaultKind::Pause, FaultKind::Partition].contains(&one.kind))
+            };
+            // Liars may speak again in the round in which the load ends.
+            let is_silence = time + plan.params.round() < plan.duration();
+            let last_whole = whole.entry(seat).or_insert(0);
+            if state.contains("sits out") {
+                sat_out.entry((seat, Epoch(epoch))).or_insert(*last_whole..now_ms);
+            } else if ["waiting for the next epoch", "agreeing"].contains(&state)
+                && is_silence
+                && servers(seat).into_iter().all(is_there)
+            {
+                *last_whole = now_ms;
+                sat_out.retain(|(other, _), _| *other != seat);
             }
         }
     }
-    let heard = cast.round_at(simulation.now_ms());
-    let last_fault = plan.faults.iter().filter_map(|fault| fault.end).max().unwrap_or_default();
-    let later = last_fault.saturating_sub(plan.duration()).as_millis() as u64;
-    let healed = cast.round_at(simulation.now_ms() + later);
+    sat_out
+}
 
-    let mut broken = simulation.finish().broken;
-    simulation.stage.recorder.with(|record| {
-        let epochs = record.epochs();
-        for (seat, epoch) in sat_out {
-            let directory = |epoch| epochs.get(&epoch).map(|one| &one.certified.directory);
-            let Some((last, next)) = directory(epoch).zip(directory(epoch + 1)) else { continue };
-            let has_restarted = |node| {
-                record.outages.iter().any(|((down, kind, _), back_ms)| {
-                    *down == node && kind.stops() && *back_ms >= cast.start_of(last.starts - 1)
-                })
-            };
-            if [seat, Role::Witness.node(seat.index)].into_iter().all(has_restarted)
-                && (heard..=healed + AGREEING_ROUNDS).contains(&next.starts)
-            {
-                let over = (next.starts - last.due().0).0;
-                let stall = format!("epochs that ran over: epoch {epoch}, by {over} rounds");
-                broken.retain(|one| *one != stall);
-            }
-        }
+fn servers(seat: Node) -> [Node; 2] {
+    [seat, Role::Witness.node(seat.index)]
+}
+
+/// The time for which the proof keeps a seat out, if it covers what befell that seat `since` it was whole.
+fn kept_out(
+    run: &Run,
+    seat: Node,
+    epoch: Epoch,
+    since: &Range<u64>,
+    silence: &Range<u64>,
+) -> Option<Range<u64>> {
+    let (cast, epochs) = (run.cast, run.record.epochs());
+    let starts = |epoch| Some(epochs.get(&epoch)?.certified.directory.starts);
+    let [authority, witness] = servers(seat).map(|node| {
+        let outages = run.record.outages.iter();
+        let stops = outages.filter(|((down, kind, _), _)| *down == node && kind.stops());
+        stops.map(|((.., from_ms), back_ms)| *from_ms..*back_ms).rfind(|one| one.start <= since.end)
     });
-    broken
+    let (authority, witness) = (authority?, witness?);
+    let greeting_ms = GREETING_ROUNDS * cast.plan.params.round_ms;
+    let is_afresh = since.start <= authority.end && since.start <= witness.end + greeting_ms;
+    let could_have_voted = authority.end >= cast.start_of(starts(epoch)? - 1);
+    let has_waited = starts(epoch + 1)? >= cast.round_at(silence.end);
+    (is_afresh && could_have_voted && has_waited)
+        .then(|| authority.start.max(silence.start)..silence.end)
 }
 
 #[test]
@@ -100,8 +158,9 @@ fn a_seed_that_keeps_a_restarted_seat_out_breaks_no_other_promise() {
     run_folder("seeds/kept-out", |_, _| false);
 }
 
-/// These are not mended. Each meets a known issue on some deals, and any change of a digest deals
-/// it anew, so it can be expected neither to pass nor to fail.
+/// On some deals each meets a known issue, or one of the checker's two false alarms: see
+/// `journal/bugs/seeds-that-passed-by-luck.md`. Any change of a digest deals it anew, so it can be
+/// expected neither to pass nor to fail.
 #[test]
 fn a_seed_that_meets_a_known_issue_by_chance_breaks_no_other_promise() {
     run_folder("seeds/chancy", |text, kind| {

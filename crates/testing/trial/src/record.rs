@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::batch_of;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{
-    BatchId, Certified, Digest, Epoch, Evidence, Hop, MailboxId, NodeId, Round, Verdict,
+    BatchId, Certified, Digest, Epoch, Evidence, Hop, MailboxId, NodeId, Reason, Round, Verdict,
 };
 use rand::Rng as _;
 use sha2::{Digest as _, Sha256};
@@ -27,8 +27,10 @@ pub struct Record {
     pub returned: BTreeSet<BatchKey>,
     /// When a mailbox first signed for each slice.
     pub arrived: BTreeMap<(BatchKey, MailboxId), u64>,
-    /// Batches about which a relay sent a witness a notice or a refusal.
+    /// Batches about which a notice or a refusal reached a witness.
     pub noticed: BTreeSet<BatchKey>,
+    /// When a relay first sent a witness one about each batch.
+    pub filed: BTreeMap<BatchKey, u64>,
     /// The connections that honest phones opened in each round.
     pub calls: BTreeMap<Round, u64>,
     /// Calls in which a phone sent a whole packet.
@@ -86,6 +88,8 @@ plain! {
         pub batch: BatchKey,
         pub hop: Hop,
         pub kind: ChargeKind,
+        /// Whether it is the hop's own refusal, for want of its mix key.
+        pub is_keyless: bool,
     }
 
     pub enum ChargeKind {
@@ -219,6 +223,7 @@ impl Record {
         merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));
         merge(&mut self.counts, other.counts, |held, new| *held += new);
         merge(&mut self.arrived, other.arrived, |held, new| *held = new.min(*held));
+        merge(&mut self.filed, other.filed, |held, new| *held = new.min(*held));
         self.noticed.extend(other.noticed);
         self.returned.extend(other.returned);
         self.uploads += other.uploads;
@@ -302,7 +307,9 @@ impl Charge {
             Evidence::Doubled(both) => (both[0].body.hop, ChargeKind::Doubled),
             _ => return None,
         };
-        Some(Self { batch: batch_of(evidence).into(), hop, kind })
+        let is_keyless =
+            matches!(evidence, Evidence::Refusal(one) if one.body.reason == Reason::NoMixKey);
+        Some(Self { batch: batch_of(evidence).into(), hop, kind, is_keyless })
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use lanternwire_protocol::{Cascade, Round, Schedule};
 
 use super::Run;
-use crate::{BatchKey, Fault, FaultKind, Node, Role};
+use crate::{BatchKey, Charge, Fault, FaultKind, Node, Role};
 
 /// A process that has just started counts as down until it can have read its disk, learnt the time
 /// and dialled its neighbours.
@@ -177,13 +177,16 @@ impl Run<'_> {
             .any(|at| asked.contains(&at))
     }
 
-    /// Whether a hostile entry sent a batch to a relay that had lost its disk since it offered
-    /// that epoch's key. Such a relay drains for want of its key, and only an honest entry heeds a drain.
-    pub(super) fn was_sent_without_a_key(&self, node: Node, batch: &BatchKey) -> bool {
+    /// Whether a relay refused a hostile entry's batch for want of a key, and had lost its disk since
+    /// it offered that key. Such a relay drains, and only an honest entry heeds a drain.
+    pub(super) fn was_sent_without_a_key(&self, node: Node, charge: &Charge) -> bool {
+        let batch = &charge.batch;
         let Some(listing) = self.epochs.get(&batch.epoch) else { return false };
         let listed = self.span(listing.reported - 1..batch.round);
         let losses = self.cast.plan.faults_of(node).filter(|fault| fault.kind.loses_disk());
-        self.relays_of(batch).next().is_some_and(|entry| !self.cast.plan.is_honest(entry))
+        charge.is_keyless
+            && self.relays_of(batch).nth(charge.hop.index()) == Some(node)
+            && self.relays_of(batch).next().is_some_and(|entry| !self.cast.plan.is_honest(entry))
             && losses
                 .map(|fault| self.zero_ms + fault.start.as_millis() as u64)
                 .any(|at| listed.contains(&at))

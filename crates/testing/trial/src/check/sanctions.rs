@@ -215,7 +215,7 @@ impl Run<'_> {
             one.nodes.iter().any(|node| {
                 self.is_fair_game(*node, &life)
                     || self.forgot(*node, &charge.batch, one.starts)
-                    || self.was_sent_without_a_key(*node, &charge.batch)
+                    || self.was_sent_without_a_key(*node, charge)
             })
         })
     }

@@ -69,9 +69,16 @@ impl Run<'_> {
     fn late_deliveries(&self) -> impl Iterator<Item = String> {
         self.record.arrived.iter().filter_map(|((batch, mailbox), at_ms)| {
             let rounds = (self.cast.round_at(*at_ms) - batch.round.0).0;
-            (rounds >= Schedule::DELIVERY_ROUNDS && !self.record.noticed.contains(batch))
+            (rounds >= Schedule::DELIVERY_ROUNDS && !self.is_noticed(batch))
                 .then(|| format!("{batch} at mailbox {mailbox}, after {rounds} rounds"))
         })
+    }
+
+    /// A notice that no witness got counts only if none was there to get it.
+    fn is_noticed(&self, batch: &BatchKey) -> bool {
+        let filed = self.record.filed.get(batch).map(|at_ms| self.cast.round_at(*at_ms));
+        self.record.noticed.contains(batch)
+            || filed.is_some_and(|round| self.sound(Role::Witness, round..round + 1) == 0)
     }
 
     /// A sound entry gives the verdict itself.

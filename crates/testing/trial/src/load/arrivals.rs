@@ -31,7 +31,8 @@ impl Arrivals {
                 Ok(Message::Evidence(word @ (Evidence::Notice(_) | Evidence::Refusal(_))))
                     if is_relay && cast.node(*to).is_some_and(|to| to.role == Role::Witness) =>
                 {
-                    recorder.with(|record| record.noticed.insert(batch_of(&word).into()));
+                    let batch = batch_of(&word).into();
+                    recorder.with(|record| _ = record.filed.entry(batch).or_insert(at_ms));
                 }
                 _ => {}
             }
@@ -41,6 +42,13 @@ impl Arrivals {
 
 impl Machine for Arrivals {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        if let (Role::Witness, Input::Peer { bytes, .. }) = (self.1.role, &input)
+            && bytes.len() <= LONGEST_NOTICE
+            && let Ok(Message::Evidence(word @ (Evidence::Notice(_) | Evidence::Refusal(_)))) =
+                codec::decode(bytes)
+        {
+            self.2.recorder.with(|record| record.noticed.insert(batch_of(&word).into()));
+        }
         let from = io.actions.len();
         self.0.handle(input, io);
         self.note(&io.actions[from..], millis(io.now.wall));

@@ -57,7 +57,8 @@ impl Observer {
                 let charge = |item: &Item| match item {
                     Item::Evidence(evidence) => Charge::of(evidence),
                     Item::Snub(Signed { body: Snub(Silence { batch, hop, .. }), .. }) => {
-                        Some(Charge { batch: batch.into(), hop: *hop, kind: ChargeKind::Silence })
+                        let kind = ChargeKind::Silence;
+                        Some(Charge { batch: batch.into(), hop: *hop, kind, is_keyless: false })
                     }
                     Item::Descriptor(_)
                     | Item::Change(_)
