@@ -27,9 +27,11 @@ class Screens:
     def post(self, screen: str, **fields: str) -> None:
         assert self.browser.open(self.url + screen, urlencode(fields).encode()).status in (204, 303)
 
+    def hidden(self, screen: str) -> dict[str, str]:
+        return dict(re.findall(r'type="hidden" name="(\w+)" value="(\w*)"', self.get(screen)))
+
     def submit(self, screen: str, to: str, **fields: str) -> None:
-        hidden = re.findall(r'type="hidden" name="(\w+)" value="(\w*)"', self.get(screen))
-        self.post(to, **dict(hidden), **fields)
+        self.post(to, **self.hidden(screen), **fields)
 
     def newsroom(self) -> str:
         until(lambda: "Connecting" not in self.get() and "not reachable" not in self.get("write"))

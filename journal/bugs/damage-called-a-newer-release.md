@@ -8,6 +8,6 @@
 
 **Fix.** The checksum comes first. So no later release may move it.
 
-**What is left.** A journal's opening bytes have no checksum, so damage to those two bytes is still taken for a newer release. `a_flipped_bit_in_a_journals_release_is_called_damage` is expected to fail.
+A journal's opening bytes have no checksum, and [were mended apart](damaged-journal-called-newer.md).
 
 **Test.** `a_file_names_its_release_and_a_later_ones_asks_for_an_upgrade`. It used to make its later file by changing that byte alone; it now expects damage for that, and mends the checksum to get the upgrade.

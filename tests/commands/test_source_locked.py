@@ -34,3 +34,18 @@ def test_a_lock_during_the_newsrooms_work_drops_no_tip(own_demo: Demo, tmp_path:
             assert "Unlock" in page.get()
             sending.result()
     assert phone.texts() == texts
+
+
+def test_a_press_after_a_lock_is_called_unsent_only_if_it_is(demo: Demo, tmp_path: Path) -> None:
+    phone = Phone(demo, tmp_path / "phone")
+    with phone.serving() as url:
+        page = Screens(url)
+        page.post("unlock", phrase=phone.passphrase)
+        form = {"then": "send", "newsroom": page.newsroom(), **page.hidden("write")}
+        page.post("editor", text="Pressed twice", **form)
+        page.post("lock")
+        page.post("editor", text="Pressed twice", **form)
+        assert "nothing was sent" not in page.get()
+        page.post("editor", text="Pressed twice, and added to", **form)
+        assert "nothing was sent" in page.get()
+    assert phone.texts() == ["Pressed twice"]

@@ -42,6 +42,8 @@ struct Editor {
     replaced: Option<Digest>,
     /// Its draft has been sent or deleted, or its ticket was unknown.
     spent: bool,
+    /// The [`mark`] of what it has itself sent, which can be told with the vault locked.
+    sent: Option<Digest>,
     /// The newsroom to which it was sent as a new tip.
     went_to: Option<u16>,
     /// When it was shown: the newest conversation, and how many messages its own had. Those are no
@@ -229,6 +231,7 @@ impl Page {
             let spend = |one: &mut Editor| (one.spent, one.went_to) = (true, written.newsroom);
             editors.showing(editor.draft).for_each(spend);
             spend(editor);
+            editor.sent = Some(written.mark());
             editors.put(*editor);
         }
         sent.map_err(refused)
@@ -401,7 +404,8 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
     }
     if !signed_in {
         let late = refused("the page had locked, so nothing was sent");
-        let notice = late.notice.filter(|_| !written.text.is_empty());
+        let is_unsent = !written.text.is_empty() && editor.sent != Some(written.mark());
+        let notice = late.notice.filter(|_| is_unsent);
         return Ok(Outcome { notice, draft: editor.draft, ..late });
     }
     let notice = match written.then {
