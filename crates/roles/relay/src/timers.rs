@@ -1,6 +1,6 @@
 //! The timers that no other role depends on. The rest are in `Schedule`.
 
-use lanternwire_machine::{Awake, Duration, Now};
+use lanternwire_machine::{Awake, Duration, Now, Steady};
 use lanternwire_protocol::Params;
 
 /// The rounds for which answers are held after their return, in case they must be sent again.
@@ -8,6 +8,10 @@ pub const RESEND_ROUNDS: u64 = 6;
 
 /// The shortest wait that a relay asks its driver for.
 pub const SOON: Duration = Duration::from_millis(1);
+
+/// A notice can be late by this many of its own relay's turns: one before its watch starts, the one
+/// in which it falls due, and the one that looks again.
+const LATE_TURNS: u32 = 3;
 
 /// The most that a hurried wait leaves out. With any more, a hop's notice could come after that of
 /// the hop before it, which would name the wrong link.
@@ -34,6 +38,9 @@ pub struct Watch {
     hindered: Duration,
     /// All that this node had slept when the watch started.
     slept: Duration,
+    /// The last reading, and the longest time between two.
+    read_at: Option<Steady>,
+    longest_turn: Duration,
     has_looked_again: bool,
 }
 
@@ -81,11 +88,14 @@ impl Watch {
     }
 
     /// Time in which this node was hindered doesn't count. Once it is hurried, that holds only for
-    /// what its pauses leave of `grace`.
+    /// what its pauses, and the turns that will hold up its notice, leave of `grace`.
     pub fn read(&mut self, now: Now, gap: Duration, patience: Duration, grace: Duration) -> Due {
         let slept = now.steady.0.saturating_sub(now.awake.0);
         self.slept = self.started.map_or(slept, |_| self.slept);
-        let allowed = grace.saturating_sub(slept.saturating_sub(self.slept));
+        let turn = now.steady - self.read_at.replace(now.steady).unwrap_or(now.steady);
+        self.longest_turn = self.longest_turn.max(turn);
+        let spent = slept.saturating_sub(self.slept) + self.longest_turn * LATE_TURNS;
+        let allowed = grace.saturating_sub(spent);
         let since = now.awake - *self.started.get_or_insert(now.awake);
         let lost = now.hindered.saturating_sub(std::mem::replace(&mut self.hindered, now.hindered));
         (self.lost, self.excused) = (since.min(self.lost + lost), since.min(self.excused + lost));
@@ -147,16 +157,27 @@ mod tests {
         assert_eq!([end(75, 8000), end(100, 8000)], [Some(1598), Some(8001)]);
     }
 
+    /// When a hurried wait ends that is hindered throughout, and read only when `is_running`. If the
+    /// other times are `pauses`, the awake clock leaves them out.
+    fn end_when(pauses: bool, is_running: impl Fn(u64) -> bool) -> Option<u64> {
+        let (watch, mut slept) = (&mut Watch::default(), 0);
+        watch.hurry(Awake::default());
+        (0..1000).find(|at| {
+            slept += u64::from(pauses && !is_running(*at));
+            let (steady, awake) = (Steady(MS(*at)), MS(at - slept));
+            let now = Now { steady, awake: Awake(awake), hindered: awake, ..Now::default() };
+            is_running(*at) && watch.read(now, MS(100), MS(400), MS(350)) == Due::Expired
+        })
+    }
+
     #[test]
     fn a_pause_uses_up_the_grace_so_that_both_together_end_no_later() {
-        let watch = &mut Watch::default();
-        watch.hurry(Awake::default());
-        let end = (0..1000_u64).filter(|at| !(100..300).contains(at)).find(|at| {
-            let awake = MS(if *at < 100 { *at } else { at - 200 });
-            let (steady, hindered) = (lanternwire_machine::Steady(MS(*at)), awake);
-            let now = Now { steady, awake: Awake(awake), hindered, ..Now::default() };
-            watch.read(now, MS(100), MS(400), MS(350)) == Due::Expired
-        });
-        assert_eq!(end, Some(751));
+        assert_eq!(end_when(true, |at| !(100..300).contains(&at)), Some(601));
+        assert_eq!(end_when(true, |at| at >= 400 || at % 2 == 0), Some(745));
+    }
+
+    #[test]
+    fn three_of_its_longest_turns_come_off_the_grace() {
+        assert_eq!(end_when(false, |at| !(101..150).contains(&at)), Some(601));
     }
 }

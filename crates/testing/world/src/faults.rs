@@ -28,6 +28,7 @@ impl World {
             done: Default::default(),
             paused_until: Duration::ZERO,
             busy_until: Duration::ZERO,
+            held: Vec::new(),
             admitted: Default::default(),
             dialled: Default::default(),
         });
@@ -90,6 +91,12 @@ impl World {
         server.clocks.paused += until - process.paused_until.max(self.now);
         (process.paused_until, server.wakes) = (until, Duration::MAX);
         self.wake(node, until);
+    }
+
+    /// Makes each of a node's syncs, renames and removals take this long. What a call sends leaves
+    /// when the call has ended. The node must not run apart.
+    pub fn slow_disk(&mut self, node: impl Into<Node>, time: Duration) {
+        self.servers[node.into().0].sync_time = time;
     }
 
     /// Cuts these nodes off from the rest, as one group. What crosses is lost without a word.

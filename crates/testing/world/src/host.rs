@@ -4,7 +4,9 @@ use std::any::Any;
 use std::collections::VecDeque;
 use std::io::Error;
 
-use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId, Now, Rng, WatchedDisk};
+use lanternwire_machine::{
+    Action, DiskChange, Duration, Input, Io, Machine, NodeId, Now, Rng, WatchedDisk,
+};
 use lanternwire_store::MemoryDisk;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,6 +33,9 @@ pub struct Server {
     /// Disk changes and actions so far, and the count at which the power fails.
     pub steps: u64,
     pub fuse: Option<u64>,
+    /// What each sync takes, and what those of the last call took together.
+    pub sync_time: Duration,
+    pub stalled: Duration,
     /// The side of a partition that it is on.
     pub side: u32,
     pub clocks: Clocks,
@@ -46,6 +51,8 @@ pub struct Process {
     pub done: VecDeque<Burst>,
     pub paused_until: Duration,
     pub busy_until: Duration,
+    /// The actions of a call that is still waiting for the disk.
+    pub held: Vec<Action>,
     /// Who may connect, and whether there is an address to dial.
     pub admitted: FxHashMap<NodeId, bool>,
     /// Who has dialled in, and in which life.
@@ -65,6 +72,8 @@ impl Server {
             disk: MemoryDisk::new(),
             steps: 0,
             fuse: None,
+            sync_time: Duration::ZERO,
+            stalled: Duration::ZERO,
             side: 0,
             clocks: Clocks::default(),
             is_crowd: false,
@@ -75,12 +84,16 @@ impl Server {
 
     pub fn lend<T>(&mut self, now: Now, work: impl FnOnce(&mut Io) -> T) -> (T, Vec<Action>) {
         let mut actions = Vec::new();
-        let Self { disk, steps, fuse, rng, .. } = self;
-        let mut disk = WatchedDisk::new(disk, |_, _| {
+        let Self { disk, steps, fuse, rng, sync_time, stalled, .. } = self;
+        *stalled = Duration::ZERO;
+        let mut disk = WatchedDisk::new(disk, |_, change| {
             if fuse.is_some_and(|fuse| *steps >= fuse) {
                 return Err(Error::other("the power has failed"));
             }
             *steps += 1;
+            if !matches!(change, DiskChange::Write { .. } | DiskChange::Truncate) {
+                *stalled += *sync_time;
+            }
             Ok(())
         });
         let done = work(&mut Io { now, disk: &mut disk, rng, actions: &mut actions });

@@ -16,6 +16,7 @@ mod work;
 use std::any::Any;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
+use std::mem::take;
 
 use lanternwire_machine::{Address, Duration, Io, Machine, NodeId, Origin, Rng};
 use lanternwire_store::MemoryDisk;
@@ -31,6 +32,9 @@ use wires::Wires;
 pub use work::Used;
 
 const TICK: Duration = Duration::from_millis(1);
+
+/// What the driver's awake clock counts of a call that waits for the disk, with the default round.
+const UNNOTICED: Duration = Duration::from_millis(375);
 
 /// With limits, a tick is as long as this allows, so that many nodes have work in each.
 const TICKS_A_ROUND: u32 = 400;
@@ -233,10 +237,15 @@ impl World {
         if process.paused_until > self.now {
             return;
         }
-        let inputs = std::mem::take(&mut process.inputs);
+        let (held, mut inputs) = (take(&mut process.held), take(&mut process.inputs).into_iter());
         server.wakes = Duration::MAX;
-        for input in inputs {
+        self.perform_all(node, held);
+        while let Some(input) = inputs.next() {
             self.lend(node, |machine, io| machine.handle(input, io));
+            let process = self.servers[node.0].process.as_mut();
+            if let Some(stalled) = process.filter(|up| up.paused_until > self.now) {
+                return stalled.inputs.extend(inputs);
+            }
         }
         if let Some(wait) = self.lend(node, |machine, io| machine.poll(io)) {
             self.poll_within(node, wait);
@@ -245,7 +254,9 @@ impl World {
 
     fn poll_within(&mut self, node: Node, wait: Duration) {
         let wait = self.server(node).clocks.in_true_time(wait);
-        self.wake(node, self.now + wait);
+        if self.server(node).stalled.is_zero() {
+            self.wake(node, self.now + wait);
+        }
     }
 
     fn lend<T>(
@@ -257,8 +268,18 @@ impl World {
         let now = server.clocks.read(self.now, self.began);
         let mut process = server.process.take()?;
         let (done, actions) = server.lend(now, |io| work(&mut *process.machine, io));
-        server.process = Some(process);
-        self.perform_all(node, actions);
+        let stalled = server.stalled;
+        if stalled.is_zero() {
+            server.process = Some(process);
+            self.perform_all(node, actions);
+        } else {
+            process.held.extend(actions);
+            server.clocks.paused += stalled.saturating_sub(UNNOTICED);
+            let until = tick_after(self.now + stalled, self.now, self.tick);
+            (process.paused_until, server.wakes) = (until, Duration::MAX);
+            server.process = Some(process);
+            self.wake(node, until);
+        }
         Some(done)
     }
 

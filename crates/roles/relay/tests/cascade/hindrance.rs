@@ -104,9 +104,7 @@ fn a_relay_that_alone_is_overloaded_for_two_rounds_keeps_its_links() {
     rig.assert_blame_stops_at(&[]);
 }
 
-/// It uses all its grace, which leaves an eighth of a round for its notice to reach the hop before.
 #[test]
-#[should_panic(expected = "links {2, 3} are cut")]
 fn a_hop_whose_disk_holds_its_notice_for_a_sixth_of_a_round_keeps_the_link_before_it() {
     let mut rig = Rig::with(1, params(), 5, 12);
     let slow = rig.at(2).0;
@@ -117,4 +115,48 @@ fn a_hop_whose_disk_holds_its_notice_for_a_sixth_of_a_round_keeps_the_link_befor
     rig.corrupt_one(3, DropNoAck);
     run_hindered(&mut rig, &[2], 6);
     rig.assert_blame_stops_at(&[3]);
+}
+
+/// These hops' syncs take a `part` of a round each. The `victim` dies this many eighths into a round.
+fn kill_behind_slow_disks(slow: &[usize], part: u32, victim: usize, eighths: u32) -> Rig {
+    let mut rig = Rig::with(eighths.into(), params(), 5, 12);
+    slow.iter().for_each(|hop| rig.world.slow_disk(rig.at(*hop), ROUND / part));
+    run_hindered(&mut rig, slow, 4);
+    rig.run_into_round(ROUND * eighths / 8);
+    rig.world.kill(rig.at(victim));
+    run_hindered(&mut rig, slow, 14);
+    rig
+}
+
+#[test]
+fn a_hop_with_a_slow_disk_keeps_the_link_before_it_when_the_next_relay_dies() {
+    for (hop, part) in [(1, 8), (2, 12), (2, 8), (2, 7), (3, 12), (3, 7)] {
+        for eighths in [1, 3, 5, 7] {
+            println!("hop index {hop}, 1/{part} of a round, {eighths} eighths");
+            let rig = kill_behind_slow_disks(&[hop], part, hop + 1, eighths);
+            rig.assert_blame_stops_at(&[hop + 1]);
+        }
+    }
+}
+
+/// It then stands still for most of each round, and a wait leaves out pauses.
+#[test]
+#[should_panic(expected = "links {2, 3} are cut")]
+fn a_hop_whose_disk_is_never_idle_keeps_the_link_before_it_when_the_next_relay_dies() {
+    kill_behind_slow_disks(&[2], 6, 3, 3).assert_blame_stops_at(&[3]);
+}
+
+/// Its packets have arrived. Each hop must allow a round more than the next, so to be in time the
+/// exit would have to give up at `r` + 5, and a starved host would have sound links named.
+#[test]
+#[should_panic(expected = "the notice came")]
+fn a_relay_that_dies_with_the_answers_is_named_in_ten_rounds_though_every_disk_is_slow() {
+    let rig = kill_behind_slow_disks(&[0, 1, 2, 3, 4], 24, 1, 3);
+    for ((batch, ..), filed) in &rig.tap().notices {
+        let after = *filed - ROUND * batch.round.0 as u32;
+        assert!(
+            after < ROUND * Schedule::DELIVERY_ROUNDS as u32,
+            "the notice came after {after:?}"
+        );
+    }
 }
