@@ -128,7 +128,7 @@ impl Lookup {
         page.stalls().map(stalled).find(holds).ok_or(self.missing(batch, cx))
     }
 
-    /// A batch's trail. If a restart may have lost it, the neighbours are asked for theirs.
+    /// A batch's trail. If a restart may have lost it, or the disk has, the neighbours are asked for theirs.
     pub fn trail_or_fetch(
         &mut self,
         placements: &Placements,
@@ -141,8 +141,8 @@ impl Lookup {
         // Until the clock has settled, `recover` has yet to read the disk as it was left.
         if held.is_none()
             && cx.node.follower.clock().is_settled(cx.io.now)
-            && cx.node.began_before_start(batch.round)
             && cx.round <= batch.round + cx.params().list_rounds
+            && (cx.node.began_before_start(batch.round) || cx.page(batch).receipt.is_some())
             && self.may_fetch(asker)
             && !self.fetching.contains_key(batch)
             && let Some(place) = cx.node.place(batch)
@@ -185,11 +185,8 @@ pub fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
     (trail.batch == *batch).then_some(trail)
 }
 
-/// This relay's receipt and return, which its ledger keeps long after the trail has expired.
+/// This relay's receipt and return, which its ledger keeps when the trail is lost or has expired.
 pub fn own_statements(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
-    if cx.round <= batch.round + cx.params().list_rounds {
-        return None;
-    }
     let page = cx.page(batch);
     let mut own = Trail { batch: *batch, receipts: vec![page.receipt?], ..Trail::default() };
     own.back.returns.extend(page.returned);

@@ -228,7 +228,9 @@ fn answer_public(
             .ok_or(lookup.missing(batch, cx)),
         Request::Statements(batch) => {
             let held = lookup.statements(placements, batch, asker, &mut cost, cx);
-            held.or_else(|why| own_statements(batch, cx).ok_or(why)).map(encode)
+            let own =
+                |why| own_statements(batch, cx).filter(|_| why != Decline::Pending).ok_or(why);
+            held.or_else(own).map(encode)
         }
         Request::Hello { epoch, round, .. } => {
             if let Some(update) = cx.node.follower.update(*epoch, *round, cx.io.now) {

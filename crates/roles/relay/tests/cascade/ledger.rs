@@ -2,13 +2,13 @@
 
 use lanternwire_machine::{Action, Disk, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, HOPS, Params, codec};
+use lanternwire_protocol::{BatchId, HOPS, Params, Trail, codec};
 use lanternwire_world::Node;
 
-use crate::rig::{Rig, params};
+use crate::rig::{ROUND, Rig, params};
 
-/// Whether a relay shows the public its own receipt and return for a batch.
-fn shows_its_own(rig: &mut Rig, hop: usize, batch: BatchId) -> bool {
+/// The statements that a relay shows the public for a batch.
+fn shown(rig: &mut Rig, hop: usize, batch: BatchId) -> Option<Box<Trail>> {
     let (request, bytes) = (RequestId(u64::MAX), codec::encode(&Request::Statements(batch)));
     let ask = Input::Request { request, origin: Origin(0), crowded: false, sealed: false, bytes };
     let told = rig.world.with(rig.at(hop), |relay, io| {
@@ -21,7 +21,12 @@ fn shows_its_own(rig: &mut Rig, hop: usize, batch: BatchId) -> bool {
             _ => None,
         })
     });
-    let Some(Some(Response::Trail(trail))) = told else { return false };
+    if let Response::Trail(trail) = told?? { Some(trail) } else { None }
+}
+
+/// Whether those have its own receipt and return.
+fn shows_its_own(rig: &mut Rig, hop: usize, batch: BatchId) -> bool {
+    let Some(trail) = shown(rig, hop, batch) else { return false };
     trail.receipts.iter().any(|one| one.check_from(rig.id(hop)).is_ok())
         && trail.back.returns.iter().any(|one| one.check_from(rig.id(hop)).is_ok())
 }
@@ -75,5 +80,34 @@ fn a_relay_whose_disk_has_been_full_since_its_last_volume_still_starts() {
     rig.world.kill(rig.at(2));
     rig.world.start(rig.at(2)).expect("a full disk is no reason not to start");
     rig.run(3);
+    assert!(shows_its_own(&mut rig, 2, batch));
+}
+
+/// Hop 3 has signed for the batch and returned it, with no room for its trail, and has let it go.
+fn with_an_unsaved_trail() -> (Rig, BatchId) {
+    let mut rig = Rig::with(1, params(), 5, 4);
+    rig.run_into_round(ROUND / 2);
+    let batch = rig.roster.batch(0, rig.round());
+    rig.world.disk(rig.at(2)).set_full_for("trail");
+    rig.run(12);
+    assert!(rig.tap().returns.contains_key(&(rig.id(2), batch)));
+    (rig, batch)
+}
+
+#[test]
+fn a_relay_that_had_no_room_for_a_trail_fetches_its_neighbours_copies() {
+    let (mut rig, batch) = with_an_unsaved_trail();
+    rig.world.disk(rig.at(2)).set_full(false);
+    shown(&mut rig, 2, batch);
+    rig.run(1);
+    assert_eq!(shown(&mut rig, 2, batch).map(|trail| trail.receipts.len()), Some(HOPS));
+    assert!(shows_its_own(&mut rig, 2, batch));
+}
+
+#[test]
+fn one_that_still_has_no_room_shows_its_own_receipt_and_return() {
+    let (mut rig, batch) = with_an_unsaved_trail();
+    shown(&mut rig, 2, batch);
+    rig.run(2);
     assert!(shows_its_own(&mut rig, 2, batch));
 }
