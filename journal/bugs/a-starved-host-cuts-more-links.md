@@ -25,7 +25,9 @@ Optimised debug builds, two runs at a time, with other work on the machine:
 
 - A relay that fails with the answers in hand, behind hops that are all hindered, is named up to two rounds later.
 - In `audit/starved`, verdicts that only the paused and flooded witnesses can give come much later. With 40 s to settle, three runs left 140 to 526 tries without one. Given its full time, a run
-  left none. We did not find which change does this. A withholding entry now keeps its cascade open for longer, so more phones ask, and that may be all. We took the last fix away from witnesses, to no clear effect.
+  left none. We did not find which change does this, or that any does: three later runs of one build took 27, 127 and 168 rounds. We took the last fix away from witnesses, to no clear effect.
+  In the slowest, the late verdicts that we saw listed were a withholding entry's, and 33 of the run's 23,991 named tries made the tail. Their phones had used up their 30 questions to the witnesses, which leaves only a trace.
+  That took about 100 rounds more, most of them after the pauses had ended. From reading, a trace asks for the batch's verdict only after it has waited out up to 62 rounds of `Busy` for the lists, and five more passes of the silent entry.
 
 ## What we got wrong
 
@@ -38,4 +40,5 @@ Optimised debug builds, two runs at a time, with other work on the machine:
 
 A batch that is held up past its deadlines must get a verdict, which names a link. With the machine's load near 400, two of three runs of `audit/starved` on a build with all five fixes named or cut one.
 An entry could spare a slow cascade its empty batches, but every hop holds a round with no batch against the hop before, so we did not try.
-`a_batch_that_stands_for_eight_rounds_while_every_hop_is_hindered_costs_no_link` is expected to fail. No test shows the lapses, or starves a real host.
+`a_batch_that_stands_for_eight_rounds_while_every_hop_is_hindered_costs_no_link` is expected to fail. So is `a_relay_whose_disk_takes_two_rounds_to_sync_for_a_while_has_no_lapse`:
+such a relay is charged as absent, since the seats can't tell it from one that is down. No test starves a real host.
