@@ -102,10 +102,7 @@ impl Reporting {
     }
 
     pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
-        // A witness that is down or stands still hears of no directory.
-        let (watched, last) = self.watched.unwrap_or((Duration::ZERO, now.steady));
-        let gap = (now.steady - last).min(2 * tick(clerk.params()));
-        self.watched = Some((watched + gap, now.steady));
+        self.watched = Some((self.watched_for(clerk, now), now.steady));
         let members = clerk.ledger.record().members.iter().enumerate();
         let offered = |relay| clerk.pool.get(&Subject::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
@@ -151,11 +148,17 @@ impl Reporting {
     /// that nobody does, since they may have been put back with the seats.
     ///
     /// Only a genesis that was made in one process, as a demo's is, lists relays. It begins once all are there.
-    pub fn has_listened(&self, clerk: &Clerk) -> bool {
+    pub fn has_listened(&self, clerk: &Clerk, now: Now) -> bool {
         let founders = clerk.ledger.network().relays.len();
         let patience = clerk.params().rounds(LISTENING_ROUNDS);
         clerk.ledger.epoch() == Epoch(0) && founders > 0 && self.live.len() == founders
-            || self.watched.is_some_and(|(watched, _)| watched >= patience)
+            || self.watched_for(clerk, now) >= patience
+    }
+
+    /// A witness that is down or stands still hears of no directory, so a silence counts only as a late greeting would.
+    fn watched_for(&self, clerk: &Clerk, now: Now) -> Duration {
+        let Some((before, last)) = self.watched else { return Duration::ZERO };
+        before + (now.steady - last).min(2 * tick(clerk.params()))
     }
 
     pub fn live(&self) -> usize {

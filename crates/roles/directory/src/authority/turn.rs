@@ -69,7 +69,7 @@ impl Authority {
         self.recovery.is_listening = self.recovery.stage == Stage::Asking
             && may_have_voted
             && !self.recovery.has_sure_peers(ledger.network())
-            && !self.reporting.has_listened(&self.clerk);
+            && !self.reporting.has_listened(&self.clerk, io.now);
         self.recovery.advance(ledger, &self.agreement, may_have_voted, io.now.steady);
     }
 
