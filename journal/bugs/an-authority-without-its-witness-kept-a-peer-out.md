@@ -19,5 +19,6 @@ Telling the view without the sync was rejected on paper: after a restart a bare 
 
 **Tests.** `an_authority_that_has_lost_its_witness_keeps_no_restarted_peer_out` was stuck before the fix.
 `an_authority_without_its_witness_tells_only_a_view_that_a_restart_would_not_undo` guards the sync. The seed passes, and has left `seeds/chancy`.
+A throwaway random test ran 300 seeds of four seats, with an equivocator, a witness that often heard nothing, splits, lost precommits, restarts and one disk put back. None forked or stalled.
 
 **Still open.** A seat that says nothing at all has the same effect: see `../vote-recovery.md`.

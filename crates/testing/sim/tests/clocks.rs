@@ -6,8 +6,22 @@ use lanternwire_trial::Role;
 const HOURS: [i64; 2] = [3_600_000, -3_600_000];
 const YEARS: [i64; 2] = [365 * 86_400_000, -365 * 86_400_000];
 
-/// Also checks that the network has kept the true time.
+/// Also checks that the epochs have kept up with the true time.
 fn survives(faults: &str) {
+    let (round, epochs) = epochs_of_relays(&keeps_time(faults));
+    assert!(epochs.iter().all(|epoch| *epoch >= round / 15 - 1), "{round}: {epochs:?}");
+}
+
+/// The true round, and the epoch that each relay is running.
+fn epochs_of_relays(simulation: &Simulation) -> (u64, Vec<u64>) {
+    let cast = simulation.cast();
+    let status = |relay| simulation.world.status(simulation.node(relay));
+    let epochs = cast.plan.nodes_of(Role::Relay).map(|one| status(one)["epoch"].as_u64().unwrap());
+    (cast.round_at(simulation.now_ms()).0, epochs.collect())
+}
+
+/// Checks that every promise holds, and that the relays have kept the true time.
+fn keeps_time(faults: &str) -> Simulation {
     let mut simulation = Simulation::of(&format!(
         r#"
 name = "clocks"
@@ -32,8 +46,8 @@ fault = [{faults}]
     for relay in cast.plan.nodes().filter(|node| node.role == Role::Relay) {
         let status = simulation.world.status(simulation.node(relay));
         assert!(status["round"].as_u64().unwrap().abs_diff(round) <= 1, "{round}: {status}");
-        assert!(status["epoch"].as_u64().unwrap() >= round / 15 - 1, "{round}: {status}");
     }
+    simulation
 }
 
 fn skew(count: u32, at_s: f64, for_s: f64, ms: i64) -> String {
@@ -83,7 +97,22 @@ fn witnesses_that_all_start_on_a_wrong_clock_while_no_relay_remembers_move_no_ro
 fn relays_that_start_on_a_wrong_year_while_witnesses_are_away_move_no_round() {
     for ms in YEARS {
         let kills = [kill("authority", 4, 3.0, 4.0), kill("relay", 15, 3.5, 0.5)].join(", ");
-        survives(&format!("{kills}, {}", skew(15, 3.0, 6.0, ms).replace("authority", "relay")));
+        let skews = skew(15, 3.0, 6.0, ms).replace("authority", "relay");
+        let simulation = keeps_time(&format!("{kills}, {skews}"));
+        // The seats miss a draw. The checker limits how late that epoch is, and no other may be.
+        let spans: Vec<_> = simulation.stage.recorder.with(|record| {
+            let directories = record.epochs().into_values().map(|one| &one.certified.directory);
+            directories.map(|one| (one.epoch.0, one.starts.0, one.due().0)).collect()
+        });
+        let late = spans.windows(2).filter(|pair| pair[1].1 > pair[0].2);
+        assert_eq!(late.count(), 1, "{spans:?}");
+        let (round, epochs) = epochs_of_relays(&simulation);
+        let is_running = |epoch: &u64| {
+            spans
+                .iter()
+                .any(|(one, starts, due)| one == epoch && (starts - 1..=*due).contains(&round))
+        };
+        assert!(epochs.iter().all(is_running), "{round}: {epochs:?} of {spans:?}");
     }
 }
 
