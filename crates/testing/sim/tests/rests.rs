@@ -107,6 +107,21 @@ fn an_entry_that_keeps_answers_rests_though_there_is_no_other_to_compare_it_with
     assert_eq!((sanctions.rested.len(), sanctions.resting_honest), (1, 1));
 }
 
+/// An honest entry may turn phones away too, so one that does is only compared with the others.
+#[test]
+#[should_panic(expected = r#"it keeps its place: ["idle", "unposted"]"#)]
+fn an_entry_that_takes_no_packets_rests_though_there_is_no_better_one_to_compare_it_with() {
+    let keeps_its_place = |behaviour: &&str| {
+        let text = network(7) + "traffic = { phones = 72, rate = 3 }\n" + &hostile(behaviour, 1);
+        let scenario = placed(scenario(behaviour, 40, &text), as_entry);
+        let mut simulation = Simulation::new(scenario).unwrap();
+        simulation.run_to(Duration::from_secs(160));
+        simulation.read(|run| run.record.documents.values().all(|one| one.resting.is_empty()))
+    };
+    let kept = Vec::from_iter(["idle", "unposted"].into_iter().filter(keeps_its_place));
+    assert!(kept.is_empty(), "it keeps its place: {kept:?}");
+}
+
 #[test]
 fn a_lane_of_hostile_doors_cannot_get_an_honest_entry_disputed() {
     let text = network(15) + "traffic = { phones = 144, rate = 3 }\n" + &hostile("smear", 5);

@@ -5,11 +5,15 @@ use lanternwire_trial::{Behaviour, HostileRole};
 
 /// A third of the relays are shared out among `behaviours`.
 fn misses(behaviours: &[&str]) -> Vec<String> {
+    misses_on(12, behaviours)
+}
+
+fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     let count = 5 / behaviours.len();
     let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
     let report = Simulation::of(&format!(
         r#"name = "tip-slots"
-        seed = 12
+        seed = {seed}
         duration_s = 600
         network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 1000, epoch_rounds = 30 }}
         traffic = {{ phones = 24, real_phones = 24, rate = 2, tip_bytes = [100, 9000] }}
@@ -26,6 +30,18 @@ fn misses(behaviours: &[&str]) -> Vec<String> {
     report.broken.into_iter().chain((!holds).then_some(figures)).collect()
 }
 
+/// About one deal in three meets the target, so the first that doesn't ends the test.
+#[test]
+#[should_panic(expected = "tips took too many slots")]
+fn tips_get_past_relays_that_answer_only_witnesses() {
+    for seed in 12..20 {
+        let misses = misses_on(seed, &["witnesses_only"]);
+        assert!(misses.iter().all(|one| one.contains("TipSlots")), "{misses:?}");
+        assert!(misses.is_empty(), "tips took too many slots: {misses:?}");
+    }
+}
+
+/// It fails for the behaviour above, and on a deal in which every entry is hostile at once.
 #[test]
 #[ignore = "takes about twelve core-minutes"]
 fn tips_get_past_every_obstructor() {

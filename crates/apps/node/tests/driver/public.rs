@@ -347,5 +347,5 @@ fn most_in_a_turn(mates: Vec<lanternwire_machine::NodeId>) -> u64 {
 #[test]
 fn a_slow_relay_takes_a_rush_of_callers_a_few_at_a_time_and_a_server_without_batches_does_not() {
     let most = [vec![crate::links::id(2)], Vec::new()].map(most_in_a_turn);
-    assert!(most[0] <= 96 && most[1] > 96, "{most:?}");
+    assert!(most[0] <= 48 && most[1] > 96, "{most:?}");
 }
