@@ -22,6 +22,9 @@ A genesis that lists relays still begins as soon as all of them are live. Only d
 
 **Tests.** `seats_listen_for_one_that_knows_better_however_many_relays_were_put_back` and `rounds_in_which_its_witness_stands_still_do_not_count_as_listening`. Each got two documents before the fix.
 
+**A bug that the fix made.** A coalition of one seat needs no peers, so it always had enough, and never listened. A model tester of the fix got a fork from it on real processes.
+At least one peer must now have recovered. `the_fewest_seats_listen_too` failed without that.
+
 **A test that it tripped.** In `relays_that_start_on_a_wrong_year_…` all seats are down for 13 rounds. Their next epoch now starts in round 46, within the checker's twelve rounds of their return.
 The test also counted epochs against rounds, which allowed only round 45 if the run happened to end in round 60, and anything up to round 57 if it ended in round 57. It failed on one deal and passed on the next.
 Listening for seven rounds would have passed it, and made a fork easier. So that test now asks that no other epoch is late at all, and that each relay runs the epoch of the true round. The file's other tests keep the count.

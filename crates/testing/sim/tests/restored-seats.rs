@@ -12,6 +12,8 @@ const FETCHING: &str = "fetching documents that its disk has lost";
 
 #[derive(Default)]
 struct Restore {
+    /// Four, unless this says otherwise.
+    seats: Option<usize>,
     /// Whether the relays keep the documents.
     has_copies: bool,
     /// The backup is from before any other server joined, so the seats admit none.
@@ -30,10 +32,11 @@ struct Restore {
 impl Restore {
     /// The first authority's status some epochs afterwards, and the epoch that the seats had lost.
     fn run(self) -> (serde_json::Value, u64) {
-        let mut simulation = Simulation::of(
-            "name = 'restored'\nseed = 1\nduration_s = 800\ntraffic = { phones = 4, rate = 0.1 }\n\
-             network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 15 }",
-        );
+        let count = self.seats.unwrap_or(4);
+        let mut simulation = Simulation::of(&format!(
+            "name = 'restored'\nseed = 1\nduration_s = 800\ntraffic = {{ phones = 4, rate = 0.1 }}\n\
+             network = {{ relays = 10, authorities = {count}, newsrooms = 1, round_ms = 4000, epoch_rounds = 15 }}",
+        ));
         let nodes = |role| -> Vec<Node> {
             simulation.cast().plan.nodes_of(role).map(|node| simulation.node(node).0).collect()
         };
@@ -41,7 +44,8 @@ impl Restore {
         let seats = [nodes(Role::Authority), nodes(Role::Witness)].concat();
         let put_back = [&seats, &relays[..self.stale_relays]].concat();
         let params = simulation.cast().plan.params;
-        let change = Change::Seat(simulation.cast().petition(Role::Authority.node(3)));
+        let change =
+            Change::Seat(simulation.cast().petition(Role::Authority.node(count as u32 - 1)));
         for relay in relays.into_iter().filter(|_| !self.has_copies) {
             simulation.world.disk(relay).set_full_for("record");
         }
@@ -57,7 +61,7 @@ impl Restore {
             *world.disk(*node) = if self.is_early { Default::default() } else { copy };
             world.start(*node).unwrap();
         }
-        let (stale, witnesses) = (put_back[seats.len()..].to_vec(), seats[4..].to_vec());
+        let (stale, witnesses) = (put_back[seats.len()..].to_vec(), seats[count..].to_vec());
         let heard = world.elapsed() + params.rounds(self.unheard_rounds);
         world.watch(move |one| match one.via {
             _ if one.at < heard && !put_back.contains(&one.from) => Fate::Lose,
@@ -119,6 +123,14 @@ fn seats_listen_for_one_that_knows_better_however_many_relays_were_put_back() {
     for stale_relays in [6, 9, 10] {
         let restore = Restore { stale_relays, unheard_rounds: 6, ..Restore::default() };
         assert_eq!(restore.run().0["state"], FETCHING, "{stale_relays} relays");
+    }
+}
+
+#[test]
+fn the_fewest_seats_listen_too() {
+    for seats in [1, 2, 3].map(Some) {
+        let restore = Restore { seats, stale_relays: 6, unheard_rounds: 6, ..Restore::default() };
+        assert_eq!(restore.run().0["state"], FETCHING, "{seats:?} seats");
     }
 }
 

@@ -88,8 +88,10 @@ impl Recovery {
     }
 
     /// Whether enough peers have recovered that an honest one would know of a later directory.
+    /// A lone seat has none that could.
     pub fn has_sure_peers(&self, network: &Network) -> bool {
-        self.answers.values().filter(|one| one.has_recovered).count() >= Self::peers(network)
+        let sure = self.answers.values().filter(|one| one.has_recovered).count();
+        sure >= Self::peers(network).max(1)
     }
 
     /// Votes for an epoch that has its document no longer matter.
