@@ -34,7 +34,7 @@ impl Desk {
         let canary = self.canary.report(inbox.round);
         let line = match canary {
             _ if self.unsaved.failing => Line::DiskFailing,
-            _ if inbox.displaced => Line::Displaced,
+            _ if inbox.displaced || self.is_succeeded() => Line::Displaced,
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
             }
@@ -47,6 +47,11 @@ impl Desk {
         };
         let cut = matches!(line, Line::MailboxUnreachable | Line::MailboxStalled);
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
+    }
+
+    /// Whether a directory has listed another root key in its newsroom's place.
+    pub fn is_succeeded(&self) -> bool {
+        self.settings.newsroom.root != self.root.id()
     }
 
     fn has_tried(&self) -> bool {
@@ -93,7 +98,13 @@ impl Desk {
                 report.tips_shut
             ));
         }
-        if let Some(advice) = self.other_releases.advice() {
+        if self.is_succeeded() {
+            warnings.push(
+                "The coalition has replaced the newsroom's root key. This desk keeps its threads, \
+                 but gets no more tips and can send no reply. Use the desk that has the new key."
+                    .into(),
+            );
+        } else if let Some(advice) = self.other_releases.advice() {
             warnings.push(advice);
         } else if self.has_tried() && replicas_up < replicas {
             warnings.push(format!(

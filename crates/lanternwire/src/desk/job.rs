@@ -160,11 +160,17 @@ impl Action {
         })?;
         // It is done. A lock from here on must not make it look undone, or it would be done again.
         reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
-        let health = service.with(|desk, _| Ok((desk.line().0, desk.flood(), desk.leaves_tips())));
+        let health = service.with(|desk, _| {
+            Ok((desk.line().0, desk.flood(), desk.leaves_tips(), desk.is_succeeded()))
+        });
         let is_locked = health.is_err();
-        let (line, flood, leaves_tips) = health.unwrap_or((Line::Reaching, None, false));
+        let (line, flood, leaves_tips, is_succeeded) =
+            health.unwrap_or((Line::Reaching, None, false, false));
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let mut unfinished = match (fetched, disk_failing) {
+            _ if wants_all && is_succeeded => {
+                Some("that lacks later tips, since the newsroom has a new root key")
+            }
             (false, true) if shows_tips => {
                 Some("that may lack some tips; make room, and try again")
             }

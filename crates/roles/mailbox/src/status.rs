@@ -48,7 +48,7 @@ impl Mailbox {
                 "No witness has told it the time. Check this machine's date and its network."
                     .into(),
             );
-        } else if !self.hears_witnesses {
+        } else if !self.hears_witnesses && (self.replica.is_some() || self.unopened.is_some()) {
             status.problems.push(
                 "Most witnesses don't answer, so its directory may be out of date. Check its \
                  network. If they have all moved, it needs one relay that it knew to be running."
@@ -59,7 +59,9 @@ impl Mailbox {
             status.disk_failing = true;
             status.problems.push(format!("It can't open its store: {error}"));
         } else if self.replica.is_none() {
-            status.problems.push("No directory lists this replica yet.".into());
+            status.problems.push("The newest directory that it has doesn't list this replica. If its newsroom has \
+                 replaced it, stop it. If it is new and its petition has taken effect, check its network."
+                    .into());
         }
         status
     }

@@ -135,15 +135,30 @@ impl Rig {
         }
     }
 
+    fn publish(&mut self, directory: Directory) {
+        self.roster = certify(&self.coalition, directory);
+        for node in [self.witness, self.exit] {
+            self.world.with(node, |one, io| one.follower.adopt(self.roster.clone(), io));
+        }
+    }
+
+    /// Publishes an epoch in which the newsroom has another root key, whose replicas don't run.
+    pub fn replace_root(&mut self) {
+        let mut directory = (*self.roster).clone();
+        (directory.epoch, directory.starts) = (directory.epoch + 1, self.round());
+        let Newsroom { root, replicas, .. } = &mut directory.newsrooms[0];
+        for id in replicas.iter_mut().map(|one| &mut one.id).chain([root]) {
+            *id = Identity::generate(&mut self.rng).id();
+        }
+        self.publish(directory);
+    }
+
     /// Publishes an epoch in which a new server takes one replica's place.
     pub fn replace_replica(&mut self, place: usize) {
         let (identity, mut directory) = (Identity::generate(&mut self.rng), (*self.roster).clone());
         (directory.epoch, directory.starts) = (directory.epoch + 1, self.round());
         directory.newsrooms[0].replicas[place].id = identity.id();
-        self.roster = certify(&self.coalition, directory);
-        for node in [self.witness, self.exit] {
-            self.world.with(node, |one, io| one.follower.adopt(self.roster.clone(), io));
-        }
+        self.publish(directory);
         self.replicas[place] =
             add_replica(&mut self.world, &self.coalition.network, &identity, Mailbox::open);
         self.coalition.newsrooms[0].replicas[place] = identity;

@@ -517,3 +517,19 @@ fn a_backup_on_trial_has_lost_tips_sent_again_once_by_a_card_that_keeps_the_real
     assert!(!office.warns("backup that") && !office.warns("Another copy"));
     assert!(opens_a_later_tip(&mut office, &saved));
 }
+
+#[test]
+fn a_desk_whose_root_key_has_been_replaced_says_so_and_blames_no_connection() {
+    let mut office = office();
+    office.rig.replace_root();
+    let roster = office.rig.roster.clone();
+    office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+    for _ in 0..2 {
+        office.rig.run(10);
+        assert_eq!(office.report().line, Line::Displaced);
+        assert!(
+            office.warns("has replaced the newsroom's root key") && !office.warns("connection")
+        );
+        office.restart();
+    }
+}

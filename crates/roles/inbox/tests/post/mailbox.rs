@@ -497,6 +497,10 @@ fn a_replica_that_was_replaced_erases_its_keys_at_once_and_its_mail_on_time() {
     assert!(!holds_key(&mut rig) && rig.disk_holds(old, &tip.bytes[..500]));
     rig.run(90);
     assert!(!rig.disk_holds(old, &tip.bytes[..500]));
+    rig.world.kill(rig.witness);
+    rig.run(20);
+    let problems = rig.world.status(old)["problems"].to_string();
+    assert!(problems.contains("replaced it") && !problems.contains("don't answer"), "{problems}");
 }
 
 #[test]
