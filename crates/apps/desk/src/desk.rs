@@ -63,8 +63,8 @@ pub struct Desk {
     opened: Steady,
     /// Whether the mailbox has had time to answer.
     pub(crate) waited: bool,
-    /// When retention last ran.
-    pub(crate) swept: Option<(Day, Era)>,
+    /// When retention last ran, and how many letters the inbox had opened.
+    pub(crate) swept: Option<(Day, Era, usize)>,
     pub(crate) room: u64,
     /// The store's version when the inbox was last told what to take.
     pub(crate) rationed: Option<u64>,
@@ -242,7 +242,7 @@ impl Desk {
                 .inbox(&self.network, io)
                 .inspect_err(|_| self.settings.newsroom = old)?;
             self.inbox.keep_a_beat();
-            (self.unsaved.settings, self.rationed) = (true, None);
+            (self.unsaved.settings, self.rationed, self.swept) = (true, None, None);
             self.resume()?;
         }
         Ok(())

@@ -4,8 +4,8 @@
 //! has been fetched.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::Io;
-use lanternwire_message::{Era, ThreadKey};
+use lanternwire_machine::{Io, Steady};
+use lanternwire_message::Era;
 
 use crate::thread::{Grace, Message, State, Thread};
 use crate::{Day, Desk};
@@ -30,12 +30,13 @@ impl Desk {
             self.store.scrub(io.disk);
         }
         let era = Era::of(&self.network.params, confirmed);
-        if self.swept != Some((today, era)) {
+        let sweep = Some((today, era, self.inbox.letters_opened()));
+        if self.swept != sweep {
             // A full disk is reported already, and the next change tries again.
             self.gather(io).ok();
-            self.swept = Some((today, era));
+            self.swept = sweep;
             self.erase_due(today);
-            self.expire_replies(era);
+            self.expire_replies(era, io.now.steady);
             self.attend(self.day_of(confirmed), io);
         }
     }
@@ -74,23 +75,26 @@ impl Desk {
         self.forget(&erased);
     }
 
-    /// A reply's day tells when it first went, and the inbox whether it has gone again since. On the
-    /// day of an era's turn only the inbox can tell, unless another copy of the desk posted it.
-    fn expire_replies(&mut self, now: Era) {
-        let (oldest, live) = (self.first_day_kept(now), self.inbox.live_replies());
-        let is_gone = |one: &Message, key: &ThreadKey| {
-            one.state == State::Stored
-                && one.day <= oldest
-                && !live.contains(&one.id)
-                && (one.day < oldest || self.inbox.knows_every_letter(key))
+    /// A reply's day tells when it first went, and the inbox whether the mailbox still has it. If
+    /// another copy of the desk has posted in its thread, the inbox must first open those letters.
+    fn expire_replies(&mut self, era: Era, now: Steady) {
+        let (oldest, live) = (self.first_day_kept(era), self.inbox.live_replies());
+        let is_gone = |one: &Message| {
+            one.state == State::Stored && one.day <= oldest && !live.contains(&one.id)
         };
-        for id in self.store.ids(|it| it.messages.iter().any(|one| is_gone(one, &it.key))) {
-            let Thread { key, messages, .. } = self.store.get_mut(id).expect("it was just found");
-            messages
-                .iter_mut()
-                .filter(|one| is_gone(one, key))
-                .for_each(|one| one.state = State::Expired);
+        let mut is_unsure = false;
+        for id in self.store.ids(|it| it.messages.iter().any(is_gone)) {
+            let key = &self.store.get(id).expect("it was just found").key;
+            if self.inbox.knows_every_letter(key) {
+                let messages = self.store.get_mut(id).into_iter().flat_map(|it| &mut it.messages);
+                messages.filter(|one| is_gone(one)).for_each(|one| one.state = State::Expired);
+            } else {
+                is_unsure = true;
+            }
         }
+        // Those of every thread, or the mailbox would learn which letters share one.
+        let threads = self.store.all().filter(|_| is_unsure).map(|one| &one.key);
+        self.inbox.open_letters(threads, now);
     }
 
     fn attend(&mut self, today: Day, io: &mut Io) {

@@ -12,6 +12,7 @@ mod feed;
 mod inheritance;
 mod intake;
 mod keys;
+mod opening;
 mod outbox;
 mod publisher;
 mod reading;
@@ -42,9 +43,10 @@ pub use intake::Intake;
 use keys::Mark;
 pub use keys::{DeskKeys, Recovery, TooManyBackups};
 pub use lanternwire_mailbox::dated::PERIODS_AHEAD;
+use opening::Opening;
 use outbox::Outbox;
 use publisher::Publisher;
-use register::{Content, Name, Register};
+use register::{Name, Register};
 
 pub struct Config {
     pub network: Network,
@@ -67,6 +69,7 @@ pub struct Inbox {
     register: Register,
     feeds: Vec<Feed>,
     outbox: Outbox,
+    opening: Opening,
     publisher: Publisher,
     events: Vec<Event>,
     /// Tips that wait for their marks to be synced, each with its mark.
@@ -204,6 +207,7 @@ impl Inbox {
                 .collect(),
             outbox: Outbox::new(config.network.params, replicas.iter().map(|one| one.id).collect()),
             status: Status { replicas: replicas.len(), ..Status::default() },
+            opening: Opening::default(),
             publisher: Publisher::default(),
             events: Vec::new(),
             unshown: Default::default(),
@@ -348,14 +352,6 @@ impl Inbox {
         self.register.replies(Era::of(&self.config.network.params, self.confirmed.round()))
     }
 
-    /// Whether this disk knows what is in each letter of a thread that the mailbox has yet to drop.
-    pub fn knows_every_letter(&self, thread: &ThreadKey) -> bool {
-        let now = Era::of(&self.config.network.params, self.confirmed.round());
-        self.register.niches(thread, now).all(|(_, name)| {
-            self.register.contents(name).next().is_some_and(|one| one != Content::Unknown)
-        })
-    }
-
     pub fn keys(&self) -> &DeskKeys {
         &self.config.keys
     }
@@ -400,7 +396,13 @@ impl Inbox {
     }
 
     fn has_fetched(&self, key: &Key) -> bool {
-        matches!(key, Key::Fragment { tip, .. } if self.has(tip.name))
+        match *key {
+            Key::Fragment { tip, .. } => self.has(tip.name),
+            Key::Parcel { niche, version } => {
+                self.register.is_opened(niche) && !self.register.is_rival(niche, version)
+            }
+            Key::Mark(_) => false,
+        }
     }
 
     /// Era 0 until the replicas have told the round, and they do that before any tip is shown.

@@ -70,6 +70,8 @@ pub(crate) enum Name {
     Retold(MessageId),
     /// The card of this serial was begun in this round, because replicas had lost their disks.
     Recall(u32, Round),
+    /// What was found in a niche that another copy of the desk had filled.
+    Opened(MessageId, Content),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -158,7 +160,11 @@ impl Register {
 
     pub(crate) fn replies(&self, now: Era) -> BTreeSet<MessageId> {
         let replies = self.names.iter().filter_map(|(name, era)| match name {
-            Name::Filled(_, Content::Reply(reply)) if !era.has_expired(now) => Some(*reply),
+            Name::Filled(_, Content::Reply(reply)) | Name::Opened(_, Content::Reply(reply))
+                if !era.has_expired(now) =>
+            {
+                Some(*reply)
+            }
             _ => None,
         });
         replies.collect()
@@ -193,6 +199,25 @@ impl Register {
         let all = Name::Filled(niche, Content::NoReply)..=Name::Filled(niche, Content::Unknown);
         self.names.range(all).filter_map(|(name, _)| match name {
             Name::Filled(_, content) => Some(*content),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn is_opened(&self, niche: MessageId) -> bool {
+        let all = Name::Opened(niche, Content::NoReply)..=Name::Opened(niche, Content::Unknown);
+        self.names.range(all).next().is_some()
+    }
+
+    /// Whether it has posted or opened a niche's letter.
+    pub(crate) fn knows(&self, niche: MessageId) -> bool {
+        self.contents(niche).any(|one| one != Content::Unknown) || self.is_opened(niche)
+    }
+
+    /// The parcels that replicas have listed in a niche.
+    pub(crate) fn parcels(&self, niche: MessageId) -> impl Iterator<Item = Key> {
+        let all = self.names.range(Name::Parcel(niche, 0)..=Name::Parcel(niche, u32::MAX));
+        all.filter_map(|(name, _)| match *name {
+            Name::Parcel(niche, version) => Some(Key::Parcel { niche, version }),
             _ => None,
         })
     }

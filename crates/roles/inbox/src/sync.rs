@@ -87,6 +87,7 @@ impl Inbox {
         let mut open = (MessageId::default(), Assembly::default());
         let mut has_rivals = false;
         for record in records {
+            self.open_letter(&record);
             let Body::Fragment(Fragment { name, piece }) = record.body else {
                 has_rivals |= self.outbox.take_rival(record, &self.register);
                 continue;

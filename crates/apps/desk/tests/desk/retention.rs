@@ -83,6 +83,30 @@ fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
 }
 
 #[test]
+fn a_restored_desk_knows_that_too_whether_a_later_letter_is_that_reply_or_another() {
+    for goes_again in [true, false] {
+        let mut office = office();
+        office.pass(6);
+        let (source, thread) = office.tip("tip");
+        office.reply(thread, "reply");
+        let saved = office.backup();
+        if goes_again {
+            office.leap(28);
+            office.pass(1);
+            office.stay_away(11);
+        } else {
+            office.stay_away(40);
+            office.reply(thread, "another");
+        }
+        office.restore(&saved);
+        office.rig.run(12);
+        let waits = office.rig.replies(0, &mut source.clone()).contains(&"reply".to_owned());
+        let state = if goes_again { State::Stored } else { State::Expired };
+        assert_eq!((office.states(thread)[1], waits), (state, goes_again));
+    }
+}
+
+#[test]
 fn a_reply_expires_after_its_seven_eras_if_nothing_restarts() {
     const ERA: u64 = 300;
     let mut rig = Rig::new(Params { keep_rounds: 6 * ERA, ..Params::default() });
