@@ -8,4 +8,8 @@
 
 **Fix.** Every command prints those about damage, even if it fails. That includes threads that were lost in both copies, which `list` used to leave out in silence.
 
+A second tester found that `backup` still lost it if its file couldn't be written, so warnings are now printed as soon as they come.
+
+**Not told.** A bad second copy. It is written in place, so a power cut can tear it on a sound disk.
+
 **Test.** `a_command_that_mends_a_file_says_so_even_if_it_fails`.

@@ -15,7 +15,7 @@ The desk makes three such cards in five days at most, and a fourth when those ar
 
 **What is left.** A program that is stopped while locked forgets that a sending has ended, and repeats it once. No server can cause that.
 
-**Cost.** From the third change of key in a tip's life, it waits 5 to 10 days, even if it was not yet stored. A phone that is locked at a change uses both of its two, if it is unlocked while the tip is unread.
+**Cost.** From the third change of key in a tip's life, a stored tip waits 5 to 10 days. [One that is still leaving](third-card-halted-a-tip.md) is finished under the key that it has. A phone that is locked at a change uses both of its two, if it is unlocked while the tip is unread.
 
-**Tests.** `endless_new_cards_send_an_unread_tip_again_only_twice_however_its_phone_is_used` (18 packets for nine cards before, and 4 now), `nor_do_they_start_a_long_tip_over_more_often_and_it_arrives_in_its_turn`
+**Tests.** `endless_new_cards_send_an_unread_tip_again_only_twice_however_its_phone_is_used` (18 packets for nine cards before, and 4 now), `nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving`
 and `disks_that_are_lost_again_and_again_get_three_cards_in_five_days_and_the_last_loss_has_its_own`.

@@ -50,6 +50,8 @@ pub enum Action {
 pub struct Done {
     pub output: Vec<u8>,
     pub warning: Option<String>,
+    /// The mailbox has had all its time.
+    pub gave_up: bool,
     /// Why the command has not done all that it is for.
     pub unfinished: Option<String>,
     /// The key of the backup in `output`, which the desk has yet to record.
@@ -216,7 +218,13 @@ impl Action {
             )),
         };
         let warning = warning.or(flood);
-        Ok(Done { output, warning, unfinished: unfinished.map(str::to_owned), recovery })
+        Ok(Done {
+            output,
+            warning,
+            gave_up: !reached,
+            unfinished: unfinished.map(str::to_owned),
+            recovery,
+        })
     }
 
     /// Returns what to print, unless the sequel changes it.

@@ -4,6 +4,7 @@ mod job;
 mod socket;
 mod witnesses;
 
+use std::collections::BTreeSet;
 use std::io::{ErrorKind, Write as _};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -246,26 +247,30 @@ impl Args {
             timeout,
             action,
         };
-        let run = |job: Job| match socket::connect(&home) {
-            Some(server) => socket::hand_over(server, &job),
-            None => Ok(job.run(&service, None, || Ok(()))?),
+        let mut told = BTreeSet::new();
+        // At once, since no later command may find what a warning is about. Each is told once, whatever its numbers.
+        let mut run = |job: Job| -> Result<_> {
+            let done = match socket::connect(&home) {
+                Some(server) => socket::hand_over(server, &job)?,
+                None => job.run(&service, None, || Ok(()))?,
+            };
+            let warnings = done.warning.iter().flat_map(|all| all.lines());
+            for warning in warnings.filter(|one| told.insert(one.replace(char::is_numeric, ""))) {
+                eprintln!("lanternwire: {warning}");
+            }
+            Ok(done)
         };
         let mut done = run(job.clone())?;
         match file.zip(done.recovery.take()) {
             Some((file, key)) => {
                 files::write_secret(&file, &done.output)?;
                 // One wait for a mailbox that is away is enough.
-                let (warning, action) = (done.warning, Action::RecordBackup(key));
-                let timeout = if warning.is_some() { timeout.min(BRIEF_WAIT_S) } else { timeout };
+                let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
+                let action = Action::RecordBackup(key);
                 done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
-                done.warning = warning.or(done.warning);
             }
             None => std::io::stdout().write_all(&done.output)?,
         }
-        done.warning
-            .iter()
-            .flat_map(|all| all.lines())
-            .for_each(|warning| eprintln!("lanternwire: {warning}"));
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }

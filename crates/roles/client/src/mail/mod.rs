@@ -34,7 +34,8 @@ pub(crate) const QUICK: u8 = 2;
 /// A parcel of which this many polls in a row have brought no piece has stalled.
 const STALLED: u8 = 3;
 
-/// So many new cards have a message start over at once. For any more it waits its turn.
+/// So many new cards have a message start over at once. After those it is finished as it
+/// is, and waits its turn.
 const HURRIES: u8 = 2;
 
 const NEVER: Round = Round(u64::MAX);
@@ -398,7 +399,7 @@ impl Mail {
             let oldest = oldest.map(|one| Addressee::at(thread.mailbox, one)).unwrap_or_default();
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
-                    kept.check(params, Era::of(params, cx.round), card);
+                    kept.check(params, Era::of(params, cx.round), desk.zip(card));
                 }
                 let is_replaced = kept.meet(desk, oldest);
                 if let Some((desk, card)) = desk.zip(card) {

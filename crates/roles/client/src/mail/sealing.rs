@@ -15,7 +15,7 @@ use lanternwire_crypto::Digest;
 use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
 use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, Params, Round, codec};
 
-use super::{Context, Kept, Mail, Thread};
+use super::{Context, HURRIES, Kept, Mail, Thread};
 use crate::{Event, MessageId, Refused, State, ThreadId};
 
 /// The hashes of work in one step. More would hold up the phone's calls.
@@ -143,8 +143,21 @@ impl Kept {
         }
     }
 
+    /// Whether it goes on under a key that this desk has replaced, because it may not start over again.
+    fn is_finishing(&self, desk: Addressee) -> bool {
+        self.state == State::Accepted
+            && self.hurried >= HURRIES
+            && !desk.has_replaced(self.addressee)
+    }
+
     /// Compares it with the present era, and with the card that is known to be current.
-    pub(super) fn check(&mut self, params: &Params, now: Era, card: Option<&NewsroomCard>) {
+    pub(super) fn check(
+        &mut self,
+        params: &Params,
+        now: Era,
+        card: Option<(Addressee, &NewsroomCard)>,
+    ) {
+        let is_finishing = card.is_some_and(|(desk, _)| self.is_finishing(desk));
         let Some(sealing) = self.sealing.as_mut().filter(|one| !one.is_checked) else { return };
         let written = &mut sealing.heading.written;
         let is_likely = (*written..=written.plus(1)).contains(&now);
@@ -152,7 +165,8 @@ impl Kept {
             (*written, sealing.key) = (now, None);
             self.tip.send_by = sealing.heading.send_by(params);
         }
-        sealing.is_checked = card.is_some_and(|card| key_of(card) == sealing.key);
+        sealing.is_checked =
+            is_finishing || card.is_some_and(|(_, card)| key_of(card) == sealing.key);
     }
 }
 
@@ -257,10 +271,11 @@ impl Mail {
                 true => cx.view.card(thread.mailbox, cx.round).ok()?,
                 false => cx.view.keys.card(thread.mailbox)?,
             };
-            let key = key_of(card);
+            let (key, desk) = (key_of(card), Addressee::of(card, cx.view.newest()));
             thread.kept.iter().find_map(|(number, kept)| {
                 let (sealed_to, held) = (kept.sealing.as_ref()?.key, kept.tip.bytes.len());
-                let is_due = sealed_to.is_none() || is_current && sealed_to != key;
+                let is_due = sealed_to.is_none()
+                    || is_current && sealed_to != key && !kept.is_finishing(desk);
                 let id = MessageId { phone: cx.phone, thread: *id, number: *number };
                 let fits = || conversation.sealed_len(cx.view.params(), len_of(id)) <= held + room;
                 (is_due && fits()).then_some(id)

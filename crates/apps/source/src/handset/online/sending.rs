@@ -465,13 +465,22 @@ fn endless_new_cards_send_an_unread_tip_again_only_twice_however_its_phone_is_us
 }
 
 #[test]
-fn nor_do_they_start_a_long_tip_over_more_often_and_it_arrives_in_its_turn() {
-    let mut rig = Rig::new(Params { keep_rounds: 18 * ERA, ..params() });
-    rig.send(&"x".repeat(20_000));
-    rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
-    rig.fragments_over_cards(3);
-    assert_eq!((rig.fragments_over_cards(5), rig.state()), (0, Progress::Accepted));
-    rig.until(7 * ERA, "it arrives", |rig| rig.tips().len() == 1);
+fn nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(long_days());
+        rig.send(&"x".repeat(20_000));
+        rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
+        for _ in 0..8 {
+            rig.rotate();
+            if restarts {
+                rig.stop();
+                rig.start();
+            }
+        }
+        assert_eq!((rig.tips().len(), rig.state()), (1, Progress::Stored));
+        rig.run(10);
+        assert_eq!(rig.fragments_over_cards(3), 0);
+    }
 }
 
 #[test]
