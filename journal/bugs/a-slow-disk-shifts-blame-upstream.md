@@ -14,6 +14,9 @@
 | 1/8 | 16 of 16 | 0 of 4 | 0 of 3 |
 | 1/6 | 16 of 16 | All | 3 of 3 |
 
+On real processes with slowed syncs, hop 2 filed in all four runs at an eighth of a 4 s round, or a seventh or a sixth of a 2 s one, and with the fix in none of six.
+At a sixth of a 4 s round, and at 0.22 of a 1 s one, it still filed in all four, once each.
+
 ## What we left out
 
 - **A grace of half a round.** It would take as much from a relay whose line is full, which sends its notice on time and needs the grace.
