@@ -407,3 +407,19 @@ fn an_audit_with_no_genesis_still_prints_its_json() {
     assert_eq!((output.status.code(), &said["holds"]), (Some(1), &false.into()));
     assert!(said["error"].as_str().unwrap().contains("missing.bin"), "{said}");
 }
+
+/// Before the network's start, no document can come between the two.
+#[test]
+fn submit_refuses_a_corrected_petition_while_the_first_waits() {
+    let mut it = found(30);
+    let [a, b, mistyped, right] = [(); 4].map(|()| format!("--replica {}", it.address()));
+    let petition = |third: &str| {
+        it.step(&format!("newsroom --genesis genesis.bin --name Post {a} {b} {third} --out post"));
+        for name in ["ada", "ben"] {
+            it.step(&format!("endorse --home {name}/authority post/newsroom.petition"));
+        }
+        "coalition submit --genesis genesis.bin post/newsroom.petition"
+    };
+    assert!(passes(it.path(), petition(&mistyped)).contains("with the next document"));
+    it.refused(petition(&right), "another change to it is waiting");
+}

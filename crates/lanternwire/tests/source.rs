@@ -2,11 +2,14 @@
 
 mod support;
 
+use std::path::Path;
 use std::process::Stdio;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lanternwire_crypto::Rng;
 use lanternwire_founding::Spec;
+use lanternwire_message::MAX_WORK_BITS;
 use lanternwire_node::{LocalCoalition, files};
 use lanternwire_protocol::{HOPS, Params};
 use lanternwire_source::{Route, Source, new_passphrase};
@@ -15,10 +18,8 @@ use nix::unistd::Pid;
 use rand::SeedableRng;
 use support::{Running, eventually, lanternwire, passes, run};
 
-#[test]
-fn reading_one_conversation_waits_for_no_other_and_a_trace_keeps_to_its_time() {
-    let folder = tempfile::tempdir().unwrap();
-    let (folder, passphrase) = (folder.path(), new_passphrase());
+/// Starts the servers, and makes the first newsroom's desk and a phone's folder.
+fn network(folder: &Path, passphrase: &str, work_bits: u8) -> Vec<Running> {
     let params = Params { round_ms: 500, slot_rounds: 1, lanes: 1, ..Params::default() };
     let mut spec = Spec::named(params, 1, HOPS, 2);
     spec.newsrooms[0].name = "Post".into();
@@ -28,18 +29,27 @@ fn reading_one_conversation_waits_for_no_other_and_a_trace_keeps_to_its_time() {
         let mut server = lanternwire(folder, &format!("run --exit-with-stdin --home {name}"));
         Running(server.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
     }));
-    std::fs::write(folder.join("words"), &passphrase).unwrap();
+    std::fs::write(folder.join("words"), passphrase).unwrap();
     files::write_identity(&folder.join("root.key"), &local.coalition.newsrooms[0].root).unwrap();
     let desk = "desk --passphrase-file words --name editor";
-    passes(folder, &format!("{desk} init --genesis genesis.bin --key root.key --work-bits 0"));
+    let init = format!("{desk} init --genesis genesis.bin --key root.key --work-bits {work_bits}");
+    passes(folder, &init);
     eventually("the desk is in touch", || run(folder, &format!("{desk} list")).status.success());
-
     passes(folder, "source --home phone init --genesis genesis.bin");
-    let open = |route| {
-        let genesis = std::fs::read(folder.join("genesis.bin")).unwrap();
-        Source::open_with(folder.join("phone").display().to_string(), &genesis, route).unwrap()
-    };
-    let phone = open(Route::Offline);
+    servers
+}
+
+fn open(folder: &Path, route: Route) -> Source {
+    let genesis = std::fs::read(folder.join("genesis.bin")).unwrap();
+    Source::open_with(folder.join("phone").display().to_string(), &genesis, route).unwrap()
+}
+
+#[test]
+fn reading_one_conversation_waits_for_no_other_and_a_trace_keeps_to_its_time() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, passphrase) = (folder.path(), new_passphrase());
+    let servers = network(folder, &passphrase, 0);
+    let phone = open(folder, Route::Offline);
     phone.create(passphrase.clone()).unwrap();
     for newsroom in phone.newsrooms().unwrap() {
         phone.send(newsroom.id, "tip".into()).unwrap();
@@ -48,7 +58,7 @@ fn reading_one_conversation_waits_for_no_other_and_a_trace_keeps_to_its_time() {
     let read = "source --home phone --passphrase-file words --timeout 60 read 1";
     eventually("it is read, though the other can't leave", || run(folder, read).status.success());
 
-    let phone = open(Route::Usual);
+    let phone = open(folder, Route::Usual);
     phone.unlock(passphrase).unwrap();
     assert_eq!(phone.threads().unwrap()[1].leaving(), 1);
     eventually("the phone connects", || phone.status().unwrap().ready);
@@ -57,4 +67,31 @@ fn reading_one_conversation_waits_for_no_other_and_a_trace_keeps_to_its_time() {
     }
     let why = phone.trace_within(1, Duration::from_millis(1)).map(drop).unwrap_err().to_string();
     assert!(why.contains("the time ran out"), "{why}");
+}
+
+#[test]
+fn a_phone_keeps_to_its_slots_while_a_follow_up_does_the_newsrooms_work() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, passphrase) = (folder.path(), new_passphrase());
+    let _servers = network(folder, &passphrase, MAX_WORK_BITS);
+    // With no card yet, neither sending nor restoring does any work.
+    let phone = open(folder, Route::Offline);
+    phone.create(passphrase.clone()).unwrap();
+    let first = phone.send(phone.newsrooms().unwrap()[0].id, "tip".into()).unwrap();
+    let phrase = phone.restore_phrase(first).unwrap();
+    phone.delete(first).unwrap();
+    let thread = phone.restore(phrase).unwrap();
+    drop(phone);
+
+    let phone = Arc::new(open(folder, Route::Usual));
+    phone.unlock(passphrase).unwrap();
+    let slots = || phone.status().unwrap().slots;
+    eventually("it has the card", || slots() > 0 && phone.newsrooms().unwrap()[0].open);
+    let (before, began, writer) = (slots(), Instant::now(), phone.clone());
+    let reply = std::thread::spawn(move || writer.reply(thread, "more".into()));
+    eventually("four slots go", || slots() >= before + 4);
+    // The work takes a random time. If it was soon done, this shows nothing.
+    let took = began.elapsed();
+    assert!(!reply.is_finished() || took < Duration::from_secs(8), "four slots took {took:?}");
+    assert!(!reply.is_finished() || reply.join().unwrap().is_ok());
 }

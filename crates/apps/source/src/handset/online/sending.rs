@@ -466,17 +466,27 @@ fn endless_new_cards_send_an_unread_tip_again_only_twice_however_its_phone_is_us
 
 #[test]
 fn nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving() {
+    let (text, mut undisturbed) = ("x".repeat(20_000), Rig::new(long_days()));
+    undisturbed.send(&text);
+    let whole = undisturbed.fragments_in(160);
     for restarts in [false, true] {
         let mut rig = Rig::new(long_days());
-        rig.send(&"x".repeat(20_000));
+        rig.send(&text);
         rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
-        for _ in 0..8 {
-            rig.rotate();
+        let mut slots = std::collections::BTreeSet::new();
+        let sent = [(); 8].map(|()| {
+            rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+            for _ in 0..20 {
+                rig.run(1);
+                slots.extend(rig.phone().carrying.keys().copied());
+            }
             if restarts {
                 rig.stop();
                 rig.start();
             }
-        }
+            slots.len()
+        });
+        assert!(sent[7] - sent[1] < whole, "a third card started it over: {sent:?} of {whole}");
         assert_eq!((rig.tips().len(), rig.state()), (1, Progress::Stored));
         rig.run(10);
         assert_eq!(rig.fragments_over_cards(3), 0);
