@@ -252,7 +252,7 @@ impl Publisher {
     }
 }
 
-/// Whether every replica that confirmed some tip to this card may since have lost its disk.
+/// Whether every replica that confirmed some tip to this card may since have lost it.
 fn is_recall_due(
     card: &NewsroomCard,
     config: &Config,

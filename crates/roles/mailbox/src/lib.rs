@@ -281,19 +281,25 @@ impl Replica {
         let peers: Vec<NodeId> =
             newsroom.replicas.iter().map(|one| one.id).filter(|id| *id != me).collect();
         let papers = Papers::load(io.disk)?;
+        let keys = DatedKeys::open(follower.network(), mailbox, io)?;
+        let mut origin = Origin::open(io.disk, papers.card.is_some());
+        let depot = Depot::open(io.disk, io.rng.random())?;
+        if depot.is_damaged() {
+            origin.note_loss(io.disk);
+        }
         Ok(Some(Self {
             params: roster.params,
             me,
             mailbox,
             root: newsroom.root,
-            keys: DatedKeys::open(follower.network(), mailbox, io)?,
+            keys,
             keys_digest: Digest::default(),
             ring_digest: Digest::default(),
-            origin: Origin::open(io.disk, papers.card.is_some()),
+            origin,
             listed_papers: papers.clone(),
             papers,
             intake: Intake::new(identity.clone()),
-            depot: Depot::open(io.disk, io.rng.random())?,
+            depot,
             capacity: Capacity::new(&roster.params, peers.len() + 1),
             receipts: Receipts::open(io.disk, round)?,
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
@@ -365,6 +371,7 @@ impl Replica {
         }
         self.flush(io);
         if self.depot.take_lost() {
+            self.origin.note_loss(io.disk);
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
             self.caught_up = false;
         }

@@ -1,4 +1,5 @@
-//! When a replica began on an empty disk. Whatever it had confirmed before then is gone from it.
+//! When a replica last began on an empty disk, or found its records damaged. What it had confirmed
+//! before then may be gone from it.
 //!
 //! Its peers fill it again, so what it holds doesn't show the loss, and its desk has to be told.
 
@@ -22,6 +23,12 @@ impl Origin {
         let mut origin = Self { round, is_saved: stored.is_some() || is_used };
         origin.save(disk);
         origin
+    }
+
+    /// Call it when a record may have been lost.
+    pub(crate) fn note_loss(&mut self, disk: &mut dyn Disk) {
+        *self = Self { round: None, is_saved: false };
+        self.save(disk);
     }
 
     pub(crate) fn note_time(&mut self, now: Round, disk: &mut dyn Disk) {

@@ -77,7 +77,7 @@ pub struct Listing {
     /// The round that it works by, if it has one, and the last that witnesses have confirmed.
     pub now: Option<Round>,
     pub confirmed: Round,
-    /// When it last began on an empty disk.
+    /// When it last began on an empty disk, or found its records damaged.
     pub origin: Option<Round>,
     /// The records that it holds.
     pub held: u64,

@@ -504,6 +504,30 @@ fn a_tip_that_cards_can_hurry_no_more_still_goes_for_the_next_after_its_time_for
 }
 
 #[test]
+fn a_tip_that_every_replica_finds_damaged_goes_again_once_the_desk_is_back() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(long_days());
+        rig.world.kill(rig.desk);
+        rig.send("lost");
+        rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+        rig.run(40);
+        for replica in rig.replicas.clone() {
+            let disk: &mut dyn lanternwire_machine::Disk = rig.world.disk(replica);
+            for file in disk.list().unwrap().iter().filter(|file| file.starts_with("kept")) {
+                let len = disk.size(file).unwrap().unwrap();
+                disk.write(file, len - 100, &[0; 16]).and_then(|()| disk.sync(file)).unwrap();
+            }
+            if restarts {
+                rig.world.kill(replica);
+                rig.world.start(replica).unwrap();
+            }
+        }
+        rig.world.start(rig.desk).unwrap();
+        rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "it arrives")]
 fn so_do_tips_that_they_lose_by_being_put_back_to_a_copy() {
     let mut rig = Rig::new(long_days());
