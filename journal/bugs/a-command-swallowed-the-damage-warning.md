@@ -12,4 +12,4 @@ A second tester found that `backup` still lost it if its file couldn't be writte
 
 **Not told.** A bad second copy. It is written in place, so a power cut can tear it on a sound disk.
 
-**Test.** `a_command_that_mends_a_file_says_so_even_if_it_fails`.
+**Tests.** `a_command_that_mends_a_file_says_so_even_if_it_fails` and `a_backup_whose_file_cannot_be_written_still_tells_of_the_damage_that_it_mended`.

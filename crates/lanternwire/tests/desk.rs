@@ -73,7 +73,8 @@ fn a_desk_is_made_backed_up_and_restored_and_each_mistake_names_its_cause() {
         ("read 0123", 1, "no thread has that name"),
         ("set --retention-days 0", 1, "1 to 3,650 days"),
         ("set --retention-days 7", 0, "Done"),
-        ("backup saved", 0, ""),
+        ("backup saved", 0, "Done"),
+        ("backup other --json", 0, r#"{"done":true}"#),
         ("backup saved", 1, "already exists"),
         ("rotate --cut-off-backups", 1, "Not done yet."),
         ("restore short.txt --home new", 1, "not a desk's backup"),
@@ -121,4 +122,26 @@ fn a_command_reaches_a_server_by_a_long_path_and_gives_up_on_a_stopped_one_for_g
     for _ in 0..2 {
         assert!(said(folder, &at("status --json")).contains("\"retention_days\":90"));
     }
+}
+
+#[test]
+fn a_server_gives_its_address_as_json_if_asked() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    let mut serve = desk(folder, "serve --json --listen 127.0.0.1:0");
+    let mut server = Served(serve.stdout(Stdio::piped()).spawn().unwrap());
+    let line = BufReader::new(server.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(line.starts_with(r#"{"url":"http://"#), "{line}");
+}
+
+#[test]
+fn a_backup_whose_file_cannot_be_written_still_tells_of_the_damage_that_it_mended() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    std::fs::write(folder.join("lanternwire-desk/data/settings"), "damaged").unwrap();
+    let warnings = [(); 2].map(|()| said(folder, "backup root.key/saved"));
+    assert!(warnings.iter().all(|all| all.contains("root.key/saved")), "{warnings:?}");
+    assert_eq!(warnings.map(|all| all.contains("its second copy")), [true, false]);
 }

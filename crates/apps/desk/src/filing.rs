@@ -107,7 +107,11 @@ impl Desk {
     fn set_aside(&mut self, id: ThreadId) {
         let order = self.order.to_le_bytes();
         let digest = Digest::of("lanternwire/1/deleted-thread", &[&id.0, &order]);
-        let aside = ThreadId(*digest.0.first_chunk().expect("16 of 32"));
+        let mut aside = ThreadId(*digest.0.first_chunk().expect("16 of 32"));
+        // An order comes round again once the newest threads have been erased.
+        while self.store.get(aside).is_some() {
+            aside = next_part(aside);
+        }
         self.store.rename(id, aside);
         self.move_queued(id, aside);
     }

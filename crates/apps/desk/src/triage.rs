@@ -125,14 +125,11 @@ impl Desk {
             if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
                 let source = thread.key.id();
                 self.post(*id, |queued| queued == reply.id)?;
-                // Of several tips, any may have come while the reply was being written.
-                if self
-                    .parts(source)
-                    .flat_map(|part| &part.messages)
-                    .filter(|one| one.is_tip())
-                    .count()
-                    == 1
-                {
+                // A follow-up may have come while the reply was being written, even if it is all that
+                // is left of its thread.
+                let messages = self.store.of_source(source).flat_map(|part| &part.messages);
+                let tips = Vec::from_iter(messages.filter(|one| one.is_tip()).map(|one| &one.from));
+                if matches!(tips[..], [Author::Source(0)]) {
                     self.mark_read(*id);
                 }
                 self.put_to_use();
@@ -197,6 +194,11 @@ impl Desk {
                 self.edit(&there, io, |one| one.write_notes(&me, &notes))
             }
         }
+    }
+
+    /// Those of the threads whose sources have not written in them since the listing `as_of`.
+    pub fn not_written_in_since(&self, threads: &[ThreadId], as_of: u64) -> Vec<ThreadId> {
+        self.those(threads, |one| one.order <= as_of)
     }
 
     pub(crate) fn undeleted(&self, id: ThreadId) -> Result<&Thread, Error> {

@@ -14,7 +14,7 @@ use lanternwire_web::inert;
 use serde::Serialize;
 use serde_json::json;
 
-use super::witnesses::look_for_mailbox;
+use super::witnesses::{follow_directory, look_for_mailbox};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Job {
@@ -84,6 +84,7 @@ const KEY_WAITS: &str = "that is saved here, but sources write to the old key un
 const UNRECORDED: &str = "the file holds the threads and today's keys, but the desk couldn't \
     record it, so it may not open tips that are sealed to a later key; make room, and back up again";
 const WRITTEN_TO: &str = "a thread with a tip that you may not have seen was kept; `read` it first";
+const LEFT_UNREAD: &str = "a thread with a tip that you may not have seen was left unread";
 
 impl Job {
     /// `served` is the address of the pages, if this is the process that serves them. Nothing is
@@ -149,6 +150,9 @@ impl Action {
         let wants_all = shows_tips && timeout > 0;
         // A desk that is served follows the directory by itself.
         let desk = Some(service.handle()?).filter(|_| is_alone && timeout > 0);
+        if let (Self::Status, Some(desk)) = (&self, &desk) {
+            follow_directory(desk, PROMPT.min(patience / 2));
+        }
         let looking = desk.map(|desk| look_for_mailbox(desk, PROMPT.min(patience / 2)));
         // The file is written already, and should be on record as soon as it can be.
         let mut reached =
@@ -251,6 +255,18 @@ impl Action {
                 let thread = desk.find(&name)?;
                 desk.reply(login, thread, &text, io)?;
                 return Ok((Vec::new(), Sequel::Reply(desk.thread(login, thread)?.into())));
+            }
+            Self::Change(names, change @ Change::Unread(false)) => {
+                let named = find(desk, &names)?;
+                let seen = desk.not_written_in_since(&named, call.as_of);
+                if !seen.is_empty() {
+                    desk.change(login, &seen, change, io)?;
+                }
+                if named.iter().any(|id| !seen.contains(id)) {
+                    let output = say(json, &json!({ "done": false }), "Not all done.".into());
+                    return Ok((output, Sequel::Unfinished(LEFT_UNREAD)));
+                }
+                done(())
             }
             Self::Change(names, change) => {
                 desk.change(login, &find(desk, &names)?, change, io).map(done)?

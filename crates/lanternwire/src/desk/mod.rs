@@ -230,7 +230,13 @@ impl Args {
             }
             Command::Serve { listen, unlock, lock_after } => {
                 let lock_after = Duration::from_secs(lock_after);
-                return serve(&home, listen, lock_after, unlock.then_some(name), passphrase);
+                return serve(
+                    &home,
+                    (listen, json),
+                    lock_after,
+                    unlock.then_some(name),
+                    passphrase,
+                );
             }
             Command::Backup { file } => (Action::Backup, Some(file)),
             other => (other.action()?, None),
@@ -261,16 +267,14 @@ impl Args {
             Ok(done)
         };
         let mut done = run(job.clone())?;
-        match file.zip(done.recovery.take()) {
-            Some((file, key)) => {
-                files::write_secret(&file, &done.output)?;
-                // One wait for a mailbox that is away is enough.
-                let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
-                let action = Action::RecordBackup(key);
-                done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
-            }
-            None => std::io::stdout().write_all(&done.output)?,
+        if let Some((file, key)) = file.zip(done.recovery.take()) {
+            files::write_secret(&file, &done.output)?;
+            // One wait for a mailbox that is away is enough.
+            let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
+            let action = Action::RecordBackup(key);
+            done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
         }
+        std::io::stdout().write_all(&done.output)?;
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }
@@ -337,7 +341,7 @@ fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
 
 fn serve(
     home: &Path,
-    listen: SocketAddr,
+    (listen, json): (SocketAddr, bool),
     lock_after: Duration,
     unlock: Option<Option<String>>,
     passphrase: Passphrase,
@@ -349,7 +353,10 @@ fn serve(
         Some(name) => unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?,
         None => passphrase.discard(),
     }
-    println!("{}", server.url());
+    match json {
+        true => println!("{}", serde_json::json!({ "url": server.url() })),
+        false => println!("{}", server.url()),
+    }
     let routes = web::routes(service, lock_after);
     Ok(server.run(routes)?)
 }

@@ -32,6 +32,15 @@ pub fn look_for_mailbox(desk: Handle<Desk>, wait: Duration) -> mpsc::Sender<()> 
     answered
 }
 
+/// Tells the desk what the witnesses list, if they answer within `wait`.
+pub fn follow_directory(desk: &Handle<Desk>, wait: Duration) -> Option<()> {
+    let network = desk.with(|desk, _| desk.network().clone()).ok()?;
+    let (found, has_found) = mpsc::channel();
+    std::thread::spawn(move || found.send(Witnesses::find(&network).ok()?.newest).ok());
+    let newest = has_found.recv_timeout(wait).ok()?;
+    desk.with(move |desk, io| desk.follow(&newest, io)).ok()?.ok()
+}
+
 /// Whether a witness has a card that this root signed. If none answers, the new desk finds out at
 /// the mailbox, and leaves the card alone.
 pub fn has_a_desk(network: &Network, root: NodeId) -> bool {

@@ -271,15 +271,35 @@ impl Session {
 
     pub fn restore(self, phrase: String) -> Result<()> {
         self.connect()?;
+        let had = self.source.threads()?;
         let id = self.source.restore(phrase)?;
-        self.read(Some(id), false)
+        self.read(Some(id), false)?;
+        ensure!(
+            had.iter().all(|one| one.id != id || one.cleared_replies == 0),
+            "this phone has that conversation already, so the replies that you have cleared don't \
+             come again; for those, `lanternwire source delete {id}` and then restore it"
+        );
+        Ok(())
     }
 
     pub fn clear(&self, id: u32) -> Result<()> {
+        let texts = || {
+            let messages = self.thread(id)?.messages;
+            anyhow::Ok(messages.iter().filter(|one| !one.text.is_empty()).count())
+        };
+        let before = texts()?;
         self.source.clear(id)?;
         self.source.save()?;
-        let words = format!("The old messages of conversation {id} are erased.");
-        self.output.print(&json!({ "cleared": id }), &words)
+        let kept = texts()?;
+        let erased = before.saturating_sub(kept);
+        let spared = format!(
+            "Kept {kept} that the newsroom may not have, or that you have not seen; `lanternwire \
+             source delete {id}` erases everything"
+        );
+        ensure!(erased > 0 || kept == 0, "nothing was erased. {spared}");
+        let spared = if kept > 0 { format!(" {spared}.") } else { String::new() };
+        let words = format!("Erased {erased} of the messages of conversation {id}.{spared}");
+        self.output.print(&json!({ "cleared": id, "erased": erased, "kept": kept }), &words)
     }
 
     pub fn delete(&self, id: u32, even_leaving: bool) -> Result<()> {

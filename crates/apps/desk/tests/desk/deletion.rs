@@ -389,3 +389,36 @@ fn an_erased_tip_does_not_come_back_from_a_replica_that_was_away_for_weeks() {
         assert!(office.with(|desk, _, _| desk.has_fetched_all()));
     }
 }
+
+#[test]
+fn two_deleted_threads_of_one_source_never_get_one_id() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let (_, spam) = office.tip("spam");
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    office.with(|desk, ada, io| desk.erase(ada, &[thread, spam], io)).unwrap();
+    office.restart();
+    office.follow_up(&mut source, "third");
+    office.delete(thread);
+    office.follow_up(&mut source, "fourth");
+    let deleted = office.list(Folder::Deleted, "").threads;
+    assert_ne!(deleted[0].id, deleted[1].id);
+    deleted.iter().for_each(|row| office.undelete(row.id));
+    assert_eq!(office.texts(thread), ["first", "third", "fourth"]);
+}
+
+#[test]
+fn a_reply_leaves_unread_a_follow_up_to_a_thread_that_was_deleted_or_erased() {
+    for for_good in [false, true] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("first");
+        office.delete(thread);
+        if for_good {
+            office.with(|desk, ada, io| desk.erase(ada, &[thread], io)).unwrap();
+        }
+        office.follow_up(&mut source, "do not publish");
+        office.reply(thread, "we publish tomorrow");
+        assert_eq!(office.states(thread), [State::Unread, State::Stored]);
+    }
+}
