@@ -1,5 +1,6 @@
 //! One real phone with its vault, as a machine.
 
+mod first_roots;
 mod keeping;
 mod news;
 mod room;
@@ -21,6 +22,7 @@ use lanternwire_protocol::{MailboxId, Network, Roster, Schedule};
 use lanternwire_store::Error;
 use rand::SeedableRng;
 
+use self::first_roots::FirstRoots;
 use self::keeping::Waiter;
 use self::news::Postscript;
 pub use self::writing::check_message;
@@ -67,6 +69,7 @@ pub struct Handset {
     outbox: usize,
     problem: Option<String>,
     rosters: VecDeque<Roster>,
+    first_roots: FirstRoots,
     carrying: BTreeMap<Slot, MessageId>,
     tracing: Vec<(Arc<Sent>, mpsc::Sender<Option<Trace>>)>,
     slots: u64,
@@ -140,6 +143,7 @@ impl Handset {
         let mut phone = Self {
             phones: open_phones(&network, io)?,
             rosters: [Roster::founding(&network)].into(),
+            first_roots: FirstRoots::open(io.disk),
             outbox: Config::new(network.clone()).outbox,
             network,
             recent: Recent::read(vault.nonce, io.disk, io.rng)?,
@@ -215,6 +219,7 @@ impl Handset {
         let used = noted.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         noted.truncate(used);
         self.phones.mail(ME).unlock(stored.with_sealings(sealings));
+        self.phones.mail(ME).first_roots.clone_from(&self.first_roots.replaced);
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
         let news = Postscript::read(&self.vault, &key, unlocks);
         let unlocks = unlocks.wrapping_add(1);
@@ -402,6 +407,7 @@ impl Handset {
         for event in self.phones.events().collect::<Vec<_>>() {
             match event {
                 Event::Directory(roster) => {
+                    self.first_roots.note(&roster, &self.network, io.disk);
                     let has_ended = |next: &Roster| next.starts + SLOT_LIFE_ROUNDS < roster.starts;
                     while self.rosters.get(1).is_some_and(has_ended) {
                         self.rosters.pop_front();

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Conversation, Era, Polled, Reply, SealedTip};
-use lanternwire_protocol::{MailboxId, Params, Round, Schedule};
+use lanternwire_protocol::{MailboxId, NodeId, Params, Round, Schedule};
 use rand::Rng as _;
 
 use self::sealing::Sealing;
@@ -54,6 +54,9 @@ pub struct Mail {
     /// Set by a host that has no room for another reply.
     #[borsh(skip)]
     pub hold_polls: bool,
+    /// Set by a host that knows of older root keys than its directories do.
+    #[borsh(skip)]
+    pub first_roots: BTreeMap<MailboxId, NodeId>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -209,7 +212,12 @@ impl Kept {
 }
 
 impl Mail {
-    pub(crate) const NONE: Self = Self { threads: BTreeMap::new(), opened: 0, hold_polls: false };
+    pub(crate) const NONE: Self = Self {
+        threads: BTreeMap::new(),
+        opened: 0,
+        hold_polls: false,
+        first_roots: BTreeMap::new(),
+    };
 
     pub(crate) fn threads(&self) -> usize {
         self.threads.len()
@@ -396,7 +404,8 @@ impl Mail {
                 thread.meet(Addressee::at(thread.mailbox, cx.view.newest()));
             }
             let oldest = cx.view.directories.first_with(thread.mailbox);
-            let oldest = oldest.map(|one| Addressee::at(thread.mailbox, one)).unwrap_or_default();
+            let oldest = oldest.and_then(|one| one.mailbox_owner(thread.mailbox));
+            let oldest = Addressee::with(self.first_roots.get(&thread.mailbox).copied().or(oldest));
             for (number, kept) in &mut thread.kept {
                 if cx.view.is_current() {
                     kept.check(params, Era::of(params, cx.round), desk.zip(card));

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_message::{Era, Fragment, Heading, SealedTip, take_overs};
-use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, Params, Round, codec};
+use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round, codec};
 
 use super::{Context, HURRIES, Kept, Mail, Thread};
 use crate::{Event, MessageId, Refused, State, ThreadId};
@@ -48,7 +48,10 @@ impl Addressee {
 
     /// By its root key alone.
     pub(super) fn at(mailbox: MailboxId, directory: &Directory) -> Self {
-        let root = directory.mailbox_owner(mailbox);
+        Self::with(directory.mailbox_owner(mailbox))
+    }
+
+    pub(super) fn with(root: Option<NodeId>) -> Self {
         Self { root: root.and_then(|root| root.0.first_chunk().copied()), serial: 0 }
     }
 

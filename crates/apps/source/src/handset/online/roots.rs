@@ -78,7 +78,6 @@ fn an_earlier_releases_cleared_tip_is_in_doubt_after_a_new_root_though_the_phone
 }
 
 #[test]
-#[should_panic(expected = "its source is not told")]
 fn so_is_one_to_a_newsroom_that_joined_later_though_the_locked_phone_has_restarted() {
     assert_eq!(after_a_new_root(false, true), Some(Progress::InDoubt), "its source is not told");
 }
