@@ -145,3 +145,26 @@ fn a_backup_whose_file_cannot_be_written_still_tells_of_the_damage_that_it_mende
     assert!(warnings.iter().all(|all| all.contains("root.key/saved")), "{warnings:?}");
     assert_eq!(warnings.map(|all| all.contains("its second copy")), [true, false]);
 }
+
+#[test]
+fn a_backup_is_written_though_its_warning_cannot_be() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    let unread = std::io::pipe().unwrap().1;
+    assert!(desk(folder, "backup saved").stderr(unread).output().unwrap().status.success());
+    assert!(folder.join("saved").exists());
+}
+
+#[test]
+fn a_command_names_every_damaged_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    let files = ["threads-00000000", "threads-00000001"];
+    for file in files {
+        std::fs::write(folder.join("lanternwire-desk/data").join(file), "damaged").unwrap();
+    }
+    let said = said(folder, "backup saved");
+    assert_eq!(files.map(|file| said.matches(file).count()), [1, 1], "{said}");
+}

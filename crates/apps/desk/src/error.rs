@@ -24,6 +24,11 @@ pub enum Error {
     #[error("another desk has the newsroom's key; run `lanternwire desk take-over` first")]
     Displaced,
     #[error(
+        "the coalition has replaced the newsroom's root key, so this desk can send nothing more; \
+         use the desk that has the new key"
+    )]
+    Succeeded,
+    #[error(
         "a passphrase needs at least {MIN_PASSPHRASE} characters; five random words make a good one"
     )]
     WeakPassphrase,

@@ -4,7 +4,7 @@ use lanternwire_inbox::PERIODS_AHEAD;
 use serde::Serialize;
 
 use crate::thread::Thread;
-use crate::{CanaryReport, Day, Desk, GRACE_DAYS, Report};
+use crate::{CanaryReport, Day, Desk, Error, GRACE_DAYS, Report};
 
 /// How long after the last backup the desk asks for another.
 const BACKUP_DAYS: u32 = 30;
@@ -52,6 +52,10 @@ impl Desk {
     /// Whether a directory has listed another root key in its newsroom's place.
     pub fn is_succeeded(&self) -> bool {
         self.settings.newsroom.root != self.root.id()
+    }
+
+    pub(crate) fn check_not_succeeded(&self) -> Result<(), Error> {
+        if self.is_succeeded() { Err(Error::Succeeded) } else { Ok(()) }
     }
 
     fn has_tried(&self) -> bool {
@@ -163,7 +167,7 @@ impl Desk {
                     .into(),
             );
         }
-        if self.inbox.keys().is_on_trial() {
+        if self.inbox.keys().is_on_trial() && !self.is_succeeded() {
             warnings.push(
                 "This desk came from a backup, and renews no reading key and sends no queued reply \
                  while you may only be trying it. If it is the newsroom's desk now, reply to a \

@@ -254,16 +254,17 @@ impl Args {
             action,
         };
         let mut told = BTreeSet::new();
-        // At once, since no later command may find what a warning is about. Each is told once, whatever its numbers.
+        // At once, since no later command may find what a warning is about. A second job repeats none
+        // of the first's, whatever their numbers.
         let mut run = |job: Job| -> Result<_> {
             let done = match socket::connect(&home) {
                 Some(server) => socket::hand_over(server, &job)?,
                 None => job.run(&service, None, || Ok(()))?,
             };
             let warnings = done.warning.iter().flat_map(|all| all.lines());
-            for warning in warnings.filter(|one| told.insert(one.replace(char::is_numeric, ""))) {
-                eprintln!("lanternwire: {warning}");
-            }
+            let gist = |warning: &str| warning.replace(char::is_numeric, "");
+            warnings.clone().filter(|one| !told.contains(&gist(one))).for_each(warn);
+            told.extend(warnings.map(gist));
             Ok(done)
         };
         let mut done = run(job.clone())?;
@@ -331,6 +332,11 @@ impl Command {
     }
 }
 
+/// A log on the full disk that it warns of must not stop the command.
+fn warn(warning: &str) {
+    writeln!(std::io::stderr(), "lanternwire: {warning}").ok();
+}
+
 fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
     match json {
         true => println!("{}", serde_json::json!({ "home": home })),
@@ -373,7 +379,7 @@ fn unlock_when_free(service: &Service, name: &str, passphrase: &str) -> Result<(
             }
             other => return Ok(other.map(drop)?),
         }
-        warning.take().inspect(|warning| eprintln!("lanternwire: {warning}"));
+        warning.take().into_iter().for_each(warn);
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -533,3 +533,20 @@ fn a_desk_whose_root_key_has_been_replaced_says_so_and_blames_no_connection() {
         office.restart();
     }
 }
+
+#[test]
+fn nor_does_it_take_a_reply_or_a_change_of_key_that_can_never_go() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.rig.replace_root();
+    let roster = office.rig.roster.clone();
+    office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+    let tries = office.with(|desk, ada, io| {
+        let reply = desk.reply(ada, thread, "reply", io).map(drop);
+        [reply, desk.rotate(ada, io), desk.cut_off_backups(ada, io), desk.take_over(ada, io)]
+    });
+    assert!(
+        tries.iter().all(|one| one.as_ref().is_err_and(|why| why.to_string().contains("root")))
+    );
+    assert_eq!(office.texts(thread), ["tip"]);
+}
