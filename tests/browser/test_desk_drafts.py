@@ -7,7 +7,7 @@ from newsroom import COLLEAGUE, Newsroom
 
 from .desk_steps import click, either_way, enter, open_thread, second_tab
 from .steps import Visit, press, settle, shoot
-from .timing import IDLE_LIMIT, Calendar, click_over_and_over
+from .timing import IDLE_LIMIT, Calendar, click_over_and_over, slow_answers
 
 REPLY, NOTES = "#reply-text", "#notes-text"
 DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
@@ -53,6 +53,18 @@ def test_no_button_of_a_thread_loses_a_reply_or_notes(page: Page) -> None:
     expect(page.locator("article.newsroom .text")).to_have_text("Outlasts the notes")
     expect(page.locator(REPLY)).to_have_value("")
     expect(page.locator(NOTES)).to_have_value("Outlast the reply")
+
+
+@pytest.mark.parametrize("box", [REPLY, NOTES])
+def test_an_update_that_is_on_its_way_brings_no_erased_words_back(page: Page, box: str) -> None:
+    with slow_answers(page, "*thread=*") as await_update:
+        type_into(page, box, "Is it the clerk?")
+        await_update()
+        page.press(box, "Control+a")
+        page.press(box, "Backspace")
+    # Updates go one at a time, so the late one has been dealt with when the next begins.
+    page.wait_for_event("request", lambda it: it.url.endswith("/pulse"))
+    assert page.input_value(box) == ""
 
 
 def test_a_draft_outlasts_back_and_a_restart(visit: Visit, newsroom: Newsroom, word: str) -> None:

@@ -136,7 +136,9 @@ def test_no_button_of_a_conversation_loses_a_draft(page: Page, demo: Demo) -> No
         press(page, "Cancel")
         expect(page.locator("#text")).to_have_value(f"Before {button}")
     page.fill("#text", DRAFT)
-    press(page, "Look for replies")
+    # The press waits for the draft to be saved, and Back does nothing meanwhile.
+    with page.expect_navigation():
+        press(page, "Look for replies")
     page.get_by_label("Back").click()
     page.click("a.thread")
     expect(page.locator("#text")).to_have_value(DRAFT)

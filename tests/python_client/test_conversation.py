@@ -93,6 +93,12 @@ def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, mo
     assert cli.load(file).tips == 1
 
 
+def test_a_tip_whose_receipt_cannot_be_written_is_said_to_be_stored(demo, client, tmp_path):
+    options = ("--to", demo["newsroom"], "--receipt", tmp_path / "nowhere" / "receipt")
+    said = client("send", tmp_path / "thread", *options, text=b"A tip", fails=True)
+    assert "the tip is stored" in said and "nowhere" in said
+
+
 def test_mistakes_are_named(demo, client, tmp_path):
     def refusal(newsroom, text):
         return client("send", tmp_path / "thread", "--to", newsroom, text=text, fails=True)
@@ -100,7 +106,7 @@ def test_mistakes_are_named(demo, client, tmp_path):
     assert demo["newsroom"] in refusal("The Nonesuch", b"a tip")
     for encoding in ("utf-16", "utf-16-le"):
         assert "not UTF-8" in refusal(demo["newsroom"], "a tip".encode(encoding))
-    for blank in (" \n", "\u200b\n"):
+    for blank in (" \n", "\u200b\n", "\ufe0f"):
         assert "blank" in refusal(demo["newsroom"], blank.encode())
     assert "65537 bytes" in refusal(demo["newsroom"], b"x" * 65537)
     assert "does not hold" in client("verify", demo["genesis"], fails=True)

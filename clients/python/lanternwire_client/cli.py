@@ -64,7 +64,8 @@ async def send(network: Network, arguments: Namespace) -> object:
         raise Invalid("the text is not UTF-8; save it again as that") from None
     # UTF-16 with no byte order mark decodes, with a NUL beside each ASCII letter.
     require("\0" not in text, "the text is not UTF-8; save it again as that")
-    shows = any(not c.isspace() and unicodedata.category(c) not in ("Cc", "Cf") for c in text)
+    unseen = ("Cc", "Cf", "Me", "Mn")
+    shows = any(not c.isspace() and unicodedata.category(c) not in unseen for c in text)
     require(shows, "the text is blank; write something first")
     await network.refresh()
     mailbox = find_mailbox(network, arguments.to)
@@ -73,13 +74,18 @@ async def send(network: Network, arguments: Namespace) -> object:
         require(stored.mailbox == mailbox, "that conversation is with another newsroom")
         thread = replace(stored)
         stored.tips += 1
+    receipt = None
     try:
-        receipt = await Phone(network, thread).send(text)
-    finally:
-        with changing(arguments.thread) as stored:
-            stored.nonce = max(stored.nonce, thread.nonce)
-    if arguments.receipt:
-        arguments.receipt.write_bytes(VERSION + encode(receipt, Exhibit))
+        try:
+            receipt = await Phone(network, thread).send(text)
+        finally:
+            with changing(arguments.thread) as stored:
+                stored.nonce = max(stored.nonce, thread.nonce)
+        if arguments.receipt:
+            arguments.receipt.write_bytes(VERSION + encode(receipt, Exhibit))
+    except OSError as error:
+        require(receipt is None, f"the tip is stored, so don't send it again, but: {error}")
+        raise
     return {"state": "stored"}
 
 

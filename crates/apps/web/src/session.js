@@ -21,7 +21,7 @@ const session = (() => {
   let launch, number, idleMs = Infinity, lastUse = Date.now(), lastPulse = lastUse, used = true;
   let reachable = true, refused = false, ended = false, leaving = false, saving = null;
   // `pressed` is the submission that waits for a draft to be saved.
-  let finishTurns = null, pressed = null;
+  let finishTurns = null, pressed = null, edits = 0;
 
   const onPage = (fields) => [...fields].filter((field) => field.isConnected);
   const atRisk = () => onPage(new Set([...unsaved, ...replaced]));
@@ -205,8 +205,15 @@ const session = (() => {
 
   addEventListener("input", ({ target }) => {
     target.form?.querySelectorAll("[data-draft]").forEach((field) => unsaved.add(field));
+    edits += 1;
     save();
   });
+
+  // Returns a test of whether the program has had all that was typed, from now until the test.
+  function watchDrafts() {
+    const [before, wasSaved] = [edits, !saving && !onPage(unsaved).length];
+    return () => wasSaved && edits === before;
+  }
 
   addEventListener("submit", (event) => {
     const route = event.submitter?.dataset.lock;
@@ -275,7 +282,7 @@ const session = (() => {
     finishTurns = finish;
   }
   return {
-    ask, save, end, mayLeave, arrived, leaveInPlace,
+    ask, save, watchDrafts, end, mayLeave, arrived, leaveInPlace,
     get reachable() { return reachable; },
     get ended() { return ended; },
   };

@@ -33,13 +33,14 @@ function replace(id, page) {
 }
 
 // Boxes that nobody has typed in follow the thread. One whose text another tab has sent empties.
-function followBoxes(page) {
+// A page from before the last key would bring erased words back.
+function followBoxes(page, hasLastKey) {
   const [old, fresh, reply] = [one("#boxes"), one("#boxes", page), one("#reply-text")];
   if (!old || !fresh) return;
   const isNew = ({ dataset }) => !one(`[data-mine="${dataset.mine}"]`);
   const sent = all("[data-mine]", page).filter(isNew).map((it) => one(".text", it).textContent);
   if (!isInUse(old)) {
-    if (old.textContent !== fresh.textContent) replace("boxes", page);
+    if (hasLastKey && old.textContent !== fresh.textContent) replace("boxes", page);
   } else if (reply.value && sent.some((text) => text.startsWith(reply.value))) {
     reply.value = "";
     reply.dispatchEvent(new Event("input", { bubbles: true }));
@@ -53,11 +54,12 @@ async function refresh() {
   const pulse = await fetchPage("./pulse");
   ["health", "warnings"].forEach((id) => replace(id, pulse));
   if (isOvertaken() || desk.dataset.version === one("[data-version]", pulse).dataset.version) return;
+  const hasLastKey = session.watchDrafts();
   const page = await fetchPage(turns.address);
   if (isOvertaken()) return;
-  followBoxes(page);
+  followBoxes(page, hasLastKey());
   const parts = all("[data-live]").filter((part) => !isInUse(part));
-  const whole = parts.length === all("[data-live]").length;
+  const whole = hasLastKey() && parts.length === all("[data-live]").length;
   parts.forEach(({ id }) => replace(id, page));
   if (whole) desk.dataset.version = one("#desk", page).dataset.version;
 }
