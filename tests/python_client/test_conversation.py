@@ -12,6 +12,8 @@ from pathlib import Path
 
 import pytest
 from lanternwire_client import cli
+from lanternwire_client.codec import Invalid
+from lanternwire_client.messages import Nothing, Parcel
 from lanternwire_client.phone import Phone, Thread
 
 from support import AWKWARD, PROGRAM, until
@@ -77,6 +79,25 @@ def test_another_root_keys_letters_are_read_from_the_first_niche(demo, client, t
     for root, replies in [(passed.root, []), (bytes([1] * 32), ["Go on"])]:
         cli.save(file, replace(passed, root=root))
         assert client("read", file) == replies
+
+
+def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_path, monkeypatch):
+    file, exchange, pieces = tmp_path / "thread", Phone._exchange, []
+    client("send", file, "--to", demo["newsroom"], text=b"About the medlar")
+    answer(demo, "medlar", "Go on. " * 300)
+
+    async def one_piece(phone, payload):
+        if pieces:
+            return Nothing()
+        got = await exchange(phone, payload)
+        pieces.extend([got] * isinstance(got, Parcel))
+        return got if pieces else None
+
+    monkeypatch.setattr(Phone, "_exchange", one_piece)
+    network = cli.open_network(Path(demo["genesis"]))
+    with pytest.raises(Invalid, match="only in part"):
+        asyncio.run(cli.read(network, Namespace(thread=file, wait=False)))
+    assert client("read", file, "--wait") == ["Go on. " * 300]
 
 
 def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, monkeypatch):

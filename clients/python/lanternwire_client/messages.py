@@ -189,6 +189,10 @@ class Collector:
         self._name = b""
         self._chunks: dict[int, bytes] = {}
 
+    @property
+    def is_midway(self) -> bool:
+        return bool(self._chunks)
+
     def _niche(self, era: int) -> Niche:
         return self.wanted.get(era, Niche(era, 0))
 

@@ -139,6 +139,7 @@ class Phone:
                     thread.add(found.reply, found.earlier, found.posted)
             elif not found:
                 if answer == Nothing() and (not wait or len(thread.replies) > known):
+                    require(not collector.is_midway, "a reply has come only in part; read again")
                     return
                 await self._delay(misses)
                 misses += 1

@@ -399,8 +399,12 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         return Ok(refused("that page was from before a wipe, so its text was not kept"));
     };
     if let Err(why) = page.keep(&mut editors, &mut editor, written) {
-        let why = format!("that text was neither sent nor kept: {why}");
-        return Ok(Outcome { next: editor.place(), ..refused(&why) });
+        // A message needs no place among the drafts.
+        let is_send = signed_in && written.then == Then::Send;
+        let said = is_send.then(|| page.send(&mut editors, &mut editor, written).err());
+        let lost = refused(&format!("that text was neither sent nor kept: {why}")).notice;
+        let notice = said.filter(|_| editor.sent == Some(written.mark())).unwrap_or(lost);
+        return Ok(Outcome { next: editor.place(), notice, ..Outcome::default() });
     }
     if !signed_in {
         let late = refused("the page had locked, so nothing was sent");
