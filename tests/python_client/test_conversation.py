@@ -82,7 +82,7 @@ def test_another_root_keys_letters_are_read_from_the_first_niche(demo, client, t
 
 
 def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_path, monkeypatch):
-    file, exchange, pieces = tmp_path / "thread", Phone._exchange, []
+    file, exchange, pieces = tmp_path / "thread", Phone._exchange, list[Parcel]()
     client("send", file, "--to", demo["newsroom"], text=b"About the medlar")
     answer(demo, "medlar", "Go on. " * 300)
 
@@ -90,7 +90,7 @@ def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_pat
         if pieces:
             return Nothing()
         got = await exchange(phone, payload)
-        pieces.extend([got] * isinstance(got, Parcel))
+        pieces.extend([got] if isinstance(got, Parcel) else [])
         return got if pieces else None
 
     monkeypatch.setattr(Phone, "_exchange", one_piece)
