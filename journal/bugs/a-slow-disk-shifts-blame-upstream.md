@@ -15,7 +15,7 @@
 | 1/6 | 16 of 16 | All | 3 of 3 |
 
 On real processes with slowed syncs, hop 2 filed in all four runs at an eighth of a 4 s round, or a seventh or a sixth of a 2 s one, and with the fix in none of six.
-At a sixth of a 4 s round, and at 0.22 of a 1 s one, it still filed in all four, once each.
+At a sixth of a 4 s round, and at 0.22 of a 1 s one, it still filed in all four, once each. That had [a second cause](stalled-trails-make-a-notice-late.md).
 
 ## What we left out
 
@@ -23,10 +23,6 @@ At a sixth of a 4 s round, and at 0.22 of a 1 s one, it still filed in all four,
 - **No longer counting the disk.** Relays that share a starved host would cut sound links again with no fault at all, and the last column shows that it would gain nothing here.
 
 ## What remains
-
-**A disk that is never idle.** The first test only delayed the notice, and that was half of the matter. At a sixth of a round, a batch's five syncs fill most of the round. With the fix the first five notices come in time.
-Then the relay falls behind in saving the stalled batches' trails. Its awake clock leaves out those stalls, so a round of patience takes over two, with no grace at all. To count them would let a paused relay blame its neighbour.
-`a_hop_whose_disk_is_never_idle_…` is expected to fail.
 
 **A late verdict.** If a relay dies with the answers in hand and all the hops before it are hindered, they file from `r` + 8, a round apart. With syncs of a 24th of a round the entry's notice came at `r` + 12.2, and with slower ones at up to `r` + 17.8.
 The packets have arrived by then. No hop can tell that case from answers that are slow at every hop. To be in time the exit would have to give up at `r` + 5, while [a starved host's](a-starved-host-cuts-more-links.md) journeys take 7 to 9 rounds.

@@ -34,8 +34,8 @@ pub struct HeldBatch {
     /// How many hops it knows to have signed from receipts that came alone.
     pub heard: usize,
     pub state: BatchState,
-    /// When the trail is next to be written.
-    save_at: Option<Steady>,
+    /// From when the trail is next to be written.
+    pub save_at: Option<Steady>,
     resent: BTreeMap<(NodeId, Owed, usize), (u8, Steady)>,
 }
 
@@ -160,16 +160,6 @@ impl HeldBatch {
         {
             self.save_soon(cx);
         }
-    }
-
-    /// Writes the trail if that is due. Returns the time until it is.
-    pub fn mind_trail(&mut self, cx: &mut Cx) -> Duration {
-        match self.save_at {
-            Some(at) if at > cx.io.now.steady => return at - cx.io.now.steady,
-            Some(_) => self.save(cx),
-            None => {}
-        }
-        Duration::MAX
     }
 
     /// Writes the trail, and syncs it.

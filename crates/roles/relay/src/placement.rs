@@ -267,7 +267,7 @@ impl Placement {
             self.repeat(cx);
         }
         // Watches come before the entry's work, so that a new one starts at the next call.
-        let mut wait = self.mind_expected(cx);
+        let mut wait = self.mind_expected(cx).min(self.mind_trails(cx));
         for batch in self.batches.keys().copied().collect::<Vec<_>>() {
             wait = wait.min(self.mind_batch(batch, cx));
         }
@@ -275,6 +275,23 @@ impl Placement {
         self.mind_stowage(cx);
         self.early.tidy(&self.place, cx.round);
         wait.min(self.mind_ready(cx)).min(self.mind_entry(cx))
+    }
+
+    /// Writes at most one trail a call. A stalled batch's waits while the next hop owes a receipt,
+    /// for as long as the batch is held: a slow disk would make the notice for that receipt late,
+    /// and the hop before would then name its own link.
+    fn mind_trails(&mut self, cx: &mut Cx) -> Duration {
+        let is_owed = self.batches.values().any(|held| held.is_crossing(self.place.hop));
+        let due = self.batches.iter_mut().filter_map(|(batch, held)| {
+            let waits =
+                is_owed && !held.is_waiting() && cx.round < Schedule::last_held(batch.round);
+            Some((held.save_at.filter(|_| !waits)?, held))
+        });
+        let Some((at, held)) = due.min_by_key(|(at, _)| *at) else { return Duration::MAX };
+        if at <= cx.io.now.steady {
+            held.save(cx);
+        }
+        at - cx.io.now.steady
     }
 
     /// Forgets what it has noted of rounds to come. A clock steps back when witnesses first correct

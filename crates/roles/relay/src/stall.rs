@@ -74,7 +74,7 @@ impl Placement {
         }
         let Some(held) = self.batches.get_mut(&batch) else { return Duration::MAX };
         held.mind_overdue(cx);
-        let wait = held.mind_trail(cx).min(held.ask_past(&self.place, cx));
+        let wait = held.ask_past(&self.place, cx);
         let distance = held.distance(self.place.hop);
         let BatchState::Forwarded(waiting) = &mut held.state else { return wait };
         let Some(next) = self.place.hop.next() else {

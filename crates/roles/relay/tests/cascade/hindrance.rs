@@ -139,11 +139,13 @@ fn a_hop_with_a_slow_disk_keeps_the_link_before_it_when_the_next_relay_dies() {
     }
 }
 
-/// It then stands still for most of each round, and a wait leaves out pauses.
+/// A batch takes five syncs, and so would one that stalls if its trail were written at once.
 #[test]
-#[should_panic(expected = "links {2, 3} are cut")]
 fn a_hop_whose_disk_is_never_idle_keeps_the_link_before_it_when_the_next_relay_dies() {
-    kill_behind_slow_disks(&[2], 6, 3, 3).assert_blame_stops_at(&[3]);
+    for (hop, part, eighths) in [(2, 6, 3), (1, 6, 7), (3, 6, 1), (1, 5, 3), (2, 5, 5), (3, 5, 7)] {
+        println!("hop index {hop}, 1/{part} of a round, {eighths} eighths");
+        kill_behind_slow_disks(&[hop], part, hop + 1, eighths).assert_blame_stops_at(&[hop + 1]);
+    }
 }
 
 /// Its packets have arrived. Each hop must allow a round more than the next, so to be in time the
