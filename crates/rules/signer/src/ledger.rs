@@ -22,6 +22,8 @@ pub struct Ledger {
     span: u64,
     on_disk: BTreeSet<u64>,
     open: BTreeMap<u64, Volume>,
+    /// The sound records of the damaged volume that was last asked about. Nothing is signed by them.
+    salvaged: Option<(u64, BTreeMap<BatchId, Page>)>,
 }
 
 struct Volume {
@@ -65,6 +67,7 @@ impl Ledger {
             span: params.list_rounds.min(MAX_VOLUME_ROUNDS),
             on_disk: files.filter_map(|file| volume_of(file)).collect(),
             open: BTreeMap::new(),
+            salvaged: None,
         };
         for number in ledger.on_disk.clone().into_iter().rev().take(2) {
             ledger.volume(number, disk)?;
@@ -72,9 +75,22 @@ impl Ledger {
         Ok(ledger)
     }
 
-    /// For answering questions: a volume that can't be read has no pages.
+    /// For answering questions: a volume has whatever pages can be read of it.
     pub fn page(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Page {
-        self.read(batch, disk).unwrap_or_default()
+        let number = batch.round.0 / self.span;
+        let is_salvaged = self.salvaged.as_ref().is_some_and(|(held, _)| *held == number);
+        if !is_salvaged || self.is_at_hand(batch) {
+            match self.read(batch, disk) {
+                Err(error) if error.is_damage() => {}
+                read => return read.unwrap_or_default(),
+            }
+            let mut pages = BTreeMap::new();
+            let visit = |_, record: Record| record.enter(&mut pages);
+            let salvaged = Journal::salvage(disk, &name(number), VERSION, visit);
+            self.salvaged = salvaged.ok().map(|_| (number, pages));
+        }
+        let page = self.salvaged.as_ref().and_then(|(_, pages)| pages.get(batch));
+        page.cloned().unwrap_or_default()
     }
 
     /// For signing: a volume that can't be read now may hold a receipt, and open a moment later.

@@ -1,0 +1,8 @@
+# One bad bit in an old volume of the ledger hides all its receipts
+
+- **Found by** a model tester of the core.
+- **How it showed.** With one bit flipped in a `signed-` file that was not among the newest two, the relay declined to show any receipt of those 256 rounds. It logged nothing.
+- **Cause.** Questions opened a volume as signing does, which gives up at the first bad record, and then dropped the error.
+- **Fix.** For a question, a damaged volume is salvaged, which logs the file and the byte. Its pages are kept apart, so signing still sees the error.
+- **Cost.** The damaged record itself stays lost. `status` and `doctor` don't mention it.
+- **Test.** `a_damaged_record_in_an_old_volume_hides_no_other_receipt`.
