@@ -15,6 +15,8 @@
 | One a call and before the waits, but by the batch's ninth round | 0 | 12 | 12 |
 | The fix | 0 | 0 | 0 |
 
+On real processes, with syncs of a sixth of a 4 s round, hop 2 filed in both runs before the fix and in neither after.
+
 At a quarter of a round the relay can't carry a batch a round, and a link is named with no relay killed. That is the known issue of a saturated disk.
 
 ## What we got wrong

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Bytes, Duration, NodeId, Now, Steady};
-use lanternwire_protocol::{Hop, MailboxId, Owed, Round, Schedule, Verdict, codec};
+use lanternwire_protocol::{Hop, MailboxId, Owed, Round, Schedule, Verdict};
 use lanternwire_signer::Pending;
 
 use crate::exit::Parcel;
@@ -164,11 +164,10 @@ impl HeldBatch {
 
     /// Writes the trail, and syncs it.
     pub fn save(&mut self, cx: &mut Cx) {
-        let (batch, bytes) = (self.chain.batch(), codec::encode(self.chain.trail()));
-        let saved = cx.node.trails.save(batch, [&bytes[..]], cx.io.disk);
+        let saved = cx.node.trails.save_trail(self.chain.trail(), cx.io.disk);
         cx.node.stored(saved);
         if self.returned_in().is_some() {
-            cx.node.packets.remove(batch, cx.io.disk);
+            cx.node.packets.remove(self.chain.batch(), cx.io.disk);
         }
         self.save_at = None;
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use lanternwire_evidence::{Chain, check_verdict};
 use lanternwire_machine::{NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message};
-use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Trail, Verdict, codec};
+use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Trail, Verdict};
 use lanternwire_signer::Record;
 
 use crate::held::HeldBatch;
@@ -56,7 +56,7 @@ impl Lookup {
         {
             chain.merge(held).ok()?;
         }
-        let saved = cx.node.trails.save(&batch, [&codec::encode(chain.trail())[..]], cx.io.disk);
+        let saved = cx.node.trails.save_trail(chain.trail(), cx.io.disk);
         cx.node.stored(saved);
         let page = cx.page(&batch);
         if chain.returned(place.hop).is_none() {
@@ -181,8 +181,7 @@ pub fn trail(placements: &Placements, batch: &BatchId, cx: &mut Cx) -> Option<Tr
 }
 
 pub fn stored(batch: &BatchId, cx: &mut Cx) -> Option<Trail> {
-    let trail: Trail = codec::decode(&cx.node.trails.load(batch, cx.io.disk)?).ok()?;
-    (trail.batch == *batch).then_some(trail)
+    cx.node.trails.load_trail(batch, cx.io.disk)
 }
 
 /// This relay's receipt and return, which its ledger keeps when the trail is lost or has expired.

@@ -111,3 +111,53 @@ fn one_that_still_has_no_room_shows_its_own_receipt_and_return() {
     rig.run(2);
     assert!(shows_its_own(&mut rig, 2, batch));
 }
+
+/// Flips a bit of the last copy of `part` in one of hop 3's files.
+fn spoil(rig: &mut Rig, file: &str, part: &[u8]) {
+    let disk = rig.world.disk(rig.at(2));
+    let len = disk.size(file).unwrap().unwrap() as usize;
+    let bytes = disk.read(file, 0, len).unwrap();
+    let at = bytes.windows(part.len()).rposition(|one| one == part).unwrap() + part.len() - 40;
+    disk.write(file, at as u64, &[bytes[at] ^ 1]).unwrap();
+    disk.sync(file).unwrap();
+}
+
+fn trail_file(batch: BatchId) -> String {
+    format!("trail-{}-{}", batch.round.0, batch.epoch.0)
+}
+
+#[test]
+fn a_damaged_trail_is_never_shown_and_is_fetched_again() {
+    let (mut rig, batch) = with_a_batch(params());
+    let whole = shown(&mut rig, 2, batch).unwrap();
+    rig.run(8);
+    spoil(&mut rig, &trail_file(batch), &borsh::to_vec(&whole.receipts[2]).unwrap());
+    assert!(shown(&mut rig, 2, batch).is_none(), "it showed the damaged trail");
+    rig.run(1);
+    assert_eq!(shown(&mut rig, 2, batch).map(|trail| trail.receipts), Some(whole.receipts));
+}
+
+#[test]
+fn a_trail_that_an_earlier_release_saved_with_no_checksum_is_shown() {
+    let (mut rig, batch) = with_a_batch(params());
+    let whole = shown(&mut rig, 2, batch).unwrap();
+    rig.run(8);
+    let disk = rig.world.disk(rig.at(2));
+    disk.remove(&trail_file(batch)).unwrap();
+    disk.write(&trail_file(batch), 0, &codec::encode(&whole)).unwrap();
+    assert_eq!(shown(&mut rig, 2, batch).map(|trail| trail.receipts), Some(whole.receipts));
+}
+
+#[test]
+fn a_damaged_record_in_an_old_volume_hides_no_other_receipt() {
+    let (mut rig, batch) = with_a_batch(params());
+    let next = BatchId { round: batch.round + 1, ..batch };
+    let lost = shown(&mut rig, 2, next).unwrap().receipts.remove(2);
+    rig.run(90);
+    rig.world.kill(rig.at(2));
+    spoil(&mut rig, "signed-0-0000000000.log", &borsh::to_vec(&lost).unwrap());
+    rig.world.start(rig.at(2)).unwrap();
+    rig.run(3);
+    let later = BatchId { round: batch.round + 2, ..batch };
+    assert!(shows_its_own(&mut rig, 2, batch) && shows_its_own(&mut rig, 2, later));
+}

@@ -81,6 +81,15 @@ fn a_relay_whose_disk_has_room_for_its_return_and_not_its_trail_is_not_framed() 
 }
 
 #[test]
+fn a_relay_whose_trail_is_damaged_is_not_framed() {
+    let mut net = start();
+    let (batch, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+    net.run(7);
+    net.sim.world.disk(victim).write(&trail_file(batch), 200, &[0xa5; 2000]).unwrap();
+    assert!(!is_framed(net, batch));
+}
+
+#[test]
 fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_another_address() {
     let mut net = start();
     net.run(40);
