@@ -21,6 +21,7 @@ It exposes something when the enemy also has relays, and picks a past draw that 
 An entry and an exit can no longer steer a phone's next packet, since every hop's seal must bear the list out. But the entry's word alone still starts the check of the exit, whose calls show the phone's address.
 
 Waiting for the seals there would be worse. In a real outage a later hop could damage one answer, and see which phone doesn't call: that traces a packet across honest hops.
+Waiting only for the second hop's seal would stop an entry that acts alone, but give that trace to the second hop, across an honest entry.
 The call must rest on something that holds for the whole batch, such as all five returns in each answer of an outage. That changes the way back and both clients.
 
 **Test.** `a_list_that_only_the_entry_has_signed_makes_no_phone_call_the_cascade`, expected to fail.
