@@ -10,7 +10,7 @@ use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox};
 use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
-use lanternwire_protocol::{MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
+use lanternwire_protocol::{Epoch, MailboxId, Network, Newsroom, Roster, Round, SignedGenesis};
 use rand::Rng as _;
 
 use crate::canary::Canary;
@@ -84,7 +84,14 @@ pub(crate) struct Settings {
     pub(crate) backed_up: Option<Day>,
     /// When the published keys lapse, as last confirmed by the mailbox.
     pub(crate) lapses: Option<Day>,
-    pub(crate) attendance: Later<Attendance>,
+    pub(crate) later: Later<LaterSettings>,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LaterSettings {
+    pub(crate) attendance: Attendance,
+    /// The directory that `newsroom` is from.
+    listed_in: Later<Epoch>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -122,7 +129,7 @@ impl Desk {
             staff: vec![founder],
             backed_up: None,
             lapses: None,
-            attendance: Later::default(),
+            later: Later(LaterSettings { listed_in: Later(directory.epoch), ..Default::default() }),
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         settings.save(&vault, io)?;
@@ -232,15 +239,17 @@ impl Desk {
         &self.network
     }
 
-    /// Turns to the replicas that the newest directory lists, if one has moved.
+    /// Turns to the replicas that the newest directory lists, if one has moved. A witness may be behind.
     pub fn follow(&mut self, newest: &Roster, io: &mut Io) -> Result<(), Error> {
         let listed = newest.newsroom(self.settings.mailbox);
+        let listed = listed.filter(|_| newest.epoch >= self.settings.later.0.listed_in.0);
         if let Some(listed) = listed.filter(|listed| **listed != self.settings.newsroom) {
             let old = std::mem::replace(&mut self.settings.newsroom, listed.clone());
             self.inbox = self
                 .settings
                 .inbox(&self.network, io)
                 .inspect_err(|_| self.settings.newsroom = old)?;
+            self.settings.later.0.listed_in.0 = newest.epoch;
             self.inbox.keep_a_beat();
             (self.unsaved.settings, self.rationed, self.swept) = (true, None, None);
             self.resume()?;

@@ -128,7 +128,7 @@ impl Desk {
             ));
         }
         warnings.extend(self.damage());
-        if let Some((from, to)) = self.settings.attendance.0.gap {
+        if let Some((from, to)) = self.settings.later.0.attendance.gap {
             warnings.push(format!(
                 "The desk fetched nothing between {} and {}. Tips from that time may have expired \
                  unread. Unlock it at least every two weeks.",

@@ -98,14 +98,15 @@ impl Desk {
     }
 
     fn attend(&mut self, today: Day, io: &mut Io) {
-        let (params, before) = (&self.network.params, self.settings.attendance.0);
+        let (params, before) = (&self.network.params, self.settings.later.0.attendance);
         // A tip that was slow to send waits for only half of `keep_rounds`.
         let safe = Day::of(params.round_ms * params.keep_rounds / 2).0.max(1);
         let away = before.fetched.filter(|last| last.0 + safe < today.0);
         let gap = before.gap.filter(|(_, back)| today.0 < back.0 + GAP_NOTICE_DAYS);
         let gap = away.map(|last| (gap.map_or(last, |(first, _)| first), today)).or(gap);
-        self.settings.attendance.0 = Attendance { fetched: before.fetched.max(Some(today)), gap };
-        self.unsaved.settings |= self.settings.attendance.0 != before;
+        self.settings.later.0.attendance =
+            Attendance { fetched: before.fetched.max(Some(today)), gap };
+        self.unsaved.settings |= self.settings.later.0.attendance != before;
         if before.fetched < Some(today) {
             self.inbox.keys_mut().draw_token(io.rng);
             self.note_keys();

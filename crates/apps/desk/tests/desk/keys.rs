@@ -550,3 +550,16 @@ fn nor_does_it_take_a_reply_or_a_change_of_key_that_can_never_go() {
     );
     assert_eq!(office.texts(thread), ["tip"]);
 }
+
+#[test]
+fn a_desk_does_not_go_back_to_an_older_directory() {
+    let mut office = office();
+    let older = office.rig.roster.clone();
+    office.rig.replace_root();
+    for roster in [office.rig.roster.clone(), older] {
+        office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+        office.rig.run(2);
+        assert!(office.with(|desk, _, _| desk.is_succeeded()));
+        office.restart();
+    }
+}

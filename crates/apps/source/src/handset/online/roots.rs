@@ -1,10 +1,11 @@
-//! A newsroom that replaces its root key just after an upgrade.
+//! A newsroom that replaces its root key.
 
 use lanternwire_machine::{Origin, RequestId};
 use lanternwire_protocol::{
     Address, Admission, Change, Identity, NodeId, Replica, Signed, Succession,
 };
 use lanternwire_rig::add_later_desk;
+use lanternwire_store::MemoryDisk;
 
 use super::*;
 use crate::Message;
@@ -12,6 +13,15 @@ use crate::Message;
 impl Rig {
     /// Has a directory list a new root key, and starts its replica and its desk.
     fn admit(&mut self, mailbox: MailboxId, replaces: Option<NodeId>) -> NodeId {
+        self.admit_on(None, mailbox, replaces)
+    }
+
+    fn admit_on(
+        &mut self,
+        disk: Option<MemoryDisk>,
+        mailbox: MailboxId,
+        replaces: Option<NodeId>,
+    ) -> NodeId {
         let [root, replica] = [(); 2].map(|()| Identity::generate(self.world.rng()));
         let (network, seat) = (&self.coalition.network, &self.coalition.authorities[0].authority);
         let address =
@@ -32,7 +42,12 @@ impl Rig {
         let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
         let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
         self.world.with(self.witness, |witness, io| witness.handle(input, io));
-        add_replica(&mut self.world, network, &replica, Mailbox::open);
+        let new = add_replica(&mut self.world, network, &replica, Mailbox::open);
+        if let Some(disk) = disk {
+            self.world.kill(new);
+            *self.world.disk(new) = disk;
+            self.world.start(new).unwrap();
+        }
         add_later_desk(&mut self.world, network, (mailbox, newsroom), &root, &self.shown);
         self.run(3 * self.params.epoch_rounds);
         root.id()
@@ -80,4 +95,16 @@ fn an_earlier_releases_cleared_tip_is_in_doubt_after_a_new_root_though_the_phone
 #[test]
 fn so_is_one_to_a_newsroom_that_joined_later_though_the_locked_phone_has_restarted() {
     assert_eq!(after_a_new_root(false, true), Some(Progress::InDoubt), "its source is not told");
+}
+
+#[test]
+fn a_new_roots_replica_takes_tips_on_the_disk_of_an_old_one() {
+    let mut rig = Rig::new(Params { epoch_rounds: 30, keep_rounds: 60 * ERA, ..params() });
+    rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+    rig.run(20);
+    let (disk, old) =
+        (rig.world.disk(rig.replicas[0]).clone(), rig.coalition.newsrooms[0].root.id());
+    rig.admit_on(Some(disk), NEWSROOM, Some(old));
+    assert!(rig.phone().phones.card(NEWSROOM).is_ok(), "the new desk's card is not published");
+    rig.deliver("tip");
 }

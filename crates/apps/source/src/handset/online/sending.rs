@@ -494,6 +494,22 @@ fn nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving() {
 }
 
 #[test]
+#[should_panic(expected = "it is called stored, and the mailbox has only its end")]
+fn a_tip_that_is_finished_after_lost_disks_is_not_called_stored_in_part() {
+    let mut rig = Rig::new(long_days());
+    rig.send(&"x".repeat(20_000));
+    rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
+    rig.fragments_over_cards(2);
+    assert_eq!(rig.state(), Progress::Accepted);
+    rig.wipe_replicas();
+    rig.run(200);
+    assert!(
+        rig.state() != Progress::Stored || !rig.tips().is_empty(),
+        "it is called stored, and the mailbox has only its end"
+    );
+}
+
+#[test]
 fn a_tip_that_cards_can_hurry_no_more_still_goes_for_the_next_after_its_time_for_sending() {
     let mut rig = Rig::new(short_epochs());
     rig.deliver("tip");

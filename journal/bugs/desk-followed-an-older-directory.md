@@ -1,0 +1,11 @@
+# A new root's desk said that it had been replaced
+
+**Found by** a model tester of [the fix that has an old root's desk say so](replaced-root-blamed-the-network.md).
+
+**How it showed.** The only witness in reach was from before the replacement. The new desk turned to the old replicas, and stayed there until a current witness answered.
+
+**Cause.** A desk followed any certified directory.
+
+**Fix.** It stores the epoch that its newsroom's listing came from, and ignores older ones.
+
+**Test.** `a_desk_does_not_go_back_to_an_older_directory`.
