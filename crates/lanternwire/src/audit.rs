@@ -11,7 +11,7 @@ use lanternwire_evidence::{Conviction, Lie};
 use lanternwire_founding::Beacon;
 use lanternwire_machine::Disk;
 use lanternwire_node::{Home, files};
-use lanternwire_protocol::{Address, Epoch, Network, Rules};
+use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules};
 use lanternwire_store::{self as store, FileDisk, MemoryDisk};
 use serde_json::json;
 
@@ -97,6 +97,7 @@ impl Args {
                     .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
                 audited.released += u64::from(document.directory().params.rules == Rules::FIRST);
                 audited.ledger.append(document)?;
+                source.agrees_with(audited.ledger.roster())?;
             }
             outcome?;
             let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });
@@ -105,12 +106,18 @@ impl Args {
                 shown = Instant::now();
             }
         }
-        if let Source::Witnesses(witnesses) = source {
-            let same = witnesses.newest.digest() == audited.ledger.roster().digest();
-            ensure!(same, "the authorities certified two directories for epoch {}", source.last());
-        }
-        Ok(())
+        // A later directory than the newest is one that brings back replaced keys or older rules.
+        let later = source.shown().iter().find(|(_, shown)| shown.epoch > source.last());
+        later.map_or(Ok(()), |(at, shown)| Err(forked(at, shown)))
     }
+}
+
+fn forked(at: &Address, shown: &Roster) -> anyhow::Error {
+    anyhow!(
+        "the authorities' chain is forked: the witness at {at} holds a certified directory for epoch \
+         {} that is not in the chain that was read. Keep each side with --witness and --save",
+        shown.epoch
+    )
 }
 
 /// Another document for the same epoch may be the only proof of a fork, so neither is lost.
@@ -190,6 +197,20 @@ impl Source {
         }
     }
 
+    fn shown(&self) -> &[(Address, Roster)] {
+        match self {
+            Self::Witnesses(witnesses) => &witnesses.shown,
+            Self::Folder(..) => &[],
+        }
+    }
+
+    /// Fails if any witness has shown another directory for that epoch.
+    fn agrees_with(&self, rebuilt: &Roster) -> Result<()> {
+        let mut same_epoch = self.shown().iter().filter(|(_, shown)| shown.epoch == rebuilt.epoch);
+        let other = same_epoch.find(|(_, shown)| shown.digest() != rebuilt.digest());
+        other.map_or(Ok(()), |(at, shown)| Err(forked(at, shown)))
+    }
+
     fn read(&self, network: &Network, epoch: Epoch) -> Result<Read> {
         Ok(match self {
             Self::Witnesses(witnesses) => {
@@ -263,14 +284,19 @@ fn deed(conviction: &Conviction) -> &'static str {
 mod tests {
     use std::convert::Infallible;
 
-    use lanternwire_machine::{Input, Io, Machine};
+    use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::{Input, Io, Machine, Rng};
     use lanternwire_node::{Node, Options, Running};
     use lanternwire_protocol::wire::{Decline, Request, Response};
-    use lanternwire_protocol::{SignedGenesis, codec};
+    use lanternwire_protocol::{Params, SignedGenesis, codec};
+    use rand::SeedableRng;
 
     use super::*;
 
-    const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/archives/1");
+    const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/archives/2");
+
+    /// The archive's keys came from this.
+    const KEYS_SEED: u64 = 12;
 
     /// Has these documents, but of the last only the directory. With none, it is busy.
     struct Witness(Vec<Document>);
@@ -321,12 +347,47 @@ mod tests {
     fn failure(first: &Address, second: &Address) -> String {
         let mut witnesses = Witnesses::only(&network(), second.clone()).unwrap();
         witnesses.addresses.insert(0, first.clone());
+        audit_at(witnesses).unwrap_err()
+    }
+
+    fn audit_at(witnesses: Witnesses) -> Result<(), String> {
         let args = <Args as clap::Args>::augment_args(clap::Command::new("audit"));
         let args = args.get_matches_from(["audit", "--genesis", "unread"]);
         let args: Args = clap::FromArgMatches::from_arg_matches(&args).unwrap();
         let mut audited =
             Audited { ledger: Ledger::founding(&network()), expulsions: Vec::new(), released: 0 };
-        format!("{:#}", args.audit(&Source::Witnesses(witnesses), &mut audited).unwrap_err())
+        args.audit(&Source::Witnesses(witnesses), &mut audited).map_err(|why| format!("{why:#}"))
+    }
+
+    /// Another directory for that epoch, which every seat has signed.
+    fn rival(epoch: u64) -> Document {
+        let spec = Spec::named(Params::default(), 4, 22, 1);
+        let keys = Coalition::generate(spec, &mut Rng::seed_from_u64(KEYS_SEED)).unwrap();
+        let mut rival = document(epoch);
+        rival.certified.directory.starts.0 += 1;
+        let digest = rival.directory().digest();
+        let signatures = keys.authorities.iter().map(|seat| seat.authority.sign(&digest));
+        rival.certified.signatures = (0..).zip(signatures).collect();
+        rival
+    }
+
+    #[test]
+    fn a_certified_directory_off_the_chain_fails_the_audit_though_another_witness_is_ahead() {
+        let ahead = witness((1..=4).map(document).collect());
+        let archive = witness((1..=5).map(document).collect());
+        let beside = |held: Document| {
+            let other = witness(vec![held]);
+            let mut witnesses = Witnesses::only(&network(), ahead.0.clone()).unwrap();
+            witnesses.addresses.push(archive.0.clone());
+            witnesses.shown.extend(Witnesses::only(&network(), other.0.clone()).unwrap().shown);
+            (audit_at(witnesses), other.0)
+        };
+        assert_eq!(beside(document(2)).0, Ok(()));
+        for epoch in [2, 4, 5] {
+            let (outcome, at) = beside(rival(epoch));
+            let said = outcome.unwrap_err();
+            assert!(said.contains(&format!("{at} holds a certified directory for epoch {epoch}")));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -22,6 +23,8 @@ pub struct Witnesses {
     /// Those that hold the newest come first.
     pub addresses: Vec<Address>,
     pub newest: Roster,
+    /// The certified directory that each gave.
+    pub shown: Vec<(Address, Roster)>,
     /// The one that gave the last document. It is asked first, so that a slow one costs only one turn.
     favourite: AtomicUsize,
 }
@@ -40,7 +43,7 @@ impl Witnesses {
             }
             for (address, answer) in canvass.ask(&new, &Request::Directory(None), directory_in) {
                 let Ok(roster) = answer.map_err(|why| failures.push(why)) else { continue };
-                answered.push((std::cmp::Reverse(roster.epoch), address));
+                answered.push((address, roster.clone()));
                 if roster.supersedes(&newest) {
                     newest = roster;
                 }
@@ -49,16 +52,17 @@ impl Witnesses {
         if answered.is_empty() {
             return Err(why_none_answers(failures));
         }
-        answered.sort();
-        let addresses = answered.into_iter().map(|(_, address)| address).collect();
-        Ok(Self { addresses, newest, favourite: 0.into() })
+        answered.sort_by_key(|(address, roster)| (Reverse(roster.epoch), address.clone()));
+        let addresses = answered.iter().map(|(address, _)| address.clone()).collect();
+        Ok(Self { addresses, newest, shown: answered, favourite: 0.into() })
     }
 
     pub fn only(network: &Network, address: Address) -> Result<Self> {
         let newest = asking::ask(network, &address, &Request::Directory(None), TIMEOUT)
             .and_then(|response| directory_in(network, response))
             .with_context(|| format!("the witness at {address}"))?;
-        Ok(Self { addresses: vec![address], newest, favourite: 0.into() })
+        let shown = vec![(address.clone(), newest.clone())];
+        Ok(Self { addresses: vec![address], newest, shown, favourite: 0.into() })
     }
 
     /// What `check` makes of an epoch's document, from the first witness whose document it accepts.
