@@ -70,6 +70,20 @@ The last design in the table has that limit, and we have since taken it, with th
 An enemy that can break a quarter of the cascades at once, again and again, therefore fishes as before. Lapses run out too soon for that, and floods don't. We see no way round it:
 either its damage is rebuilt, which is a new chance, or it isn't, which drives phones to the cascades that it spares. The price has gone from two floods at once to eighteen.
 
+We later tried the two things that the builder still allows, with [`losing-designs/fixed-ends.patch`](losing-designs/fixed-ends.patch), over 100 terms:
+
+| Design | Floods 20 | 30 | 45 | Price |
+| --- | --- | --- | --- | --- |
+| Shipped: the ration gives way at a quarter | 5.2 | | | |
+| At a third | 2.1 | 5.3 | | A third of the cascades may stay broken |
+| At a half | 2.1 | 2.4 | 3.2 | Half may |
+| What a spent ration made is reset after 20 rounds | 4.3 | | | A real outage makes an epoch that often, too often for a slow link to be disputed |
+| After 10 | 3.6 | | | The same |
+| After 2 | 2.6 | | | The same |
+
+A later threshold would turn the measured row green, and only asks the enemy for more floods. Neither was taken.
+Cuts can do such damage too, for nothing: see [cuts-can-choose-the-exit.md](bugs/cuts-can-choose-the-exit.md).
+
 The ration costs capacity. With 17 of 300 relays dead in as many cascades, 49 run where 56 could, until the relays return or the next draw.
 
 ## Cuts

@@ -53,6 +53,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         scale::placement::jobs,
         scale::repairs::jobs,
         scale::fishing::jobs,
+        scale::cutting::jobs,
     ]
     .into_iter()
     .flat_map(|jobs| jobs(effort))

@@ -17,10 +17,10 @@ use crate::{Bound, Effort, Job, Kind, job};
 const TERMS: usize = 500;
 
 /// The most that any enemy should hold, as a multiple of chance. `journal/fishing.md` says why one holds more.
-const AIM: f64 = 2.1;
+pub(super) const AIM: f64 = 2.1;
 
 /// The packets that are followed in each round. Phones send as many however few cascades are left.
-const PACKETS: usize = 5;
+pub(super) const PACKETS: usize = 5;
 
 /// The most cascades that the enemy breaks for one repair if it is sparing, and if it floods.
 const FEW: usize = 4;
