@@ -11,3 +11,8 @@ But any later start in that epoch could then have voted, so a rekey with one sea
 
 Having the peers remember that the new keys have run doesn't give both. With no seat to spare, the new keys can tell only *q* − 1 peers before they vote, and ask only *q* − 1 after a start.
 Two such sets may share as few as 2*q* − *n* − 1, which is one of four seats and two of nine: just the liars. They would deny it, and the keys would vote again. So it was not built.
+
+**Built, and left out:** [the others end that epoch](../losing-designs/end-the-seating-epoch.patch), by a repair that need move nobody, once both new servers have been in touch for six rounds. No rule of voting changes.
+On real processes the tester's case was then repaired, and 99 of 100 fresh seeds passed; the other fails without it too. It does nothing if no seat is to spare before that repair.
+It deals every seed with a `rekey` anew, and the kept seed 9302958 then meets a known issue: a hostile hop lets a batch out at the last moment, and a [dribbler](a-dribbler-put-off-the-verdict.md) keeps its answers.
+That seed would have had to be allowed a late verdict.

@@ -14,6 +14,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |
 | `quic` (a plain diff, for `git apply`: the lab's examples `crossing` and `crossing_quic`) | [sharing-a-line.md](../sharing-a-line.md) |
 | `fixed-ends` (a plain diff for `git apply`; environment variables choose the design, and the tests `cutters` and `flooders` measure it) | [cuts-can-choose-the-exit.md](../bugs/cuts-can-choose-the-exit.md), [fishing.md](../fishing.md) |
+| `end-the-seating-epoch` (a plain diff for `git apply`) | [new-keys-sit-out-repairs.md](../bugs/new-keys-sit-out-repairs.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
