@@ -11,7 +11,7 @@ afresh for a new one. It now also sends again those that it can't seal: cleared 
 
 **Rejected.** Sending unread tips again sooner. Each sending helps a broken mailbox to find the source, and nearly all would be needless.
 
-**What is left.** A replica that is put back to a copy can't tell that from an outage: `so_do_tips_that_they_lose_by_being_put_back_to_a_copy` is expected to fail.
+**What is left.** A replica that is [put back to a copy](put-back-replicas-lose-a-tip-for-days.md) can't tell that from an outage: `so_do_tips_that_they_lose_by_being_put_back_to_a_copy` is expected to fail.
 
 **Cost.** One more change of key, and one more sending of unread tips, whenever two replicas are replaced within a card's month. Cleared and locked tips also go again at each routine change.
 
