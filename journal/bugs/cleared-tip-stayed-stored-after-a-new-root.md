@@ -8,7 +8,7 @@
 
 **Fix.** Earlier releases could replace no root, so the genesis says whose the tip was. For a newsroom that joined later, the phone remembers the directories that it started with.
 
-That missed a program that runs locked and is started again before its first unlock. So a phone that sees such a newsroom's root replaced writes the old one to `first-roots`.
+That missed a program that runs locked and is started again before its first unlock. A ceremony puts no newsroom in the genesis, so it could happen to any. A phone that sees such a newsroom's root replaced writes the old one to `first-roots`.
 
 **Cost.** A new file, on every phone that ran across such a replacement, whether or not it has a vault. It shows that the phone is older than the replacement. Calling all such tips *in doubt* would have alarmed every source who upgrades.
 
