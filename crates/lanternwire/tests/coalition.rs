@@ -164,7 +164,15 @@ fn admit_newsroom(it: &mut Coalition) -> [String; 3] {
     };
     admit(it);
     it.refused(&format!("coalition {}", at([&a, &d, &e])), "Move one at a time");
+    // One move is thought better of. The replica that is in neither has settings of its own.
+    let settings = |replica| it.path().join(format!("post/mailbox-{replica}/node.toml"));
+    let read = || [2, 3].map(|replica| fs::read_to_string(settings(replica)).unwrap());
+    fs::write(settings(2), format!("# Edited.\n{}", read()[0])).unwrap();
+    let before = read();
+    it.step(&at([&a, &b, &e]));
+    assert_ne!(read(), before);
     let moved = it.step(&at([&b, &c, &d]));
+    assert_eq!(read(), before);
     assert!(moved.contains("mailbox-1 is for") && moved.matches("stays").count() == 2, "{moved}");
     admit(it);
     assert!(it.step(&newsroom).contains("takes a new key"));
@@ -355,6 +363,17 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
 fn doctor_blames_no_clock_before_the_start() {
     let clock = found(1).doctor("ada/witness", "clock");
     assert_eq!(clock["result"], "ok", "{clock}");
+}
+
+#[test]
+fn doctor_fails_an_authority_that_could_not_start_for_its_share() {
+    let it = found(1);
+    assert_eq!(it.doctor("ada/authority", "key")["result"], "ok");
+    let share = it.path().join("ada/authority/beacon.key");
+    fs::write(&share, b"damaged").unwrap();
+    assert_eq!(it.doctor("ada/authority", "key")["result"], "fail");
+    fs::remove_file(&share).unwrap();
+    assert_eq!(it.doctor("ada/authority", "key")["result"], "fail");
 }
 
 #[test]

@@ -94,8 +94,14 @@ impl Newsroom {
                 Place::New(address) => Replica { id: Keys(&path).key("identity")?.id(), address },
             };
             if let Some(key) = key_in(at).filter(|key| key.id() == replica.id) {
-                let settings = Settings::new(Role::Mailbox, listen_address(&replica.address));
-                Home::create(&path, settings, &network, &key)?;
+                // Its settings may have been edited, or made for a move that was never submitted.
+                let (note, address) = (path.with_extension("address"), replica.address.to_string());
+                let is_same = files::read(&note).map_or(!is_new, |old| old == address.as_bytes());
+                if !is_same || Home::open(&path).is_err() {
+                    let settings = Settings::new(Role::Mailbox, listen_address(&replica.address));
+                    Home::create(&path, settings, &network, &key)?;
+                    files::write(&note, address.as_bytes())?;
+                }
             }
             let address = quoted(&replica.address.to_string());
             match is_new {

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Error, Result, ensure};
-use lanternwire_node::{Home, Traffic};
+use lanternwire_node::{Home, Role, Traffic};
 use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
@@ -94,6 +94,9 @@ fn key(home: &Home) -> Found {
     let path = home.path.join(Home::IDENTITY);
     let private = path.metadata()?.permissions().mode() & 0o077 == 0;
     ensure!(private, "other users can read it; run `chmod 600 {}`", path.display());
+    if home.settings.role == Role::Authority {
+        super::run::share(home)?;
+    }
     Ok((Grade::Ok, format!("{} {}, private to its owner", home.settings.role, home.identity.id())))
 }
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use lanternwire_follower::Follower;
+use lanternwire_founding::BeaconShare;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
 use lanternwire_protocol::{Epoch, Params, Schedule, codec};
@@ -38,10 +39,7 @@ pub fn run(home: &Home) -> Result<()> {
             serve(home, |io| lanternwire_mailbox::Mailbox::open(config, io), stop_on_signal)
         }
         Role::Authority => {
-            let path = home.path.join(Home::BEACON);
-            let beacon = codec::decode(&files::read(&path)?)
-                .with_context(|| format!("{}: restore it from your backup", path.display()))?;
-            let config = lanternwire_directory::Config { network, identity, beacon };
+            let config = lanternwire_directory::Config { network, identity, beacon: share(home)? };
             serve(home, |io| lanternwire_directory::Authority::open(config, io), stop_on_signal)
         }
         Role::Witness => {
@@ -49,6 +47,12 @@ pub fn run(home: &Home) -> Result<()> {
             serve(home, |io| Witness::open(config, io), |witness| tend_witness(witness, home))
         }
     }
+}
+
+pub(super) fn share(home: &Home) -> Result<BeaconShare> {
+    let path = home.path.join(Home::BEACON);
+    codec::decode(&files::read(&path)?)
+        .with_context(|| format!("{}: restore it from your backup", path.display()))
 }
 
 /// `tend` starts whatever the role needs beside its node.
