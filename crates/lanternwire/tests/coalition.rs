@@ -366,6 +366,19 @@ fn doctor_blames_no_clock_before_the_start() {
 }
 
 #[test]
+fn replicas_that_were_made_for_another_network_get_the_genesis_that_is_named() {
+    let mut it = found(1);
+    let replicas = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
+    let newsroom = format!("newsroom --genesis genesis.bin --name Post {replicas} --out post");
+    it.step(&newsroom);
+    let held = it.path().join("post/mailbox-1/genesis.bin");
+    let other = concat!(env!("CARGO_MANIFEST_DIR"), "/../../vectors/archives/3/genesis.bin");
+    fs::copy(other, &held).unwrap();
+    it.step(&newsroom);
+    assert!(fs::read(held).unwrap() == fs::read(it.path().join("genesis.bin")).unwrap());
+}
+
+#[test]
 fn doctor_fails_an_authority_that_could_not_start_for_its_share() {
     let it = found(1);
     assert_eq!(it.doctor("ada/authority", "key")["result"], "ok");

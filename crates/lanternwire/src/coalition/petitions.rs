@@ -97,7 +97,8 @@ impl Newsroom {
                 // Its settings may have been edited, or made for a move that was never submitted.
                 let (note, address) = (path.with_extension("address"), replica.address.to_string());
                 let is_same = files::read(&note).map_or(!is_new, |old| old == address.as_bytes());
-                if !is_same || Home::open(&path).is_err() {
+                let is_ours = Home::open(&path).is_ok_and(|home| home.network.id() == network.id());
+                if !is_same || !is_ours {
                     let settings = Settings::new(Role::Mailbox, listen_address(&replica.address));
                     Home::create(&path, settings, &network, &key)?;
                     files::write(&note, address.as_bytes())?;
