@@ -8,6 +8,11 @@
 
 **Fix.** It reports damage as it does an empty disk, whether it finds that at a start or at a read. Hostile replicas gain nothing, since they could make the same report before, and [its bounds](feigned-losses-resent-tips.md) stand.
 
-**Cost.** A change of key whenever two replicas report damage within a card's month, even to different records. Damaged bytes stay until their era expires, so each start until then reports them again.
+A tester of that fix found three holes. Damage in the last checkpoint passed for a torn write, a missing file for an empty one, and old damage was reported at every start, which used up the desk's three cards.
+So each write carries a count of the records held, in bytes that were unused, and a start reports a loss if it finds fewer than the last write did.
 
-**Test.** `a_tip_that_every_replica_finds_damaged_goes_again_once_the_desk_is_back`.
+**Cost.** A change of key whenever two replicas report a loss within a card's month, even of different records.
+
+**What is left.** From a checkpoint until the next write, under a round on a running network, there is no count, and a start goes by signs of damage. The count leaves out the era that expires next.
+
+**Tests.** `a_tip_that_every_replica_finds_damaged_goes_again_once_the_desk_is_back`, `so_does_one_whose_file_has_gone_without_a_sign` and `old_damage_brings_no_new_card_at_later_starts`.

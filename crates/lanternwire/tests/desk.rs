@@ -151,8 +151,8 @@ fn a_backup_is_written_though_its_warning_cannot_be() {
     let folder = tempfile::tempdir().unwrap();
     let (folder, _mailbox) = (folder.path(), found(folder.path()));
     said(folder, "init --genesis genesis.bin --key root.key");
-    let unread = std::io::pipe().unwrap().1;
-    assert!(desk(folder, "backup saved").stderr(unread).output().unwrap().status.success());
+    let [out, errors] = [(); 2].map(|()| std::io::pipe().unwrap().1);
+    assert!(desk(folder, "backup saved").stdout(out).stderr(errors).status().unwrap().success());
     assert!(folder.join("saved").exists());
 }
 

@@ -268,6 +268,7 @@ impl Args {
             Ok(done)
         };
         let mut done = run(job.clone())?;
+        let is_backup = file.is_some();
         if let Some((file, key)) = file.zip(done.recovery.take()) {
             files::write_secret(&file, &done.output)?;
             // One wait for a mailbox that is away is enough.
@@ -275,7 +276,10 @@ impl Args {
             let action = Action::RecordBackup(key);
             done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
         }
-        std::io::stdout().write_all(&done.output)?;
+        // A backup's exit code is about its file, which is written.
+        std::io::stdout()
+            .write_all(&done.output)
+            .or_else(|why| is_backup.then_some(()).ok_or(why))?;
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }

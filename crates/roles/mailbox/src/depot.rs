@@ -4,7 +4,7 @@
 //! whether or not it holds a tip. A checkpoint moves the real records to [`Kept`] and drops the
 //! padding, so `recent` is a ring. Only synced records are listed or served.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
@@ -30,6 +30,10 @@ pub(crate) struct Depot {
     /// The next record's number. Each start gives them out afresh.
     next: u64,
     lost: bool,
+    /// Whether it opened without something that it had held.
+    pub(crate) opened_short: bool,
+    /// A tally leaves out the era that expires next, which may go before another is written.
+    tallied_since: u32,
     /// Where a read last failed, until one works there.
     bad_sector: Option<Spot>,
     /// The records in `recent`, with their numbers. Those from `synced` on are not yet durable.
@@ -42,11 +46,22 @@ pub(crate) struct Unread;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Block {
-    /// Unused. It keeps the layout of version 1.
-    reserved: [u8; 16],
+    tally: Tally,
     records: Vec<(u64, Record)>,
     padding: Vec<u8>,
 }
+
+/// The records of era `since` and later that were held when a block was written. Fewer at a start
+/// show a loss that the files themselves may not, and show it once.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Tally {
+    /// Earlier releases had other bytes here.
+    tag: [u8; 8],
+    since: u32,
+    held: u32,
+}
+
+const TALLY: [u8; 8] = *b"lw-tally";
 
 /// The index of all synced records.
 #[derive(Default)]
@@ -56,6 +71,7 @@ struct Set {
     /// These are fetched again, but not forgotten: the fault may pass, and no peer may have them.
     unreadable: HashSet<Key>,
     fragments: HashMap<TipKey, u16>,
+    eras: BTreeMap<Era, u32>,
     tags: Tags,
 }
 
@@ -92,7 +108,12 @@ impl Set {
         if let Body::Parcel { parcel, .. } = &record.body {
             self.tags.add(key, parcel.ratchet.clone());
         }
+        *self.eras.entry(record.era).or_default() += 1;
         self.rows.push(Row { number, key, era: record.era, for_desk });
+    }
+
+    fn held_since(&self, era: u32) -> u32 {
+        self.eras.range(Era(era.into())..).map(|(_, held)| held).sum()
     }
 
     fn holds(&self, key: &Key) -> bool {
@@ -100,7 +121,8 @@ impl Set {
     }
 
     fn forget(&mut self, gone: impl Fn(&Row) -> bool) {
-        for Row { key, .. } in self.rows.extract_if(.., |row| gone(row)) {
+        for Row { key, era, .. } in self.rows.extract_if(.., |row| gone(row)) {
+            self.eras.entry(era).and_modify(|held| *held -= 1);
             self.places.remove(&key);
             self.unreadable.remove(&key);
             if let Key::Fragment { tip, .. } = key
@@ -109,6 +131,7 @@ impl Set {
                 self.fragments.insert(tip, held - 1);
             }
         }
+        self.eras.retain(|_, held| *held > 0);
         self.tags.retain(|key| self.places.contains_key(key));
     }
 }
@@ -120,7 +143,11 @@ impl Depot {
             set.add(next, &record, Place::Kept(spot));
             next += 1;
         })?;
+        let (mut is_short, mut tallied_since) = (kept.is_damaged(), 0);
         let recent = Journal::salvage(disk, "recent", 1, |_, block: Block| {
+            if let Tally { tag: TALLY, since, held } = block.tally {
+                (is_short, tallied_since) = (set.held_since(since) < held, since);
+            }
             for (_, record) in block.records {
                 // A checkpoint that failed half way may have kept any of them.
                 if !set.holds(&record.key()) {
@@ -131,7 +158,20 @@ impl Depot {
             }
         })?;
         let (lost, bad_sector, synced) = (false, None, fresh.len());
-        Ok(Self { recent, kept, set, run, next, lost, bad_sector, synced, fresh })
+        let opened_short = is_short || recent.is_damaged();
+        Ok(Self {
+            recent,
+            kept,
+            set,
+            run,
+            next,
+            lost,
+            opened_short,
+            tallied_since,
+            bad_sector,
+            synced,
+            fresh,
+        })
     }
 
     /// Writes the records that are new, padded to `len` bytes, and syncs.
@@ -144,8 +184,9 @@ impl Depot {
         let new = records.into_iter().filter(|record| !self.holds(&record.key()));
         let records: Vec<(u64, Record)> = (self.next..).zip(new).collect();
         let used = borsh::object_length(&records).expect("records always encode");
-        let block =
-            Block { reserved: [0; 16], records, padding: vec![0; len.saturating_sub(used)] };
+        let since = self.tallied_since;
+        let tally = Tally { tag: TALLY, since, held: self.set.held_since(since) };
+        let block = Block { tally, records, padding: vec![0; len.saturating_sub(used)] };
         self.recent.append(disk, &block)?;
         // Should the sync fail, the journal makes these durable with the next that succeeds.
         self.next += block.records.len() as u64;
@@ -190,6 +231,7 @@ impl Depot {
         now: Confirmed,
     ) -> Result<(), Error> {
         let now = Era::of(params, now.round());
+        self.tallied_since = (now.0 + 2).saturating_sub(Era::LIFE).try_into().unwrap_or(u32::MAX);
         self.set.forget(|row| row.era.has_expired(now));
         self.kept.expire(disk, now)
     }

@@ -288,7 +288,7 @@ impl Replica {
         keys.erase_unless_by(newsroom.root);
         let mut origin = Origin::open(io.disk, papers.card.is_some());
         let depot = Depot::open(io.disk, io.rng.random())?;
-        if depot.is_damaged() {
+        if depot.opened_short {
             origin.note_loss(io.disk);
         }
         Ok(Some(Self {

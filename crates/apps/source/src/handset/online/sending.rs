@@ -543,6 +543,44 @@ fn a_tip_that_every_replica_finds_damaged_goes_again_once_the_desk_is_back() {
     }
 }
 
+/// A tip is stored while the desk is away, and the stopped replicas' files of mail are spoilt.
+fn after_spoiling(spoil: impl Fn(&mut dyn lanternwire_machine::Disk, &str)) -> Rig {
+    let mut rig = Rig::new(long_days());
+    rig.world.kill(rig.desk);
+    rig.send("lost");
+    rig.until(30, "it is stored", |rig| rig.state() == Progress::Stored);
+    rig.run(40);
+    rig.replicas.iter().for_each(|replica| rig.world.kill(*replica));
+    for replica in rig.replicas.clone() {
+        let disk: &mut dyn lanternwire_machine::Disk = rig.world.disk(replica);
+        let files = disk.list().unwrap();
+        files.iter().filter(|file| file.starts_with("kept")).for_each(|file| spoil(disk, file));
+        rig.world.start(replica).unwrap();
+    }
+    rig.world.start(rig.desk).unwrap();
+    rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
+    rig
+}
+
+#[test]
+fn so_does_one_whose_file_has_gone_without_a_sign() {
+    after_spoiling(|disk, file| disk.remove(file).unwrap());
+}
+
+#[test]
+fn old_damage_brings_no_new_card_at_later_starts() {
+    let mut rig = after_spoiling(|disk, file| {
+        let len = disk.size(file).unwrap().unwrap();
+        disk.write(file, len - 100, &[0; 16]).and_then(|()| disk.sync(file)).unwrap();
+    });
+    rig.run(20);
+    let serial = rig.card().serial;
+    rig.replicas.iter().for_each(|replica| rig.world.kill(*replica));
+    rig.replicas.iter().for_each(|replica| rig.world.start(*replica).unwrap());
+    rig.run(60);
+    assert_eq!(rig.card().serial, serial);
+}
+
 #[test]
 #[should_panic(expected = "it arrives")]
 fn so_do_tips_that_they_lose_by_being_put_back_to_a_copy() {
