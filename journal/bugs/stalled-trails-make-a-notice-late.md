@@ -22,3 +22,5 @@ At a quarter of a round the relay can't carry a batch a round, and a link is nam
 ## What we got wrong
 
 We had taken the awake clock for the cause, and concluded that no fix was safe. The writes that stopped it were the relay's own choice.
+
+At first the entry put its trails off too. A second tester crashed it behind a dead hop, and it lost four batches' lists, which no neighbour had. It now writes them as before: `an_entry_keeps_the_lists_of_batches_that_stall_behind_it`.

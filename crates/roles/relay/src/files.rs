@@ -123,8 +123,9 @@ impl BatchFiles {
     }
 }
 
-fn checksum(bytes: &[u8]) -> [u8; 32] {
-    Digest::of("lanternwire trail file", &[bytes]).0
+/// Shorter than a digest, so that it can't be read as one more in a trail's last list.
+fn checksum(bytes: &[u8]) -> [u8; 16] {
+    *Digest::of("lanternwire trail file", &[bytes]).0.first_chunk().expect("a digest is longer")
 }
 
 /// A relay has one place in an epoch, so a round, an epoch and a part name a batch.

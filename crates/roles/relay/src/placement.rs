@@ -279,9 +279,10 @@ impl Placement {
 
     /// Writes at most one trail a call. A stalled batch's waits while the next hop owes a receipt,
     /// for as long as the batch is held: a slow disk would make the notice for that receipt late,
-    /// and the hop before would then name its own link.
+    /// and the hop before would then name its own link. An entry has no such hop, and nobody else has its lists.
     fn mind_trails(&mut self, cx: &mut Cx) -> Duration {
-        let is_owed = self.batches.values().any(|held| held.is_crossing(self.place.hop));
+        let is_owed = self.place.hop != Hop::ENTRY
+            && self.batches.values().any(|held| held.is_crossing(self.place.hop));
         let due = self.batches.iter_mut().filter_map(|(batch, held)| {
             let waits =
                 is_owed && !held.is_waiting() && cx.round < Schedule::last_held(batch.round);

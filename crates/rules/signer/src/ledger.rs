@@ -145,8 +145,10 @@ impl Ledger {
         open.map(|(batch, _)| *batch).collect()
     }
 
-    /// Deletes the volumes that end before `round`.
+    /// Deletes the volumes that end before `round`, and forgets what was salvaged.
     pub fn expire(&mut self, round: Round, disk: &mut dyn Disk) -> std::io::Result<()> {
+        // What could not be read then may be readable now.
+        self.salvaged = None;
         let first = round.0 / self.span;
         self.open.retain(|number, _| *number >= first);
         if self.on_disk.first().is_none_or(|oldest| *oldest >= first) {

@@ -2,7 +2,7 @@
 
 use lanternwire_machine::{Action, Disk, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, HOPS, Params, Trail, codec};
+use lanternwire_protocol::{BatchId, Digest, HOPS, Params, Trail, codec};
 use lanternwire_world::Node;
 
 use crate::rig::{ROUND, Rig, params};
@@ -160,4 +160,44 @@ fn a_damaged_record_in_an_old_volume_hides_no_other_receipt() {
     rig.run(3);
     let later = BatchId { round: batch.round + 2, ..batch };
     assert!(shows_its_own(&mut rig, 2, batch) && shows_its_own(&mut rig, 2, later));
+}
+
+#[test]
+fn nor_does_a_read_error_hide_any_once_it_has_passed() {
+    let (mut rig, batch) = with_a_batch(params());
+    rig.run(90);
+    rig.world.kill(rig.at(2));
+    rig.world.start(rig.at(2)).unwrap();
+    rig.run(3);
+    let (file, disk) = ("signed-0-0000000000.log", rig.world.disk(rig.at(2)));
+    let len = disk.size(file).unwrap().unwrap();
+    disk.set_bad_sectors(file, 20..len).unwrap();
+    assert!(!shows_its_own(&mut rig, 2, batch));
+    rig.world.disk(rig.at(2)).set_bad_sectors(file, 0..0).unwrap();
+    rig.run(2);
+    assert!(shows_its_own(&mut rig, 2, batch));
+}
+
+#[test]
+fn no_flipped_bit_makes_a_trails_checksum_part_of_the_trail() {
+    let (mut rig, batch) = with_a_batch(params());
+    rig.run(8);
+    let (file, disk) = (trail_file(batch), rig.world.disk(rig.at(2)));
+    let len = disk.size(&file).unwrap().unwrap() as usize;
+    let trail_len = {
+        let bytes = disk.read(&file, 0, len).unwrap();
+        (0..=len).rfind(|end| codec::decode::<Trail>(&bytes[..*end]).is_ok()).unwrap()
+    };
+    // A trail ends in a list of digests, whose length one bit can raise by one.
+    assert!((1..size_of::<Digest>()).contains(&(len - trail_len)));
+}
+
+#[test]
+fn an_entry_keeps_the_lists_of_batches_that_stall_behind_it() {
+    let (mut rig, _) = with_a_batch(params());
+    rig.world.kill(rig.at(1));
+    rig.run(1);
+    let batch = rig.roster.batch(0, rig.round() - 1);
+    rig.run(4);
+    assert!(rig.world.disk(rig.at(0)).size(&trail_file(batch)).unwrap().is_some());
 }
