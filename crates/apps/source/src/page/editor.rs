@@ -311,7 +311,7 @@ pub async fn compose(visit: SignedIn, Query(which): Query<Which>) -> Result<Mark
 
 pub async fn live_compose(visit: SignedIn) -> Result<Markup, SourceError> {
     let source = &visit.page.source;
-    Ok(views::outlook(&source.status()?, &source.newsrooms()?))
+    Ok(views::live_outlook(&source.status()?, &source.newsrooms()?))
 }
 
 /// For the page's script, which counts only 204 as kept.

@@ -147,12 +147,19 @@ fn choices(newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
     }
 }
 
-/// What may hold up a new tip, and the newsrooms, from which the script renews the form's list.
-pub fn outlook(status: &Status, newsrooms: &[Newsroom]) -> Markup {
+/// With the newsrooms, from which the script renews the form's list.
+pub fn live_outlook(status: &Status, newsrooms: &[Newsroom]) -> Markup {
+    html! {
+        (outlook(status, newsrooms))
+        template #choices { (choices(newsrooms, None)) }
+    }
+}
+
+/// What may hold up a new tip.
+fn outlook(status: &Status, newsrooms: &[Newsroom]) -> Markup {
     html! {
         (health_when_open(status))
         @for one in newsrooms.iter().filter(|one| one.mailbox_down) { (mailbox_down(&one.name)) }
-        template #choices { (choices(newsrooms, None)) }
     }
 }
 
