@@ -6,6 +6,8 @@
 
 **Cause.** A replica kept the card of the higher serial, whoever had signed it, and counted the old root's dated keys as held. [Key rings](stolen-root-key-stayed-listed.md) had been mended for this.
 
-**Fix.** At a start it drops the card, the spares and the dated keys that the listed root didn't sign.
+**Fix.** It refuses a folder whose card another root signed, and says to erase it.
 
-**Test.** `a_new_roots_replica_takes_tips_on_the_disk_of_an_old_one`.
+**What we got wrong.** We first dropped only the old root's papers and keys. A second tester showed that its replies, which may be a thief's, then still reached sources. Erasing the mail unasked would have put tips at risk.
+
+**Test.** `a_new_roots_replica_refuses_the_disk_of_an_old_one_and_takes_tips_once_it_is_erased`.

@@ -9,6 +9,7 @@ mod source;
 mod typed;
 mod verify;
 
+use std::io::Write as _;
 use std::process::ExitCode;
 
 use anyhow::Context;
@@ -102,7 +103,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("lanternwire: {error:#}");
+            writeln!(std::io::stderr(), "lanternwire: {error:#}").ok();
             ExitCode::FAILURE
         }
     }

@@ -144,3 +144,11 @@ fn a_desk_that_is_never_served_learns_its_newsrooms_new_name() {
     }
     eventually("it has the new name", || town.desk("status")["newsroom"] == "Times");
 }
+
+#[test]
+fn a_failure_exits_1_though_its_error_cannot_be_printed() {
+    let folder = tempfile::tempdir().unwrap();
+    let full = std::fs::File::create("/dev/full").unwrap();
+    let status = lanternwire(folder.path(), "run --home nowhere").stderr(full).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+}

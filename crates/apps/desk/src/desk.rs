@@ -253,6 +253,9 @@ impl Desk {
             self.inbox.keep_a_beat();
             (self.unsaved.settings, self.rationed, self.swept) = (true, None, None);
             self.resume()?;
+        } else if self.settings.later.0.listed_in.0 == Epoch(0) && newest.epoch > Epoch(0) {
+            // It has not yet noted the age of its listing.
+            (self.settings.later.0.listed_in.0, self.unsaved.settings) = (newest.epoch, true);
         }
         Ok(())
     }

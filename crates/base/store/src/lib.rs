@@ -33,6 +33,8 @@ pub enum Error {
          aside and start again"
     )]
     Damaged { file: String, offset: u64, what: &'static str },
+    #[error("{file} was written under another root key; erase the data folder and start again")]
+    Foreign { file: String },
     #[error(
         "{file} was written by a newer Lanternwire (version {found}; this one reads up to \
          {known}); upgrade the program"
@@ -73,7 +75,10 @@ pub fn open_cache<T>(
             Err(error) => error,
         };
         let (Error::Disk { file, .. } | Error::Damaged { file, .. } | Error::Newer { file, .. }) =
-            &error;
+            &error
+        else {
+            return Err(error);
+        };
         if matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
             return Err(error);
         }

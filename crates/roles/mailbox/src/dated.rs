@@ -158,15 +158,6 @@ impl DatedKeys {
         self.unsaved |= self.holds_erased;
     }
 
-    pub(crate) fn erase_unless_by(&mut self, owner: NodeId) {
-        for keys in self.held.values_mut() {
-            self.holds_erased |=
-                keys.extract_if(.., |(key, _)| key.signed.signer != owner).count() > 0;
-        }
-        self.held.retain(|_, keys| !keys.is_empty());
-        self.unsaved |= self.holds_erased;
-    }
-
     /// Stores any change. On a full disk the keys serve from memory, and the next call tries again.
     pub(crate) fn save(&mut self, io: &mut Io) {
         if self.unsaved {

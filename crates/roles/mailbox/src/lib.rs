@@ -280,12 +280,12 @@ impl Replica {
         let Some((mailbox, newsroom)) = mine else { return Ok(None) };
         let peers: Vec<NodeId> =
             newsroom.replicas.iter().map(|one| one.id).filter(|id| *id != me).collect();
-        // The disk may have served an earlier root key, whose serials would outrank this one's.
-        let mut papers = Papers::load(io.disk)?;
-        papers.card.take_if(|card| card.signer != newsroom.root);
-        papers.spares.take_if(|spares| spares.signer != newsroom.root);
-        let mut keys = DatedKeys::open(follower.network(), mailbox, io)?;
-        keys.erase_unless_by(newsroom.root);
+        // An earlier root key's papers would outrank this one's, and its replies may be a thief's.
+        let papers = Papers::load(io.disk)?;
+        if papers.card.as_ref().is_some_and(|card| card.signer != newsroom.root) {
+            return Err(Error::Foreign { file: papers::FILE.into() });
+        }
+        let keys = DatedKeys::open(follower.network(), mailbox, io)?;
         let mut origin = Origin::open(io.disk, papers.card.is_some());
         let depot = Depot::open(io.disk, io.rng.random())?;
         if depot.opened_short {

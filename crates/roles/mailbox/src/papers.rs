@@ -5,7 +5,7 @@ use lanternwire_machine::Disk;
 use lanternwire_protocol::{Digest, MailboxId, NewsroomCard, NodeId, Signed, Statement, codec};
 use lanternwire_store::{Error, snapshot};
 
-const FILE: &str = "papers";
+pub(crate) const FILE: &str = "papers";
 
 lanternwire_protocol::statements! {
     Spares => "spare-keys",

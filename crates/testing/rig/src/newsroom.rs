@@ -135,7 +135,7 @@ impl Rig {
         }
     }
 
-    fn publish(&mut self, directory: Directory) {
+    pub fn publish(&mut self, directory: Directory) {
         self.roster = certify(&self.coalition, directory);
         for node in [self.witness, self.exit] {
             self.world.with(node, |one, io| one.follower.adopt(self.roster.clone(), io));

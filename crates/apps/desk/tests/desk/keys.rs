@@ -563,3 +563,18 @@ fn a_desk_does_not_go_back_to_an_older_directory() {
         office.restart();
     }
 }
+
+#[test]
+fn nor_does_one_that_has_only_seen_its_listing_confirmed() {
+    let mut office = office();
+    let first = (*office.rig.roster).clone();
+    office.rig.replace_root();
+    let older = office.rig.roster.clone();
+    office.rig.publish(lanternwire_protocol::Directory { epoch: older.epoch + 1, ..first });
+    for roster in [office.rig.roster.clone(), older] {
+        office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+        office.rig.run(2);
+        assert!(!office.with(|desk, _, _| desk.is_succeeded()));
+        office.restart();
+    }
+}

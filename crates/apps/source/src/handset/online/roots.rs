@@ -13,7 +13,7 @@ use crate::Message;
 impl Rig {
     /// Has a directory list a new root key, and starts its replica and its desk.
     fn admit(&mut self, mailbox: MailboxId, replaces: Option<NodeId>) -> NodeId {
-        self.admit_on(None, mailbox, replaces)
+        self.admit_on(None, mailbox, replaces).0
     }
 
     fn admit_on(
@@ -21,7 +21,7 @@ impl Rig {
         disk: Option<MemoryDisk>,
         mailbox: MailboxId,
         replaces: Option<NodeId>,
-    ) -> NodeId {
+    ) -> (NodeId, lanternwire_world::Handle<Mailbox>) {
         let [root, replica] = [(); 2].map(|()| Identity::generate(self.world.rng()));
         let (network, seat) = (&self.coalition.network, &self.coalition.authorities[0].authority);
         let address =
@@ -50,7 +50,7 @@ impl Rig {
         }
         add_later_desk(&mut self.world, network, (mailbox, newsroom), &root, &self.shown);
         self.run(3 * self.params.epoch_rounds);
-        root.id()
+        (root.id(), new)
     }
 }
 
@@ -98,13 +98,19 @@ fn so_is_one_to_a_newsroom_that_joined_later_though_the_locked_phone_has_restart
 }
 
 #[test]
-fn a_new_roots_replica_takes_tips_on_the_disk_of_an_old_one() {
+fn a_new_roots_replica_refuses_the_disk_of_an_old_one_and_takes_tips_once_it_is_erased() {
     let mut rig = Rig::new(Params { epoch_rounds: 30, keep_rounds: 60 * ERA, ..params() });
     rig.world.with(rig.desk, |desk, _| desk.0.rotate());
     rig.run(20);
     let (disk, old) =
         (rig.world.disk(rig.replicas[0]).clone(), rig.coalition.newsrooms[0].root.id());
-    rig.admit_on(Some(disk), NEWSROOM, Some(old));
+    let (_, new) = rig.admit_on(Some(disk), NEWSROOM, Some(old));
+    let status = rig.world.with(new, |replica, _| replica.status().to_string()).unwrap();
+    assert!(status.contains("another root key"), "{status}");
+    rig.world.kill(new);
+    *rig.world.disk(new) = MemoryDisk::default();
+    rig.world.start(new).unwrap();
+    rig.run(90);
     assert!(rig.phone().phones.card(NEWSROOM).is_ok(), "the new desk's card is not published");
     rig.deliver("tip");
 }
