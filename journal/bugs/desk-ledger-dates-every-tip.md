@@ -10,4 +10,4 @@
 
 **Test.** `the_ledger_keeps_its_names_and_not_the_order_in_which_they_came`.
 
-**Cost.** Up to 400 KB for each save. Past 16,384 names it appends, and sorts once half of them are new.
+**Cost.** Up to 400 KB for each save. Past 16,384 names it appends, and sorts once half of them are new, so `so_does_a_ledger_that_is_too_long_to_sort_at_each_save` is expected to fail.

@@ -13,7 +13,7 @@ each move one replica can be signed before either is handed in. Three petitions 
 **What we rejected.** Comparing with the last petition in the folder, which needs no network. That petition may never have been submitted.
 
 **What went wrong.** A model tester who reviewed it submitted three moves without starting a replica between them, and lost the tip again. So `submit` now
-refuses to replace a replica that answers while one that stays doesn't. It can only knock: where a firewall hides all three from it, nothing stops a hasty operator.
+refuses to replace a replica that answers while one that stays doesn't. It can only knock: where a firewall hides all three from it, nothing stops a hasty operator. Refusing then would bar every move behind such a firewall. `a_hasty_move_is_refused_though_a_firewall_hides_every_replica` is expected to fail.
 
 **Cost.** Running `newsroom` a second time needs a witness that answers.
 

@@ -132,4 +132,11 @@ mod tests {
         assert!(check_move(&listed, &new, |address| *address != at(1)).is_err());
         assert!(check_move(&listed, &new, |address| *address == at(3)).is_ok());
     }
+
+    #[test]
+    #[should_panic(expected = "a hasty move passes")]
+    fn a_hasty_move_is_refused_though_a_firewall_hides_every_replica() {
+        let [listed, new] = [[4, 2, 3], [4, 5, 3]].map(|hosts| hosts.map(replica));
+        assert!(check_move(&listed, &new, |_| false).is_err(), "a hasty move passes");
+    }
 }

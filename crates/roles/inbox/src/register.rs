@@ -384,22 +384,35 @@ mod tests {
 
     #[test]
     fn the_ledger_keeps_its_names_and_not_the_order_in_which_they_came() {
+        hides_the_order_after(0);
+    }
+
+    #[test]
+    #[should_panic(expected = "the files show the order")]
+    fn so_does_a_ledger_that_is_too_long_to_sort_at_each_save() {
+        hides_the_order_after(MAX_SORTED + 1);
+    }
+
+    fn hides_the_order_after(earlier: usize) {
         let written = [[1, 2, 3], [3, 1, 2]].map(|order| {
             let disk = &mut MemoryDisk::new();
             let mut register = Register::open(disk).unwrap();
-            for tip in order {
+            for tip in 0..earlier as u128 {
+                register.add(Name::Taken(MessageId(tip.to_le_bytes())), Era(0));
+            }
+            for tip in [9].into_iter().chain(order) {
                 register.add(Name::Taken(MessageId([tip; 16])), Era(0));
                 register
                     .save(disk, BTreeMap::new(), &Params::default(), Confirmed::default())
                     .unwrap();
             }
-            assert_eq!(Register::open(disk).unwrap().taken().count(), 3);
+            assert_eq!(Register::open(disk).unwrap().taken().count(), earlier + 4);
             let read = |name: &String| {
                 let len = disk.clone().size(name).unwrap().unwrap();
                 disk.clone().read(name, 0, len as usize).unwrap()
             };
             Vec::from_iter(disk.clone().list().unwrap().iter().map(read))
         });
-        assert_eq!(written[0], written[1]);
+        assert!(written[0] == written[1], "the files show the order");
     }
 }
