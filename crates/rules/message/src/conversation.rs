@@ -4,17 +4,16 @@
 //! A reply is handed out once, provided that the caller stores the conversation before showing it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use rand::Rng as _;
 
-use crate::parcel::era_in;
 use crate::{
-    Answer, Answered, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, Niche,
-    Payload, Poll, SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text, tag_round,
+    Answered, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, SealedTip, Seen,
+    ThreadId, ThreadKey, Tip, check_text,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -36,18 +35,6 @@ pub struct Conversation {
     partial: Option<(MessageId, Assembly)>,
     shown: BTreeMap<MessageId, Era>,
     last_reply: Option<MessageId>,
-}
-
-/// What a poll's answer brought.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Polled {
-    /// Back off before the next poll.
-    Nothing,
-    /// Part of a parcel. Poll again.
-    Piece,
-    /// Authenticated, and without any reply that was handed out before.
-    /// Another may wait.
-    Letter(Letter),
 }
 
 impl Conversation {
@@ -142,7 +129,7 @@ impl Conversation {
 
     /// Whether the letter says that a journalist has opened any sealing of this tip.
     pub fn is_read(&self, tip: &SealedTip, letter: &Letter) -> bool {
-        [tip.id, self.key.later_id(tip.id)].iter().any(|id| letter.read.contains(id))
+        [tip.id, self.key.later_id(tip.id)].iter().any(|id| letter.read.contains(&id.start()))
     }
 
     /// How many of the `written` messages a reply's writer had seen. `unread` gives one by its place,
@@ -179,93 +166,6 @@ impl Conversation {
             .seal(params, card, rng)
     }
 
-    /// The poll for a packet of round `now`. The oldest era's tag comes first, since a mailbox
-    /// serves the first that it finds.
-    pub fn poll(&self, params: &Params, now: Round, rng: &mut Rng) -> Payload {
-        let mut tags: [Tag; Poll::TAGS] = std::array::from_fn(|_| Tag(rng.random()));
-        let newest = Era::of(params, now).0;
-        // A tag that repeated from one poll to the next would link them, so an era that hasn't
-        // begun keeps its random tag.
-        let eras = newest.saturating_sub(Era::LIFE - 1)..=newest;
-        for (tag, era) in tags.iter_mut().zip(eras.clone().map(Era)) {
-            let niche = Niche { era, number: self.next_in(era) };
-            *tag = self.key.ratchet(params, niche, now).tag(tag_round(params, now));
-        }
-        // Cover asks for piece 0 of tag 0, so the rest of a parcel that has expired is not asked for.
-        let (which, piece) = match &self.partial {
-            Some((name, assembly)) if eras.contains(&era_in(*name).0) => {
-                ((era_in(*name).0 - eras.start()) as u8, assembly.missing().unwrap_or(0))
-            }
-            _ => (0, 0),
-        };
-        Payload::Poll(Poll { tags, which, piece })
-    }
-
-    /// The bytes that it holds of a parcel that is part fetched.
-    pub fn pieces_held(&self) -> usize {
-        self.partial.as_ref().map_or(0, |(_, assembly)| assembly.len())
-    }
-
-    /// Gives them up. The parcel is fetched again from its start.
-    pub fn drop_pieces(&mut self) {
-        self.partial = None;
-    }
-
-    /// Asks for every era's letters from the first again. No reply is handed out twice.
-    pub fn rewind(&mut self) {
-        self.next.values_mut().for_each(|next| *next = 0);
-        self.partial = None;
-    }
-
-    /// Gives them up if their parcel has expired.
-    pub fn drop_expired_pieces(&mut self, now: Era) {
-        self.partial.take_if(|(name, _)| era_in(*name).has_expired(now));
-    }
-
-    /// Takes a poll's answer. A late, repeated or forged one counts as nothing.
-    pub fn take(&mut self, answer: Answer) -> Polled {
-        // A parcel may be missing from one replica only, so its pieces are kept on any miss.
-        let Answer::Parcel { fragment, .. } = answer else { return Polled::Nothing };
-        let (name, era) = (fragment.name, era_in(fragment.name));
-        let niche = Niche { era, number: self.next_in(era) };
-        let Some(piece) = self.key.vouch(niche, fragment) else { return Polled::Nothing };
-        let switched = self.partial.take_if(|(held, _)| *held != name).is_some();
-        let (_, assembly) = self.partial.get_or_insert((name, Assembly::default()));
-        let wanted = assembly.missing();
-        match assembly.add(piece) {
-            Some(whole) => {
-                self.partial = None;
-                self.key
-                    .open(niche, name, &whole)
-                    .map_or(Polled::Nothing, |letter| self.accept(niche, letter))
-            }
-            None if switched || assembly.missing() == wanted => Polled::Nothing,
-            None => Polled::Piece,
-        }
-    }
-
-    fn accept(&mut self, niche: Niche, mut letter: Letter) -> Polled {
-        if self.next.last_key_value().is_some_and(|(newest, _)| niche.era.has_expired(*newest)) {
-            return Polled::Nothing;
-        }
-        self.next.retain(|era, _| !is_past(*era, niche.era));
-        while self.shown.len() >= REMEMBERED
-            && let Some((&oldest, &era)) = self.shown.iter().min_by_key(|(_, era)| **era)
-            && is_past(era, niche.era)
-        {
-            self.shown.remove(&oldest);
-        }
-        self.next.insert(niche.era, niche.number.saturating_add(1));
-        letter.reply =
-            letter.reply.filter(|reply| self.shown.insert(reply.id, niche.era).is_none());
-        if let Some(reply) = &mut letter.reply {
-            let shown = BTreeSet::from_iter(self.shown.keys().map(|id| id.start()));
-            reply.earlier.set_aside(|name| shown.contains(name));
-        }
-        self.last_reply = letter.reply.as_ref().map(|reply| reply.id).or(self.last_reply);
-        Polled::Letter(letter)
-    }
-
     fn seen(&self) -> Seen {
         let mut shown = Vec::from_iter(self.recent());
         shown.sort_by_key(|(id, era)| Reverse((Some(*id) == self.last_reply, *era)));
@@ -279,10 +179,6 @@ impl Conversation {
             .iter()
             .map(|(id, era)| (*id, *era))
             .filter(move |(_, era)| !is_past(*era, newest))
-    }
-
-    fn next_in(&self, era: Era) -> u32 {
-        self.next.get(&era).copied().unwrap_or(0)
     }
 }
 

@@ -4,7 +4,7 @@
 //! | Between | One end | The other |
 //! | --- | --- | --- |
 //! | Phone and mailbox | [`Payload`] | [`Answer`] |
-//! | Phone and desk | [`Conversation`], [`SealedTip`], [`Cell`] | [`envelope::Envelope`], [`Tip`], [`ThreadKey`], [`Parcel`] |
+//! | Phone and desk | [`Conversation`], [`SealedTip`], [`Cell`] | [`envelope::Envelope`], [`Tip`], [`ThreadKey`], [`Letter`], [`Table`] |
 //! | Phone and witness | [`Filing`] | [`Docket`] |
 
 mod cell;
@@ -12,23 +12,25 @@ mod complaint;
 mod conversation;
 pub mod envelope;
 mod era;
+mod letter;
 mod order;
-mod parcel;
 mod payload;
 mod pieces;
+mod table;
 mod tag;
 mod thread;
 mod tip;
 
 pub use cell::Cell;
 pub use complaint::{Docket, Filing, Progress};
-pub use conversation::{Conversation, Polled};
+pub use conversation::Conversation;
 pub use era::Era;
+pub use letter::{Filed, Letter, LetterName, Reply, Slip};
 pub use order::{Answered, Earlier, Order};
-pub use parcel::{Letter, Niche, Parcel, Reply};
-pub use payload::{Answer, Fragment, MessageId, Payload, Poll, unpad};
+pub use payload::{Answer, Fragment, MessageId, Payload, unpad};
 pub use pieces::{Assembly, MAX_WHOLE, Piece};
-pub use tag::{PERIOD, Tag, TagRatchet, period, tag_round};
+pub use table::{Lookup, Salt, Table};
+pub use tag::{Date, ReplyKey, Side, Tag, period_rounds};
 pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
 pub use tip::{
     BadText, Heading, MAX_TEXT, SealedTip, Seen, TAKE_OVER, Tip, check_text, take_overs,

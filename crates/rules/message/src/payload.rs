@@ -7,7 +7,7 @@ use lanternwire_crypto::{Digest, Rng};
 use lanternwire_protocol::{Params, Share, codec};
 use rand::Rng as _;
 
-use crate::{Cell, Piece, Tag};
+use crate::{Cell, Lookup, Piece, Tag};
 
 const SALT_LEN: usize = 8;
 
@@ -16,11 +16,12 @@ pub enum Payload {
     /// All zeros. A newsroom answers it as it does a cell, and stores nothing.
     Loop,
     Cell {
-        /// Random, and never stored.
+        /// Random, unless it reads a slip. It is never stored.
         tag: Tag,
         cell: Cell,
     },
-    Poll(Poll),
+    /// A piece that is not stored: a cell's tag without the cell.
+    Read(Tag),
     /// To a witness.
     Complaint(Fragment),
     WantFinding {
@@ -31,15 +32,12 @@ pub enum Payload {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    /// To a poll that found nothing, or anything that this mailbox doesn't take.
+    /// To anything that this mailbox doesn't take.
     Nothing,
-    /// A witness has the fragment, or two replicas have synced the cell.
+    /// A witness has the fragment, or a newsroom with no table has taken the packet.
     Stored,
-    /// A piece of the parcel that waits under the poll's tag number `which`.
-    Parcel {
-        which: u8,
-        fragment: Fragment,
-    },
+    /// Two replicas have synced the packet's cell, if it had one. This is what its tag found.
+    Found(Lookup),
     /// The witness has the whole complaint and no finding yet.
     Pending,
     Finding(Piece),
@@ -50,15 +48,6 @@ pub enum Answer {
 pub struct Fragment {
     pub name: MessageId,
     pub piece: Piece,
-}
-
-/// "If a parcel waits under tag number `which`, give me this piece of it. If not, give me the
-/// first piece of the next one that you find, going round the tags."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Poll {
-    pub tags: [Tag; Poll::TAGS],
-    pub which: u8,
-    pub piece: u16,
 }
 
 /// Names a tip, a reply or a complaint.
@@ -80,28 +69,32 @@ pub struct MessageId(#[serde(with = "hex")] pub [u8; 16]);
 
 impl Payload {
     pub fn cell(cell: Cell, rng: &mut Rng) -> Self {
-        Self::Cell { tag: Tag(rng.random()), cell }
+        Self::Cell { tag: Tag::random(rng), cell }
     }
 
-    /// What a hop adds for each of these mailboxes, given whether it is a newsroom's. Like phones'
-    /// packets, half are polls. Of the rest, more are cells than of blanks', since tips are cells.
+    /// What a hop adds for each of these mailboxes, given whether it is a newsroom's. More of it is
+    /// cells than of blanks, since tips are cells.
     pub fn noise(is_newsroom: &[bool], stored: Share, rng: &mut Rng) -> Vec<Self> {
-        let is_piece = Vec::from_iter(is_newsroom.iter().map(|it| *it && rng.random()));
-        let is_cell = is_piece.iter().map(|it| *it && (stored.draw(rng) || stored.draw(rng)));
+        let is_cell = is_newsroom.iter().map(|it| *it && (stored.draw(rng) || stored.draw(rng)));
         let is_cell = Vec::from_iter(is_cell);
         let mut cells = Cell::noise(is_cell.iter().filter(|it| **it).count(), rng);
-        let payload = |kind| match kind {
-            (_, true) => Self::cell(cells.pop().expect("one was made for it"), rng),
-            (true, false) => Self::Loop,
-            (false, false) => Self::cover(rng),
+        let payload = |is_cell| match is_cell {
+            true => Self::cell(cells.pop().expect("one was made for it"), rng),
+            false => Self::cover(rng),
         };
-        is_piece.into_iter().zip(is_cell).map(payload).collect()
+        is_cell.into_iter().map(payload).collect()
     }
 
-    /// A poll for random tags. Even the mailbox can't tell it from a real one that finds nothing.
+    /// A read of a random tag. Even the mailbox can't tell it from a real one.
     pub fn cover(rng: &mut Rng) -> Self {
-        let tags = std::array::from_fn(|_| Tag(rng.random()));
-        Self::Poll(Poll { tags, which: 0, piece: 0 })
+        Self::Read(Tag::random(rng))
+    }
+
+    pub fn tag(&self) -> Option<Tag> {
+        match self {
+            Self::Cell { tag, .. } | Self::Read(tag) => Some(*tag),
+            Self::Loop | Self::Complaint(_) | Self::WantFinding { .. } => None,
+        }
     }
 
     /// Without its padding, which building a packet adds.
@@ -115,10 +108,14 @@ impl Payload {
 }
 
 impl Answer {
+    pub fn is_stored(&self) -> bool {
+        matches!(self, Self::Stored | Self::Found(_))
+    }
+
     /// Fills `room`, which is `room_out` bytes long.
     ///
     /// It starts with random bytes. Sealing is deterministic, so without them an exit that showed
-    /// one slice to two replicas would see which answers differ, and those are never cover.
+    /// one slice to two replicas would see which answers differ.
     ///
     /// # Panics
     /// If a piece was cut for more room than that.
@@ -145,19 +142,6 @@ impl Fragment {
     }
 }
 
-impl Poll {
-    /// One for each era that may hold parcels.
-    pub const TAGS: usize = crate::Era::LIFE as usize;
-
-    /// Each tag in the order in which a mailbox tries them, with its number and the piece wanted.
-    pub fn wants(&self) -> impl Iterator<Item = (u8, &Tag, u16)> {
-        (0..Self::TAGS).map(|step| {
-            let which = (usize::from(self.which) + step) % Self::TAGS;
-            (which as u8, &self.tags[which], if step == 0 { self.piece } else { 0 })
-        })
-    }
-}
-
 impl MessageId {
     /// The name of these bytes.
     pub fn of(whole: &[u8]) -> Self {
@@ -169,7 +153,7 @@ impl MessageId {
     }
 
     /// What names it in a list.
-    pub(crate) fn start(self) -> [u8; 4] {
+    pub fn start(self) -> [u8; 4] {
         *self.0.first_chunk().expect("4 of 16")
     }
 }

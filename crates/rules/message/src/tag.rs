@@ -1,74 +1,140 @@
-//! The tags under which a desk's parcels wait, and the ratchet that makes them.
+//! The tags under which a desk files slips, and by which a phone reads them.
 //!
-//! A parcel's tag changes with each slot, so no two of a phone's polls share one. The tags of one
-//! [`PERIOD`] come from one step of a ratchet. The desk gives the mailbox the ratchet as it stands
-//! when the parcel is made, from which later tags follow and earlier ones don't. So even a mailbox
-//! that records every poll can't tell those that came too early from cover, which polls a random
-//! tag.
+//! A tag that left a phone twice would link two packets. So each slip is filed under many dates,
+//! and each try takes another. Dates never travel, and a tag looks random to all but its two ends.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::Digest;
-use lanternwire_protocol::{Params, Round};
+use lanternwire_crypto::{Digest, Rng, Secret, aead};
+use lanternwire_protocol::{Params, Round, codec};
+use rand::Rng as _;
+use zeroize::Zeroizing;
 
 use crate::payload::short;
+use crate::table::ROW_LEN;
+use crate::{Filed, Lookup, Salt, Slip, ThreadKey};
 
-/// The rounds between two steps of a ratchet.
-pub const PERIOD: u64 = 64;
+const PERIOD_SLOTS: u64 = 4;
 
-/// The periods in one run of the inner chain. Two chains keep a month's ratcheting to about
-/// 300 hashes, where one would take 10,000.
-const RUN: u64 = 128;
-
-/// What a poll asks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// What a packet looks up in a newsroom's table.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Tag(pub [u8; 16]);
 
-/// Yields one parcel's tags from some period on.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TagRatchet {
-    period: u64,
-    inner: Digest,
-    /// The seed of the next run.
-    outer: Digest,
+/// Whose table a tag's last bit asks for. With no former desk's table, both get the present one's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Side {
+    Present,
+    /// A desk that was taken over, or whose root key was replaced, while its table lasts.
+    Former,
 }
 
-/// The period that `round` is in.
-pub fn period(round: Round) -> u64 {
-    round.0 / PERIOD
+/// Signed, so that a new network's table has as many past dates as any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Date {
+    Day(i64),
+    Period(i64),
 }
 
-/// The first of the rounds that share their tags with `round`. A phone has one slot in them at most.
-pub fn tag_round(params: &Params, round: Round) -> Round {
-    round - round.0 % PERIOD % params.slot_rounds
+/// What one phone reads one thread's letters with. No two phones share one, nor therefore a tag.
+#[derive(Clone)]
+pub struct ReplyKey(Secret);
+
+/// A desk signs a table in each period.
+pub fn period_rounds(params: &Params) -> u64 {
+    PERIOD_SLOTS * params.slot_rounds
 }
 
-impl TagRatchet {
-    /// The ratchet at the start of the run that `period` is in.
-    pub(crate) fn new(seed: Digest, period: u64) -> Self {
-        Self {
-            period: period - period % RUN,
-            inner: Digest::of("lanternwire/1/tag-inner", &[&seed.0]),
-            outer: Digest::of("lanternwire/1/tag-outer", &[&seed.0]),
-        }
+impl Tag {
+    pub fn random(rng: &mut Rng) -> Self {
+        Self(rng.random())
     }
 
-    pub fn period(&self) -> u64 {
-        self.period
+    pub fn side(self) -> Side {
+        if self.0[15] & 1 == 0 { Side::Present } else { Side::Former }
     }
 
-    /// Moves forward to `period`. It can't move back.
-    pub fn advance(&mut self, period: u64) {
-        while self.period / RUN < period / RUN {
-            *self = Self::new(self.outer, (self.period / RUN + 1) * RUN);
-        }
-        while self.period < period {
-            self.inner = Digest::of("lanternwire/1/tag-step", &[&self.inner.0]);
-            self.period += 1;
-        }
+    /// It counts as the same tag, so only one of the two may ever leave.
+    pub fn on(mut self, side: Side) -> Self {
+        self.0[15] = self.0[15] & !1 | u8::from(side == Side::Former);
+        self
     }
 
-    /// The tag for a [`tag_round`] of its period.
-    pub fn tag(&self, round: Round) -> Tag {
-        Tag(short("lanternwire/1/tag", &[&self.inner.0, &round.0.to_le_bytes()]))
+    fn nonce(&self) -> &[u8; 12] {
+        self.0.first_chunk().expect("12 of 16")
+    }
+}
+
+impl Date {
+    /// How many a slip is filed under.
+    pub const FILED: usize = 24;
+
+    pub fn day(params: &Params, round: Round) -> Self {
+        Self::Day(params.key_period(round) as i64)
+    }
+
+    pub fn period(params: &Params, round: Round) -> Self {
+        Self::Period((round.0 / period_rounds(params)) as i64)
+    }
+
+    /// Those of a table that was built in this round: its days, then its periods, each oldest first.
+    pub fn filed(params: &Params, built: Round) -> impl DoubleEndedIterator<Item = Self> + use<> {
+        let (day, period) = (Self::day(params, built), Self::period(params, built));
+        (-2..=15).map(move |days| day.plus(days)).chain((-3..=2).map(move |it| period.plus(it)))
+    }
+
+    /// Its first round.
+    pub fn start(self, params: &Params) -> Round {
+        let (number, rounds) = match self {
+            Self::Day(number) => (number, params.key_rounds),
+            Self::Period(number) => (number, period_rounds(params)),
+        };
+        Round(u64::try_from(number).unwrap_or(0).saturating_mul(rounds))
+    }
+
+    fn plus(self, steps: i64) -> Self {
+        match self {
+            Self::Day(number) => Self::Day(number.wrapping_add(steps)),
+            Self::Period(number) => Self::Period(number.wrapping_add(steps)),
+        }
+    }
+}
+
+impl ThreadKey {
+    /// For the phone whose tips are in this [`Tip::series`](crate::Tip::series).
+    pub fn reply_key(&self, series: u16) -> ReplyKey {
+        let parts: [&[u8]; 2] = [&self.0.0, &series.to_le_bytes()];
+        ReplyKey(Secret(Digest::of("lanternwire/1/reply-key", &parts).0))
+    }
+}
+
+impl ReplyKey {
+    /// Its [`Side`] is as random as the rest of it.
+    pub fn tag(&self, filed: Filed, date: Date) -> Tag {
+        Tag(short("lanternwire/1/read", &[&self.0.0, &codec::bare(&(filed, date))]))
+    }
+
+    /// The slip that a read with this tag found, or `None` after a miss or a forgery.
+    pub fn open(&self, tag: Tag, lookup: &Lookup) -> Option<Slip> {
+        let key = self.slip_key(lookup.salt);
+        let open = |len| aead::open(&key, tag.nonce(), &[], &lookup.rows[..len]);
+        Slip::decode(&Zeroizing::new((ROW_LEN..=Lookup::LEN).step_by(ROW_LEN).find_map(open)?))
+    }
+
+    /// A copy for each date, in whole rows. Were two tables to share one, a mailbox would see a hit.
+    pub(crate) fn seal(
+        &self,
+        params: &Params,
+        salt: Salt,
+        (filed, slip): &(Filed, Slip),
+    ) -> impl Iterator<Item = (Tag, Vec<u8>)> {
+        let (key, mut plain) = (self.slip_key(salt), Zeroizing::new(slip.encode()));
+        plain.resize(slip.rows() * ROW_LEN - aead::TAG_LEN, 0);
+        let tags = Date::filed(params, salt.round).map(|date| self.tag(*filed, date));
+        tags.map(move |tag| (tag, aead::seal(&key, tag.nonce(), &[], &plain)))
+    }
+
+    fn slip_key(&self, salt: Salt) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Digest::of("lanternwire/1/slip", &[&self.0.0, &codec::bare(&salt)]).0)
     }
 }

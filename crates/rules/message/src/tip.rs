@@ -29,6 +29,7 @@ pub struct Tip {
     /// Its place among this phone's tips in the thread, since they may arrive out of order.
     pub number: u32,
     pub seen: Seen,
+    /// Empty in a tip that only tells the desk of its phone's series, and is never shown.
     pub text: String,
     /// 0, which is what padding reads as, if it is only ever sealed once.
     pub stamp: u64,
@@ -111,6 +112,11 @@ impl Tip {
     /// locked phone may take that long to send it.
     pub const LIFE: u64 = 36;
 
+    /// Which of a thread's phones gave out a tip's number.
+    pub fn series(number: u32) -> u16 {
+        (number >> Self::COUNT_BITS) as u16
+    }
+
     /// What a desk knows it by, given the `name` of its sealed bytes. All sealings of one tip share
     /// it, and nobody without the thread's key can make another tip that has it.
     ///
@@ -134,7 +140,7 @@ impl Tip {
 
     /// Reads what an envelope held. The caller checks [`Tip::written`] and [`Tip::work_bits`].
     pub fn decode(padded: &[u8]) -> Option<Self> {
-        unpad(padded).filter(|tip: &Self| check_text(&tip.text).is_ok())
+        unpad(padded).filter(|tip: &Self| tip.text.len() <= MAX_TEXT)
     }
 
     /// Opens a tip that a phone of formats 2 to 4 sealed, in no envelope.
