@@ -82,7 +82,7 @@ impl Filing {
                     None => Progress::Going,
                 }
             }
-            Answer::Stored | Answer::Nothing | Answer::Parcel { .. } => Progress::Lost,
+            Answer::Stored | Answer::Nothing | Answer::Found(_) => Progress::Lost,
         }
     }
 }
@@ -129,7 +129,7 @@ impl Docket {
                 }
                 self.finding(name, 0)
             }
-            Payload::Loop | Payload::Cell { .. } | Payload::Poll(_) => Answer::Nothing,
+            Payload::Loop | Payload::Cell { .. } | Payload::Read(_) => Answer::Nothing,
         }
     }
 
