@@ -37,7 +37,7 @@ GUARDS = [
                 "journal.append(disk, &record)?;",
             )
         ],
-        "--workspace --test crash-points a_relay",
+        "--workspace --test sim crash_points::a_relay",
         "before syncing it",
     ),
     Guard(
@@ -55,19 +55,19 @@ GUARDS = [
                 "if std::mem::replace(&mut self.in_doubt, true) && false {",
             )
         ],
-        "--workspace --test model what_was_synced",
+        "--workspace --test store what_was_synced",
         "minimal failing input",
     ),
     Guard(
         "the rewriting of a journal's unsynced tail",
         [("base/store/src/segment.rs", "in tail.clone().step_by", "in (0..0).step_by")],
-        "--workspace --test model what_was_synced",
+        "--workspace --test store what_was_synced",
         "minimal failing input",
     ),
     Guard(
         "a hold that outlasts every notice",
         [("rules/protocol/src/schedule.rs", "HOLD_ROUNDS: u64 = 16;", "HOLD_ROUNDS: u64 = 10;")],
-        "--workspace --test seeds --no-run",
+        "--workspace --test sim --no-run",
         "every relay speaks before a witness reports it",
     ),
     Guard(
@@ -84,13 +84,13 @@ GUARDS = [
                 "assert_eq!(layer.mix_key, layer.mix_key,",
             ),
         ],
-        "--workspace --test lost-disks a_relay",
+        "--workspace --test sim lost_disks::a_relay",
         "honest relays expelled",
     ),
     Guard(
         "the removal of duplicates",
         [("roles/inbox/src/tips.rs", "!marked(Mark::Shown)", "true")],
-        "--workspace --test lost-disks a_desk",
+        "--workspace --test sim lost_disks::a_desk",
         "shown twice",
     ),
     Guard(

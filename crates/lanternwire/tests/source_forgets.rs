@@ -13,6 +13,8 @@ use lanternwire_web::Private;
 
 use self::support::{Running, eventually};
 
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "program/support/mod.rs"]
 mod support;
 
 #[global_allocator]

@@ -1,5 +1,7 @@
 //! Looks through this process's memory after the desk is locked.
 
+#[allow(dead_code, reason = "the other tests use the rest")]
+#[path = "desk/site/mod.rs"]
 mod site;
 
 use std::time::{Duration, Instant};

@@ -1,0 +1,6 @@
+//! Files on real and modelled disks.
+
+mod folder;
+mod model;
+mod releases;
+mod salvage;

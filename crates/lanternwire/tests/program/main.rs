@@ -1,0 +1,11 @@
+//! The `lanternwire` program, run as its users run it.
+
+mod blocked_log;
+mod coalition;
+mod commands;
+mod demo;
+mod desk;
+mod source;
+mod status_page;
+mod support;
+mod verify;

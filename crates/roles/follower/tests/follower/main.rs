@@ -1,0 +1,4 @@
+//! Following the directory through pauses and changes of seats.
+
+mod pauses;
+mod seats;

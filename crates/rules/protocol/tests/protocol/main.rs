@@ -1,0 +1,4 @@
+//! Packets and timers, as the specification gives them.
+
+mod packet;
+mod timers;

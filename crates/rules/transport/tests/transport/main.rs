@@ -1,0 +1,4 @@
+//! Both sides of a connection, with honest and lying peers.
+
+mod liars;
+mod sides;

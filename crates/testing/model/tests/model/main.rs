@@ -1,0 +1,4 @@
+//! Exhaustive checks of the models.
+
+mod disputes;
+mod links;

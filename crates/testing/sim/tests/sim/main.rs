@@ -1,0 +1,23 @@
+//! Whole networks in the simulator, checked against the promises.
+
+mod charges;
+mod checker;
+mod clocks;
+mod closing;
+mod crash_points;
+mod escapes;
+mod failing_disks;
+mod figures;
+mod limits;
+mod lost_disks;
+mod obstruction;
+mod overload;
+mod repairs;
+mod restored_seats;
+mod rests;
+mod returning;
+mod samples;
+mod seats;
+mod seeds;
+mod threads;
+mod tip_slots;

@@ -1,0 +1,144 @@
+//! Cascades that lose a relay come back within rounds, and traffic crosses over at once.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use lanternwire_evidence::accused;
+use lanternwire_machine::Duration;
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Evidence, Round, codec};
+use lanternwire_sim::Simulation;
+use lanternwire_trial::Report;
+use lanternwire_world::Fate;
+
+/// An epoch that outlasts the load, and trouble from round 10.
+fn simulation(relays: u32, trouble: &str) -> Simulation {
+    Simulation::of(&format!(
+        r#"
+name = "repair"
+seed = 1
+duration_s = 16
+network = {{ relays = {relays}, authorities = 4, newsrooms = 1, round_ms = 300, epoch_rounds = 70 }}
+traffic = {{ phones = 96, rate = 160, tip_share = 0.2, reply_share = 0.3, tip_bytes = [30, 200] }}
+params = {{ relay_loops = 1, witness_loops = 1 }}
+{trouble}
+"#
+    ))
+}
+
+fn run(trouble: &str) -> Report {
+    let report = simulation(40, trouble).finish();
+    assert!(report.passed(), "{:#?}", report.broken);
+    if report.sanctions.harmed == 0 {
+        // Only the rounds that the trouble met lose packets, and each goes in its phone's next slot.
+        let mut short = report.series.iter().filter(|one| one.confirmed < one.offered);
+        assert!(short.all(|one| (2.6..3.4).contains(&one.at_s)), "{:?}", report.series);
+        assert!(report.packets.wait_rounds.max < 4.0, "{:?}", report.packets);
+    }
+    report
+}
+
+/// The fewest cascades that were open in a round, and the most at the end of the load.
+fn open(report: &Report) -> (usize, usize) {
+    let between = |from: f64, to: f64| {
+        let rounds = report.series.iter().filter(move |one| (from..to).contains(&one.at_s));
+        rounds.map(|one| one.open_cascades)
+    };
+    (between(3.0, 8.0).min().unwrap(), between(14.0, 16.0).max().unwrap())
+}
+
+#[test]
+fn killing_five_relays_costs_one_cascade() {
+    let (least, last) =
+        open(&run(r#"fault = [{ at_s = 3, kind = "kill", role = "relay", count = 5 }]"#));
+    assert!(least <= 5);
+    assert_eq!(last, 7);
+}
+
+/// The cascades that returned a batch in the tenth round after the trouble began.
+fn carrying_ten_rounds_on(relays: u32, killed: u32) -> usize {
+    let fault =
+        format!(r#"fault = [{{ at_s = 3, kind = "kill", role = "relay", count = {killed} }}]"#);
+    let mut simulation = simulation(relays, &fault);
+    simulation.run_to(Duration::from_secs(3));
+    let tenth = simulation.cast().round_at(simulation.now_ms()) + 9;
+    simulation.run_to(Duration::from_secs(8));
+    simulation
+        .stage
+        .recorder
+        .with(|record| record.returned.iter().filter(|one| one.round == tenth).count())
+}
+
+#[test]
+fn within_ten_rounds_of_a_tenth_dying_all_the_rest_carry() {
+    assert_eq!(carrying_ten_rounds_on(100, 10), 18);
+}
+
+#[test]
+fn within_ten_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
+    assert_eq!(carrying_ten_rounds_on(61, 1), 12);
+}
+
+#[test]
+fn in_a_term_of_an_hour_every_cascade_carries_again_within_four_rounds_of_each_proof() {
+    let liar = |from_s| {
+        format!(
+            r#"{{ role = "relay", behaviour = "ack_then_drop", count = 1, from_s = {from_s} }}"#
+        )
+    };
+    let mut simulation = Simulation::of(&format!(
+        r#"name = "hour"
+        seed = 1
+        duration_s = 200
+        network = {{ relays = 44, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 900 }}
+        traffic = {{ phones = 48, rate = 6 }}
+        params = {{ relay_loops = 1, witness_loops = 1 }}
+        adversary = [{}]"#,
+        [20, 36].map(liar).join(", ")
+    ));
+    let proved = Rc::new(RefCell::new(BTreeMap::new()));
+    let seen = proved.clone();
+    simulation.watch(move |passing| {
+        if let Ok(Message::Evidence(Evidence::Proof(proof))) = codec::decode(passing.bytes) {
+            seen.borrow_mut().entry(accused(&proof).0).or_insert(Round(passing.at.as_secs() / 4));
+        }
+        Fate::Pass
+    });
+    simulation.run_to(Duration::from_secs(100));
+    assert_eq!(proved.borrow().len(), 2);
+    simulation.stage.recorder.with(|record| {
+        for (liar, shown) in proved.take() {
+            let mut epochs = record.epochs().into_iter();
+            let (epoch, repair) = epochs.find(|(_, one)| one.expelled.contains(&liar)).unwrap();
+            let starts = repair.certified.directory.starts;
+            assert!(shown < starts && starts <= shown + 4, "{shown} and {starts}");
+            let back =
+                record.returned.iter().filter(|one| (one.epoch, one.round) == (epoch, starts));
+            assert_eq!(back.count(), 8, "epoch {epoch}");
+        }
+    });
+}
+
+#[test]
+fn five_liars_are_expelled_before_the_epoch_is_due_and_cost_one_cascade() {
+    let report = run(
+        r#"adversary = [{ role = "relay", behaviour = "ack_then_drop", count = 5, from_s = 3 }]"#,
+    );
+    assert!(report.sanctions.expelled.iter().all(|one| one.at_s < 14.0));
+    assert_eq!(open(&report).1, 7);
+}
+
+#[test]
+fn cascades_whose_relays_lost_their_disks_all_come_back() {
+    let report = run(r#"fault = [{ at_s = 3, kind = "wipe_disk", role = "relay", count = 4 }]"#);
+    let (least, last) = open(&report);
+    assert!(least <= 6);
+    assert_eq!(last, 8);
+}
+
+#[test]
+fn drains_while_a_mailbox_is_down_cut_no_link() {
+    let report = Simulation::of(include_str!("../../../../../scenarios/drain-cuts.toml")).finish();
+    assert!(report.passed() && report.sanctions.cuts.is_empty(), "{report:#?}");
+}

@@ -1,0 +1,86 @@
+//! `vectors/doors.json` is what this code makes. After a deliberate change, `UPDATE_VECTORS=1`
+//! writes it anew.
+
+use lanternwire_client::Cohort;
+use lanternwire_protocol::{
+    BatchId, Certified, Digest, Doors, Epoch, GROUPS, Group, NodeId, Offer, Order, RelayEntry,
+    Round, codec,
+};
+use serde_json::{Value, json};
+
+use super::{VECTORS, wire};
+
+fn batch((cascade, part): (u16, u8)) -> Value {
+    let (network, directory) = (Digest([1; 32]), Digest([2; 32]));
+    let batch = BatchId { network, epoch: Epoch(3), directory, cascade, round: Round(4), part };
+    json!({"batch": batch, "bytes": hex::encode(codec::bare(&batch))})
+}
+
+fn offer(parts: u8) -> Value {
+    let offer = Offer { parts, room: 3000 };
+    json!({
+        "bytes": hex::encode(codec::bare(&offer)),
+        "part_by_group": (0..GROUPS).map(|group| offer.part(group)).collect::<Value>(),
+    })
+}
+
+fn order(count: usize) -> Value {
+    let sampled = wire::unhex(&wire::stored()["directories"][0]);
+    let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
+    directory.cascades = vec![directory.cascades[0].clone(); count];
+    (directory.seed, directory.params.lanes, directory.params.slot_rounds) =
+        (Digest([5; 32]), 7, 12);
+    let (cohort, round) = (Cohort { lane: 1000 + 10 * count as u32, phase: 0 }, Round(100));
+    let order = Order::new(&directory, round).unwrap();
+    let own = cohort.group(&directory.params);
+    let of = |index| {
+        (0..count).map(|step| order.cascade(Group { index, ..own }, step)).collect::<Value>()
+    };
+    json!({
+        "seed": directory.seed,
+        "cascades": count,
+        "lanes": directory.params.lanes,
+        "slot_rounds": directory.params.slot_rounds,
+        "round": round,
+        "lane": cohort.lane,
+        "group": own.index,
+        "by_group": (0..GROUPS).map(of).collect::<Value>(),
+    })
+}
+
+fn doors(lanes: u16) -> Value {
+    let sampled = wire::unhex(&wire::stored()["directories"][0]);
+    let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
+    let relay = directory.cascades[0][0].clone();
+    let cascade = |first: u8| {
+        std::array::from_fn(|hop| RelayEntry {
+            id: NodeId([first + hop as u8; 32]),
+            ..relay.clone()
+        })
+    };
+    (directory.cascades, directory.unplaced) = ([0, 5, 10].map(cascade).into(), Vec::new());
+    (directory.term_seed, directory.params.lanes) = (Digest([5; 32]), lanes);
+    let doors = Doors::deal(&directory);
+    let of = |lane| doors.of(lane).map(|(id, _)| id.0[0]).collect::<Value>();
+    json!({
+        "term_seed": directory.term_seed,
+        "relays": "15, each with an id of 32 equal bytes, from 0 up",
+        "by_lane": (0..lanes).map(of).collect::<Value>(),
+    })
+}
+
+#[test]
+fn the_vectors_for_parts_and_groups_hold() {
+    let made = json!({
+        "batches": ([(0, 0), (59, 1), (8191, 5)].map(batch)),
+        "offers": ([0, 1, 2, 3, 6, 7].map(offer)),
+        "doors": ([1, 2, 3, 7].map(doors)),
+        "orders": ([1, 2, 4, 5, 12].map(order)),
+    });
+    let file = format!("{VECTORS}/doors.json");
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(&file, format!("{made:#}\n")).unwrap();
+    }
+    let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+    assert!(stored == made, "the rules for parts or groups have changed");
+}

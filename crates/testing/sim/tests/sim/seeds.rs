@@ -1,0 +1,74 @@
+//! Drawn scenarios keep every promise, and replay exactly.
+
+use lanternwire_sim::{Simulation, draw, run_seeds, threads};
+use lanternwire_trial::Report;
+
+#[test]
+fn drawn_scenarios_keep_every_promise() {
+    let seeds = 0..(10 * threads() as u64).min(300);
+    let run = |seed| Simulation::new(draw(seed)).unwrap().finish().broken;
+    let failures: Vec<_> = run_seeds(seeds, threads(), run).iter().map(|f| f.to_string()).collect();
+    let replay = "replay one with `lanternwire-lab simulate --seed SEED`";
+    assert!(failures.is_empty(), "{}\n{replay}", failures.join("\n"));
+}
+
+/// Runs each scenario in a folder. None may break a promise for which `may_break` is false, given
+/// its text and that promise's kind.
+fn run_folder(folder: &str, may_break: fn(&str, &str) -> bool) {
+    let folder =
+        std::fs::read_dir(format!("{}/tests/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let files: Vec<_> =
+        folder.map(|file| file.unwrap().path()).filter(|one| one.is_file()).collect();
+    let run = |at| {
+        let text = std::fs::read_to_string(&files[at as usize]).unwrap();
+        let mut broken = Simulation::of(&text).finish().broken;
+        broken.retain(|one| !may_break(&text, Report::kind_of(one)));
+        broken
+    };
+    let failures = run_seeds(0..files.len() as u64, threads(), run);
+    let failures =
+        Vec::from_iter(failures.iter().map(|one| (&files[one.seed as usize], &one.broken)));
+    assert!(!files.is_empty() && failures.is_empty(), "{failures:#?}");
+}
+
+/// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
+#[test]
+fn every_seed_that_has_been_mended_still_passes() {
+    run_folder("seeds", |_, _| false);
+}
+
+/// In each, one seat of four is silent and another restarts, so most end in the stall that can't be mended.
+#[test]
+fn a_seed_that_keeps_a_restarted_seat_out_breaks_no_other_promise() {
+    run_folder("seeds/kept-out", |_, _| false);
+}
+
+/// On some deals each meets a known issue, or one of the checker's two false alarms: see
+/// `journal/bugs/seeds-that-passed-by-luck.md`. Any change of a digest deals it anew, so it can be
+/// expected neither to pass nor to fail.
+#[test]
+fn a_seed_that_meets_a_known_issue_by_chance_breaks_no_other_promise() {
+    run_folder("seeds/chancy", |text, kind| {
+        let kinds = text.lines().next().and_then(|first| first.strip_prefix("# It may break: "));
+        kinds.unwrap().split("; ").any(|one| one == kind)
+    });
+}
+
+/// With four seats, one that restarts both its servers needs the liar's answer. That is a limit, and
+/// the same run with a liar that speaks has no such stall.
+#[test]
+fn an_epoch_runs_over_while_one_seat_of_four_is_silent_and_others_restart() {
+    let silent = include_str!("../seeds/kept-out/9000132.toml");
+    let is_kept_out = |scenario: &str| {
+        let report = Simulation::of(scenario).finish();
+        report.assert_passed();
+        report.notes.iter().any(|note| note.contains("kept a restarted seat out"))
+    };
+    assert!(is_kept_out(silent) && !is_kept_out(&silent.replace("\"silent\"", "\"censor\"")));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
+    assert_eq!(report(), report());
+}

@@ -1,0 +1,5 @@
+//! The simulated network, its lines and its hosts.
+
+mod limits;
+mod nodes;
+mod shaping;
