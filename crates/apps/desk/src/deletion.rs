@@ -200,16 +200,18 @@ impl Desk {
         result.map(|()| doomed.len())
     }
 
-    /// Keeps erased tips from coming back out of the mailbox, and their threads' queued replies
-    /// from going.
+    /// Keeps erased tips from coming back out of the mailbox, and withdraws their threads' letters.
     pub(crate) fn forget(&mut self, erased: &[Thread]) {
-        for tip in erased.iter().flat_map(|thread| &thread.messages).filter(|one| one.is_tip()) {
-            self.inbox.mark_deleted(tip.id);
-            self.unsaved.owed |= self.owed.deleted.insert(tip.id);
+        for message in erased.iter().flat_map(|thread| &thread.messages) {
+            self.inbox.mark_deleted(message.id);
+            self.unsaved.owed |= self.owed.deleted.insert(message.id);
+            self.queued.remove(&message.id);
         }
-        let erased = BTreeSet::from_iter(erased.iter().map(|one| one.id));
-        let withdrawn = self.queued.extract_if(|_, thread| erased.contains(thread)).count();
-        self.has_withdrawn |= withdrawn > 0 && !self.holds_replies;
+        for source in erased.iter().map(|thread| thread.key.id()) {
+            if self.store.of_source(source).next().is_none() {
+                self.inbox.withdraw(source);
+            }
+        }
         // A receipt still on its way is the last copy of its thread's key.
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
     }

@@ -54,8 +54,6 @@ pub struct Desk {
     pub(crate) queued: HashMap<MessageId, ThreadId>,
     /// Whether the inbox has yet to be handed any of them.
     pub(crate) holds_replies: bool,
-    /// The inbox has been handed one whose thread is now erased.
-    pub(crate) has_withdrawn: bool,
     pub(crate) order: u64,
     /// What `order` was before this desk had fetched anything.
     pub(crate) order_at_unlock: u64,
@@ -68,8 +66,8 @@ pub struct Desk {
     opened: Steady,
     /// Whether the mailbox has had time to answer.
     pub(crate) waited: bool,
-    /// When retention last ran, and how many letters the inbox had opened.
-    pub(crate) swept: Option<(Day, Era, usize)>,
+    /// When retention last ran, and whether the inbox knew its letters.
+    pub(crate) swept: Option<(Day, Era, bool)>,
     pub(crate) room: u64,
     /// The store's version when the inbox was last told what to take.
     pub(crate) rationed: Option<u64>,
@@ -196,7 +194,6 @@ impl Desk {
             unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
             holds_replies: true,
-            has_withdrawn: false,
             swept: None,
             room: crate::room::ROOM,
             rationed: None,
@@ -227,6 +224,7 @@ impl Desk {
 
     /// Takes up what was under way when the desk last stopped.
     fn resume(&mut self) -> Result<(), Error> {
+        self.recall();
         self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
         self.owed.deleted.iter().for_each(|tip| self.inbox.mark_deleted(*tip));
         if self.vault.0.len() > 1 {
@@ -278,7 +276,7 @@ impl Desk {
         if self.canary.is_flown() {
             self.inbox.keep_a_beat();
         }
-        (self.rationed, self.swept, self.has_withdrawn) = (None, None, false);
+        (self.rationed, self.swept) = (None, None);
         self.resume()
     }
 
@@ -390,11 +388,8 @@ impl Desk {
         io: &mut Io,
         also: impl FnOnce(&Self, &[Event], &mut Io) -> bool,
     ) -> Duration {
-        // Only a failing disk stops these. That is reported already, and the next poll tries again.
+        // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
-        if self.has_withdrawn {
-            self.reopen_inbox(io).ok();
-        }
         if self.holds_replies && !self.inbox.keys().is_on_trial() {
             self.post_queued().expect("each was checked when it was written");
         }
@@ -437,7 +432,6 @@ impl Desk {
                         .for_each(|one| (one.state, one.day) = (State::Stored, self.today));
                 }
                 Event::KeysChanged => self.note_keys(),
-                Event::LettersLost => self.mend(),
             }
         }
         self.pass_time(io);

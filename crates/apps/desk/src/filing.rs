@@ -36,7 +36,6 @@ impl Desk {
             state,
             text: tip.text.clone(),
         };
-        self.repost_passed(id, tip);
         let is_news =
             |one: &Message| !one.is_tip() && one.state != State::Seen && tip.seen.has(one.id);
         let parts = self.store.of_source(source).filter(|part| part.messages.iter().any(is_news));

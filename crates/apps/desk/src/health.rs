@@ -79,6 +79,12 @@ impl Desk {
         if self.is_succeeded() { Err(Error::Succeeded) } else { Ok(()) }
     }
 
+    /// Whether it has letters for a mailbox that can take them.
+    pub(crate) fn is_posting(&self) -> bool {
+        let is_cut = matches!(self.line().0, Line::MailboxUnreachable | Line::MailboxStalled);
+        self.inbox.has_unposted() && !is_cut && !self.is_succeeded()
+    }
+
     pub fn hears_every_replica(&self) -> bool {
         let inbox = self.inbox.summary();
         inbox.replicas_up == inbox.replicas

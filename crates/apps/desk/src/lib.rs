@@ -18,7 +18,7 @@ mod export;
 mod filing;
 mod health;
 mod manage;
-mod mending;
+mod posting;
 mod pseudonym;
 mod retention;
 mod room;

@@ -4,7 +4,7 @@
 //! has been fetched.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::{Io, Steady};
+use lanternwire_machine::Io;
 use lanternwire_message::Era;
 
 use crate::thread::{Grace, Message, State, Thread};
@@ -30,14 +30,14 @@ impl Desk {
             self.store.scrub(io.disk);
         }
         let era = Era::of(&self.network.genesis().params, confirmed);
-        let sweep = Some((today, era, self.inbox.letters_opened()));
+        let sweep = Some((today, era, self.inbox.knows_its_letters()));
         if self.swept != sweep {
             // A full disk is reported already, and the next change tries again.
             self.gather(io).ok();
             self.swept = sweep;
             self.erase_due(today);
             self.unsaved.settings |= self.settings.team_mut().expire_log(today);
-            self.expire_replies(era, io.now.steady);
+            self.expire_replies(era);
             self.attend(self.day_of(confirmed), io);
         }
     }
@@ -76,26 +76,16 @@ impl Desk {
         self.forget(&erased);
     }
 
-    /// A reply's day tells when it first went, and the inbox whether the mailbox still has it. If
-    /// another copy of the desk has posted in its thread, the inbox must first open those letters.
-    fn expire_replies(&mut self, era: Era, now: Steady) {
-        let (oldest, live) = (self.first_day_kept(era), self.inbox.live_replies());
+    /// A reply's day tells when it first went, and the inbox whether it still waits.
+    fn expire_replies(&mut self, era: Era) {
+        let (oldest, Some(live)) = (self.first_day_kept(era), self.inbox.live_replies()) else { return };
         let is_gone = |one: &Message| {
             one.state == State::Stored && one.day <= oldest && !live.contains(&one.id)
         };
-        let mut is_unsure = false;
         for id in self.store.ids(|it| it.messages.iter().any(is_gone)) {
-            let key = &self.store.get(id).expect("it was just found").key;
-            if self.inbox.knows_every_letter(key) {
-                let messages = self.store.get_mut(id).into_iter().flat_map(|it| &mut it.messages);
-                messages.filter(|one| is_gone(one)).for_each(|one| one.state = State::Expired);
-            } else {
-                is_unsure = true;
-            }
+            let messages = self.store.get_mut(id).into_iter().flat_map(|it| &mut it.messages);
+            messages.filter(|one| is_gone(one)).for_each(|one| one.state = State::Expired);
         }
-        // Those of every thread, or the mailbox would learn which letters share one.
-        let threads = self.store.all().filter(|_| is_unsure).map(|one| &one.key);
-        self.inbox.open_letters(threads, now);
     }
 
     fn attend(&mut self, today: Day, io: &mut Io) {

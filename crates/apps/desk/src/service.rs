@@ -18,6 +18,9 @@ use crate::{Code, Desk, Error, Login, Member, Setup};
 
 const DATA: &str = FileDisk::DATA;
 
+/// How long locking waits for the last replies and receipts to reach the mailbox.
+const PARTING: Duration = Duration::from_secs(20);
+
 pub struct Service {
     /// Held open, so that each unlock finds the same desk.
     home: Folder,
@@ -169,9 +172,17 @@ impl Service {
         Ok(login)
     }
 
+    /// Nobody is served from the moment of the call. What it fails to post goes at the next unlock.
     pub fn lock(&self) {
-        let running = self.running().take();
-        drop(running);
+        let mut held = self.running();
+        let Some(running) = held.take() else { return };
+        let (handle, began) = (running.handle(), Instant::now());
+        let is_posting = || handle.with(|desk, _| desk.is_posting()).unwrap_or(false);
+        if is_posting() && handle.with(|desk, io| desk.ask(io)).is_ok() {
+            while is_posting() && began.elapsed() < PARTING {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+        }
     }
 
     /// Runs `work` on the desk's own thread, and waits for it.
@@ -191,7 +202,7 @@ impl Service {
     /// Waits until the desk and its mailbox agree, as of now. It gives up, and returns false, once `patience`
     /// has passed without progress, and at once if the mailbox serves a new root key. `progress` hears how many bytes of mail are still to come.
     pub fn settle(&self, patience: Duration, mut progress: impl FnMut(u64)) -> Result<bool, Error> {
-        let (mut since, mut last) = (Instant::now(), (0, 0));
+        let (mut since, mut last) = (Instant::now(), (0, 0, 0));
         self.with(|desk, io| {
             desk.ask(io);
             Ok(())
@@ -199,7 +210,7 @@ impl Service {
         loop {
             let (idle, is_succeeded, inbox) = self
                 .with(|desk, _| Ok((desk.is_idle(), desk.is_succeeded(), desk.inbox.summary())))?;
-            let waiting = (inbox.bytes_waiting, inbox.tips_waiting);
+            let waiting = (inbox.bytes_waiting, inbox.tips_waiting, inbox.table_pages);
             if idle || is_succeeded || since.elapsed() > patience {
                 return Ok(idle);
             }

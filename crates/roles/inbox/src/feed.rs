@@ -1,10 +1,10 @@
 //! The desk's exchange with one replica: list what it holds, fetch any records, rest, and again.
-//!
-//! The fetch is made even when nothing is wanted, so the link doesn't show when a letter is.
 
 use std::collections::VecDeque;
 
 use lanternwire_machine::{Duration, Io, NodeId, Steady};
+use lanternwire_message::MessageId;
+use lanternwire_post::download::WINDOW;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Key;
 use lanternwire_post::talk::{Cursor, Index, Listing, MAX_WANTED, Talk};
@@ -24,17 +24,19 @@ pub(crate) struct Feed {
     cursor: Cursor,
     /// Every tip listed before this has been handed on.
     pub(crate) fetched: Cursor,
-    /// The first fragment of each tip of an earlier release, and any parcels that share a niche.
+    /// The first fragment of each tip of an earlier release.
     pub(crate) wanted: VecDeque<Key>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
-    /// Its pools and notes, as it last listed them once it had caught up.
+    /// Its pools, notes and tables, as it last listed them once it had caught up.
     pub(crate) index: Index,
     index_digest: Digest,
     /// Every cell that it stored before this round is in those pools.
     pub(crate) pooled: Round,
     /// When the listing that is out was first asked for.
     began: Steady,
+    /// When the replica last said that it has more to list.
+    hurried: Steady,
     /// The same of the last listing, if that left nothing to list.
     pub(crate) whole_as_of: Option<Steady>,
     /// Its round, if it has one, and when it last listed.
@@ -48,6 +50,8 @@ pub(crate) struct Feed {
     pub(crate) papers: Papers,
     /// Whether `periods` and `papers` have been reported since they were last acted on.
     pub(crate) reported: bool,
+    /// The pages of a table that it has asked for. They wait for the beat.
+    pub(crate) wants: Vec<(MessageId, u32)>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,6 +80,7 @@ impl Feed {
             index_digest: Digest::default(),
             pooled: Round(0),
             began: now,
+            hurried: now,
             whole_as_of: None,
             heard: None,
             confirmed: Round(0),
@@ -84,13 +89,14 @@ impl Feed {
             periods: Vec::new(),
             papers: Papers::default(),
             reported: false,
+            wants: Vec::new(),
         }
     }
 
     /// Sends whatever request is due, again if need be, and returns the time until the next.
     /// It doesn't rest on a listing that is older than `asked`.
     pub(crate) fn poll(&mut self, params: &Params, asked: Steady, io: &mut Io) -> Duration {
-        if io.now.steady >= self.due || (matches!(self.step, Step::Resting) && self.began < asked) {
+        if io.now.steady >= self.due || (matches!(self.step, Step::Resting) && self.began < asked.max(self.hurried)) {
             // One that has waited a round for its turn lists again, so that its silence means something.
             if matches!(self.step, Step::Resting | Step::Ready) {
                 (self.step, self.began) = (Step::Listing(io.rng.random()), io.now.steady);
@@ -126,8 +132,15 @@ impl Feed {
         listing.next.run != self.cursor.run
     }
 
-    pub(crate) fn runs_since(&self, saved: Cursor) -> bool {
-        saved.run == self.cursor.run
+    pub(crate) fn want_page(&mut self, name: MessageId, page: u32) {
+        if self.wants.len() < 2 * WINDOW as usize {
+            self.wants.push((name, page));
+        }
+    }
+
+    /// Cuts its rest short.
+    pub(crate) fn hurry(&mut self, now: Steady) {
+        self.hurried = now;
     }
 
     /// `may_fetch` is false until the desk knows what it has shown before.
@@ -155,6 +168,10 @@ impl Feed {
         self.listed |= self.whole_as_of.is_some();
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
+            (false, true) if self.wanted.is_empty() && may_fetch => {
+                self.fetched = self.cursor;
+                (Step::Resting, now + params.round())
+            }
             (false, true) => (Step::Ready, now + params.round()),
             (false, false) => (Step::Resting, now + params.round() / 8),
         };

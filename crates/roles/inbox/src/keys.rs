@@ -72,11 +72,12 @@ pub struct Recovery(HybridKey);
 )]
 pub struct TooManyBackups;
 
-/// What a desk tells its future self about a tip.
+/// What a desk tells its future self about a tip, a reply or a thread.
 #[derive(Clone, Copy)]
 pub(crate) enum Mark {
     Shown,
     Deleted,
+    Phone,
 }
 
 impl DeskKeys {
@@ -201,7 +202,16 @@ impl DeskKeys {
     }
 
     pub(crate) fn holds(&self, key: &HybridKey) -> bool {
-        self.ring.reading.iter().any(|held| held.public().as_ref() == Some(key))
+        self.secret_of(key).is_some()
+    }
+
+    pub(crate) fn secret_of(&self, key: &HybridKey) -> Option<&Secret> {
+        self.ring.reading.iter().rfind(|held| held.public().as_ref() == Some(key))?.seed()
+    }
+
+    /// The newest first.
+    pub(crate) fn reading_secrets(&self) -> impl Iterator<Item = &Secret> {
+        self.ring.reading.iter().rev().filter_map(ReadingKey::seed)
     }
 
     /// Notes what the card says, if this copy of the desk is older than its first card.
@@ -266,7 +276,7 @@ impl DeskKeys {
 
     /// What may seal a file on the desk's disk, the best first: the one that the fewest backups have.
     pub(crate) fn local_secrets(&self) -> impl Iterator<Item = &Secret> {
-        self.ring.reading.iter().rev().filter_map(ReadingKey::seed).chain([&self.root])
+        self.reading_secrets().chain([&self.root])
     }
 
     pub(crate) fn has_chain(&self) -> bool {

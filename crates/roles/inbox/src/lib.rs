@@ -8,19 +8,21 @@
 
 mod beat;
 mod earlier;
+mod editions;
 mod feed;
 mod inheritance;
 mod intake;
 mod keys;
+mod letters;
 mod notes;
-mod opening;
-mod outbox;
+mod posting;
 mod progress;
 mod publisher;
 mod reader;
 mod reading;
 mod register;
 mod sealed;
+mod series;
 mod spares;
 mod spool;
 mod sync;
@@ -32,8 +34,8 @@ use std::collections::BTreeSet;
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_message::{
-    BadText, DEFAULT_WORK_BITS, Era, Letter, MessageId, Reply, Seen, TAKE_OVER, ThreadId,
-    ThreadKey, check_text,
+    DEFAULT_WORK_BITS, Era, MessageId, Seen, TAKE_OVER, ThreadId,
+    ThreadKey,
 };
 use lanternwire_post::papers;
 use lanternwire_post::record::Key;
@@ -51,8 +53,8 @@ use keys::Mark;
 pub use keys::{DeskKeys, Recovery, TooManyBackups};
 pub use lanternwire_post::dated::PERIODS_AHEAD;
 use notes::Notes;
-use opening::Opening;
-use outbox::Outbox;
+pub use posting::Posted;
+use posting::Posting;
 use publisher::Publisher;
 use reader::Reader;
 use register::{Name, Register};
@@ -83,23 +85,20 @@ pub struct Inbox {
     reader: Reader,
     notes: Notes,
     feeds: Vec<Feed>,
-    outbox: Outbox,
-    opening: Opening,
+    posting: Posting,
     publisher: Publisher,
     events: Vec<Event>,
     /// Tips that wait for a note to be synced, each with that note's serial.
     unnoted: Vec<(u64, Shown)>,
     /// Whether any of the unshown tips may be an earlier release's.
     has_former: bool,
-    /// Erased tips that wait for the network's time, to be marked.
+    /// Erased tips and replies that wait for the network's time, to be marked.
     erased: Vec<MessageId>,
     /// The tips in `unnoted` and `events`, and their size.
     unshown: (BTreeSet<MessageId>, usize),
     /// When the notes of two replicas had been read, and whether tips are being fetched.
     listed_at: Option<Steady>,
     caught_up: bool,
-    /// A fetch has ended, and the post that follows every fetch has not been made.
-    post_due: bool,
     /// When its owner last wanted all that the mailbox has, and how many replicas that are up have
     /// handed that over.
     asked: Steady,
@@ -111,9 +110,6 @@ pub struct Inbox {
     searches: usize,
     /// The tips in `events` have been offered once, so their owner is not hurried again.
     offered: bool,
-    /// The replicas among which lost letters were last looked for and when, and the niches found empty.
-    audited: (Vec<u8>, Era),
-    lost: BTreeSet<MessageId>,
     /// With the threads that are live.
     intake: (Intake, BTreeSet<ThreadId>),
     confirmed: Confirmed,
@@ -123,12 +119,10 @@ pub struct Inbox {
 #[derive(Clone, Debug)]
 pub enum Event {
     Tip(Shown),
-    /// The reply is synced on two replicas. It comes again if the reply has to go again.
+    /// Two replicas have synced a table that holds the reply.
     ReplyStored(MessageId),
     /// The owner stores [`Inbox::keys`] and [`Inbox::work_bits`]. No key is published until it has.
     KeysChanged,
-    /// The mailbox has lost letters, or holds some that a phone may never get. The owner calls [`Inbox::mend`] for every thread.
-    LettersLost,
 }
 
 #[derive(Clone)]
@@ -162,7 +156,8 @@ pub struct Status {
     pub tips_waiting: usize,
     /// The pools that it has yet to read.
     pub bytes_waiting: u64,
-    pub threads_posting: usize,
+    /// Rises while a table is on its way.
+    pub table_pages: u64,
     pub tips_shown: u64,
     /// Tips that had expired, or that no reading key opens.
     pub tips_unreadable: u64,
@@ -223,15 +218,13 @@ impl Inbox {
                 .iter()
                 .map(|one| Feed::new(one.id, register.cursor(one.id), io.now.steady))
                 .collect(),
-            outbox: Outbox::new(params, replicas.iter().map(|one| one.id).collect()),
+            posting: Posting::default(),
             status: Status { replicas: replicas.len(), ..Status::default() },
-            opening: Opening::default(),
             publisher: Publisher::default(),
             events: Vec::new(),
             unshown: Default::default(),
             listed_at: None,
             caught_up: false,
-            post_due: false,
             unnoted: Vec::new(),
             has_former: false,
             erased: Vec::new(),
@@ -244,8 +237,6 @@ impl Inbox {
             beat: None,
             hurries: true,
             offered: false,
-            audited: Default::default(),
-            lost: BTreeSet::new(),
             intake: Default::default(),
             confirmed: Confirmed::default(),
             register,
@@ -276,7 +267,6 @@ impl Inbox {
                 self.unshown.1 -= weight(&tip);
             }
             self.offered = false;
-            self.outbox.forget_rivals();
         }
     }
 
@@ -291,38 +281,10 @@ impl Inbox {
         self.beat.get_or_insert_default();
     }
 
-    /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
-    /// again under the same id, and the source still sees it once.
-    pub fn reply(&mut self, thread: &ThreadKey, reply: Reply) -> Result<(), BadText> {
-        check_text(&reply.text)?;
-        let reply = Some(Reply { posted: outbox::UNPOSTED, ..reply });
-        self.outbox.queue(thread, Letter { read: Vec::new(), reply });
-        Ok(())
-    }
-
-    /// After [`Event::LettersLost`]: posts again those of a thread's stored replies that were lost,
-    /// its read receipts and the letters that share a niche, and closes the gaps that would hide
-    /// later ones. `unseen` and the `read` tips are oldest first.
-    pub fn mend(&mut self, thread: &ThreadKey, unseen: &[Reply], read: &[MessageId]) {
-        self.outbox.mend(thread, (unseen, read), &self.lost, &self.register, self.era());
-    }
-
-    /// After the same event: tells a source again of tips that were read, oldest first, if a phone may
-    /// have passed their receipts. Leave out those that have expired, or it may never end.
-    pub fn retell(&mut self, thread: &ThreadKey, read: &[MessageId]) {
-        if !read.is_empty() {
-            self.outbox.retell(thread, read, &self.register, self.era());
-        }
-    }
-
-    /// Tells the source that a journalist has opened a tip.
-    pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
-        self.outbox.queue(thread, Letter { read: vec![tip], reply: None });
-    }
-
-    /// Keeps a deleted tip from coming back to a restored desk.
-    pub fn mark_deleted(&mut self, tip: MessageId) {
-        self.erased.push(tip);
+    /// Keeps an erased tip from coming back to a restored desk, and takes a tip's receipt or a reply
+    /// out of later tables.
+    pub fn mark_deleted(&mut self, id: MessageId) {
+        self.erased.push(id);
     }
 
     /// Replaces the reading key. The old one goes on opening the tips that were sealed to it.
@@ -371,13 +333,8 @@ impl Inbox {
                 && feed
                     .wanted
                     .iter()
-                    .all(|key| matches!(key, Key::Parcel { .. }) || self.has_fetched(key))
+                    .all(|key| self.has_fetched(key))
         })
-    }
-
-    /// The replies that the mailbox has yet to drop, of those that this disk has seen stored.
-    pub fn live_replies(&self) -> BTreeSet<MessageId> {
-        self.register.replies(Era::of(&self.params, self.confirmed.round()))
     }
 
     pub fn keys(&self) -> &DeskKeys {
@@ -397,7 +354,7 @@ impl Inbox {
             caught_up: self.caught_up,
             tips_waiting: listed + self.unshown.0.len(),
             bytes_waiting: self.reader.bytes_waiting,
-            threads_posting: self.outbox.threads(),
+            table_pages: self.posting.editions.pages,
             tips_shut: self.register.shut(),
             intake: self.register.narrowest(),
             flooded: self.feeds.iter().any(|feed| feed.is_flooded),
@@ -416,7 +373,7 @@ impl Inbox {
             && self.events.is_empty()
             && self.publisher.is_published(&self.config, &self.feeds)
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|key| self.has_fetched(key)))
-            && self.outbox.is_empty()
+            && !self.owes_a_table()
             && self.erased.is_empty()
             && !self.notes.is_owed()
     }
@@ -428,10 +385,7 @@ impl Inbox {
     fn has_fetched(&self, key: &Key) -> bool {
         match *key {
             Key::Fragment { tip, .. } => self.has(tip.name),
-            Key::Parcel { niche, version } => {
-                self.register.is_opened(niche) && !self.register.is_rival(niche, version)
-            }
-            Key::Mark(_) => false,
+            Key::Parcel { .. } | Key::Mark(_) => true,
         }
     }
 

@@ -130,7 +130,7 @@ impl Notes {
         io: &mut Io,
     ) {
         let (now, params) = (io.now.steady, self.params);
-        let period = params.rounds(Span::period_rounds(&params));
+        let period = params.rounds(lanternwire_message::period_rounds(&params));
         let replicas = config.newsroom.replicas.iter().map(|replica| replica.id);
         if let Some(out) = &mut self.out {
             // The wait doubles, so that a slow line isn't buried in copies.

@@ -127,7 +127,7 @@ impl Reader {
         let Some(from) = from.into_iter().min() else { return };
         progress.forget_from(from);
         progress.tried = keys.first_uses(params).map(|(key, _)| key).collect();
-        self.download.take_if(|(download, _)| download.pool.span.to > from);
+        self.download.take_if(|(download, _)| download.wanted.span.to > from);
         if self.collecting.take().is_some() {
             self.shrink_window(io.disk);
         }
@@ -147,7 +147,7 @@ impl Reader {
         if let Some((download, _)) = &self.download
             && download.has_stalled(&params, now)
         {
-            self.failed.insert((download.source, download.pool.name), now);
+            self.failed.insert((download.source, download.wanted.name), now);
         }
         let unread = self.unread.take().unwrap_or_else(|| self.survey(feeds));
         let sources = |pool: &Pool| {
@@ -168,10 +168,10 @@ impl Reader {
         }));
         let best =
             able.iter().copied().min_by_key(|pool| (is_lone(pool), self.progress.rank(pool)));
-        self.download.take_if(|(Download { pool, .. }, _)| {
+        self.download.take_if(|(Download { wanted: pool, .. }, _)| {
             sources(pool).is_empty() || is_lone(pool) && best.is_some_and(|best| !is_lone(best))
         });
-        let pool = self.download.as_ref().map(|(download, _)| download.pool).or(best.copied());
+        let pool = self.download.as_ref().map(|(download, _)| download.wanted).or(best.copied());
         if let Some((pool, sources)) = pool.map(|pool| (pool, sources(&pool))) {
             let source = sources[io.rng.random_range(0..sources.len())];
             let begin = || (Download::new(pool, source, now), Spool::new(pool));
@@ -184,7 +184,7 @@ impl Reader {
         let download = self.download.as_ref().map(|(download, _)| download);
         let coming = able
             .into_iter()
-            .filter(|pool| !is_lone(pool) || download.is_some_and(|it| it.pool == **pool));
+            .filter(|pool| !is_lone(pool) || download.is_some_and(|it| it.wanted == **pool));
         let fetched =
             download.map_or(0, |it| it.pool.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
         self.bytes_waiting = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
@@ -220,9 +220,9 @@ impl Reader {
         io: &mut Io,
     ) {
         let is_expected =
-            |it: &mut (Download, Spool)| (it.0.source, it.0.pool.name) == (from, name);
+            |it: &mut (Download, Spool)| (it.0.source, it.0.wanted.name) == (from, name);
         let Some((mut download, mut spool)) = self.download.take_if(is_expected) else { return };
-        let (mut took, pool) = (download.take(page, cells, io.now.steady), download.pool);
+        let (mut took, pool) = (download.take(page, cells, io.now.steady), download.wanted);
         if matches!(took, Took::Page | Took::Last) {
             let newsroom = (&config.network.id(), config.mailbox);
             let pieces = config.keys.open_cells(newsroom, cells_in(cells).collect());

@@ -1,18 +1,18 @@
 //! What the desk remembers on its own disk: names only, with no text and no key.
 //!
 //! It may be lost, old or unwritable without a tip being lost or shown twice, since the mailboxes
-//! hold all that it does. When they lose a letter instead, it is how the desk knows.
+//! hold all that it does.
 //!
 //! The order in which names came would date each tip among the hourly test tips. So the journal is
 //! written afresh, sorted, at every save.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, NodeId};
-use lanternwire_message::{Era, MessageId, Niche, ThreadKey, Tip};
-use lanternwire_post::record::Key;
+use lanternwire_message::{Era, MessageId, Tip};
 use lanternwire_post::talk::Cursor;
 use lanternwire_protocol::{Params, Round};
 use lanternwire_store::{Error, Journal};
@@ -40,45 +40,39 @@ pub(crate) struct Register {
     expired: Option<Era>,
 }
 
+/// Those with no comment were written by earlier releases, and only keep their place in the encoding.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Name {
     /// A tip that the desk's owner has taken, or that has expired.
     Taken(MessageId),
     /// A tip's mark. It is kept for as long as the tip would be accepted.
     Mark(MessageId),
-    /// A niche, and the place in the directory of a replica that has filled it.
     Niche(MessageId, u8),
-    /// A niche that a phone may have read, so that no later letter can go in it.
     Filled(MessageId, Content),
     /// An earlier release's tip that none of this desk's keys opens, or any that it had no room for.
     Shut(MessageId),
-    /// Only in the journal: it cancels this replica's earlier [`Name::Niche`]s.
     Relisting(u8),
     /// Only in the journal: it cancels every earlier [`Name::Shut`] and [`Name::Left`].
     Reopening,
-    /// A parcel that a replica has listed: its niche, and its version.
     Parcel(MessageId, u32),
-    /// One that shares its niche, and whose letter has been stored again in another.
     Reposted(MessageId, u32),
-    /// A phone may have passed niches of this era that neither the register nor a replica knows of.
     Blind(Era),
     /// The latest era by which it has dropped names.
     Horizon,
     /// This intake has left a tip at the mailbox.
     Left(Intake),
-    /// A niche of a blind era, whose thread's receipts have been stored again since.
     Retold(MessageId),
     /// The card of this serial was begun in this round, because replicas had lost their disks.
     Recall(u32, Round),
-    /// What was found in a niche that another copy of the desk had filled.
     Opened(MessageId, Content),
+    /// A reply, under the era of its letter.
+    Posted(MessageId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Content {
     NoReply,
     Reply(MessageId),
-    /// An earlier copy of the desk posted it.
     Unknown,
 }
 
@@ -112,7 +106,12 @@ impl Register {
             appended = Some(appended.map_or(0, |before| before + entry.names.len()));
             for (name, era) in entry.names {
                 match name {
-                    Name::Relisting(_) | Name::Reopening => cancel(&mut names, name),
+                    Name::Reopening => reopen(&mut names),
+                    Name::Filled(_, Content::Reply(id)) | Name::Opened(_, Content::Reply(id)) => {
+                        let latest = names.entry(Name::Posted(id)).or_insert(era);
+                        *latest = era.max(*latest);
+                    }
+                    Name::Niche(..) | Name::Filled(..) | Name::Relisting(_) | Name::Parcel(..) | Name::Reposted(..) | Name::Blind(_) | Name::Retold(_) | Name::Opened(..) => {}
                     name => _ = names.insert(name, era),
                 }
             }
@@ -137,12 +136,6 @@ impl Register {
         self.cursors.get(&replica).copied().unwrap_or_default()
     }
 
-    /// The blind eras that are over, until their letters expire.
-    pub(crate) fn blind(&self, now: Era) -> impl Iterator<Item = Era> {
-        let eras = self.names.range(Name::Blind(Era(0))..Name::Blind(now)).map(|(_, era)| *era);
-        eras.filter(move |era| !era.has_expired(now))
-    }
-
     /// Each [`Name::Recall`] up to the card of this serial.
     pub(crate) fn recalls(&self, serial: u32) -> impl Iterator<Item = (u32, Round)> {
         let all =
@@ -158,16 +151,8 @@ impl Register {
         self.names.get(&Name::Horizon).copied().unwrap_or_default()
     }
 
-    pub(crate) fn replies(&self, now: Era) -> BTreeSet<MessageId> {
-        let replies = self.names.iter().filter_map(|(name, era)| match name {
-            Name::Filled(_, Content::Reply(reply)) | Name::Opened(_, Content::Reply(reply))
-                if !era.has_expired(now) =>
-            {
-                Some(*reply)
-            }
-            _ => None,
-        });
-        replies.collect()
+    pub(crate) fn era_of(&self, name: Name) -> Option<Era> {
+        self.names.get(&name).copied()
     }
 
     pub(crate) fn has(&self, name: Name) -> bool {
@@ -190,116 +175,11 @@ impl Register {
         }
     }
 
-    pub(crate) fn holders(&self, niche: MessageId) -> usize {
-        self.names.range(Name::Niche(niche, 0)..=Name::Niche(niche, u8::MAX)).count()
-    }
-
-    /// All that a filled niche has held. A phone may get any one of its parcels.
-    pub(crate) fn contents(&self, niche: MessageId) -> impl Iterator<Item = Content> {
-        let all = Name::Filled(niche, Content::NoReply)..=Name::Filled(niche, Content::Unknown);
-        self.names.range(all).filter_map(|(name, _)| match name {
-            Name::Filled(_, content) => Some(*content),
-            _ => None,
-        })
-    }
-
-    pub(crate) fn is_opened(&self, niche: MessageId) -> bool {
-        let all = Name::Opened(niche, Content::NoReply)..=Name::Opened(niche, Content::Unknown);
-        self.names.range(all).next().is_some()
-    }
-
-    /// Whether it has posted or opened a niche's letter.
-    pub(crate) fn knows(&self, niche: MessageId) -> bool {
-        self.contents(niche).any(|one| one != Content::Unknown) || self.is_opened(niche)
-    }
-
-    /// The parcels that replicas have listed in a niche.
-    pub(crate) fn parcels(&self, niche: MessageId) -> impl Iterator<Item = Key> {
-        let all = self.names.range(Name::Parcel(niche, 0)..=Name::Parcel(niche, u32::MAX));
-        all.filter_map(|(name, _)| match *name {
-            Name::Parcel(niche, version) => Some(Key::Parcel { niche, version }),
-            _ => None,
-        })
-    }
-
-    /// A thread's unexpired niches that have held a letter, oldest first, each with its name.
-    pub(crate) fn niches(
-        &self,
-        thread: &ThreadKey,
-        now: Era,
-    ) -> impl Iterator<Item = (Niche, MessageId)> {
-        (now.0.saturating_sub(Era::LIFE - 1)..=now.0).flat_map(move |era| {
-            let niches = (0..).map(move |number| Niche { era: Era(era), number });
-            let named = niches.map(move |niche| (niche, thread.niche_name(niche)));
-            named.take_while(|(_, name)| self.is_filled(*name, 1))
-        })
-    }
-
-    /// Whether a niche is on `copies` replicas, or once was.
-    pub(crate) fn is_filled(&self, niche: MessageId, copies: usize) -> bool {
-        self.holders(niche) >= copies || self.contents(niche).next().is_some()
-    }
-
-    /// Notes a listed parcel. Returns whether it is new, and shares its niche.
-    pub(crate) fn add_parcel(&mut self, niche: MessageId, version: u32, era: Era) -> bool {
-        let is_new = !self.has(Name::Parcel(niche, version));
-        self.add(Name::Parcel(niche, version), era);
-        is_new && self.is_shared(niche)
-    }
-
-    fn is_shared(&self, niche: MessageId) -> bool {
-        self.names.range(Name::Parcel(niche, 0)..=Name::Parcel(niche, u32::MAX)).nth(1).is_some()
-    }
-
-    /// The parcels that share a niche, and have yet to go again.
-    pub(crate) fn rivals(&self, now: Era) -> impl Iterator<Item = Key> {
-        let parcels = self.names.range(Name::Parcel(MessageId::default(), 0)..);
-        parcels.filter_map(move |(name, era)| match *name {
-            Name::Parcel(niche, version) if !era.has_expired(now) => {
-                self.is_rival(niche, version).then_some(Key::Parcel { niche, version })
-            }
-            _ => None,
-        })
-    }
-
-    pub(crate) fn is_rival(&self, niche: MessageId, version: u32) -> bool {
-        self.is_shared(niche) && !self.has(Name::Reposted(niche, version))
-    }
-
-    /// Stops believing that a replica holds what it listed before.
-    pub(crate) fn relist(&mut self, replica: u8, copies: usize, now: Era) {
-        let listed = self.names.iter().filter_map(|(name, era)| match *name {
-            Name::Niche(niche, holder) if holder == replica => Some((niche, *era)),
-            _ => None,
-        });
-        for (niche, era) in listed.collect::<Vec<_>>() {
-            if self.holders(niche) >= copies && self.contents(niche).next().is_none() {
-                self.add(Name::Filled(niche, Content::Unknown), era);
-            }
-        }
-        self.cancel(Name::Relisting(replica), now);
-    }
-
     /// For a desk that has gained keys or room. Returns whether any tip is worth fetching again.
     pub(crate) fn reopen(&mut self, now: Era) -> bool {
-        self.cancel(Name::Reopening, now);
+        reopen(&mut self.names);
+        self.unsaved.names.push((Name::Reopening, now));
         std::mem::take(&mut self.shut) > 0
-    }
-
-    fn cancel(&mut self, by: Name, now: Era) {
-        cancel(&mut self.names, by);
-        self.unsaved.names.push((by, now));
-    }
-
-    /// The filled niches that none of these replicas holds.
-    pub(crate) fn lost(&self, replicas: &[u8], now: Era) -> BTreeSet<MessageId> {
-        let filled = self.names.iter().filter_map(|(name, era)| match name {
-            Name::Filled(niche, _) if !era.has_expired(now) => Some(*niche),
-            _ => None,
-        });
-        filled
-            .filter(|niche| !replicas.iter().any(|one| self.has(Name::Niche(*niche, *one))))
-            .collect()
     }
 
     pub(crate) fn add(&mut self, name: Name, era: Era) {
@@ -321,7 +201,12 @@ impl Register {
     }
 
     pub(crate) fn marks(&self) -> impl Iterator<Item = (MessageId, Era)> {
-        self.names.range(Name::Mark(MessageId::default())..).map_while(|(name, era)| match name {
+        self.marks_in(MessageId::default()..=MessageId([u8::MAX; 16]))
+    }
+
+    pub(crate) fn marks_in(&self, range: RangeInclusive<MessageId>) -> impl DoubleEndedIterator<Item = (MessageId, Era)> {
+        let marks = self.names.range(Name::Mark(*range.start())..=Name::Mark(*range.end()));
+        marks.filter_map(|(name, era)| match name {
             Name::Mark(mark) => Some((*mark, *era)),
             _ => None,
         })
@@ -372,7 +257,7 @@ impl Register {
         }
         // A crash may leave the earlier segments, and what these cancel is still in those.
         let cancels = (self.unsaved.names.iter().copied())
-            .filter(|(name, _)| matches!(name, Name::Relisting(_) | Name::Reopening));
+            .filter(|(name, _)| *name == Name::Reopening);
         let names = cancels.chain(self.names.iter().map(|(name, era)| (*name, *era))).collect();
         let at =
             self.journal.append(disk, &Entry { names, cursors: self.unsaved.cursors.clone() })?;
@@ -381,12 +266,8 @@ impl Register {
     }
 }
 
-fn cancel(names: &mut BTreeMap<Name, Era>, by: Name) {
-    names.retain(|name, _| match *name {
-        Name::Niche(_, replica) => by != Name::Relisting(replica),
-        Name::Shut(_) | Name::Left(_) => by != Name::Reopening,
-        _ => true,
-    });
+fn reopen(names: &mut BTreeMap<Name, Era>) {
+    names.retain(|name, _| !matches!(name, Name::Shut(_) | Name::Left(_)));
 }
 
 fn count_shut(names: &BTreeMap<Name, Era>) -> usize {

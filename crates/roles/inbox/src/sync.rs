@@ -9,6 +9,7 @@ use lanternwire_protocol::Round;
 
 use crate::feed::{Feed, UP_ROUNDS};
 use crate::keys::Mark;
+use crate::posting::Posting;
 use crate::register::{Name, Register};
 use crate::tips::MAX_UNSHOWN;
 use crate::{Event, Inbox};
@@ -24,16 +25,17 @@ impl Inbox {
                 if self.feeds[feed].take_fetched((id, answered), rest, now) =>
             {
                 self.take_records(records, now);
-                self.post_due = true;
             }
-            Talk::Synced(id) => {
-                let replies = self.outbox.synced(id, feed as u8, &mut self.register, now);
-                self.events.extend(replies.into_iter().map(Event::ReplyStored));
+            Talk::Page { name, page, bytes } => {
+                let page = (self.feeds[feed].replica, name, page);
+                self.reader.take_page(page, &bytes, &self.config, io);
+                let Posting { editions, letters, .. } = &mut self.posting;
+                if editions.take_page((page, &bytes), &self.config, letters, now) {
+                    self.take_merged();
+                }
             }
-            Talk::Page { pool, page, cells } => {
-                let from = self.feeds[feed].replica;
-                self.reader.take_page((from, pool, page), &cells, &self.config, io);
-            }
+            Talk::WantPage { name, page } => self.feeds[feed].want_page(name, page),
+            Talk::Tabled => self.feeds[feed].hurry(now),
             Talk::Note(note) => self.notes.take(&note, &self.config, &mut self.register),
             Talk::Noted(name) => {
                 self.notes.synced(name, self.feeds[feed].replica, self.feeds.len());
@@ -45,24 +47,15 @@ impl Inbox {
 
     fn take_listing(&mut self, feed: usize, mut listing: Listing, now: Steady) {
         if self.feeds[feed].starts_over(&listing) {
-            self.register.relist(feed as u8, copies(self.feeds.len()), self.era());
-            self.outbox.relist(feed as u8);
             self.notes.relist(self.feeds[feed].replica);
-            self.audited.0.clear();
         }
         for (key, era) in std::mem::take(&mut listing.rows) {
             match key {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
                     self.feeds[feed].wanted.push_back(Key::Fragment { tip, index: 0 })
                 }
-                Key::Fragment { .. } => {}
+                Key::Fragment { .. } | Key::Parcel { .. } => {}
                 Key::Mark(mark) => self.register.add_mark(mark, era),
-                Key::Parcel { niche, version } => {
-                    self.register.add(Name::Niche(niche, feed as u8), era);
-                    if self.register.add_parcel(niche, version, era) {
-                        self.audited.0.clear();
-                    }
-                }
             }
         }
         if listing.index.is_some() {
@@ -91,11 +84,8 @@ impl Inbox {
     /// replica can't spoil a tip that another holds.
     fn take_records(&mut self, records: Vec<Record>, now: Steady) {
         let mut open = (MessageId::default(), Assembly::default());
-        let mut has_rivals = false;
         for record in records {
-            self.open_letter(&record);
             let Body::Fragment(Fragment { name, piece }) = record.body else {
-                has_rivals |= self.outbox.take_rival(record, &self.register);
                 continue;
             };
             if open.0 != name {
@@ -108,7 +98,6 @@ impl Inbox {
                 self.notes.is_due = true;
             }
         }
-        self.events.extend(has_rivals.then_some(Event::LettersLost));
     }
 
     pub(crate) fn step(&mut self, io: &mut Io) -> Duration {
@@ -123,16 +112,13 @@ impl Inbox {
             if self.publisher.renew(&mut self.config, heard, time, io.rng) {
                 self.events.push(Event::KeysChanged);
             }
-            self.audit(io.now.steady);
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
             }
-            self.outbox.retry(self.era(), io);
             self.read(round, io);
+            self.post(round, io);
             self.check_reach(io.now.steady);
-            if std::mem::take(&mut self.post_due) {
-                self.outbox.post(&self.register, round, io);
-            } else if self.hurries {
+            if self.hurries {
                 self.save(io);
             }
             self.take_turn(io);
@@ -177,45 +163,12 @@ impl Inbox {
         if !self.caught_up && listed >= copies(self.feeds.len()) {
             let waited = now - *self.listed_at.get_or_insert(now);
             self.caught_up = listed == self.feeds.len() || waited >= self.config.network.round();
-            if self.caught_up && self.may_be_put_back() {
-                self.register.add(Name::Blind(self.era()), self.era());
-            }
             let taken = self.register.taken().filter(|_| self.caught_up);
             for (tip, era) in Vec::from_iter(taken) {
                 self.mark(Mark::Shown, tip, era);
             }
         }
         self.caught_up
-    }
-
-    /// The register may be an old copy. Any letter that it lacks is still listed, if all replicas but
-    /// one have run since it was saved without a start or a loss.
-    fn may_be_put_back(&self) -> bool {
-        let is_unbroken =
-            |feed: &&Feed| feed.listed && feed.runs_since(self.register.cursor(feed.replica));
-        self.feeds.len() - self.feeds.iter().filter(is_unbroken).count() >= copies(self.feeds.len())
-    }
-
-    /// Looks for lost and hidden letters whenever a replica has gone, come back or listed everything
-    /// again, and in each new era.
-    fn audit(&mut self, now: Steady) {
-        let params = &self.params;
-        let whole =
-            (0..).zip(&self.feeds).filter(|(_, feed)| feed.listed && feed.is_up(params, now));
-        let whole: Vec<u8> = whole.map(|(place, _)| place).collect();
-        let is_due = whole != self.audited.0 || self.era() != self.audited.1;
-        if is_due && whole.len() >= copies(self.feeds.len()) {
-            self.lost = self.register.lost(&whole, self.era());
-            let rivals: Vec<Key> = self.register.rivals(self.era()).collect();
-            for place in &whole {
-                let wanted = &mut self.feeds[usize::from(*place)].wanted;
-                wanted.extend(Vec::from_iter(rivals.iter().filter(|key| !wanted.contains(key))));
-            }
-            self.audited = (whole, self.era());
-            if !self.lost.is_empty() || self.register.blind(self.era()).next().is_some() {
-                self.events.push(Event::LettersLost);
-            }
-        }
     }
 
     /// Not while an earlier release's tip waits to be shown, since what is stored says that none
@@ -234,8 +187,11 @@ impl Inbox {
     /// Reads pools, and leaves the note that follows each.
     fn read(&mut self, round: Round, io: &mut Io) {
         let now = io.now.steady;
-        for tip in std::mem::take(&mut self.erased) {
-            self.mark(Mark::Deleted, tip, self.era().plus(1));
+        if !self.erased.is_empty() {
+            for id in std::mem::take(&mut self.erased) {
+                self.mark(Mark::Deleted, id, self.era().plus(1));
+            }
+            self.drop_erased();
         }
         self.reader.go_back(&self.config.keys, self.intake.0, round, io);
         self.collect(io.disk, now);
@@ -255,22 +211,18 @@ impl Inbox {
         );
     }
 
-    /// Posts within half a round of the last, whether or not anything waits.
     fn check_reach(&mut self, now: Steady) {
-        let (params, unsynced) = (&self.params, self.outbox.unsynced_for(now));
-        let is_recent = self.outbox.synced_at.is_some_and(|at| now - at < params.round() / 2);
-        self.post_due |= !is_recent && unsynced.is_none();
+        let (params, unsynced) = (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
         self.status.stalled = unsynced
             .max(self.notes.unsynced_for(now))
             .is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
     }
 
-    /// Replicas take turns, so that each record is fetched once, and no faster than posts are synced.
+    /// Replicas take turns, so that each record is fetched once.
     fn take_turn(&mut self, io: &mut Io) {
-        let (params, unsynced) = (&self.params, self.outbox.unsynced_for(io.now.steady));
+        let params = &self.params;
         let busy = self.feeds.iter().any(|feed| feed.is_fetching(params, io.now.steady))
-            || self.unshown.1 > MAX_UNSHOWN
-            || unsynced.is_some();
+            || self.unshown.1 > MAX_UNSHOWN;
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             let have = |tip| self.register.has_fetched(tip) || self.unshown.0.contains(&tip);

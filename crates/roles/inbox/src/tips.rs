@@ -20,7 +20,7 @@ pub(crate) enum Taken {
     Unshown(MessageId),
     /// At the mailbox, by this intake.
     Left(Intake),
-    /// It is a copy, has expired, was erased, or doesn't open.
+    /// It is a copy, has expired, was erased, doesn't open, or only names its phone.
     Dropped,
 }
 
@@ -99,12 +99,18 @@ impl Inbox {
             return Taken::Dropped;
         }
         let (worked, intake) = (tip.work_bits(&network.id(), *mailbox) >= asked, self.intake.0);
-        if !intake.takes(worked, self.intake.1.contains(&tip.thread.id())) {
+        let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown));
+        if worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread) {
+            self.note_series(thread, Tip::series(tip.number));
+        }
+        self.posting.letters.note_seen(thread, &tip.seen);
+        if tip.text.is_empty() {
+            return Taken::Dropped;
+        } else if !intake.takes(worked, self.intake.1.contains(&thread)) {
             self.register.add(Name::Left(intake), self.era());
             self.register.add(Name::Shut(name), self.era());
             return Taken::Left(intake);
         }
-        let fresh = !marked(Mark::Shown);
         let Tip { thread, written, number, seen, text, .. } = tip;
         let tip = Shown { id, alias, thread, text, fresh, worked, written, number, seen };
         self.unshown.0.insert(id);

@@ -15,7 +15,7 @@ use crate::shelf::Shelf;
 
 /// What a peer has failed to hand over is asked for again after this many rounds. Meanwhile it
 /// holds nothing up, or a broken peer could keep this replica from ever catching up.
-const RETRY_ROUNDS: u64 = 4;
+pub(crate) const RETRY_ROUNDS: u64 = 4;
 
 pub(crate) struct Copier {
     peer: NodeId,
@@ -43,7 +43,7 @@ impl Copier {
     }
 
     pub(crate) fn copying(&self) -> Option<Pool> {
-        self.download.as_ref().map(|(download, _)| download.pool)
+        self.download.as_ref().map(|(download, _)| download.wanted)
     }
 
     /// `elsewhere` are the pools that are coming from other peers.
@@ -104,7 +104,7 @@ impl Copier {
         shelf: &mut Shelf,
         io: &mut Io,
     ) {
-        let Some((download, draft)) = self.download.as_mut().filter(|it| it.0.pool.name == name)
+        let Some((download, draft)) = self.download.as_mut().filter(|it| it.0.wanted.name == name)
         else {
             return;
         };
@@ -113,9 +113,9 @@ impl Copier {
             Took::Page if draft.push(io.disk, cells).is_ok() => {}
             Took::Last
                 if draft.push(io.disk, cells).is_ok()
-                    && draft.finish(io.disk, download.pool.span).is_ok() =>
+                    && draft.finish(io.disk, download.wanted.span).is_ok() =>
             {
-                shelf.pools.add(io.disk, download.pool);
+                shelf.pools.add(io.disk, download.wanted);
                 self.download = None;
             }
             Took::Page | Took::Last | Took::Failure => self.fail(io),
@@ -125,7 +125,7 @@ impl Copier {
     fn fail(&mut self, io: &mut Io) {
         if let Some((download, draft)) = self.download.take() {
             draft.abandon(io.disk);
-            self.failed.insert(download.pool.name, io.now.steady);
+            self.failed.insert(download.wanted.name, io.now.steady);
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A replica's records on disk.
+//! The records that earlier releases left on a replica's disk.
 //!
 //! Every write goes to `recent`. A checkpoint moves its records to [`Kept`], so `recent` is a ring.
 //! Only synced records are listed or served.
@@ -9,13 +9,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
 use lanternwire_message::Era;
-use lanternwire_post::record::{Body, Key, Record, TipKey};
+use lanternwire_post::record::{Key, Record, TipKey};
 use lanternwire_post::talk::{Cursor, MAX_ROWS};
 use lanternwire_protocol::Params;
 use lanternwire_store::{Error, Journal};
 
 use crate::kept::{Kept, Spot};
-use crate::tags::Tags;
 
 /// Past this size, `recent` is due a checkpoint.
 const RING_BYTES: u64 = 16 << 20;
@@ -72,14 +71,13 @@ struct Set {
     unreadable: HashSet<Key>,
     fragments: HashMap<TipKey, u16>,
     eras: BTreeMap<Era, u32>,
-    tags: Tags,
 }
 
 struct Row {
     number: u64,
     key: Key,
     era: Era,
-    /// False for a fragment, unless it made its tip whole.
+    /// True for a mark, and for the fragment that made its tip whole.
     for_desk: bool,
 }
 
@@ -99,14 +97,11 @@ impl Set {
         if self.unreadable.remove(&key) {
             return;
         }
-        let mut for_desk = true;
+        let mut for_desk = matches!(key, Key::Mark(_));
         if let Key::Fragment { tip, .. } = key {
             let held = self.fragments.entry(tip).or_default();
             *held += 1;
             for_desk = *held == tip.count;
-        }
-        if let Body::Parcel { parcel, .. } = &record.body {
-            self.tags.add(key, parcel.ratchet.clone());
         }
         *self.eras.entry(record.era).or_default() += 1;
         self.rows.push(Row { number, key, era: record.era, for_desk });
@@ -132,7 +127,6 @@ impl Set {
             }
         }
         self.eras.retain(|_, held| *held > 0);
-        self.tags.retain(|key| self.places.contains_key(key));
     }
 }
 
@@ -290,9 +284,5 @@ impl Depot {
             page.iter().filter(|row| row.for_desk || !for_desk).map(|row| (row.key, row.era));
         let next = Cursor { run: self.run, next: page.last().map_or(from, |row| row.number + 1) };
         (rows.collect(), next, page.len() < rest.len())
-    }
-
-    pub(crate) fn tags(&mut self) -> &mut Tags {
-        &mut self.set.tags
     }
 }

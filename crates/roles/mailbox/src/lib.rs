@@ -1,12 +1,12 @@
 //! One replica of a newsroom's mailbox. It opens the last layer of each packet, stores cells and
-//! hands out replies. It can read neither, nor tell a tip's cell from a blank's.
+//! looks up tags. It can't tell a tip's cell from a blank's, nor a tag that finds a reply from another.
 //!
 //! Replicas have no leader. Their data is a set, so a write to two of three and a regular
 //! catch-up suffice. Invariants:
 //! - No delivery leaves until two replicas have synced the slice's cells.
 //! - A slice costs the same messages and syncs however many of its packets are cells.
 //! - After any start or any loss, it compares all that it holds with its peers before it answers.
-//! - After a failed write or a silence it catches up again first, or "nothing waits" could be false.
+//! - After a failed write or a silence it catches up again first, or its table could be old.
 //! - While its writes fail it answers nothing.
 //! - Nothing is erased but by a [`Confirmed`] time.
 
@@ -34,13 +34,14 @@ mod rollback;
 mod shelf;
 mod slices;
 mod status;
-mod tags;
+mod table_copier;
+mod tables;
 
 use std::collections::BTreeSet;
 
 use lanternwire_follower::{Confirmed, Follower};
 use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Peer, Steady};
-use lanternwire_message::{Era, period};
+use lanternwire_message::Era;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Record;
 use lanternwire_post::talk::Talk;
@@ -65,8 +66,9 @@ use retired::Retired;
 use rollback::Rollback;
 use shelf::Shelf;
 pub use status::Status;
+use table_copier::TableCopier;
 
-/// The rounds between checkpoints, after which nothing on disk dates a reply within its era.
+/// The rounds between checkpoints.
 const CHECKPOINT_ROUNDS: u64 = 16;
 
 /// The bytes that are decoded for a witness in a round, apart from slices. Any other server has only
@@ -110,6 +112,7 @@ struct Replica {
     origin: Origin,
     rollback: Rollback,
     shelf: Shelf,
+    table_copier: TableCopier,
     ration: Ration,
     is_flooded: bool,
     receipts: Receipts,
@@ -119,8 +122,8 @@ struct Replica {
     backlog: Backlog,
     write: Write,
     next_checkpoint: Round,
-    /// The era and the tag period in which expiry last ran.
-    expired: (Option<Era>, Option<u64>),
+    /// The era in which expiry last ran.
+    expired: Option<Era>,
     confirmed: Confirmed,
     disk: DiskHealth,
     totals: Totals,
@@ -138,7 +141,6 @@ struct Write {
 enum Waiter {
     Commit(u64),
     Copy { from: NodeId, id: u64 },
-    Put { from: NodeId, id: u64 },
     Fetch { peer: usize, id: u64, answered: u32 },
 }
 
@@ -304,7 +306,8 @@ impl Replica {
         let keys = DatedKeys::open(follower.network(), mailbox, io)?;
         let mut origin = Origin::open(io.disk, papers.card.is_some());
         let depot = Depot::open(io.disk, io.rng.random())?;
-        let params = roster.settings();
+        // Periods and hours stay as founded, so that desks, phones and stored pools agree on them.
+        let params = follower.network().genesis().params;
         let shelf = Shelf::open(io.disk, &params, round)?;
         if depot.opened_short || shelf.loose.opened_short {
             origin.note_loss(io.disk);
@@ -324,6 +327,7 @@ impl Replica {
             intake: Intake::new(identity.clone()),
             depot,
             shelf,
+            table_copier: TableCopier::default(),
             ration: Ration::new(&params, peers.len() + 1),
             is_flooded: false,
             receipts: Receipts::open(io.disk, round)?,
@@ -333,7 +337,7 @@ impl Replica {
             backlog: Backlog::new(params),
             write: Write::default(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
-            expired: (None, None),
+            expired: None,
             confirmed: follower.confirmed(io.now),
             disk: DiskHealth::default(),
             totals: Totals::default(),
@@ -401,7 +405,8 @@ impl Replica {
             self.caught_up = false;
         }
         let is_merging = self.tend_pools(io);
-        self.caught_up |= (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
+        self.tend_tables(io);
+        self.caught_up |= !self.table_copier.is_busy() && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
             && self.peers.iter().all(|peer| peer.has_copied() || peer.is_silent(&params, now));
         let mut wait = params.round() / 4;
         for peer in &mut self.peers {
@@ -438,6 +443,15 @@ impl Replica {
             && self.shelf.pools.merge(io.disk, &params, round.min(self.confirmed.round()))
     }
 
+    fn tend_tables(&mut self, io: &mut Io) {
+        let (tables, time) = (&mut self.shelf.tables, (self.totals.round, self.confirmed.round()));
+        if tables.save(&self.params, io) {
+            io.send(self.root, Talk::Tabled.encode(&self.params, 0));
+        }
+        tables.expire(io.disk, &self.params, self.confirmed);
+        self.table_copier.poll(tables, &self.params, time, io);
+    }
+
     /// After a failure it tries once a round.
     fn pool(&mut self, all: bool, io: &mut Io) {
         let round = self.totals.round;
@@ -455,7 +469,7 @@ impl Replica {
             return;
         }
         let mut result = self.shelf.loose.write(io.disk, &self.params, lots);
-        if waiting.iter().any(|one| matches!(one, Waiter::Put { .. } | Waiter::Fetch { .. })) {
+        if waiting.iter().any(|one| matches!(one, Waiter::Fetch { .. })) {
             result = result.and_then(|()| self.depot.write(io.disk, records));
         }
         if !note(&mut self.disk.write_failed, result) {
@@ -464,7 +478,7 @@ impl Replica {
         for waiter in waiting {
             match waiter {
                 Waiter::Commit(id) => self.commits.synced(id, self.me, io),
-                Waiter::Copy { from, id } | Waiter::Put { from, id } => {
+                Waiter::Copy { from, id } => {
                     io.send(from, Talk::Synced(id).encode(&self.params, 0))
                 }
                 Waiter::Fetch { peer, id, answered } => {
@@ -482,14 +496,10 @@ impl Replica {
     fn keep_house(&mut self, io: &mut Io) {
         let (round, confirmed) = (self.totals.round, self.confirmed);
         let era = Era::of(&self.params, confirmed.round());
-        if self.expired.0 != Some(era)
+        if self.expired != Some(era)
             && self.depot.expire(io.disk, &self.params, confirmed).is_ok()
         {
-            self.expired.0 = Some(era);
-        }
-        let oldest_period = period(confirmed.ago(Schedule::SLICE_ROUNDS));
-        if self.expired.1.replace(oldest_period) != Some(oldest_period) {
-            self.depot.tags().advance(oldest_period);
+            self.expired = Some(era);
         }
         let due = round.0.abs_diff(self.next_checkpoint.0) > CHECKPOINT_ROUNDS
             || round >= self.next_checkpoint;

@@ -34,18 +34,23 @@ impl Replica {
             return;
         }
         self.keep_time(follower, io);
-        let params = self.params;
+        let (params, newsroom) = (self.params, (follower.network().id(), self.mailbox, self.root));
         match (Talk::decode(private), peer) {
             (Some(Talk::Cells { id, round, cells }), _) => {
                 self.stage_cells((round, cells), Waiter::Copy { from, id }, io)
             }
-            (Some(Talk::WantPage { pool, page }), _) => {
-                let cells = self.shelf.pools.page(io.disk, pool, page).into();
-                io.send(from, Talk::Page { pool, page, cells }.encode(&params, 0));
+            (Some(Talk::WantPage { name, page }), _) => {
+                let bytes = self.shelf.tables.page(name, page);
+                let bytes = bytes.unwrap_or_else(|| self.shelf.pools.page(io.disk, name, page).into());
+                io.send(from, Talk::Page { name, page, bytes }.encode(&params, 0));
             }
-            (Some(Talk::Page { pool, page, cells }), Some(peer)) => {
-                self.peers[peer].copier.take((pool, page, &cells), &mut self.shelf, io)
+            (Some(Talk::Page { name, page, bytes }), _) => {
+                self.table_copier.take((from, name, page), &bytes, &mut self.shelf.tables, io.now.steady);
+                if let Some(peer) = peer {
+                    self.peers[peer].copier.take((name, page, &bytes), &mut self.shelf, io);
+                }
             }
+            (Some(Talk::Table(edition)), None) => self.table_copier.offer(from, &[*edition], newsroom),
             (Some(Talk::WantNote(name)), _) => {
                 if let Some(note) = self.shelf.notes.read(io.disk, name) {
                     io.send(from, Talk::Note(Box::new(note)).encode(&params, 0));
@@ -53,14 +58,11 @@ impl Replica {
             }
             (Some(Talk::Note(note)), _) => {
                 let is_kept =
-                    Note::is_from(&note, (follower.network().id(), self.mailbox, self.root))
+                    Note::is_from(&note, newsroom)
                         && self.shelf.notes.keep(io.disk, &note);
                 if is_kept && peer.is_none() {
                     io.send(from, Talk::Noted(note.body.heading.name).encode(&params, 0));
                 }
-            }
-            (Some(Talk::Put { id, records }), None) => {
-                self.stage(records, private.len(), Waiter::Put { from, id })
             }
             (Some(Talk::Synced(id)), Some(_)) => self.commits.synced(id, from, io),
             (Some(Talk::Opened(batches)), Some(_)) => self.backlog.claim(batches),
@@ -97,6 +99,9 @@ impl Replica {
                 io.send(from, Talk::Listing(Box::new(listing)).encode(&params, 1));
             }
             (Some(Talk::Listing(listing)), Some(peer)) => {
+                if let Some(index) = &listing.index {
+                    self.table_copier.offer(from, &index.tables, newsroom);
+                }
                 self.peers[peer].listed(*listing, &self.depot, io.now.steady)
             }
             (Some(Talk::Fetch { id, wanted }), _) => {
@@ -133,13 +138,11 @@ impl Replica {
 
     /// Adds records to the next write. `len` is the size of the message that carried them.
     fn stage(&mut self, mut records: Vec<Record>, len: usize, waiter: Waiter) {
-        let (era, offered) = (Era::of(&self.params, self.totals.round), records.len());
+        let era = Era::of(&self.params, self.totals.round);
         records.retain(|record| record.is_acceptable(&self.params, self.confirmed.round()));
-        // A put that lost a record here must not be called synced.
-        let whole = records.len() == offered || matches!(waiter, Waiter::Fetch { .. });
         // What is dated well ahead is offered again, by when one of the two clocks may be right.
         let timely = records.iter().all(|record| record.era <= era.plus(1));
-        if whole && timely && self.write.len < MAX_STAGED {
+        if timely && self.write.len < MAX_STAGED {
             self.write.records.append(&mut records);
             self.write.len += len;
             self.write.waiting.push(waiter);

@@ -1,4 +1,4 @@
-//! All that a replica keeps for its desk to read: cells, the pools that they become, and notes.
+//! All that a replica keeps for its desk: cells, the pools that they become, notes and tables.
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
@@ -9,11 +9,13 @@ use lanternwire_store::Error;
 use crate::loose::Loose;
 use crate::notes::Notes;
 use crate::pools::Pools;
+use crate::tables::Tables;
 
 pub(crate) struct Shelf {
     pub(crate) loose: Loose,
     pub(crate) pools: Pools,
     pub(crate) notes: Notes,
+    pub(crate) tables: Tables,
     /// The digests of its index for a peer and for a desk, each with the version that it is of.
     digests: [Option<(u64, Digest)>; 2],
 }
@@ -21,12 +23,12 @@ pub(crate) struct Shelf {
 impl Shelf {
     pub(crate) fn open(disk: &mut dyn Disk, params: &Params, now: Round) -> Result<Self, Error> {
         let (loose, pools) = (Loose::open(disk, params)?, Pools::open(disk, params, now)?);
-        Ok(Self { loose, pools, notes: Notes::open(disk)?, digests: [None; 2] })
+        Ok(Self { loose, pools, notes: Notes::open(disk)?, tables: Tables::open(disk)?, digests: [None; 2] })
     }
 
     /// Rises with every change to its index.
     pub(crate) fn version(&self) -> u64 {
-        self.pools.version + self.notes.version
+        self.pools.version + self.notes.version + self.tables.version
     }
 
     /// `None` if the asker has `seen` it as it is.
@@ -35,7 +37,7 @@ impl Shelf {
         if *last == Some((version, seen)) {
             return None;
         }
-        let index = Index { pools: self.pools.list(for_desk), notes: self.notes.names() };
+        let index = Index { pools: self.pools.list(for_desk), notes: self.notes.names(), tables: self.tables.list() };
         *last = Some((version, index.digest()));
         (*last != Some((version, seen))).then_some(index)
     }
@@ -61,6 +63,7 @@ impl Shelf {
         shelf.pool(disk, params, now.round(), true)?;
         let had_pools = !shelf.pools.is_empty();
         shelf.pools.expire(disk, params, now);
+        shelf.tables.expire(disk, params, now);
         if had_pools && shelf.pools.is_empty() { shelf.notes.erase(disk) } else { Ok(()) }
     }
 }

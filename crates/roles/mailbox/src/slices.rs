@@ -2,16 +2,14 @@
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
-use lanternwire_message::{Answer, Payload, Poll};
-use lanternwire_post::record::{Body, Record};
+use lanternwire_message::{Answer, Payload};
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Params, Round};
+use lanternwire_protocol::BatchId;
 use rand::Rng as _;
 
 use crate::backlog::Waiting;
 use crate::commit::Withheld;
-use crate::depot::{Depot, Unread};
 use crate::loose::Lot;
 use crate::{Replica, Waiter};
 
@@ -26,14 +24,16 @@ impl Replica {
     /// Opens a turn's worth of slices, and starts one commit for them all. The rest wait, as do
     /// those that lack a directory, a key or the catch-up. Returns whether more can be opened.
     pub(crate) fn open_slices(&mut self, follower: &Follower, io: &mut Io) -> bool {
-        let (params, now) = (self.params, self.totals.round);
+        let now = self.totals.round;
         let (mut packets, mut latest) = (0, now);
         let (mut cells, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
         self.backlog.keep_time(self.totals.round, io.now.awake);
         let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
         let (mut spent, most) = (0, self.backlog.packets_a_turn());
-        let mut unread = false;
-        while able && !unread {
+        if !able {
+ return false;
+}
+ loop {
             let openable = |batch: &BatchId| {
                 follower.roster(batch.epoch).is_some()
                     && self.keys.secrets(batch.round).next().is_some()
@@ -42,26 +42,20 @@ impl Replica {
             let next = self.intake.next(turn, follower, &self.keys, io.now, openable);
             let Some(Waiting { from: to, slice, opened, .. }) = next else { break };
             let round = slice.receipt.body.batch.round;
-            let answer = |payload, io: &mut Io| match payload {
-                Payload::Cell { .. } | Payload::Loop => {
-                    let cell =
-                        if let Payload::Cell { cell, .. } = payload { Some(cell) } else { None };
-                    if !self.ration.takes(cell.is_some(), (now, io.now.steady), io.rng) {
-                        return Answer::Nothing;
-                    }
-                    cells.extend(cell);
-                    Answer::Stored
+            let answer = |payload, io: &mut Io| {
+                let (tag, cell) = match payload {
+                    Payload::Cell { tag, cell } => (Some(tag), Some(cell)),
+                    Payload::Read(tag) => (Some(tag), None),
+                    Payload::Loop => (None, None),
+                    Payload::Complaint(_) | Payload::WantFinding { .. } => return Answer::Nothing,
+                };
+                if !self.ration.takes(cell.is_some(), (now, io.now.steady), io.rng) {
+                    return Answer::Nothing;
                 }
-                Payload::Poll(poll) => {
-                    let found = parcel(&mut self.depot, &params, round, &poll, io);
-                    unread |= found.is_err();
-                    found.ok().flatten().unwrap_or(Answer::Nothing)
-                }
-                Payload::Complaint(_) | Payload::WantFinding { .. } => Answer::Nothing,
+                cells.extend(cell);
+                tag.map_or(Answer::Stored, |tag| self.shelf.tables.answer(tag))
             };
             match self.intake.take((to, &slice, opened), follower, &self.keys, io, answer) {
-                // "Nothing" would be a wrong answer. With none, the exit asks another replica.
-                Ok(taken) if unread => self.intake.forget(&taken.id),
                 Ok(taken) => {
                     let list = if taken.packets == 0 { &mut repeats } else { &mut owed };
                     list.push(Withheld { to, slice: taken.id, delivery: taken.message });
@@ -96,23 +90,4 @@ impl Replica {
         }
         self.commits.begin(id, bytes, owed, io);
     }
-}
-
-fn parcel(
-    depot: &mut Depot,
-    params: &Params,
-    round: Round,
-    poll: &Poll,
-    io: &mut Io,
-) -> Result<Option<Answer>, Unread> {
-    let found = poll.wants().find_map(|(which, tag, index)| {
-        Some((which, depot.tags().find(params, round, tag)?, index))
-    });
-    let Some((which, key, index)) = found else { return Ok(None) };
-    let Some(Record { body: Body::Parcel { parcel, .. }, .. }) = depot.read(io.disk, &key)? else {
-        return Ok(None);
-    };
-    // A phone that was part way through another parcel may ask past the end of this one.
-    let fragment = parcel.fragment(params, index).or_else(|| parcel.fragment(params, 0));
-    Ok(fragment.map(|fragment| Answer::Parcel { which, fragment }))
 }

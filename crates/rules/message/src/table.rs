@@ -15,7 +15,7 @@ pub(crate) const ROW_LEN: usize = 32;
 type Row = [u8; ROW_LEN];
 type Places = [u32; 3];
 
-#[derive(Clone)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Table {
     pub salt: Salt,
     /// [`Table::is_valid_len`] bytes.

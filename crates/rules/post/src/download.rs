@@ -1,19 +1,31 @@
-//! Fetching one pool, page by page, for a desk and a replica alike.
+//! Fetching a pool or a table, page by page, for a desk and a replica alike.
 
 use lanternwire_machine::{Io, NodeId, Steady};
+use lanternwire_message::MessageId;
 use lanternwire_protocol::{Digest, Params};
 
+use crate::edition::Blob;
 use crate::pool::{Pool, page_digest};
 use crate::talk::Talk;
 
 /// The pages that may be on their way.
-const WINDOW: u32 = 4;
+pub const WINDOW: u32 = 4;
 
 /// A replica that sends no page for this many rounds has stalled.
 const PATIENCE_ROUNDS: u64 = 2;
 
-pub struct Download {
-    pub pool: Pool,
+pub trait Paged {
+    fn name(&self) -> MessageId;
+
+    /// Zero past the last page.
+    fn page_len(&self, page: u32) -> usize;
+
+    /// Whether its name vouches for pages with these digests.
+    fn has_pages(&self, digests: &[Digest]) -> bool;
+}
+
+pub struct Download<T = Pool> {
+    pub wanted: T,
     pub source: NodeId,
     digests: Vec<Digest>,
     asked: u32,
@@ -26,15 +38,27 @@ pub enum Took {
     /// It is not the next one.
     Nothing,
     Page,
-    /// The pool is whole, and is the one that was named.
+    /// It is whole, and is the one that was named.
     Last,
-    /// The replica lacks the pool, or its pages are false.
+    /// The replica lacks it, or its pages are false.
     Failure,
 }
 
-impl Download {
-    pub fn new(pool: Pool, source: NodeId, now: Steady) -> Self {
-        Self { pool, source, digests: Vec::new(), asked: 0, heard: now }
+/// A download into memory.
+pub struct Fetching {
+    pub download: Download<Blob>,
+    bytes: Vec<u8>,
+}
+
+pub enum Fetched {
+    NotYet,
+    Whole(Vec<u8>),
+    Failure,
+}
+
+impl<T: Paged> Download<T> {
+    pub fn new(wanted: T, source: NodeId, now: Steady) -> Self {
+        Self { wanted, source, digests: Vec::new(), asked: 0, heard: now }
     }
 
     /// The pages that have come.
@@ -43,8 +67,8 @@ impl Download {
     }
 
     pub fn ask(&mut self, params: &Params, io: &mut Io) {
-        while self.asked < self.pool.pages().min(self.pages() + WINDOW) {
-            let want = Talk::WantPage { pool: self.pool.name, page: self.asked };
+        while self.asked < self.pages() + WINDOW && self.wanted.page_len(self.asked) > 0 {
+            let want = Talk::WantPage { name: self.wanted.name(), page: self.asked };
             io.send(self.source, want.encode(params, 0));
             self.asked += 1;
         }
@@ -52,7 +76,7 @@ impl Download {
 
     /// A long page is given time for a line a hundredth as fast as a relay's.
     pub fn has_stalled(&self, params: &Params, now: Steady) -> bool {
-        let transit = params.schedule().transit(100 * self.pool.page_len(self.pages()));
+        let transit = params.schedule().transit(100 * self.wanted.page_len(self.pages()));
         now - self.heard > params.rounds(PATIENCE_ROUNDS) + transit
     }
 
@@ -61,21 +85,43 @@ impl Download {
         (self.source, self.asked, self.heard) = (source, self.pages(), now);
     }
 
-    /// Takes a [`Talk::Page`] of its pool from its source.
-    pub fn take(&mut self, page: u32, cells: &[u8], now: Steady) -> Took {
+    /// Takes a [`Talk::Page`] of it from its source.
+    pub fn take(&mut self, page: u32, bytes: &[u8], now: Steady) -> Took {
         if page != self.pages() {
             return Took::Nothing;
-        } else if cells.len() != self.pool.page_len(page) {
+        } else if bytes.len() != self.wanted.page_len(page) {
             return Took::Failure;
         }
-        self.digests.push(page_digest(cells));
+        self.digests.push(page_digest(bytes));
         (self.heard, self.asked) = (now, self.asked.max(self.pages()));
-        match self.pages() < self.pool.pages() {
+        match self.wanted.page_len(self.pages()) > 0 {
             true => Took::Page,
-            false if Pool::of(self.pool.span, self.pool.cells, &self.digests) == self.pool => {
+            false if self.wanted.has_pages(&self.digests) => {
                 Took::Last
             }
             false => Took::Failure,
+        }
+    }
+}
+
+impl Fetching {
+    pub fn new(blob: Blob, source: NodeId, now: Steady) -> Self {
+        Self { download: Download::new(blob, source, now), bytes: Vec::with_capacity(blob.len as usize) }
+    }
+
+    /// Takes any [`Talk::Page`], with its sender.
+    pub fn take(&mut self, (from, name, page): (NodeId, MessageId, u32), bytes: &[u8], now: Steady) -> Fetched {
+        if (from, name) != (self.download.source, self.download.wanted.name) {
+            return Fetched::NotYet;
+        }
+        let took = self.download.take(page, bytes, now);
+        if let Took::Page | Took::Last = took {
+            self.bytes.extend_from_slice(bytes);
+        }
+        match took {
+            Took::Nothing | Took::Page => Fetched::NotYet,
+            Took::Last => Fetched::Whole(std::mem::take(&mut self.bytes)),
+            Took::Failure => Fetched::Failure,
         }
     }
 }

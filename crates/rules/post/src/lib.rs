@@ -3,6 +3,7 @@
 
 pub mod dated;
 pub mod download;
+pub mod edition;
 pub mod note;
 pub mod papers;
 pub mod pool;

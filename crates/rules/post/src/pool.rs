@@ -5,14 +5,14 @@
 //! same pools without a word, and whoever fetches one can check it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Cell, Era, MessageId};
+use lanternwire_message::{Cell, Era, MessageId, period_rounds};
 use lanternwire_protocol::{Digest, Params, Round, codec};
+
+use crate::download::Paged;
 
 /// A pool is stored and fetched in pages of this many cells.
 pub const PAGE_CELLS: usize = 512;
 pub const PAGE_LEN: usize = PAGE_CELLS * Cell::LEN;
-
-const PERIOD_SLOTS: u64 = 4;
 
 /// The most periods in an hour, however long an epoch is. Each is a pool to list until it is merged.
 const HOUR_PERIODS: u64 = 32;
@@ -43,11 +43,11 @@ pub struct Listed {
 /// Each span ends where the next larger one does, so no pool has cells of two eras.
 impl Span {
     pub fn period(params: &Params, round: Round) -> Self {
-        Self::hour(params, round).narrowed(Self::period_rounds(params), round)
+        Self::hour(params, round).narrowed(period_rounds(params), round)
     }
 
     pub fn hour(params: &Params, round: Round) -> Self {
-        let len = params.epoch_rounds.min(HOUR_PERIODS * Self::period_rounds(params));
+        let len = params.epoch_rounds.min(HOUR_PERIODS * period_rounds(params));
         Self::day(params, round).narrowed(len, round)
     }
 
@@ -58,11 +58,6 @@ impl Span {
     fn era(params: &Params, round: Round) -> Self {
         let era = Era::of(params, round);
         Self { from: era.start(params), to: era.plus(1).start(params) }
-    }
-
-    /// The length of a whole period.
-    pub fn period_rounds(params: &Params) -> u64 {
-        PERIOD_SLOTS * params.slot_rounds
     }
 
     fn narrowed(self, len: u64, round: Round) -> Self {
@@ -94,12 +89,6 @@ impl Pool {
         self.cells.div_ceil(PAGE_CELLS as u32)
     }
 
-    /// Zero past the last page.
-    pub fn page_len(&self, page: u32) -> usize {
-        let rest = (self.cells as usize).saturating_sub(page as usize * PAGE_CELLS);
-        rest.min(PAGE_CELLS) * Cell::LEN
-    }
-
     pub fn bytes(&self) -> u64 {
         u64::from(self.cells) * Cell::LEN as u64
     }
@@ -109,8 +98,23 @@ impl Pool {
         let Span { from, to } = self.span;
         self.cells > 0
             && from < to
-            && from <= now + Span::period_rounds(params)
+            && from <= now + period_rounds(params)
             && Span::era(params, from).contains(self.span)
+    }
+}
+
+impl Paged for Pool {
+    fn name(&self) -> MessageId {
+        self.name
+    }
+
+    fn page_len(&self, page: u32) -> usize {
+        let rest = (self.cells as usize).saturating_sub(page as usize * PAGE_CELLS);
+        rest.min(PAGE_CELLS) * Cell::LEN
+    }
+
+    fn has_pages(&self, digests: &[Digest]) -> bool {
+        Self::of(self.span, self.cells, digests) == *self
     }
 }
 

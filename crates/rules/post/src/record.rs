@@ -1,7 +1,7 @@
-//! What a mailbox holds besides cells: a set of records that only grows and expires.
+//! What earlier releases left at a mailbox. Replicas keep and copy it until it expires.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Era, Fragment, MAX_WHOLE, MessageId, Parcel, period};
+use lanternwire_message::{Era, Fragment, MAX_WHOLE, MessageId};
 use lanternwire_protocol::{Params, Round};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,11 +12,11 @@ pub struct Record {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Body {
-    /// From a phone of an earlier release.
+    /// Part of a tip.
     Fragment(Fragment),
-    /// From the desk, for a phone.
-    Parcel { niche: MessageId, parcel: Box<Parcel> },
-    /// From a desk of an earlier release. It stands for a tip that was shown or erased.
+    /// A letter. Nothing reads it, since the desk posts its own copy again.
+    Parcel { niche: MessageId, name: MessageId, ratchet: Box<[u8; 72]>, sealed: Vec<u8> },
+    /// It stands for a tip that was shown or erased.
     Mark(MessageId),
 }
 
@@ -46,8 +46,8 @@ impl Record {
                 tip: TipKey { name: *name, count: piece.count },
                 index: piece.index,
             },
-            Body::Parcel { niche, parcel } => {
-                let [.., a, b, c, d] = parcel.name.0;
+            Body::Parcel { niche, name, .. } => {
+                let [.., a, b, c, d] = name.0;
                 Key::Parcel { niche: *niche, version: u32::from_le_bytes([a, b, c, d]) }
             }
             Body::Mark(name) => Key::Mark(*name),
@@ -62,10 +62,7 @@ impl Record {
                     piece.index < piece.count
                         && usize::from(piece.count) * piece.bytes.len() <= MAX_WHOLE
                 }
-                Body::Parcel { parcel, .. } => {
-                    parcel.sealed.len() <= MAX_WHOLE
-                        && parcel.ratchet.period() >= period(self.era.start(params))
-                }
+                Body::Parcel { sealed, .. } => sealed.len() <= MAX_WHOLE,
                 Body::Mark(_) => true,
             }
     }

@@ -1,7 +1,7 @@
 //! What replicas say to each other and to their desk, inside `Message::Private`.
 //!
-//! The copy of a slice's cells is as long as if every packet held one. Whatever could grow with a
-//! reply is padded to a multiple of [`room`], and is sent on a fixed schedule even when empty.
+//! The copy of a slice's cells is as long as if every packet held one. Listings and records are
+//! padded to a multiple of [`room`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Digest, Params, Round, Signed, codec};
 
 use crate::dated::DatedKey;
+use crate::edition::Edition;
 use crate::note::{Note, NoteName};
 use crate::papers::Papers;
 use crate::pool::Listed;
@@ -27,11 +28,6 @@ pub const PAGE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Talk {
-    /// "Sync these", answered by `Synced`.
-    Put {
-        id: u64,
-        records: Vec<Record>,
-    },
     Synced(u64),
     /// "What have you stored since this?" A replica gives its keys' digest, and gets `Keys` before
     /// the listing if they differ. A desk gives that of the papers which this replica last listed.
@@ -69,19 +65,23 @@ pub enum Talk {
         cells: Vec<Cell>,
     },
     WantPage {
-        pool: MessageId,
+        name: MessageId,
         page: u32,
     },
-    /// With no cells if the replica lacks the page.
+    /// Of a pool or a table. It is empty if the sender lacks the page.
     Page {
-        pool: MessageId,
+        name: MessageId,
         page: u32,
-        cells: Bytes,
+        bytes: Bytes,
     },
     WantNote(NoteName),
     /// A desk's is answered by `Noted`, once it is synced.
     Note(Box<Signed<Note>>),
     Noted(NoteName),
+    /// A desk to a replica: "Fetch this from me."
+    Table(Box<Signed<Edition>>),
+    /// A replica to its desk: "I have synced another table, so list again."
+    Tabled,
     /// A replica to the witnesses, each round.
     Writes(Writes),
     /// A witness to a replica: "Before this run you had synced more than you found."
@@ -90,11 +90,12 @@ pub enum Talk {
     },
 }
 
-/// The pools and the notes that a replica holds.
+/// The pools, notes and tables that a replica holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Index {
     pub pools: Vec<Listed>,
     pub notes: Vec<NoteName>,
+    pub tables: Vec<Signed<Edition>>,
 }
 
 /// A place in one replica's order of storing. The run changes at each start and each loss, and a
@@ -131,7 +132,7 @@ pub struct Listing {
     pub papers: Option<Papers>,
 }
 
-/// The unit of padding: a few short replies with their framing.
+/// The unit of padding.
 pub fn room(params: &Params) -> usize {
     8 * (params.room_out() + 32)
 }
@@ -156,8 +157,7 @@ impl Talk {
             Self::Cells { cells, .. } => {
                 bytes.len() + units.saturating_sub(cells.len()) * Cell::LEN
             }
-            Self::Put { .. }
-            | Self::Listing(_)
+            Self::Listing(_)
             | Self::Fetch { .. }
             | Self::Fetched { .. }
             | Self::Keys { .. } => bytes.len().div_ceil(room(params)).max(units) * room(params),

@@ -137,7 +137,7 @@ impl Conductor {
         let longest = plan.scenario.traffic.tip_bytes[1] as usize;
         let patience = PATIENCE_ROUNDS
             + SealedTip::pieces_for(longest) as u64
-            + Span::period_rounds(&plan.params);
+            + lanternwire_message::period_rounds(&plan.params);
         left + unshown == 0
             || rounds_since(self.progress.1) > patience
             || rounds_since(self.phase_began_ms) > LONGEST_SETTLING_ROUNDS

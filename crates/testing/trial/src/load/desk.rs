@@ -108,7 +108,7 @@ impl Machine for Journalist {
                             let stored = Message { confirmed: true, ..Message::default() };
                             record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
                         }
-                        Event::KeysChanged | Event::LettersLost => {}
+                        Event::KeysChanged => {}
                     }
                 }
             });

@@ -1,0 +1,224 @@
+//! Building and offering the desk's tables, and reading the letters in those that it finds.
+//!
+//! A table replaces the last, so none is built until the letters of every table that two replicas
+//! list have been read. The next waits for two replicas to hold it, however slow the line is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_crypto::{Rng, Secret};
+use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
+use lanternwire_message::{MessageId, Table, period_rounds};
+use lanternwire_post::download::{Fetched, Fetching};
+use lanternwire_post::edition::{Blob, Edition, Whole};
+use lanternwire_post::talk::{Talk, copies};
+use lanternwire_protocol::{Params, Round, Signed};
+use rand::SeedableRng;
+
+use crate::feed::Feed;
+use crate::letters::Letters;
+use crate::{Config, sealed};
+
+const PURPOSE: &str = "letters";
+
+/// A table has at least this much for each second of a period, up to [`USUAL_LEN`].
+const BYTES_A_SECOND: usize = 64 << 10;
+const USUAL_LEN: usize = 16 << 20;
+
+/// The sealed letters are padded to a table's length over this, which holds nearly any that fit it.
+const ROWS_TO_LETTERS: usize = 16;
+
+pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
+
+#[derive(Default)]
+pub(crate) struct Editions {
+    /// The letters that it has written, merged, or found that it can't open.
+    read: BTreeSet<Blob>,
+    reading: Option<(Edition, Fetching)>,
+    /// When each replica last failed to hand any over.
+    failed: BTreeMap<NodeId, Steady>,
+    /// The desks whose letters it has merged.
+    includes: BTreeSet<u32>,
+    /// The highest that it has seen.
+    serial: u64,
+    building: Option<(u64, Task<Whole>)>,
+    /// An edition that has the letters of that version.
+    latest: Option<(u64, Edition)>,
+    out: Option<Out>,
+    /// Rises while a table is on its way, in either direction.
+    pub(crate) pages: u64,
+}
+
+struct Out {
+    whole: Whole,
+    offered: Option<Steady>,
+    /// When it was built, or a replica last asked for a page.
+    moved: Steady,
+}
+
+impl Editions {
+    pub(crate) fn has_read(&self, feeds: &[Feed]) -> bool {
+        let is_read = |feed: &&Feed| {
+            feed.listed && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
+        };
+        feeds.iter().filter(is_read).count() >= copies(feeds.len())
+    }
+
+    pub(crate) fn has_found_any(&self) -> bool {
+        !self.includes.is_empty()
+    }
+
+    /// Asks for the letters that it hasn't read, the newest first.
+    pub(crate) fn fetch(&mut self, feeds: &[Feed], config: &Config, io: &mut Io) {
+        let (now, params) = (io.now.steady, &config.network.genesis().params);
+        if self.reading.as_ref().is_some_and(|(_, it)| it.download.has_stalled(params, now)) {
+            self.fail(now);
+        }
+        let listed = feeds.iter().flat_map(|it| it.index.tables.iter().map(|one| (it.replica, one)));
+        let is_rested = |from| self.failed.get(&from).is_none_or(|at| now - *at > params.round());
+        let unread = listed.filter(|it| !self.read.contains(&it.1.body.letters) && is_rested(it.0));
+        let next = unread.max_by_key(|(from, Signed { body, .. })| {
+            (std::cmp::Reverse(self.failed.get(from)), body.desk, body.serial)
+        });
+        if let Some((from, signed)) = next.filter(|_| self.reading.is_none()) {
+            let edition = &signed.body;
+            if Edition::is_from(signed, config.signer()) {
+                self.serial = self.serial.max(edition.serial);
+                self.reading = Some((edition.clone(), Fetching::new(edition.letters, from, now)));
+            } else {
+                self.failed.insert(from, now);
+            }
+        }
+        self.reading.iter_mut().for_each(|(_, it)| it.download.ask(params, io));
+    }
+
+    fn fail(&mut self, now: Steady) {
+        self.failed.extend(self.reading.take().map(|(_, it)| (it.download.source, now)));
+    }
+
+    /// Returns whether the page was an edition's last, and its letters are now among these.
+    pub(crate) fn take_page(
+        &mut self,
+        (page, bytes): ((NodeId, MessageId, u32), &[u8]),
+        config: &Config,
+        letters: &mut Letters,
+        now: Steady,
+    ) -> bool {
+        let Some((edition, fetching)) = &mut self.reading else { return false };
+        self.pages += u64::from(page.1 == edition.letters.name);
+        let sealed = match fetching.take(page, bytes, now) {
+            Fetched::NotYet => return false,
+            Fetched::Failure => {
+                self.fail(now);
+                return false;
+            }
+            Fetched::Whole(sealed) => sealed,
+        };
+        let edition = edition.clone();
+        self.reading = None;
+        self.read.insert(edition.letters);
+        let mut keys = config.keys.reading_secrets();
+        let Some(found) = keys.find_map(|key| sealed::open(key, PURPOSE, &sealed)) else {
+            return false;
+        };
+        let is_first = letters.is_empty() && self.latest.is_none();
+        letters.merge(found);
+        self.includes.extend(edition.includes.iter().chain([&edition.desk]));
+        if is_first {
+            self.latest = Some((letters.version, edition));
+        }
+        true
+    }
+
+    /// The version of the letters that two replicas hold, and its edition.
+    pub(crate) fn stored(&self, feeds: &[Feed]) -> Option<&(u64, Edition)> {
+        self.latest.as_ref().filter(|(_, own)| is_listed(feeds, |listed| listed == own))
+    }
+
+    pub(crate) fn last_built(&self) -> Option<Round> {
+        self.latest.as_ref().map(|(_, edition)| edition.salt.round)
+    }
+
+    /// How long the table that is out has waited for two replicas, with none fetching it.
+    pub(crate) fn unsynced_for(&self, feeds: &[Feed], now: Steady) -> Option<Duration> {
+        let Out { whole, moved, .. } = self.out.as_ref()?;
+        (!is_listed(feeds, |listed| listed.covers(&whole.signed.body))).then(|| now - *moved)
+    }
+
+    pub(crate) fn is_building(&self) -> bool {
+        self.building.is_some()
+    }
+
+    /// Gives up a table that may hold an erased reply.
+    pub(crate) fn withdraw(&mut self) {
+        (self.building, self.out) = (None, None);
+    }
+
+    /// `key` is that of the card, which every backup can get, and `desk` counts its take-overs.
+    pub(crate) fn build(
+        &mut self,
+        letters: Letters,
+        (config, desk, key): (&Config, u32, Secret),
+        round: Round,
+        io: &mut Io,
+    ) {
+        // By the round, so that it outranks any that comes back on an old disk.
+        self.serial = self.serial.saturating_add(1).max(round.0 << 16);
+        let (params, root, serial) = (config.network.genesis().params, config.keys.root(), self.serial);
+        let (network, mailbox, mut rng) = (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
+        let includes = self.includes.range(..desk).rev().take(Edition::MOST).copied().collect();
+        let (version, least) = (letters.version, least_len(&params));
+        let task = io.spawn(Worker::Pool, least, move |_| {
+            let table = Table::build(&params, round, &letters.slips(CAPACITY), least, &mut rng);
+            let padded = table.rows.len() / ROWS_TO_LETTERS;
+            let sealed = sealed::seal(&key, PURPOSE, &letters, padded, &mut rng);
+            let (salt, rows, letters) = (table.salt, Blob::of(&table.rows), Blob::of(&sealed));
+            let edition = Edition { network, mailbox, desk, serial, includes, salt, rows, letters };
+            Whole { signed: Signed::new(edition, &root), table, letters: sealed }
+        });
+        self.building = Some((version, task));
+    }
+
+    /// Offers the newest table, once a round, to each replica that lacks it.
+    pub(crate) fn offer(&mut self, feeds: &[Feed], params: &Params, io: &mut Io) {
+        let now = io.now.steady;
+        if let Some((version, task)) = &mut self.building
+            && let Some(whole) = task.take()
+        {
+            let listed = feeds.iter().flat_map(|feed| &feed.index.tables).map(|it| &it.body);
+            let known = listed.chain(self.latest.iter().map(|(_, edition)| edition));
+            self.read = &self.read & &known.map(|edition| edition.letters).collect();
+            self.read.insert(whole.signed.body.letters);
+            self.latest = Some((*version, whole.signed.body.clone()));
+            (self.building, self.out) = (None, Some(Out { whole, offered: None, moved: now }));
+        }
+        if let Some(Out { whole, offered, .. }) = &mut self.out
+            && offered.is_none_or(|at| now - at >= params.round())
+        {
+            *offered = Some(now);
+            let has = |feed: &&Feed| feed.index.tables.iter().any(|it| it.body.covers(&whole.signed.body));
+            for feed in feeds.iter().filter(|feed| !has(feed)) {
+                io.send(feed.replica, Talk::Table(Box::new(whole.signed.clone())).encode(params, 0));
+            }
+        }
+    }
+
+    /// Sends the pages that replicas have asked for.
+    pub(crate) fn hand_over(&mut self, feeds: &mut [Feed], params: &Params, io: &mut Io) {
+        for feed in feeds {
+            for (name, page) in feed.wants.drain(..) {
+                let bytes = self.out.as_ref().and_then(|out| out.whole.page(name, page));
+                if let Some(out) = self.out.as_mut().filter(|_| bytes.is_some()) {
+                    (out.moved, self.pages) = (io.now.steady, self.pages + 1);
+                }
+                let page = Talk::Page { name, page, bytes: bytes.unwrap_or_default() };
+                io.send(feed.replica, page.encode(params, 0));
+            }
+        }
+    }
+}
+
+/// Whether enough replicas list an edition that passes the test.
+fn is_listed(feeds: &[Feed], test: impl Fn(&Edition) -> bool) -> bool {
+    let lists = |feed: &&Feed| feed.index.tables.iter().any(|signed| test(&signed.body));
+    feeds.iter().filter(lists).count() >= copies(feeds.len())
+}

@@ -1,0 +1,220 @@
+//! From the owner's replies and receipts to a table on two replicas.
+//!
+//! A table goes in every period, whatever has changed, so the desk's link doesn't show when it
+//! answers. One goes sooner only for an owner that has asked, and is waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_crypto::Secret;
+use lanternwire_machine::{Io, Steady};
+use lanternwire_message::{
+    BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds, take_overs,
+};
+use lanternwire_protocol::Round;
+
+use crate::editions::{CAPACITY, Editions};
+use crate::feed::UP_ROUNDS;
+use crate::keys::Mark;
+use crate::letters::{Item, Letters};
+use crate::register::Name;
+use crate::{Event, Inbox};
+
+#[derive(Default)]
+pub(crate) struct Posting {
+    pub(crate) letters: Letters,
+    pub(crate) editions: Editions,
+    /// What waits until the mailbox's letters have been read, each with its era unless it is new.
+    pending: Vec<(ThreadKey, Option<Era>, Item)>,
+    /// The replies for which the last table had no room.
+    left: Vec<(ThreadKey, Item)>,
+    /// The replies whose [`Event::ReplyStored`] is owed, each with a version of the letters that has it.
+    unconfirmed: BTreeMap<MessageId, u64>,
+    /// The series that its owner knows of, until the notes have been read.
+    pub(crate) series: Vec<(ThreadId, u16)>,
+    /// The era in which expiry last ran.
+    expired: Option<Era>,
+    /// The last [`Inbox::ask`] that has been seen to.
+    answered: Option<Steady>,
+}
+
+/// What an owner has stored of an earlier posting.
+pub enum Posted {
+    Receipt(MessageId),
+    Waiting(Reply),
+    Seen(Reply),
+}
+
+impl Inbox {
+    /// Queues a reply, in memory. Until [`Event::ReplyStored`], an owner that restarts queues it
+    /// again under the same id, and the source still sees it once.
+    pub fn reply(&mut self, thread: &ThreadKey, reply: Reply) -> Result<(), BadText> {
+        check_text(&reply.text)?;
+        self.posting.pending.push((thread.clone(), None, Item::Reply { reply, is_seen: false }));
+        Ok(())
+    }
+
+    /// Tells the source that a journalist has opened a tip.
+    pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
+        self.posting.pending.push((thread.clone(), None, Item::Receipt(tip)));
+    }
+
+    /// After opening, an owner hands over what it posted in `era` or later, oldest first. Whatever
+    /// the mailbox has lost, or holds as an earlier release wrote it, goes into the next table.
+    pub fn recall(&mut self, thread: &ThreadKey, era: Era, posted: Posted) {
+        let item = match posted {
+            Posted::Receipt(tip) => Item::Receipt(tip),
+            Posted::Waiting(reply) => Item::Reply { reply, is_seen: false },
+            Posted::Seen(reply) => Item::Reply { reply, is_seen: true },
+        };
+        self.posting.pending.push((thread.clone(), Some(era), item));
+    }
+
+    /// Takes all of an erased thread's letters out of later tables, whichever copy of the desk wrote them.
+    pub fn withdraw(&mut self, thread: ThreadId) {
+        self.erased.extend(self.posting.letters.ids_in(thread));
+    }
+
+    /// The replies that wait at the mailbox or are on their way there, once that is known.
+    pub fn live_replies(&self) -> Option<BTreeSet<MessageId>> {
+        self.knows_its_letters().then(|| self.posting.letters.replies())
+    }
+
+    pub fn knows_its_letters(&self) -> bool {
+        self.posting.expired.is_some()
+    }
+
+    /// Whether it has replies or receipts to post, or to withdraw, and may do so.
+    pub fn has_unposted(&self) -> bool {
+        let Posting { letters, editions, pending, left, .. } = &self.posting;
+        let stored = editions.stored(&self.feeds).map_or(0, |(version, _)| *version);
+        self.author().is_some()
+            && (stored != letters.version || !pending.is_empty() || !left.is_empty())
+    }
+
+    /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.
+    pub(crate) fn owes_a_table(&self) -> bool {
+        let Posting { letters, editions, .. } = &self.posting;
+        let day = |round| Date::day(&self.params, round);
+        let is_old = editions.stored(&self.feeds).map(|it| day(it.1.salt.round)) < self.status.round.map(day);
+        !self.knows_its_letters()
+            || self.has_unposted()
+            || is_old && !letters.is_empty() && self.author().is_some()
+    }
+
+    /// Its number among the newsroom's desks and its card's key, unless the tables are another's to write.
+    fn author(&self) -> Option<(u32, Secret)> {
+        let (card, keys) = (&self.publisher.papers.card.as_ref()?.body, &self.config.keys);
+        let key = keys.secret_of(&card.reading_key).filter(|_| !keys.is_on_trial())?;
+        Some((take_overs(card.serial), key.clone()))
+    }
+
+    /// Call it when the mailbox's letters have been merged with its own.
+    pub(crate) fn take_merged(&mut self) {
+        let series = self.posting.letters.series();
+        let known = series.flat_map(|(id, all)| all.iter().rev().map(move |one| (id, *one)));
+        self.posting.series.extend(known);
+        self.posting.expired = self.posting.expired.map(|_| Era(0));
+        self.drop_erased();
+    }
+
+    pub(crate) fn drop_erased(&mut self) {
+        let Self { posting, register, config, .. } = self;
+        let is_erased = |id| register.has(Name::Mark(config.keys.mark(Mark::Deleted, id)));
+        posting.letters.remove(is_erased);
+        posting.left.retain(|(_, item)| !is_erased(item.id()));
+        if posting.unconfirmed.extract_if(.., |id, _| is_erased(*id)).count() > 0 {
+            posting.editions.withdraw();
+        }
+    }
+
+    pub(crate) fn post(&mut self, round: Round, io: &mut Io) {
+        self.posting.editions.fetch(&self.feeds, &self.config, io);
+        self.posting.editions.offer(&self.feeds, &self.params, io);
+        self.posting.editions.hand_over(&mut self.feeds, &self.params, io);
+        if !self.posting.editions.has_read(&self.feeds) {
+            return;
+        }
+        for (thread, series) in std::mem::take(&mut self.posting.series) {
+            self.recall_series(thread, series);
+        }
+        let era = Era::of(&self.params, self.confirmed.round());
+        for (thread, posted, item) in std::mem::take(&mut self.posting.pending) {
+            match posted {
+                None => self.file_new(&thread, item, round),
+                Some(posted) => self.file_again(&thread, item, posted, era),
+            }
+        }
+        let Posting { letters, editions, unconfirmed, expired, .. } = &mut self.posting;
+        if expired.replace(era) != Some(era) {
+            letters.expire(era);
+        }
+        if let Some((stored, _)) = editions.stored(&self.feeds) {
+            let stored = unconfirmed.extract_if(.., |_, version| *version <= *stored);
+            self.events.extend(stored.map(|(id, _)| Event::ReplyStored(id)));
+        }
+        self.build_if_due(round, io);
+    }
+
+    fn file_new(&mut self, thread: &ThreadKey, mut item: Item, round: Round) {
+        let id = item.is_reply().then(|| item.id());
+        if let Item::Reply { reply, .. } = &mut item {
+            reply.posted = round;
+        }
+        if self.file(thread, self.era(), item) {
+            self.posting.unconfirmed.extend(id.map(|id| (id, self.posting.letters.version)));
+        }
+    }
+
+    /// An owner knows when a tip came, and not when it was opened. So with no table to go by, every
+    /// receipt goes again. With one, a seen reply that it lacks may have been shed.
+    fn file_again(&mut self, thread: &ThreadKey, item: Item, posted: Era, now: Era) {
+        let has_table = self.posting.editions.has_found_any();
+        let era = match item {
+            Item::Receipt(_) if !has_table => now,
+            _ => self.register.era_of(Name::Posted(item.id())).map_or(posted, |it| it.max(posted)),
+        };
+        if !era.has_expired(now) && !(has_table && item.is_seen()) {
+            self.file(thread, era, item);
+        }
+    }
+
+    /// Returns false if it has been erased, here or at another copy of the desk.
+    fn file(&mut self, thread: &ThreadKey, era: Era, item: Item) -> bool {
+        let (id, is_reply) = (item.id(), item.is_reply());
+        if self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id))) {
+            return false;
+        }
+        let era = self.posting.letters.add(thread, era, item);
+        self.posting.letters.set_series(thread.id(), self.served(thread.id()));
+        if is_reply {
+            self.register.add(Name::Posted(id), era);
+        }
+        true
+    }
+
+    fn build_if_due(&mut self, round: Round, io: &mut Io) {
+        let (params, now) = (self.params, io.now.steady);
+        let Some((desk, key)) = self.author() else { return };
+        let Posting { editions, answered, .. } = &self.posting;
+        let patience = params.rounds(period_rounds(&params));
+        if editions.is_building() || editions.unsynced_for(&self.feeds, now).is_some_and(|it| it < patience) {
+            return;
+        }
+        let period = |round| Date::period(&params, round);
+        let is_due = editions.last_built().map(period) != Some(period(round))
+            && editions.last_built() != Some(round + 1)
+            || *answered != Some(self.asked) && self.owes_a_table();
+        if now - self.asked >= params.rounds(UP_ROUNDS) || !self.posting.left.is_empty() {
+            self.posting.answered = Some(self.asked);
+        }
+        if is_due {
+            for (thread, item) in std::mem::take(&mut self.posting.left) {
+                self.file_new(&thread, item, round);
+            }
+            let Posting { letters, editions, unconfirmed, left, .. } = &mut self.posting;
+            *left = letters.shed(CAPACITY, |id| unconfirmed.contains_key(&id));
+            left.iter().for_each(|(_, item)| _ = unconfirmed.remove(&item.id()));
+            editions.build(letters.clone(), (&self.config, desk, key), round, io);
+        }
+    }
+}

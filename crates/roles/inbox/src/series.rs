@@ -1,0 +1,65 @@
+//! Which of a thread's phones get its letters. Each has tags of its own, and so takes its own room.
+//!
+//! A phone that was restored from a phrase is known by a mark: 12 keyed bytes for the thread, then
+//! its place among the thread's phones, and its series. So notes carry it to a restored desk.
+
+use lanternwire_message::{MessageId, ThreadId};
+
+use crate::Inbox;
+use crate::keys::Mark;
+
+const MOST_SERVED: usize = 4;
+
+impl Inbox {
+    /// After opening, an owner names the series of each thread's tips, oldest first.
+    pub fn serve(&mut self, thread: ThreadId, series: u16) {
+        self.posting.series.push((thread, series));
+    }
+
+    /// The latest first. A thread's first phone, whose series is 0, needs no mark.
+    pub(crate) fn served(&self, thread: ThreadId) -> Vec<u16> {
+        let mut served = Vec::new();
+        for series in self.phones(thread).map(|(_, series)| series).chain([0]) {
+            if served.len() < MOST_SERVED && !served.contains(&series) {
+                served.push(series);
+            }
+        }
+        served
+    }
+
+    /// For a phone that has just been heard from.
+    pub(crate) fn note_series(&mut self, thread: ThreadId, series: u16) {
+        let place = match self.served(thread).contains(&series) {
+            true => self.phones(thread).find(|it| it.1 == series).map(|(place, _)| place),
+            false => Some(self.phones(thread).next().map_or(0, |it| it.0.saturating_add(1))),
+        };
+        if let Some(place) = place {
+            self.register.add_mark(self.phone_mark(thread, place, series), self.era().plus(1));
+            self.notes.owe();
+        }
+        self.posting.letters.set_series(thread, self.served(thread));
+    }
+
+    /// For one that was heard from at some time, and may since have been succeeded.
+    pub(crate) fn recall_series(&mut self, thread: ThreadId, series: u16) {
+        let served = self.served(thread);
+        match served.len() < MOST_SERVED || served.contains(&series) {
+            true => self.note_series(thread, series),
+            false => self.posting.letters.set_series(thread, served),
+        }
+    }
+
+    /// Each marked phone's place and series, the latest first.
+    fn phones(&self, thread: ThreadId) -> impl Iterator<Item = (u16, u16)> {
+        let [first, last] = [0, u16::MAX].map(|end| self.phone_mark(thread, end, end));
+        self.register.marks_in(first..=last).rev().map(|(MessageId([.., a, b, c, d]), _)| {
+            (u16::from_be_bytes([a, b]), u16::from_be_bytes([c, d]))
+        })
+    }
+
+    fn phone_mark(&self, thread: ThreadId, place: u16, series: u16) -> MessageId {
+        let mut mark = self.config.keys.mark(Mark::Phone, MessageId(thread.0));
+        mark.0[12..].copy_from_slice([place, series].map(u16::to_be_bytes).as_flattened());
+        mark
+    }
+}
