@@ -25,7 +25,6 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 assert!(whole.is_none_or(|all| all.len() <= MAX_WHOLE));
                 docket.answer(Payload::Complaint(fragment), |_, _| Some(Finding::NoFault));
             }
-            Payload::Poll(poll) => assert_eq!(poll.wants().count(), poll.tags.len()),
             other => drop(docket.answer(other, |_, _| Some(Finding::NoFault))),
         }
     }

@@ -51,10 +51,8 @@ impl Desk {
         for thread in threads {
             let mut waiting = self.replies(thread, |one| one.state == State::Stored).into_iter();
             for one in &thread.messages {
-                if let Author::Source(number) = one.from
-                    && Tip::series(number) != 0
-                {
-                    self.inbox.serve(thread.key.id(), Tip::series(number));
+                if let Author::Source(number) = one.from                {
+                    self.inbox.serve(&thread.key, Tip::series(number));
                 }
                 let posted = match one.state {
                     State::Read => Posted::Receipt(one.id),

@@ -56,9 +56,10 @@ struct Out {
 }
 
 impl Editions {
+    /// Before the first table, the letters are among an earlier release's records.
     pub(crate) fn has_read(&self, feeds: &[Feed]) -> bool {
         let is_read = |feed: &&Feed| {
-            feed.listed && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
+            feed.listed && (feed.wanted.is_empty() || !feed.index.tables.is_empty()) && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
         };
         feeds.iter().filter(is_read).count() >= copies(feeds.len())
     }
@@ -215,6 +216,11 @@ impl Editions {
             }
         }
     }
+}
+
+fn least_len(params: &Params) -> usize {
+    let period = params.rounds(period_rounds(params));
+    (period.as_secs() as usize).saturating_mul(BYTES_A_SECOND).min(USUAL_LEN)
 }
 
 /// Whether enough replicas list an edition that passes the test.

@@ -15,6 +15,7 @@ mod intake;
 mod keys;
 mod letters;
 mod notes;
+mod parcels;
 mod posting;
 mod progress;
 mod publisher;

@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Rng, Steady};
-use lanternwire_message::{Era, MessageId};
+use lanternwire_message::{Era, MessageId, period_rounds};
 use lanternwire_post::note::{Heading, Note, NoteName};
-use lanternwire_post::pool::Span;
 use lanternwire_post::talk::{Index, Talk, copies};
 use lanternwire_protocol::{Params, Signed};
 use rand::Rng as _;
@@ -130,7 +129,7 @@ impl Notes {
         io: &mut Io,
     ) {
         let (now, params) = (io.now.steady, self.params);
-        let period = params.rounds(lanternwire_message::period_rounds(&params));
+        let period = params.rounds(period_rounds(&params));
         let replicas = config.newsroom.replicas.iter().map(|replica| replica.id);
         if let Some(out) = &mut self.out {
             // The wait doubles, so that a slow line isn't buried in copies.

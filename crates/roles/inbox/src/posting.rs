@@ -16,6 +16,7 @@ use crate::editions::{CAPACITY, Editions};
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
 use crate::letters::{Item, Letters};
+use crate::parcels::Parcels;
 use crate::register::Name;
 use crate::{Event, Inbox};
 
@@ -23,6 +24,7 @@ use crate::{Event, Inbox};
 pub(crate) struct Posting {
     pub(crate) letters: Letters,
     pub(crate) editions: Editions,
+    pub(crate) parcels: Parcels,
     /// What waits until the mailbox's letters have been read, each with its era unless it is new.
     pending: Vec<(ThreadKey, Option<Era>, Item)>,
     /// The replies for which the last table had no room.
@@ -138,6 +140,12 @@ impl Inbox {
             self.recall_series(thread, series);
         }
         let era = Era::of(&self.params, self.confirmed.round());
+        let parcels = std::mem::take(&mut self.posting.parcels);
+        if !self.posting.editions.has_found_any() {
+            for (thread, posted, item) in parcels.open(&self.params, era) {
+                self.file(&thread, posted, item);
+            }
+        }
         for (thread, posted, item) in std::mem::take(&mut self.posting.pending) {
             match posted {
                 None => self.file_new(&thread, item, round),

@@ -186,7 +186,7 @@ impl Reader {
             .into_iter()
             .filter(|pool| !is_lone(pool) || download.is_some_and(|it| it.wanted == **pool));
         let fetched =
-            download.map_or(0, |it| it.pool.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
+            download.map_or(0, |it| it.wanted.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
         self.bytes_waiting = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
         self.unread = Some(unread);
     }

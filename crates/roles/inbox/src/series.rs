@@ -3,7 +3,7 @@
 //! A phone that was restored from a phrase is known by a mark: 12 keyed bytes for the thread, then
 //! its place among the thread's phones, and its series. So notes carry it to a restored desk.
 
-use lanternwire_message::{MessageId, ThreadId};
+use lanternwire_message::{MessageId, ThreadId, ThreadKey};
 
 use crate::Inbox;
 use crate::keys::Mark;
@@ -12,8 +12,9 @@ const MOST_SERVED: usize = 4;
 
 impl Inbox {
     /// After opening, an owner names the series of each thread's tips, oldest first.
-    pub fn serve(&mut self, thread: ThreadId, series: u16) {
-        self.posting.series.push((thread, series));
+    pub fn serve(&mut self, thread: &ThreadKey, series: u16) {
+        self.posting.parcels.threads.insert(thread.id(), thread.clone());
+        self.posting.series.extend((series != 0).then(|| (thread.id(), series)));
     }
 
     /// The latest first. A thread's first phone, whose series is 0, needs no mark.

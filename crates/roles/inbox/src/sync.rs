@@ -10,7 +10,7 @@ use lanternwire_protocol::Round;
 use crate::feed::{Feed, UP_ROUNDS};
 use crate::keys::Mark;
 use crate::posting::Posting;
-use crate::register::{Name, Register};
+use crate::register::Register;
 use crate::tips::MAX_UNSHOWN;
 use crate::{Event, Inbox};
 
@@ -54,6 +54,7 @@ impl Inbox {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
                     self.feeds[feed].wanted.push_back(Key::Fragment { tip, index: 0 })
                 }
+                Key::Parcel { .. } if !self.knows_its_letters() => self.feeds[feed].wanted.push_back(key),
                 Key::Fragment { .. } | Key::Parcel { .. } => {}
                 Key::Mark(mark) => self.register.add_mark(mark, era),
             }
@@ -86,6 +87,9 @@ impl Inbox {
         let mut open = (MessageId::default(), Assembly::default());
         for record in records {
             let Body::Fragment(Fragment { name, piece }) = record.body else {
+                if let Body::Parcel { niche, name, sealed, .. } = record.body {
+                    self.posting.parcels.fetched.entry(niche).or_default().insert(name, sealed);
+                }
                 continue;
             };
             if open.0 != name {
@@ -226,7 +230,8 @@ impl Inbox {
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             let have = |tip| self.register.has_fetched(tip) || self.unshown.0.contains(&tip);
-            feed.fetch(|key| matches!(key, Key::Fragment { tip, .. } if have(tip.name)), io);
+            let has_table = self.posting.editions.has_found_any() || !feed.index.tables.is_empty();
+            feed.fetch(|key| if let Key::Fragment { tip, .. } = key { have(tip.name) } else { has_table }, io);
         }
     }
 }

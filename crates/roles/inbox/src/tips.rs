@@ -59,6 +59,7 @@ impl Inbox {
             self.register.add(Name::Shut(name), self.era());
             return Taken::Dropped;
         };
+        self.posting.parcels.threads.insert(tip.thread.id(), tip.thread.clone());
         let taken = self.take_tip(tip, name, asked, Era::LIFE);
         match taken {
             Taken::Unshown(id) if id == name => {}
@@ -100,8 +101,15 @@ impl Inbox {
         }
         let (worked, intake) = (tip.work_bits(&network.id(), *mailbox) >= asked, self.intake.0);
         let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown));
+        // Only a new tip makes its phone the latest, since a restored desk reads the old ones again.
         if worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread) {
-            self.note_series(thread, Tip::series(tip.number));
+            match fresh {
+                true => self.note_series(thread, Tip::series(tip.number)),
+                false => self.recall_series(thread, Tip::series(tip.number)),
+            }
+            if tip.text.is_empty() {
+                self.mark(Mark::Shown, id, self.era().plus(1));
+            }
         }
         self.posting.letters.note_seen(thread, &tip.seen);
         if tip.text.is_empty() {

@@ -77,7 +77,7 @@ struct Row {
     number: u64,
     key: Key,
     era: Era,
-    /// True for a mark, and for the fragment that made its tip whole.
+    /// False for a fragment, unless it made its tip whole.
     for_desk: bool,
 }
 
@@ -97,7 +97,7 @@ impl Set {
         if self.unreadable.remove(&key) {
             return;
         }
-        let mut for_desk = matches!(key, Key::Mark(_));
+        let mut for_desk = true;
         if let Key::Fragment { tip, .. } = key {
             let held = self.fragments.entry(tip).or_default();
             *held += 1;

@@ -71,6 +71,9 @@ use table_copier::TableCopier;
 /// The rounds between checkpoints.
 const CHECKPOINT_ROUNDS: u64 = 16;
 
+/// The longest that a replica holds slices back for a table. After that, a read of it may miss.
+const BEHIND_ROUNDS: u64 = 4;
+
 /// The bytes that are decoded for a witness in a round, apart from slices. Any other server has only
 /// short things to say, and gets one part in [`OTHERS_SHARE`].
 const DECODED_BYTES: u64 = 16 << 20;
@@ -119,6 +122,8 @@ struct Replica {
     commits: Commits,
     peers: Vec<CatchUp>,
     caught_up: bool,
+    /// When it last may have missed a table, until it has copied any that it did.
+    behind: Option<Steady>,
     backlog: Backlog,
     write: Write,
     next_checkpoint: Round,
@@ -334,6 +339,7 @@ impl Replica {
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
             caught_up: false,
+            behind: Some(io.now.steady),
             backlog: Backlog::new(params),
             write: Write::default(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
@@ -384,7 +390,7 @@ impl Replica {
     }
 
     fn may_answer(&self) -> bool {
-        self.is_current() && !self.disk.write_failed
+        self.is_current() && self.behind.is_none() && !self.disk.write_failed
     }
 
     fn keep_time(&mut self, follower: &Follower, io: &Io) {
@@ -406,7 +412,7 @@ impl Replica {
         }
         let is_merging = self.tend_pools(io);
         self.tend_tables(io);
-        self.caught_up |= !self.table_copier.is_busy() && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
+        self.caught_up |= self.behind.is_none() && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
             && self.peers.iter().all(|peer| peer.has_copied() || peer.is_silent(&params, now));
         let mut wait = params.round() / 4;
         for peer in &mut self.peers {
@@ -450,6 +456,9 @@ impl Replica {
         }
         tables.expire(io.disk, &self.params, self.confirmed);
         self.table_copier.poll(tables, &self.params, time, io);
+        let (now, patience) = (io.now.steady, self.params.rounds(BEHIND_ROUNDS));
+        let is_copying = |since: &Steady| self.table_copier.is_busy() && now - *since < patience;
+        self.behind = if self.is_current() { self.behind.filter(is_copying) } else { Some(now) };
     }
 
     /// After a failure it tries once a round.

@@ -5,6 +5,7 @@ use std::io;
 
 use lanternwire_machine::Disk;
 use lanternwire_message::{Cell, MessageId};
+use lanternwire_post::download::Paged;
 use lanternwire_post::pool::{PAGE_LEN, Pool, Span, page_digest};
 use lanternwire_protocol::{Digest, Round};
 

@@ -17,7 +17,7 @@ use crate::tables::Tables;
 pub(crate) struct TableCopier {
     /// The checked editions that each has last named.
     offers: BTreeMap<NodeId, Vec<Signed<Edition>>>,
-    /// When each last failed to hand one over.
+    /// When each last failed to hand one over, until it does.
     failed: BTreeMap<NodeId, Steady>,
     coming: Option<Coming>,
 }
@@ -68,7 +68,7 @@ impl TableCopier {
         self.coming.iter_mut().for_each(|it| it.fetching.download.ask(params, io));
     }
 
-    /// Whether one is coming from a server that has never failed it. Others hold nothing up.
+    /// Whether one is coming. A server that failed it last time holds nothing up, and doesn't count.
     pub(crate) fn is_busy(&self) -> bool {
         let source = self.coming.as_ref().map(|it| it.fetching.download.source);
         source.is_some_and(|source| !self.failed.contains_key(&source))
@@ -92,6 +92,7 @@ impl TableCopier {
                 Some(letters) => {
                     let table = Table { salt: signed.body.salt, rows: bytes };
                     tables.keep(Arc::new(Whole { signed: signed.clone(), table, letters }));
+                    self.failed.remove(&page.0);
                     self.coming = None;
                 }
             },

@@ -349,7 +349,7 @@ impl Rig {
 
     /// Whether the replica confirmed every payload.
     pub fn confirms(&mut self, replica: usize, payloads: &[Payload]) -> bool {
-        self.ask(replica, payloads).is_some_and(|all| all.iter().all(|it| *it == Answer::Stored))
+        self.ask(replica, payloads).is_some_and(|all| all.iter().all(Answer::is_stored))
     }
 
     /// Whether the replica confirmed every piece. They are then in a pool.

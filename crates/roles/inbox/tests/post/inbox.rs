@@ -179,7 +179,7 @@ fn a_reply_is_stored_only_once_two_replicas_have_it() {
 }
 
 #[test]
-fn a_reply_whose_slot_was_taken_before_a_crash_still_arrives() {
+fn a_confirmed_reply_outlasts_an_older_table_that_reached_one_replica() {
     let (mut rig, desk) = newsroom();
     let mut conversation = rig.tip(0, "tip");
     rig.run(2);
@@ -187,7 +187,7 @@ fn a_reply_whose_slot_was_taken_before_a_crash_still_arrives() {
     let near = [rig.replicas[0].0, rig.replicas[1].0];
     rig.world.watch(move |passing| {
         match (talk(passing), passing.from == from, passing.to == far) {
-            (Some(Talk::Put { .. }), true, false) => Fate::Lose,
+            (Some(Talk::Table(_)), true, false) => Fate::Lose,
             (Some(_), false, _) if passing.from == far && near.contains(&passing.to) => Fate::Lose,
             _ => Fate::Pass,
         }
@@ -292,7 +292,7 @@ fn a_reply_that_was_lost_with_its_only_replica_hides_no_later_one() {
     rig.run(2);
     let (from, only) = (desk.node.0, rig.replicas[2].0);
     rig.world.watch(move |passing| match talk(passing) {
-        Some(Talk::Put { records, .. }) if passing.to != only && !records.is_empty() => Fate::Lose,
+        Some(Talk::Table(_)) if passing.to != only => Fate::Lose,
         Some(_) if passing.from == only && passing.to != from => Fate::Lose,
         _ => Fate::Pass,
     });
@@ -304,8 +304,8 @@ fn a_reply_that_was_lost_with_its_only_replica_hides_no_later_one() {
     rig.world.watch(|_| Fate::Pass);
     desk.reply(&mut rig, 2, "confirmed");
     rig.run(12);
-    assert_eq!(desk.replies_stored(), 2, "it shared its niche, and so went once more");
-    assert_eq!(rig.replies(0, &mut conversation), ["confirmed"]);
+    assert_eq!(desk.replies_stored(), 1);
+    assert_eq!(rig.replies(0, &mut conversation), ["never confirmed", "confirmed"]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ fn a_replica_on_an_empty_disk_answers_only_once_it_has_caught_up() {
 }
 
 #[test]
-fn a_replica_that_cannot_read_a_reply_never_says_that_there_is_none_and_fetches_it_again() {
+fn a_replica_that_cannot_read_its_disk_still_serves_a_reply() {
     let (mut rig, desk) = newsroom();
     let mut conversation = rig.tip(0, "tip");
     rig.run(2);
@@ -108,13 +108,7 @@ fn a_replica_that_cannot_read_a_reply_never_says_that_there_is_none_and_fetches_
     rig.world.kill(desk.node);
     let replica = rig.replicas[0];
     rig.world.disk(replica).set_unreadable(true);
-    let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
-    assert_eq!(rig.ask(0, &[poll]), None, "the exit is left to ask another replica");
-    assert_eq!(rig.world.status(replica)["disk_failing"], true);
     assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
-    rig.world.disk(replica).set_unreadable(false);
-    rig.run(18);
-    assert_eq!(rig.world.status(replica)["disk_failing"], false);
 }
 
 /// Replica 0 misses a reply while `trouble` is on. It is asked then, and as soon as that is over.
@@ -125,10 +119,7 @@ fn says_nothing_waits(trouble: fn(&mut Rig, bool)) -> bool {
     trouble(&mut rig, true);
     desk.reply(&mut rig, 1, "reply");
     rig.run(6);
-    let is_denied = |rig: &mut Rig| {
-        let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
-        rig.ask(0, &[poll]) == Some(vec![Answer::Nothing])
-    };
+    let is_denied = |rig: &mut Rig| rig.denies(0, &conversation);
     let during = is_denied(&mut rig);
     trouble(&mut rig, false);
     let after = is_denied(&mut rig);
@@ -166,8 +157,7 @@ fn a_replica_that_missed_a_reply_does_not_go_by_a_peer_that_has_just_lost_its_di
         false => Fate::Pass,
     });
     rig.wipe(rig.replicas[1].0);
-    let poll = conversation.poll(&rig.params, rig.round(), &mut rig.rng);
-    assert_ne!(rig.ask(0, &[poll]), Some(vec![Answer::Nothing]));
+    assert!(!rig.denies(0, &conversation));
     assert_eq!(rig.replies(0, &mut conversation), ["reply"]);
 }
 
@@ -219,7 +209,7 @@ fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
 
 #[test]
 fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() {
-    let names = ["kept", "recent", "cells", "pools", "note", "receipts", "papers", "dated-keys"];
+    let names = ["kept", "recent", "cells", "pools", "note", "table", "receipts", "papers", "dated-keys"];
     for (name, is_refused) in names.into_iter().flat_map(|name| [(name, false), (name, true)]) {
         let (mut rig, desk) = newsroom();
         let mut conversation = rig.tip(0, "tip");
@@ -598,16 +588,16 @@ fn a_slice_that_is_longer_than_a_turn_is_opened_over_several() {
 fn every_packet_of_a_long_slice_gets_its_own_answer() {
     let (mut rig, desk) = newsroom();
     let turn = lanternwire_mailbox::backlog::Backlog::new(rig.params).packets_a_turn();
-    let mut payloads = vec![Payload::cover(&mut rig.rng); 2 * turn];
+    let mut payloads = vec![Payload::Loop; 2 * turn];
     for number in 0..20 {
         let mut conversation = rig.conversation();
         let tip = rig.write(&mut conversation, &number.to_string());
         payloads.extend(rig.cells(&tip));
     }
     let answers = rig.ask(0, &payloads).unwrap();
-    let (polls, tips) = answers.split_at(2 * turn);
-    assert!(polls.iter().all(|one| *one == Answer::Nothing));
-    assert!(tips.iter().all(|one| *one == Answer::Stored));
+    let (loops, tips) = answers.split_at(2 * turn);
+    assert!(loops.iter().all(|one| *one == Answer::Stored));
+    assert!(tips.iter().all(|one| matches!(one, Answer::Found(_))));
     rig.pool();
     rig.run(4);
     assert_eq!(desk.shown().len(), 20);

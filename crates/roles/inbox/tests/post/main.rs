@@ -3,6 +3,7 @@
 mod inbox;
 mod mailbox;
 mod pools;
+mod tables;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -34,13 +35,6 @@ impl Machine for Reader {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.inbox.poll(io);
-        if self.inbox.events().iter().any(|event| matches!(event, Event::LettersLost)) {
-            for event in self.events.borrow().iter() {
-                if let Event::Tip(tip) = event {
-                    self.inbox.mend(&tip.thread, &[], &[]);
-                }
-            }
-        }
         self.inbox.show(|events| {
             self.events.borrow_mut().extend_from_slice(events);
             true
@@ -102,10 +96,11 @@ impl Desk {
         texts
     }
 
-    /// Answers the first tip.
+    /// Answers the first tip as a command does, which doesn't wait for the period to end.
     fn reply(&self, rig: &mut Rig, id: u8, text: &str) {
         let thread = self.tips()[0].thread.clone();
-        rig.world.with(self.node, |reader, _| {
+        rig.world.with(self.node, |reader, io| {
+            reader.inbox.ask(io.now.steady);
             reader
                 .inbox
                 .reply(&thread, lanternwire_message::Reply::new(MessageId([id; 16]), text))
@@ -113,7 +108,6 @@ impl Desk {
         });
     }
 
-    /// A reply that goes again, in another niche, counts again.
     fn replies_stored(&self) -> usize {
         self.events.borrow().iter().filter(|event| matches!(event, Event::ReplyStored(_))).count()
     }

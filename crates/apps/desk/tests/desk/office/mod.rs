@@ -152,6 +152,12 @@ impl Office {
 
     pub fn reply(&mut self, thread: ThreadId, text: &str) {
         self.with(|desk, ada, io| desk.reply(ada, thread, text, io)).unwrap();
+        self.settle();
+    }
+
+    /// As a command does, which doesn't wait for the period's table.
+    pub fn settle(&mut self) {
+        self.with(|desk, _, io| desk.ask(io));
         self.rig.run(4);
     }
 
