@@ -22,9 +22,7 @@ pub(crate) struct Feed {
     step: Step,
     due: Steady,
     cursor: Cursor,
-    /// Every tip listed before this has been handed on.
-    pub(crate) fetched: Cursor,
-    /// The first fragment of each tip of an earlier release.
+    /// The first fragment of each tip of an earlier release, and its parcels.
     pub(crate) wanted: VecDeque<Key>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
@@ -67,13 +65,12 @@ enum Step {
 }
 
 impl Feed {
-    pub(crate) fn new(replica: NodeId, cursor: Cursor, now: Steady) -> Self {
+    pub(crate) fn new(replica: NodeId, now: Steady) -> Self {
         Self {
             replica,
             step: Step::Resting,
             due: now,
-            cursor,
-            fetched: cursor,
+            cursor: Cursor::default(),
             wanted: VecDeque::new(),
             listed: false,
             index: Index::default(),
@@ -169,7 +166,6 @@ impl Feed {
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
             (false, true) if self.wanted.is_empty() && may_fetch => {
-                self.fetched = self.cursor;
                 (Step::Resting, now + params.round())
             }
             (false, true) => (Step::Ready, now + params.round()),
@@ -179,7 +175,7 @@ impl Feed {
 
     /// Has everything listed again.
     pub(crate) fn rewind(&mut self, now: Steady) {
-        (self.cursor, self.fetched, self.whole_as_of) = Default::default();
+        (self.cursor, self.whole_as_of) = Default::default();
         (self.step, self.due, self.listed) = (Step::Resting, now, false);
     }
 
@@ -220,7 +216,7 @@ impl Feed {
         self.wanted.drain(..self.wanted.len().min(MAX_WANTED).min(answered.max(1) as usize));
         (self.step, self.due) = (Step::Ready, now + rest);
         if self.wanted.is_empty() {
-            (self.step, self.due, self.fetched) = (Step::Resting, now + rest, self.cursor);
+            (self.step, self.due) = (Step::Resting, now + rest);
         }
         true
     }

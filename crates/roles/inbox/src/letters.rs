@@ -214,3 +214,65 @@ fn compose(entries: &[(Era, Item)]) -> Vec<Letter> {
     };
     entries.split_inclusive(|(_, item)| item.is_reply()).map(letter).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::Secret;
+
+    use super::*;
+
+    fn key(thread: u8) -> ThreadKey {
+        ThreadKey(Secret([thread; 32]))
+    }
+
+    fn reply(id: u8, is_seen: bool) -> Item {
+        Item::Reply { reply: Reply::new(MessageId([id; 16]), "x"), is_seen }
+    }
+
+    fn receipt(id: u8) -> Item {
+        Item::Receipt(MessageId([id; 16]))
+    }
+
+    fn letters<const N: usize>(entries: [(u8, u64, Item); N]) -> Letters {
+        let mut letters = Letters::default();
+        for (thread, era, item) in entries {
+            letters.add(&key(thread), Era(era), item);
+            letters.set_series(key(thread).id(), vec![0]);
+        }
+        letters
+    }
+
+    fn slips(letters: &Letters) -> Vec<Slip> {
+        letters.slips(usize::MAX).into_iter().flat_map(|it| it.1).map(|it| it.1).collect()
+    }
+
+    #[test]
+    fn letters_keep_their_names_when_older_ones_expire_but_not_when_one_is_erased() {
+        let all = letters([
+            (0, 0, reply(1, false)),
+            (0, 0, receipt(2)),
+            (0, 1, reply(3, false)),
+            (0, 1, reply(4, false)),
+        ]);
+        let (before, mut expired, mut erased) = (slips(&all), all.clone(), all);
+        expired.expire(Era(Era::LIFE));
+        assert_eq!(slips(&expired), [Slip { previous: None, ..before[1].clone() }, before[2].clone()]);
+        erased.remove(|id| id == MessageId([3; 16]));
+        assert_ne!(slips(&erased)[1].name, before[2].name);
+    }
+
+    #[test]
+    fn a_full_table_sheds_seen_replies_then_receipts_then_new_replies_and_never_a_confirmed_one() {
+        let all = letters([
+            (1, 0, reply(1, false)),
+            (2, 0, reply(2, false)),
+            (3, 0, receipt(3)),
+            (4, 0, reply(4, true)),
+        ]);
+        for (capacity, kept, left) in [(8, 4, 0), (7, 3, 0), (5, 2, 0), (3, 1, 1), (0, 1, 1)] {
+            let mut letters = all.clone();
+            assert_eq!(letters.shed(capacity, |id| id == MessageId([2; 16])).len(), left);
+            assert!((1..=4).all(|it| letters.has_thread(key(it).id()) == (it <= kept)), "{capacity}");
+        }
+    }
+}

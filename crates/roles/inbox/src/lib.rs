@@ -91,8 +91,6 @@ pub struct Inbox {
     events: Vec<Event>,
     /// Tips that wait for a note to be synced, each with that note's serial.
     unnoted: Vec<(u64, Shown)>,
-    /// Whether any of the unshown tips may be an earlier release's.
-    has_former: bool,
     /// Erased tips and replies that wait for the network's time, to be marked.
     erased: Vec<MessageId>,
     /// The tips in `unnoted` and `events`, and their size.
@@ -217,7 +215,7 @@ impl Inbox {
         Ok(Self {
             feeds: replicas
                 .iter()
-                .map(|one| Feed::new(one.id, register.cursor(one.id), io.now.steady))
+                .map(|one| Feed::new(one.id, io.now.steady))
                 .collect(),
             posting: Posting::default(),
             status: Status { replicas: replicas.len(), ..Status::default() },
@@ -227,7 +225,6 @@ impl Inbox {
             listed_at: None,
             caught_up: false,
             unnoted: Vec::new(),
-            has_former: false,
             erased: Vec::new(),
             reader: Reader::open(params, &config.keys, io.disk)?,
             notes: Notes::new(params, io.now.steady, io.rng),

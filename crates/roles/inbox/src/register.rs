@@ -30,7 +30,6 @@ pub(crate) struct Register {
     /// How many of the names are [`Name::Shut`].
     shut: usize,
     unsaved: Entry,
-    cursors: BTreeMap<NodeId, Cursor>,
     /// The segment from which the journal is whole, and the names that were added to it since.
     whole_from: u64,
     appended: usize,
@@ -79,6 +78,7 @@ pub(crate) enum Content {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Entry {
     names: Vec<(Name, Era)>,
+    /// Only earlier releases wrote any.
     cursors: BTreeMap<NodeId, Cursor>,
 }
 
@@ -91,7 +91,6 @@ impl Register {
         }
     }
 
-    /// The newest segment goes first, so that no cursor outlasts the names that justify it.
     pub(crate) fn remove(disk: &mut dyn Disk) -> Result<(), Error> {
         let mut remove = || {
             let mut files = disk.list()?.into_iter().rev().filter(|file| file.starts_with(FILE));
@@ -101,7 +100,7 @@ impl Register {
     }
 
     fn read(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let (mut names, mut cursors, mut appended) = (BTreeMap::new(), BTreeMap::new(), None);
+        let (mut names, mut appended) = (BTreeMap::new(), None);
         let journal = Journal::open(disk, FILE, 1, |_, entry: Entry| {
             appended = Some(appended.map_or(0, |before| before + entry.names.len()));
             for (name, era) in entry.names {
@@ -115,7 +114,6 @@ impl Register {
                     name => _ = names.insert(name, era),
                 }
             }
-            cursors = entry.cursors;
         })?;
         let (shut, unsaved) = (count_shut(&names), Entry::default());
         let (whole_from, appended, rolled) = (0, appended.unwrap_or(0), false);
@@ -124,16 +122,11 @@ impl Register {
             names,
             shut,
             unsaved,
-            cursors,
             whole_from,
             appended,
             rolled,
             expired: None,
         })
-    }
-
-    pub(crate) fn cursor(&self, replica: NodeId) -> Cursor {
-        self.cursors.get(&replica).copied().unwrap_or_default()
     }
 
     /// Each [`Name::Recall`] up to the card of this serial.
@@ -219,11 +212,10 @@ impl Register {
         })
     }
 
-    /// Stores the new names with the cursors that they justify.
+    /// Stores the new names.
     pub(crate) fn save(
         &mut self,
         disk: &mut dyn Disk,
-        cursors: BTreeMap<NodeId, Cursor>,
         params: &Params,
         now: Confirmed,
     ) -> Result<(), Error> {
@@ -235,16 +227,15 @@ impl Register {
             }
             (self.shut, self.expired) = (count_shut(&self.names), Some(now));
         }
-        if !self.unsaved.names.is_empty() || cursors != self.cursors {
+        if !self.unsaved.names.is_empty() {
             let appended = self.appended.saturating_add(self.unsaved.names.len());
-            self.unsaved.cursors = cursors;
             if self.rolled || self.names.len() <= MAX_SORTED || appended > self.names.len() / 2 {
                 self.write_afresh(disk)?;
             } else {
                 self.journal.append(disk, &self.unsaved)?;
                 self.appended = appended;
             }
-            self.cursors = std::mem::take(&mut self.unsaved).cursors;
+            self.unsaved.names.clear();
         }
         self.journal.sync(disk)?;
         self.journal.drop_before(disk, self.whole_from)
@@ -260,7 +251,7 @@ impl Register {
             .filter(|(name, _)| *name == Name::Reopening);
         let names = cancels.chain(self.names.iter().map(|(name, era)| (*name, *era))).collect();
         let at =
-            self.journal.append(disk, &Entry { names, cursors: self.unsaved.cursors.clone() })?;
+            self.journal.append(disk, &Entry { names, ..Entry::default() })?;
         (self.whole_from, self.appended, self.rolled) = (at.segment, 0, false);
         Ok(())
     }
@@ -301,7 +292,7 @@ mod tests {
             for tip in [9].into_iter().chain(order) {
                 register.add(Name::Taken(MessageId([tip; 16])), Era(0));
                 register
-                    .save(disk, BTreeMap::new(), &Params::default(), Confirmed::default())
+                    .save(disk, &Params::default(), Confirmed::default())
                     .unwrap();
             }
             assert_eq!(Register::open(disk).unwrap().taken().count(), earlier + 4);

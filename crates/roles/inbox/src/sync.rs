@@ -175,13 +175,10 @@ impl Inbox {
         self.caught_up
     }
 
-    /// Not while an earlier release's tip waits to be shown, since what is stored says that none
-    /// does. The register goes first: a pool that is read twice shows nothing twice.
+    /// The register goes first: a pool that is read twice shows nothing twice.
     pub(crate) fn save(&mut self, io: &mut Io) {
-        self.has_former &= !self.unshown.0.is_empty();
-        if !self.has_former && self.caught_up && self.status.round.is_some() {
-            let cursors = self.feeds.iter().map(|feed| (feed.replica, feed.fetched)).collect();
-            let result = self.register.save(io.disk, cursors, &self.params, self.confirmed);
+        if self.caught_up && self.status.round.is_some() {
+            let result = self.register.save(io.disk, &self.params, self.confirmed);
             let known = (&self.config.keys, &self.feeds[..]);
             let result = result.and_then(|()| self.reader.save(known, self.confirmed, io));
             self.status.disk_failing = result.is_err() || self.reader.is_disk_failing;

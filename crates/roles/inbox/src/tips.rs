@@ -66,7 +66,6 @@ impl Inbox {
             Taken::Left(_) => {}
             Taken::Unshown(_) | Taken::Dropped => self.register.add(Name::Taken(name), self.era()),
         }
-        self.has_former = true;
         taken
     }
 

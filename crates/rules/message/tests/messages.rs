@@ -6,7 +6,7 @@ use lanternwire_message::*;
 use lanternwire_protocol::{
     BatchId, Complaint, Finding, Hop, MailboxId, NewsroomCard, Params, Round, codec,
 };
-use proptest::prelude::{any, prop, prop_assert_eq, proptest};
+use proptest::prelude::{prop, prop_assert_eq, proptest};
 use rand::SeedableRng;
 use serde_json::{Value, json};
 
@@ -63,25 +63,25 @@ impl Pair {
         Cell::seal(piece, &self.card, &mut self.rng)
     }
 
-    fn parcel(&mut self, thread: &ThreadKey, letter: &Letter) -> Parcel {
-        let niche = Niche { era: Era::of(&self.params, NOW), number: 0 };
-        thread.seal(&self.params, niche, letter, NOW, &mut self.rng)
-    }
-
-    fn tags(&mut self, now: Round) -> [Tag; Poll::TAGS] {
-        let Payload::Poll(poll) = self.phone.poll(&self.params, now, &mut self.rng) else {
-            panic!()
-        };
-        poll.tags
-    }
-
-    fn answer(&self, parcel: &Parcel) -> Answer {
-        Answer::Parcel { which: 2, fragment: parcel.fragment(&self.params, 0).unwrap() }
+    fn table(&mut self, key: &ReplyKey, letters: &[Letter]) -> Table {
+        let slips = Letter::file(letters, &LetterName::default().chain(letters));
+        Table::build(&self.params, NOW, &[(key.clone(), slips)], 0, &mut self.rng)
     }
 }
 
+const NEWEST: Filed = Filed { under: LetterName::NEWEST, index: 0 };
+
+fn reply_key(thread: u8, series: u16) -> ReplyKey {
+    ThreadKey(Secret([thread; 32])).reply_key(series)
+}
+
+fn read(table: &Table, key: &ReplyKey, filed: Filed, date: Date) -> Option<Slip> {
+    let tag = key.tag(filed, date);
+    key.open(tag, &table.look_up(tag))
+}
+
 fn letter(read: MessageId) -> Letter {
-    Letter { read: vec![read], reply: Some(Reply::new(MessageId([4; 16]), "Thank you.")) }
+    Letter { read: vec![read.start()], reply: Some(Reply::new(MessageId([4; 16]), "Thank you.")) }
 }
 
 #[test]
@@ -160,85 +160,77 @@ fn a_tip_and_its_work_are_good_at_one_newsroom_only() {
 }
 
 #[test]
-fn a_letter_is_taken_once_and_only_from_the_threads_desk() {
-    let mut pair = pair();
-    let tip = pair.write(TEXT).unwrap();
-    let forged = pair.parcel(&ThreadKey(Secret([6; 32])), &letter(tip.id));
-    let real = pair.parcel(&pair.open(&tip).thread, &letter(tip.id));
-    let taken = [&forged, &real, &real]
-        .map(|parcel| pair.answer(parcel))
-        .map(|answer| pair.phone.take(answer));
-    assert_eq!(taken, [Polled::Nothing, Polled::Letter(letter(tip.id)), Polled::Nothing]);
+fn a_slip_is_found_under_each_of_its_dates_on_either_side_by_its_own_phone_alone() {
+    let (mut pair, key, letter) = (pair(), reply_key(1, 0), letter(MessageId([1; 16])));
+    let table = pair.table(&key, std::slice::from_ref(&letter));
+    let mut tags = std::collections::BTreeSet::new();
+    for date in Date::filed(&pair.params, NOW) {
+        for tag in [Side::Present, Side::Former].map(|side| key.tag(NEWEST, date).on(side)) {
+            assert_eq!(Letter::join(&key.open(tag, &table.look_up(tag))), Some(letter.clone()));
+            tags.insert(tag);
+        }
+        let strangers = [reply_key(1, 1), reply_key(2, 0)];
+        assert!(strangers.iter().all(|other| read(&table, other, NEWEST, date).is_none()));
+    }
+    assert_eq!(tags.len(), 2 * Date::FILED);
+    let too_late = Date::day(&pair.params, NOW + 16 * pair.params.key_rounds);
+    assert!(read(&table, &key, NEWEST, too_late).is_none());
 }
 
 #[test]
-fn each_true_piece_hastens_the_next_poll_once_and_no_other_piece_does() {
-    let mut pair = pair();
-    pair.params.room_out = 250;
-    let tip = pair.write(TEXT).unwrap();
-    let earlier = Earlier::of([MessageId([5; 16]); Earlier::MOST]);
+fn the_longest_letter_is_read_whole_by_way_of_a_newer_one() {
+    let (mut pair, key) = (pair(), reply_key(1, 0));
     let reply = Reply {
-        id: MessageId([4; 16]),
+        id: MessageId([6; 16]),
         text: "x".repeat(MAX_TEXT),
-        earlier,
+        earlier: Earlier::of([MessageId([5; 16]); Earlier::MOST]),
         posted: NOW,
         answers: Some(Answered::tip(1, MessageId([5; 16]))),
     };
-    let longest = Letter { read: vec![tip.id; Letter::MAX_READ], reply: Some(reply) };
-    let parcel = pair.parcel(&pair.open(&tip).thread, &longest);
-    let pieces: Vec<Fragment> =
-        (0..).map_while(|index| parcel.fragment(&pair.params, index)).collect();
-    let mut take = |fragment: &Fragment| {
-        pair.phone.take(Answer::Parcel { which: 0, fragment: fragment.clone() })
-    };
-    let (last, rest) = pieces.split_last().unwrap();
-    for fragment in rest {
-        let mut altered = fragment.clone();
-        altered.piece.bytes[20] ^= 1;
-        let taken = [take(&altered), take(fragment), take(fragment)];
-        assert_eq!(taken, [Polled::Nothing, Polled::Piece, Polled::Nothing]);
-    }
-    assert_eq!(take(last), Polled::Letter(longest));
-    assert!(pieces.iter().all(|replayed| take(replayed) == Polled::Nothing));
-    assert!(parcel.sealed.len() <= MAX_WHOLE);
+    let longest = Letter { read: vec![[7; 4]; Letter::MAX_READ], reply: Some(reply) };
+    let table = pair.table(&key, &[longest.clone(), letter(MessageId([1; 16]))]);
+    let slip = |filed| read(&table, &key, filed, Date::day(&pair.params, NOW));
+    let under = slip(NEWEST).unwrap().previous.unwrap();
+    let slips = Vec::from_iter((0..).map_while(|index| slip(Filed { under, index })));
+    assert_eq!((slips[0].reply_id(), slips[0].previous), (Some(MessageId([6; 16])), None));
+    assert_eq!((usize::from(slips[0].count), Letter::join(&slips)), (slips.len(), Some(longest)));
 }
 
 #[test]
-fn a_parcel_matches_later_polls_and_links_no_earlier_one() {
-    let mut pair = pair();
-    let (tip, earlier) = (pair.write(TEXT).unwrap(), pair.tags(NOW - PERIOD));
-    let mut ratchet = pair.parcel(&pair.open(&tip).thread, &letter(tip.id)).ratchet;
-    for later in [0, PERIOD, 300 * PERIOD, pair.params.keep_rounds] {
-        ratchet.advance(period(NOW + later));
-        let tags = pair.tags(NOW + later);
-        assert!(
-            tags.contains(&ratchet.tag(tag_round(&pair.params, NOW + later)))
-                && tags.iter().all(|tag| !earlier.contains(tag))
-        );
-    }
+fn an_answer_that_is_altered_or_replayed_for_another_tag_does_not_open() {
+    let (mut pair, key) = (pair(), reply_key(1, 0));
+    let table = pair.table(&key, &[letter(MessageId([1; 16]))]);
+    let [tag, other] = [Date::day, Date::period].map(|of| key.tag(NEWEST, of(&pair.params, NOW)));
+    let [true_one, mut altered, mut salted] = [(); 3].map(|()| table.look_up(tag));
+    (altered.rows[0], salted.salt.random) = (!altered.rows[0], !salted.salt.random);
+    assert!(key.open(tag, &true_one).is_some() && key.open(other, &true_one).is_none());
+    assert!(key.open(tag, &altered).is_none() && key.open(tag, &salted).is_none());
 }
 
 #[test]
-fn no_two_slots_of_a_phone_poll_with_one_tag() {
-    let mut pair = pair();
-    let slots = (0..40).map(|slot| NOW + slot * Params::default().slot_rounds);
-    let tags: std::collections::HashSet<Tag> = slots.flat_map(|now| pair.tags(now)).collect();
-    assert_eq!(tags.len(), 40 * Poll::TAGS);
+fn no_row_comes_twice_in_two_tables_of_the_same_letters_nor_in_what_their_tags_find() {
+    let (mut pair, key) = (pair(), reply_key(1, 0));
+    let tables = [(); 2].map(|()| pair.table(&key, &[letter(MessageId([1; 16]))]));
+    let mut bytes = Vec::new();
+    for table in &tables {
+        bytes.extend(&table.rows);
+        let tags = Date::filed(&pair.params, NOW).map(|date| key.tag(NEWEST, date));
+        bytes.extend(tags.flat_map(|tag| *table.look_up(tag).rows));
+    }
+    assert_eq!(std::collections::BTreeSet::from_iter(bytes.chunks(8)).len(), bytes.len() / 8);
 }
 
 #[test]
-fn a_tip_names_each_of_seventy_replies() {
+fn a_table_is_built_at_its_capacity_and_doubles_past_it() {
     let mut pair = pair();
-    let tip = pair.write(TEXT).unwrap();
-    let (thread, era) = (pair.open(&tip).thread, Era::of(&pair.params, NOW));
-    let ids = Vec::from_iter((0..70).map(|_| MessageId::random(&mut pair.rng)));
-    for (number, id) in (0..).zip(&ids) {
-        let letter = Letter { read: Vec::new(), reply: Some(Reply::new(*id, "x")) };
-        let parcel = thread.seal(&pair.params, Niche { era, number }, &letter, NOW, &mut pair.rng);
-        assert_eq!(pair.phone.take(pair.answer(&parcel)), Polled::Letter(letter));
+    for len in [Table::MIN_LEN, 1 << 20] {
+        for (more, expected) in [(0, len), (1, 2 * len)] {
+            let slips = Letter::file(&[Letter::default()], &[LetterName([1; 4])]);
+            let phone = |series| (reply_key(1, series as u16), slips.clone());
+            let phones = Vec::from_iter((0..Table::capacity(len) + more).map(phone));
+            assert_eq!(Table::build(&pair.params, NOW, &phones, 0, &mut pair.rng).rows.len(), expected);
+        }
     }
-    let next = pair.write(TEXT).unwrap();
-    assert!(ids.iter().all(|id| pair.open(&next).seen.has(*id)));
 }
 
 #[test]
@@ -314,16 +306,6 @@ proptest! {
             prop_assert_eq!(again, padded);
         }
     }
-
-    #[test]
-    fn no_answer_made_without_the_key_counts_for_anything(pieces in prop::collection::vec((any::<u8>(), 0u16..4, 0u16..4, any::<Vec<u8>>()), 0..20)) {
-        let mut pair = pair();
-        for (which, index, count, bytes) in pieces {
-            let fragment = Fragment { name: MessageId::default(), piece: lanternwire_message::Piece { index, count, bytes } };
-            prop_assert_eq!(pair.phone.take(Answer::Parcel { which, fragment }), Polled::Nothing);
-            pair.tags(NOW);
-        }
-    }
 }
 
 /// Set `WRITE_VECTORS=1` to write the file instead, after a deliberate change of format.
@@ -333,24 +315,25 @@ fn the_stored_vectors_are_what_this_code_makes() {
     let text = TEXT.repeat(20);
     let tip = pair.write(&text).unwrap();
     let opened = pair.open(&tip);
-    let parcel = pair.parcel(&opened.thread, &letter(tip.id));
+    let key = opened.thread.reply_key(0);
+    let reads = [Date::day, Date::period].map(|of| key.tag(NEWEST, of(&pair.params, NOW)));
     let mut answer = vec![0; pair.params.room_out()];
-    pair.answer(&parcel).encode_into(&mut answer, &mut pair.rng);
+    Answer::Found(pair.table(&key, &[letter(tip.id)]).look_up(reads[0])).encode_into(&mut answer, &mut pair.rng);
     let payloads: Vec<_> = (tip.pieces().iter())
         .map(|piece| hex::encode(Payload::cell(pair.cell(piece), &mut pair.rng).encode()))
         .collect();
     let rejected = ["05", "0001", &format!("03{}00000100ffff0000", "00".repeat(16))];
     assert!(rejected.iter().all(|bad| Payload::decode(&hex::decode(bad).unwrap()).is_none()));
-    let Params { room_in, room_out, keep_rounds, slot_rounds, .. } = pair.params;
+    let Params { room_in, room_out, key_rounds, keep_rounds, slot_rounds, .. } = pair.params;
     let made = json!({
         "network": pair.card.network, "mailbox": 9, "round": NOW,
         "room_in": room_in, "room_out": room_out, "keep_rounds": keep_rounds,
-        "slot_rounds": slot_rounds, "work_bits": 12,
+        "key_rounds": key_rounds, "slot_rounds": slot_rounds, "work_bits": 12,
         "reading_secret": hex::encode([2; 32]),
         "restore_secret": hex::encode([3; 32]),
         "thread_key": hex::encode(opened.thread.0.0),
         "tip": { "text": text, "nonce": opened.nonce, "name": tip.id, "payloads": payloads },
-        "poll": hex::encode(pair.phone.poll(&pair.params, NOW, &mut pair.rng).encode()),
+        "reads": reads.map(|tag| hex::encode(Payload::Read(tag).encode())),
         "reply": { "text": "Thank you.", "id": MessageId([4; 16]), "answer": hex::encode(answer) },
         "rejected_payloads": rejected,
     });
@@ -362,17 +345,17 @@ fn the_stored_vectors_are_what_this_code_makes() {
 }
 
 #[test]
-fn noise_is_polls_loops_and_cells_in_their_shares_and_its_cells_begin_as_true_ones_do() {
+fn noise_is_reads_and_cells_in_their_shares_and_its_cells_begin_as_true_ones_do() {
     let rng = &mut Rng::seed_from_u64(1);
     let noise = Payload::noise(&[true; 10_000], lanternwire_protocol::Share(100), rng);
     let cells = Vec::from_iter(noise.iter().filter_map(|one| match one {
         Payload::Cell { cell, .. } => Some(cell),
         _ => None,
     }));
-    let loops = noise.iter().filter(|one| **one == Payload::Loop).count();
-    assert!(cells.len().abs_diff(950) < 120 && loops.abs_diff(4050) < 200, "{loops} loops");
+    let reads = noise.iter().filter(|one| matches!(one, Payload::Read(_))).count();
+    assert!(cells.len().abs_diff(1900) < 160 && cells.len() + reads == noise.len(), "{reads}");
     let keys = std::collections::BTreeSet::from_iter(cells.iter().map(|cell| &cell.0[..32]));
     assert!(keys.len() == cells.len() && keys.iter().all(|key| key[31] < 0x80));
     let to_witnesses = Payload::noise(&[false; 100], lanternwire_protocol::Share::ALL, rng);
-    assert!(to_witnesses.iter().all(|one| matches!(one, Payload::Poll(_))));
+    assert!(to_witnesses.iter().all(|one| matches!(one, Payload::Read(_))));
 }
