@@ -11,15 +11,15 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR1, SIGUSR2};
 
 use crate::{Error, MonthlyCap, Reach, Traffic};
 
-/// Jobs that may wait for the node. Past this their senders block.
-pub const MAX_JOBS: usize = 1024;
+/// Commands that may wait for the node. Past this their senders block.
+pub const MAX_COMMANDS: usize = 1024;
 
 /// How a machine's advice ends when it knows of nothing wrong.
 pub(crate) const ALL_IS_WELL: &str = "Nothing to do.";
 
 type Work<M> = Box<dyn FnOnce(&mut M, &mut Io) + Send>;
 
-pub enum Job<M> {
+pub enum Command<M> {
     Run(Work<M>),
     Count(mpsc::SyncSender<Traffic>),
     Reach(mpsc::SyncSender<Reach>),
@@ -38,7 +38,7 @@ pub struct Listening {
 /// A way to a node from any other thread. Cheap to clone. Calls that wait for the node must not
 /// be made from the node's own thread.
 pub struct Handle<M> {
-    pub(crate) jobs: mpsc::SyncSender<Job<M>>,
+    pub(crate) commands: mpsc::SyncSender<Command<M>>,
     pub(crate) waker: Arc<Waker>,
     pub(crate) cap: Arc<Mutex<Option<MonthlyCap>>>,
     pub listening: Listening,
@@ -50,8 +50,8 @@ pub struct Stopped;
 
 impl<M> Clone for Handle<M> {
     fn clone(&self) -> Self {
-        let (jobs, waker, cap) = (self.jobs.clone(), self.waker.clone(), self.cap.clone());
-        Self { jobs, waker, cap, listening: self.listening }
+        let (commands, waker, cap) = (self.commands.clone(), self.waker.clone(), self.cap.clone());
+        Self { commands, waker, cap, listening: self.listening }
     }
 }
 
@@ -68,18 +68,18 @@ impl<M: Machine + 'static> Handle<M> {
 
     /// Like [`Handle::with`], without waiting.
     pub fn post(&self, work: impl FnOnce(&mut M, &mut Io) + Send + 'static) -> Result<(), Stopped> {
-        self.send(Job::Run(Box::new(work)))
+        self.send(Command::Run(Box::new(work)))
     }
 
     pub fn traffic(&self) -> Result<Traffic, Stopped> {
         let (answer, result) = mpsc::sync_channel(1);
-        self.send(Job::Count(answer))?;
+        self.send(Command::Count(answer))?;
         result.recv().map_err(|_| Stopped)
     }
 
     pub fn reach(&self) -> Result<Reach, Stopped> {
         let (answer, result) = mpsc::sync_channel(1);
-        self.send(Job::Reach(answer))?;
+        self.send(Command::Reach(answer))?;
         result.recv().map_err(|_| Stopped)
     }
 
@@ -108,7 +108,7 @@ impl<M: Machine + 'static> Handle<M> {
 
     /// Asks the node to send what it has queued, for up to a second, and stop.
     pub fn stop(&self) {
-        self.send(Job::Stop).ok();
+        self.send(Command::Stop).ok();
     }
 
     /// On SIGINT or SIGTERM, runs `prepare` on another thread and then stops the node. A further
@@ -136,8 +136,8 @@ impl<M: Machine + 'static> Handle<M> {
         Ok(())
     }
 
-    fn send(&self, job: Job<M>) -> Result<(), Stopped> {
-        self.jobs.send(job).map_err(|_| Stopped)?;
+    fn send(&self, command: Command<M>) -> Result<(), Stopped> {
+        self.commands.send(command).map_err(|_| Stopped)?;
         self.waker.wake().map_err(|_| Stopped)
     }
 }

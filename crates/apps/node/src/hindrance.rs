@@ -2,7 +2,7 @@
 //!
 //! The awake clock leaves out only long gaps. A host that is short of CPU, or whose disk is slow,
 //! takes the same time in many short ones. The kernel counts the waits for a core, and the driver
-//! how much longer its turns take than their CPU time.
+//! how much longer its turns and its jobs take than their CPU time.
 //!
 //! A server loses nothing while it has no work, though its host is no better then, and nor is that
 //! of a neighbour under the same load. So each moment that is lost makes an idle one count too.
@@ -25,6 +25,8 @@ pub struct Hindrance {
     /// The lost time that has yet to count a second time, and the most that this may be.
     owed: Duration,
     most_owed: Duration,
+    /// What its workers have lost since the last reading.
+    workers: Duration,
 }
 
 /// Running totals.
@@ -42,7 +44,12 @@ struct Reading {
 impl Hindrance {
     pub fn of_this_thread(round: Duration) -> Self {
         let counts = File::open("/proc/thread-self/schedstat").ok();
-        Self { counts, last: Reading::default(), owed: Duration::ZERO, most_owed: round }
+        let (last, owed, workers) = Default::default();
+        Self { counts, last, owed, most_owed: round, workers }
+    }
+
+    pub fn add_workers(&mut self, lost: Duration) {
+        self.workers += lost;
     }
 
     /// What has been lost since the last call, given all the time for which the thread has waited for
@@ -61,7 +68,8 @@ impl Hindrance {
         let since = |count: fn(Reading) -> Duration| count(next).saturating_sub(count(last));
         let held_up = all.saturating_sub(since(|it| it.listened) + since(|it| it.ran));
         let paused = all.saturating_sub(awake);
-        let lost = held_up.max(since(|it| it.queued)).saturating_sub(paused).min(awake);
+        let lost = held_up.max(since(|it| it.queued)).max(std::mem::take(&mut self.workers));
+        let lost = lost.saturating_sub(paused).min(awake);
         let counted = (self.owed + 2 * lost).min(awake);
         self.owed = (self.owed + 2 * lost - counted).min(self.most_owed);
         counted.max(since(|it| it.full)).min(awake)

@@ -3,7 +3,7 @@
 //!
 //! A node is one thread. Each turn serves server links first, then a bounded amount of public
 //! work, then the machine's timers. Other threads reach the machine through a [`Handle`]. In a
-//! rush, a second thread helps to close public connections.
+//! rush, a second thread helps to close public connections. A machine's jobs have their own threads.
 
 mod ask;
 mod calls;
@@ -34,6 +34,7 @@ mod public;
 mod reach;
 mod segments;
 mod strain;
+mod workers;
 
 pub use ask::{ask, connect};
 pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups};

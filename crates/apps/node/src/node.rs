@@ -8,20 +8,21 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use lanternwire_forget::wiping;
-use lanternwire_machine::{Action, Disk, Io, Machine, Rng, Steady};
+use lanternwire_machine::{Action, Disk, Io, Machine, Rng, SharedDisk, Steady};
 use lanternwire_transport::shaper::Shaper;
 use mio::{Events, Poll, Waker};
 use rand::SeedableRng;
 
 use crate::calls::Calls;
 use crate::clock::Clock;
-use crate::handle::{Job, MAX_JOBS};
+use crate::handle::{Command, MAX_COMMANDS};
 use crate::hindrance::Hindrance;
 use crate::links::Links;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::net::{Net, Source};
 use crate::public::{Public, Then};
+use crate::workers::Workers;
 use crate::{Error, Handle, Listening, Options, Running};
 
 const SWEEP: Duration = Duration::from_secs(1);
@@ -38,13 +39,14 @@ type Cause = Box<dyn std::error::Error + Send + Sync>;
 pub struct Node<M> {
     machine: M,
     lent: Lent,
+    workers: Workers,
     poller: Poll,
     events: Events,
     net: Net,
     links: Option<Links>,
     public: Option<Public>,
     calls: Calls,
-    jobs: mpsc::Receiver<Job<M>>,
+    commands: mpsc::Receiver<Command<M>>,
     handle: Handle<M>,
     /// When the machine is to be polled next.
     poll_at: Steady,
@@ -75,7 +77,7 @@ impl<M: Machine + 'static> Node<M> {
     /// Takes the ports, then builds the machine, as in `|io| Relay::open(config, io)`.
     pub fn open<E: Into<Cause>>(
         options: Options,
-        disk: impl Disk + 'static,
+        disk: impl SharedDisk + 'static,
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
         let descriptor_limit = crate::raise_descriptor_limit()?;
@@ -108,11 +110,15 @@ impl<M: Machine + 'static> Node<M> {
             #[cfg(feature = "metrics")]
             metrics: page.as_ref().map(lanternwire_web::Server::address),
         };
+        let disk = disk.share();
+        let theirs = disk.clone();
+        let new_disk = Box::new(move || Box::new(theirs.clone()) as _);
+        let workers = Workers::new(new_disk, waker.clone(), net.options.round / 4);
         let mut lent =
             Lent { clock, disk: Box::new(disk), rng: Rng::from_os_rng(), actions: Vec::new() };
         let machine = build(&mut lent.io()).map_err(|cause| Error::Open(cause.into()))?;
-        let (sender, jobs) = mpsc::sync_channel(MAX_JOBS);
-        let handle = Handle { jobs: sender, waker, cap: Arc::default(), listening };
+        let (sender, commands) = mpsc::sync_channel(MAX_COMMANDS);
+        let handle = Handle { commands: sender, waker, cap: Arc::default(), listening };
         let calls = Calls::new(&net.options);
         Ok(Self {
             #[cfg(feature = "metrics")]
@@ -121,13 +127,14 @@ impl<M: Machine + 'static> Node<M> {
                 .transpose()?,
             machine,
             lent,
+            workers,
             poller,
             events: Events::with_capacity(1024),
             net,
             links,
             public,
             calls,
-            jobs,
+            commands,
             handle,
             poll_at: Steady::default(),
             sweep_at: Steady::default(),
@@ -139,7 +146,7 @@ impl<M: Machine + 'static> Node<M> {
     /// Opens a node and runs it on a new thread.
     pub fn spawn<E: Into<Cause>>(
         options: Options,
-        disk: impl Disk + Send + 'static,
+        disk: impl SharedDisk + Send + 'static,
         build: impl FnOnce(&mut Io) -> Result<M, E> + Send + 'static,
     ) -> Result<Running<M>, Error> {
         let (report, opened) = mpsc::sync_channel(1);
@@ -174,11 +181,12 @@ impl<M: Machine + 'static> Node<M> {
                 self.read_clock();
             }
             self.listen(self.idle_for())?;
-            self.run_jobs();
+            self.run_commands();
             self.catch_up()?;
             if self.net.now.steady >= self.poll_at {
                 if let Some(hindrance) = &mut hindrance {
                     let full = self.net.shaper.full_for(self.net.line_time());
+                    hindrance.add_workers(self.workers.take_lost());
                     self.lent.clock.hinder(hindrance.take(self.net.now, self.listened, full));
                 }
                 let mut io = self.lent.io();
@@ -245,6 +253,7 @@ impl<M: Machine + 'static> Node<M> {
             self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
             self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
         }
+        self.workers.collect(&mut self.net.inputs);
         self.links.iter_mut().for_each(|links| links.turn(&mut self.net));
         self.calls.turn(&mut self.net);
         for (call, bytes) in self.calls.arriving.drain(..) {
@@ -297,13 +306,15 @@ impl<M: Machine + 'static> Node<M> {
         self.perform();
     }
 
-    fn run_jobs(&mut self) {
-        for _ in 0..MAX_JOBS {
-            match self.jobs.try_recv() {
-                Ok(Job::Run(work)) => work(&mut self.machine, &mut self.lent.io()),
-                Ok(Job::Count(answer)) => drop(answer.send(self.traffic())),
-                Ok(Job::Reach(answer)) => drop(answer.send(self.calls.reach(self.net.now.awake))),
-                Ok(Job::Stop) => self.stopping = true,
+    fn run_commands(&mut self) {
+        for _ in 0..MAX_COMMANDS {
+            match self.commands.try_recv() {
+                Ok(Command::Run(work)) => work(&mut self.machine, &mut self.lent.io()),
+                Ok(Command::Count(answer)) => drop(answer.send(self.traffic())),
+                Ok(Command::Reach(answer)) => {
+                    drop(answer.send(self.calls.reach(self.net.now.awake)))
+                }
+                Ok(Command::Stop) => self.stopping = true,
                 Err(_) => return,
             }
             self.poll_at = Steady::default();
@@ -316,6 +327,7 @@ impl<M: Machine + 'static> Node<M> {
         let (net, mut sent) = (&mut self.net, false);
         for action in self.lent.actions.drain(..) {
             match (action, &mut self.links, &mut self.public) {
+                (Action::Job(job), _, _) => self.workers.give(job),
                 (Action::Admit(peers), Some(links), _) => links.admit(peers),
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),

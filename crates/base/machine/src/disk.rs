@@ -1,6 +1,9 @@
 //! The disk that a driver lends to a machine.
 
 use std::io::Result;
+use std::sync::{Arc, Mutex};
+
+use crate::lock;
 
 /// A flat folder of files. Any call may fail, and after a crash any write that was not followed
 /// by [`Disk::sync`] may be missing or torn. A failed sync may lose such writes for good, even if
@@ -61,6 +64,47 @@ impl<D: Disk + ?Sized> Disk for &mut D {
 
     fn remove(&mut self, name: &str) -> Result<()> {
         (**self).remove(name)
+    }
+}
+
+/// A disk that a driver can lend to a machine and to its workers at once.
+pub trait SharedDisk {
+    /// Clones of the result are the same disk.
+    fn share(self) -> impl Disk + Clone + Send + 'static;
+}
+
+/// Each call waits for any other.
+impl<D: Disk> Disk for Arc<Mutex<D>> {
+    fn list(&mut self) -> Result<Vec<String>> {
+        lock(self).list()
+    }
+
+    fn size(&mut self, name: &str) -> Result<Option<u64>> {
+        lock(self).size(name)
+    }
+
+    fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
+        lock(self).read(name, offset, len)
+    }
+
+    fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
+        lock(self).write(name, offset, bytes)
+    }
+
+    fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
+        lock(self).truncate(name, len)
+    }
+
+    fn sync(&mut self, name: &str) -> Result<()> {
+        lock(self).sync(name)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> Result<()> {
+        lock(self).rename(from, to)
+    }
+
+    fn remove(&mut self, name: &str) -> Result<()> {
+        lock(self).remove(name)
     }
 }
 

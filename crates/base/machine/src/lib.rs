@@ -9,16 +9,20 @@ mod address;
 mod allowance;
 mod disk;
 pub mod download;
+mod job;
 mod queue;
 mod rate;
 mod release;
 mod time;
 mod timers;
 
+use std::sync::{Mutex, MutexGuard};
+
 pub use address::{Address, BadAddress};
 pub use allowance::Allowance;
 pub use bytes::Bytes;
-pub use disk::{Disk, DiskChange, WatchedDisk};
+pub use disk::{Disk, DiskChange, SharedDisk, WatchedDisk};
+pub use job::{Finished, Job, Task, Worker};
 pub use lanternwire_crypto::{NodeId, Rng};
 pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
@@ -93,10 +97,12 @@ pub enum Input {
     /// A call is over: it failed, or its last response came and the server did not keep it. Not
     /// sent after a hang-up.
     Ended { call: CallId },
+    /// One of this worker's jobs is done, and its [`Task`] has the result.
+    Done(Worker),
 }
 
 /// Something that a machine wants done.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Action {
     /// Replaces the set of servers that may connect, and says where to dial them.
     Admit(Vec<Peer>),
@@ -126,6 +132,8 @@ pub enum Action {
     /// Makes a new first request on a call that its server has kept. It is sealed only if an
     /// earlier one was.
     Resume { call: CallId, bytes: Bytes },
+    /// Has work done on another thread. [`Io::spawn`] makes one.
+    Job(Job),
 }
 
 /// A server with a pinned identity. One without an address, such as a desk, only dials in.
@@ -186,4 +194,12 @@ impl Io<'_> {
     pub fn resume(&mut self, call: CallId, bytes: Bytes) {
         self.actions.push(Action::Resume { call, bytes });
     }
+}
+
+/// Locks what a machine shares with its jobs.
+///
+/// # Panics
+/// If a holder has panicked, which may have left it half changed.
+pub fn lock<T: ?Sized>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no holder of the lock has panicked")
 }

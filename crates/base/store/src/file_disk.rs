@@ -1,13 +1,14 @@
 //! A real folder as a [`Disk`]: private to its owner, used by one process at a time, and with no
 //! file time that dates a write more finely than the day.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{Error, ErrorKind, Result};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Disk, SharedDisk, lock};
 use nix::fcntl::Flock;
 
 use crate::folder::{Access, Folder};
@@ -16,21 +17,36 @@ use crate::times::{BEAT, Times};
 /// Past this many open files, those with nothing left to sync are closed.
 const MAX_OPEN: usize = 16;
 
-/// A folder (mode 0700) of files (mode 0600), locked until this value is dropped.
-#[derive(Debug)]
+/// A folder (mode 0700) of files (mode 0600), locked until this value and its clones are dropped.
+/// None of them waits for another's write or sync. Only one at a time may change any one file.
+#[derive(Clone, Debug)]
 pub struct FileDisk {
     folder: Folder,
     /// Declared before the lock, so that it has finished when the lock is released.
-    times: Times,
-    _lock: Flock<File>,
-    /// Each with whether it is open for writing, which a read-only disk refuses.
-    open: BTreeMap<String, (File, bool)>,
-    /// Files stay open until synced, as a write error may be reported only to open handles.
-    unsynced: BTreeSet<String>,
-    /// A name may have come or gone since the folder was last synced.
-    names_unsynced: bool,
+    times: Arc<Times>,
+    _lock: Arc<Flock<File>>,
+    table: Arc<Mutex<Table>>,
     /// Says which files take no blank.
     routine: fn(&str) -> bool,
+}
+
+#[derive(Debug, Default)]
+struct Table {
+    open: BTreeMap<String, Open>,
+    /// How often a name may have come or gone, and how many of those a sync of the folder has covered.
+    names_changed: u64,
+    names_synced: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Open {
+    file: Arc<File>,
+    /// A read-only disk refuses to open a file for writing.
+    is_writable: bool,
+    /// Files stay open until synced, as a write error may be reported only to open handles.
+    is_unsynced: bool,
+    /// Its name is durable once this many changes of names are.
+    named_at: u64,
 }
 
 impl FileDisk {
@@ -51,11 +67,10 @@ impl FileDisk {
             let lock = folder.lock()?;
             // A process killed just after a rename left a snapshot that is about to be acted on.
             folder.sync()?;
-            Ok((lock, Times::start(folder.clone(), BEAT)?))
+            Ok((Arc::new(lock), Arc::new(Times::start(folder.clone(), BEAT)?)))
         };
         let (_lock, times) = lock().map_err(cannot_use(folder.path()))?;
-        let (open, unsynced, names_unsynced) = Default::default();
-        Ok(Self { folder, times, _lock, open, unsynced, names_unsynced, routine: |_| true })
+        Ok(Self { folder, times, _lock, table: Arc::default(), routine: |_| true })
     }
 
     /// Opens the [`Self::DATA`] folder of a home, and guards the home's own times too.
@@ -75,56 +90,68 @@ impl FileDisk {
         self
     }
 
-    fn file(&mut self, name: &str, access: Access) -> Result<&File> {
+    /// A file that is opened to be changed counts as unsynced from then on.
+    fn file(&self, name: &str, access: Access) -> Result<Open> {
         let (write, create) = (access != Access::Read, access == Access::Create);
         check(name)?;
-        if self.open.get(name).is_none_or(|(_, is_writable)| write && !is_writable) {
-            if self.open.len() >= MAX_OPEN {
-                self.open.retain(|name, _| self.unsynced.contains(name));
-            }
-            if create && !(self.routine)(name) {
-                self.times.use_blank(name);
-            }
-            let opened = self.folder.file(name, access);
-            if create {
-                self.names_changed();
-            }
-            self.open.insert(name.to_owned(), (opened?, write));
+        let table = &mut *lock(&self.table);
+        if let Some(open) = table.open.get_mut(name).filter(|open| open.is_writable || !write) {
+            open.is_unsynced |= write;
+            return Ok(open.clone());
         }
-        Ok(&self.open[name].0)
+        if table.open.len() >= MAX_OPEN {
+            table.open.retain(|_, open| open.is_unsynced);
+        }
+        if create && !(self.routine)(name) {
+            self.times.use_blank(name);
+        }
+        let opened = self.folder.file(name, access);
+        if create {
+            table.names_changed += 1;
+            self.folder.blur(Folder::ITSELF);
+        }
+        let (file, named_at) = (Arc::new(opened?), table.names_changed);
+        let open = Open { file, is_writable: write, is_unsynced: write, named_at };
+        table.open.insert(name.to_owned(), open.clone());
+        Ok(open)
     }
 
     fn change(
-        &mut self,
+        &self,
         name: &str,
         access: Access,
         change: impl FnOnce(&File) -> Result<()>,
     ) -> Result<()> {
-        let changed = change(self.file(name, access)?);
-        self.unsynced.insert(name.to_owned());
+        let changed = change(&self.file(name, access)?.file);
         self.times.changed(name);
         changed
     }
 
-    /// Closes a file whose name is about to go.
-    fn forget(&mut self, name: &str) -> Result<()> {
-        check(name)?;
-        self.open.remove(name);
-        self.unsynced.remove(name);
-        Ok(())
+    /// Closes a file whose name has gone. That frees its blocks, so it is done outside the lock.
+    fn forget(&self, name: &str) {
+        let _closed = lock(&self.table).open.remove(name);
     }
 
-    fn names_changed(&mut self) {
-        self.names_unsynced = true;
+    fn names_changed(&self) {
+        lock(&self.table).names_changed += 1;
         self.folder.blur(Folder::ITSELF);
     }
 
-    fn sync_names(&mut self) -> Result<()> {
-        if self.names_unsynced {
+    /// Makes at least this many changes of names durable, or all that there have been.
+    fn sync_names(&self, wanted: u64) -> Result<()> {
+        let Table { names_changed, names_synced, .. } = *lock(&self.table);
+        if names_synced < wanted.min(names_changed) {
             self.folder.sync()?;
-            self.names_unsynced = false;
+            let synced = &mut lock(&self.table).names_synced;
+            *synced = names_changed.max(*synced);
         }
         Ok(())
+    }
+}
+
+impl SharedDisk for FileDisk {
+    fn share(self) -> impl Disk + Clone + Send + 'static {
+        self
     }
 }
 
@@ -154,7 +181,7 @@ impl Disk for FileDisk {
         let mut bytes = vec![0; len];
         check(name)?;
         self.times.reading(name);
-        self.file(name, Access::Read)?.read_exact_at(&mut bytes, offset)?;
+        self.file(name, Access::Read)?.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
 
@@ -167,32 +194,38 @@ impl Disk for FileDisk {
     }
 
     fn sync(&mut self, name: &str) -> Result<()> {
-        self.file(name, Access::Write)?.sync_data()?;
-        self.unsynced.remove(name);
+        let Open { file, named_at, .. } = self.file(name, Access::Write)?;
+        file.sync_data()?;
+        if let Some(open) = lock(&self.table).open.get_mut(name) {
+            open.is_unsynced = false;
+        }
         // A file that has been deleted still takes writes, which nobody will ever read.
-        if !self.folder.holds(name, &self.open[name].0)? {
-            self.forget(name)?;
+        if !self.folder.holds(name, &file)? {
+            self.forget(name);
             return Err(Error::new(ErrorKind::NotFound, "it was removed while it was in use"));
         }
-        self.sync_names()
+        self.sync_names(named_at)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        self.forget(from).and_then(|()| self.forget(to))?;
+        check(from).and(check(to))?;
         self.times.removed(from);
         let renamed = self.folder.rename(from, &self.folder, to);
+        [from, to].into_iter().for_each(|name| self.forget(name));
         self.times.changed(to);
         self.names_changed();
-        renamed.and_then(|()| self.sync_names())
+        renamed.and_then(|()| self.sync_names(u64::MAX))
     }
 
     fn remove(&mut self, name: &str) -> Result<()> {
-        self.forget(name)?;
+        check(name)?;
         self.times.removed(name);
-        if self.folder.remove(name)? {
+        let removed = self.folder.remove(name);
+        self.forget(name);
+        if removed? {
             self.names_changed();
         }
         // Synced, so that a crash can't bring back an old segment or an erased key.
-        self.sync_names()
+        self.sync_names(u64::MAX)
     }
 }

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Result};
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
-use lanternwire_machine::{Disk, Rng};
+use lanternwire_machine::{Disk, Rng, SharedDisk};
 use rand::Rng as _;
 
 /// A folder in memory. A clone is an independent copy, such as an old backup.
@@ -107,6 +108,12 @@ impl File {
         let end = written.map_or(old_len, |bytes| old_len.min(offset + bytes.len()));
         let replaced = self.bytes.get(offset..end).unwrap_or_default().to_vec();
         self.unsynced.push(Change { offset, written: written.map(Vec::from), replaced, old_len });
+    }
+}
+
+impl SharedDisk for MemoryDisk {
+    fn share(self) -> impl Disk + Clone + Send + 'static {
+        Arc::new(Mutex::new(self))
     }
 }
 

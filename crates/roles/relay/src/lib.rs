@@ -448,7 +448,7 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
                 }
             }
             Input::Reply { call, bytes } => self.node.follower.hear_reply(call, &bytes, io),
-            Input::Ended { .. } => {}
+            Input::Ended { .. } | Input::Done(_) => {}
         }
     }
 

@@ -97,6 +97,7 @@ impl HostileWitness {
             },
             Input::Underway { .. }
             | Input::Piece { .. }
+            | Input::Done(_)
             | Input::Reply { .. }
             | Input::Ended { .. } => return false,
         }

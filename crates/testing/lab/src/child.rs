@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use lanternwire_machine::{Disk, Machine, Wall};
+use lanternwire_machine::{Machine, SharedDisk, Wall};
 use lanternwire_node::{Handle, Options, Origins};
 use lanternwire_store::FileDisk;
 use lanternwire_trial::{Cast, Cue, FaultKind, Node, Phase, Role, Stage, Usage};
@@ -66,7 +66,7 @@ impl Args {
         let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
             // Killing the process then loses unsynced writes, as a power cut would.
             let cache = Cache::holding_every_write(cast.plan.rng("disk"));
-            open(&stage, node, options, Flaky { disk, cache })?
+            open(&stage, node, options, Flaky::new(disk, cache))?
         } else {
             open(&stage, node, options, disk)?
         };
@@ -110,7 +110,7 @@ fn open(
     stage: &Stage,
     node: Node,
     options: Options,
-    disk: impl Disk + 'static,
+    disk: impl SharedDisk + 'static,
 ) -> Result<lanternwire_node::Node<Driven>> {
     Ok(lanternwire_node::Node::open(options, disk, |io| stage.open_afflicted(node, io))?)
 }

@@ -3,12 +3,14 @@
 //!
 //! The driver's wall clock is taken as true. Kills, pauses and lost disks are the driver's job.
 
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternwire_machine::{Action, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk};
+use lanternwire_machine::{
+    Action, Disk, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk, lock,
+};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Message;
 use lanternwire_world::{Cache, Flaky, Odds};
@@ -31,7 +33,7 @@ pub struct Afflictions {
     faults: Vec<(Fault, BTreeSet<NodeId>)>,
     /// The drift from before this start, which a monotonic clock doesn't remember.
     drift_at_start: f64,
-    cache: RefCell<Cache>,
+    cache: Arc<Mutex<Cache>>,
     is_replica: bool,
 }
 
@@ -44,12 +46,12 @@ impl Afflictions {
             .filter(|fault| !fault.kind.stops() && fault.kind != FaultKind::Pause)
             .map(|fault| (fault.clone(), group(fault)))
             .collect();
-        let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall))).into();
+        let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall)));
         let mut new = Self {
             cue,
             faults,
             drift_at_start: 0.0,
-            cache,
+            cache: Arc::new(cache.into()),
             is_replica: node.role == Role::Mailbox,
         };
         new.drift_at_start = new.drift(now);
@@ -67,18 +69,15 @@ impl Afflictions {
     /// Makes a call with the clocks, disk and links as the faults leave them.
     pub fn during<T>(&self, io: &mut Io, call: impl FnOnce(&mut Io) -> T) -> T {
         let suffers = |kind| self.active(kind, io.now).next().is_some();
-        let (full, cache) = (suffers(FaultKind::FullDisk), &mut *self.cache.borrow_mut());
+        let full = suffers(FaultKind::FullDisk);
         let other_calls = if suffers(FaultKind::FlakyDisk) { FLAKINESS } else { 0.0 };
         let sync = if suffers(FaultKind::SyncFails) { 1.0 } else { other_calls };
-        cache.odds = Odds { sync, other_calls };
-        let mut flaky = Flaky { disk: &mut *io.disk, cache };
-        let mut disk = WatchedDisk::new(&mut flaky, |_, change| match change {
-            DiskChange::Write { .. } if full => Err(ErrorKind::StorageFull.into()),
-            _ => Ok(()),
-        });
+        lock(&self.cache).odds = Odds { sync, other_calls };
         let mut actions = Vec::new();
         let now = self.clocks(io.now);
-        let result = call(&mut Io { now, disk: &mut disk, rng: io.rng, actions: &mut actions });
+        let result = on_faulty_disk(io.disk, self.cache.clone(), full, |disk| {
+            call(&mut Io { now, disk, rng: io.rng, actions: &mut actions })
+        });
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
@@ -89,9 +88,18 @@ impl Afflictions {
             | Action::Reserve(_)
             | Action::Expect { .. }
             | Action::HangUp(_)
-            | Action::Keep(_) => true,
+            | Action::Keep(_)
+            | Action::Job(_) => true,
         });
-        io.actions.append(&mut actions);
+        io.actions.extend(actions.into_iter().map(|action| {
+            let Action::Job(job) = action else { return action };
+            let cache = self.cache.clone();
+            Action::Job(
+                job.within(move |job, disk| {
+                    on_faulty_disk(disk, cache, full, |disk| job.run(disk))
+                }),
+            )
+        }));
         result
     }
 
@@ -143,6 +151,18 @@ impl Afflictions {
     }
 }
 
+fn on_faulty_disk<T>(
+    disk: &mut dyn Disk,
+    cache: Arc<Mutex<Cache>>,
+    is_full: bool,
+    work: impl FnOnce(&mut dyn Disk) -> T,
+) -> T {
+    work(&mut WatchedDisk::new(&mut Flaky { disk, cache }, |_, change| match change {
+        DiskChange::Write { .. } if is_full => Err(ErrorKind::StorageFull.into()),
+        _ => Ok(()),
+    }))
+}
+
 fn shifted(reading: Duration, seconds: f64) -> Duration {
     let by = Duration::from_secs_f64(seconds.abs());
     if seconds < 0.0 { reading.saturating_sub(by) } else { reading + by }
@@ -157,7 +177,7 @@ impl<M: Machine> Machine for Afflicted<M> {
             | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),
             Input::Request { .. } => self.afflictions.is_open_to_public(io.now),
             Input::Reply { .. } => self.afflictions.reaches(None, io.now),
-            Input::Ended { .. } => true,
+            Input::Ended { .. } | Input::Done(_) => true,
         };
         if arrives {
             self.afflictions.during(io, |io| self.inner.handle(input, io));

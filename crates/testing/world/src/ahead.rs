@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use crate::clocks::Clocks;
 use crate::host::{Process, Server};
 use crate::traffic::Arrival;
+use crate::workers::Workers;
 use crate::{Handle, Node, World, tick_after};
 
 /// Lends a machine to another thread.
@@ -25,6 +26,8 @@ pub struct Burst {
     pub inputs: usize,
     pub actions: Vec<Action>,
     pub wait: Duration,
+    /// When its workers next have something to run or to deliver.
+    pub jobs_at: Option<Duration>,
 }
 
 /// The parts of a running server that another thread needs.
@@ -32,6 +35,7 @@ struct Lent<'a> {
     machine: &'a mut (dyn Machine + Send),
     disk: &'a mut MemoryDisk,
     rng: &'a mut Rng,
+    workers: &'a mut Workers,
     clocks: &'a mut Clocks,
     began: Duration,
     waiting: &'a [Input],
@@ -94,7 +98,8 @@ impl World {
                     continue;
                 }
                 lent.burst(at, inputs);
-                let Burst { actions, wait, .. } = lent.done.back().expect("it has just worked");
+                let Burst { actions, wait, jobs_at, .. } =
+                    lent.done.back().expect("it has just worked");
                 for action in actions {
                     match action {
                         Action::Admit(_) => return,
@@ -102,7 +107,8 @@ impl World {
                         _ => {}
                     }
                 }
-                wakes = tick_after(at + lent.clocks.in_true_time(*wait), at, tick);
+                let polls = at + lent.clocks.in_true_time(*wait);
+                wakes = tick_after(jobs_at.map_or(polls, |jobs| jobs.min(polls)), at, tick);
             }
         });
         last
@@ -143,19 +149,22 @@ impl Server {
         let Self { disk, rng, clocks, process, portable, fuse: None, .. } = self else {
             return None;
         };
-        let Process { machine, inputs: waiting, admitted, done, .. } = process.as_mut()?;
+        let Process { machine, inputs: waiting, admitted, done, workers, .. } = process.as_mut()?;
         let machine = (*portable)?(&mut **machine);
-        Some(Lent { machine, disk, rng, clocks, began, waiting, admitted, done })
+        Some(Lent { machine, disk, rng, workers, clocks, began, waiting, admitted, done })
     }
 }
 
 impl Lent<'_> {
     fn burst(&mut self, at: Duration, inputs: Vec<Input>) {
+        let (done, _) = self.workers.advance(at, |job| (job.run(self.disk), Duration::ZERO));
         let (now, count, mut actions) =
             (self.clocks.read(at, self.began), inputs.len(), Vec::new());
         let mut io = Io { now, disk: self.disk, rng: self.rng, actions: &mut actions };
-        inputs.into_iter().for_each(|input| self.machine.handle(input, &mut io));
+        done.into_iter().chain(inputs).for_each(|input| self.machine.handle(input, &mut io));
         let wait = self.machine.poll(&mut io);
-        self.done.push_back(Burst { at, inputs: count, actions, wait });
+        self.workers.take_jobs(&mut actions, at);
+        let jobs_at = self.workers.wake();
+        self.done.push_back(Burst { at, inputs: count, actions, wait, jobs_at });
     }
 }

@@ -17,6 +17,8 @@ pub struct Clocks {
     pub paused: Duration,
     /// The time for which its line has been full, as its own shaper judges.
     pub hindered: Duration,
+    /// The time for which its disk has held a worker up.
+    pub held_up: Duration,
 }
 
 impl Clocks {
@@ -35,7 +37,7 @@ impl Clocks {
         Now {
             steady: Steady(steady),
             awake: Awake(steady.saturating_sub(self.paused)),
-            hindered: self.hindered,
+            hindered: self.hindered + self.held_up,
             wall: Wall(if self.skew_ms < 0 { wall.saturating_sub(skew) } else { wall + skew }),
         }
     }

@@ -3,6 +3,8 @@
 use lanternwire_machine::{Duration, NodeId};
 
 use crate::host::Process;
+use crate::work::JOB_BYTE_NANOS;
+use crate::workers::Workers;
 use crate::{Node, World};
 
 impl World {
@@ -15,7 +17,7 @@ impl World {
         }
         let clocks = &mut server.clocks;
         (clocks.started, clocks.paused) = (clocks.tick(self.now), Duration::ZERO);
-        clocks.hindered = Duration::ZERO;
+        (clocks.hindered, clocks.held_up) = Default::default();
         // A poll in which the power failed has left a waking that is now in the past.
         (server.life, server.wakes) = (server.life + 1, Duration::MAX);
         let now = server.clocks.read(self.now, self.began);
@@ -25,6 +27,7 @@ impl World {
         server.process = Some(Process {
             machine: opened?,
             inputs: Vec::new(),
+            workers: Workers::new(if self.wires.is_some() { JOB_BYTE_NANOS } else { 0 }),
             done: Default::default(),
             paused_until: Duration::ZERO,
             busy_until: Duration::ZERO,
@@ -94,7 +97,7 @@ impl World {
     }
 
     /// Makes each of a node's syncs, renames and removals take this long. What a call sends leaves
-    /// when the call has ended. The node must not run apart.
+    /// when the call has ended, and a job's result comes when the job has. The node must not run apart.
     pub fn slow_disk(&mut self, node: impl Into<Node>, time: Duration) {
         self.servers[node.into().0].sync_time = time;
     }

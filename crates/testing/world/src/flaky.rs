@@ -5,16 +5,18 @@
 //! systems do: it keeps them for the next sync, or drops them, or goes on showing them to readers
 //! although the next sync will report success without them.
 
-use std::borrow::BorrowMut;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, ErrorKind, Result};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternwire_machine::{Disk, Rng};
+use lanternwire_machine::{Disk, Rng, SharedDisk, lock};
 use rand::Rng as _;
 
-pub struct Flaky<D, C = Cache> {
+#[derive(Clone)]
+pub struct Flaky<D> {
     pub disk: D,
-    pub cache: C,
+    /// A machine and its workers have one between them.
+    pub cache: Arc<Mutex<Cache>>,
 }
 
 #[derive(Debug)]
@@ -143,28 +145,38 @@ fn failure() -> Error {
     Error::other("Input/output error")
 }
 
-impl<D: Disk, C: BorrowMut<Cache>> Flaky<D, C> {
-    fn parts(&mut self) -> (&mut Cache, &mut D) {
-        (self.cache.borrow_mut(), &mut self.disk)
+impl<D> Flaky<D> {
+    pub fn new(disk: D, cache: Cache) -> Self {
+        Self { disk, cache: Arc::new(cache.into()) }
+    }
+
+    pub fn cache(&self) -> MutexGuard<'_, Cache> {
+        lock(&self.cache)
     }
 }
 
-impl<D: Disk, C: BorrowMut<Cache>> Disk for Flaky<D, C> {
+impl<D: SharedDisk> SharedDisk for Flaky<D> {
+    fn share(self) -> impl Disk + Clone + Send + 'static {
+        Flaky { disk: self.disk.share(), cache: self.cache }
+    }
+}
+
+impl<D: Disk> Disk for Flaky<D> {
     fn list(&mut self) -> Result<Vec<String>> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.fail()?;
         let names = disk.list()?.into_iter().chain(cache.files.keys().cloned());
         Ok(BTreeSet::from_iter(names).into_iter().collect())
     }
 
     fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.fail()?;
         cache.size(name, disk)
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
-        let ((cache, disk), end) = (self.parts(), offset + len as u64);
+        let ((cache, disk), end) = ((&mut *lock(&self.cache), &mut self.disk), offset + len as u64);
         cache.fail()?;
         if cache.size(name, disk)?.ok_or(ErrorKind::NotFound)? < end {
             return Err(ErrorKind::UnexpectedEof.into());
@@ -189,20 +201,20 @@ impl<D: Disk, C: BorrowMut<Cache>> Disk for Flaky<D, C> {
     }
 
     fn write(&mut self, name: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         let outcome = cache.fail();
         let written = if outcome.is_ok() { bytes } else { cache.part_of(bytes) };
         cache.take(name, Change::Write(offset, written.into()), disk).and(outcome)
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> Result<()> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.size(name, disk)?.ok_or(ErrorKind::NotFound)?;
         cache.attempt(|cache| cache.take(name, Change::Truncate(len), disk))
     }
 
     fn sync(&mut self, name: &str) -> Result<()> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         if cache.draw(cache.odds.sync) {
             cache.fail_sync(name, disk);
             return Err(failure());
@@ -213,7 +225,7 @@ impl<D: Disk, C: BorrowMut<Cache>> Disk for Flaky<D, C> {
     }
 
     fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.attempt(|cache| {
             disk.rename(from, to)?;
             cache.files.remove(to);
@@ -224,7 +236,7 @@ impl<D: Disk, C: BorrowMut<Cache>> Disk for Flaky<D, C> {
     }
 
     fn remove(&mut self, name: &str) -> Result<()> {
-        let (cache, disk) = self.parts();
+        let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.attempt(|cache| {
             cache.files.remove(name);
             disk.remove(name)
@@ -247,7 +259,7 @@ mod tests {
     fn it_reads_like_any_disk_and_keeps_only_what_was_synced() {
         let mut rng = Rng::seed_from_u64(1);
         let cache = Cache::holding_every_write(rng.clone());
-        let (mut model, mut disk) = (MemoryDisk::new(), Flaky { disk: MemoryDisk::new(), cache });
+        let (mut model, mut disk) = (MemoryDisk::new(), Flaky::new(MemoryDisk::new(), cache));
         let mut synced = None;
         for step in 0..5000_u32 {
             let (at, len) = (rng.random_range(0..40), rng.random_range(0..20));
@@ -271,13 +283,13 @@ mod tests {
     fn a_failed_sync_may_keep_a_write_or_drop_it_or_only_seem_to_keep_it() {
         let fate = |seed| {
             let cache = Cache::new(Rng::seed_from_u64(seed));
-            let mut disk = Flaky { disk: MemoryDisk::new(), cache };
+            let mut disk = Flaky::new(MemoryDisk::new(), cache);
             disk.write("a", 0, &[1]).unwrap();
-            disk.cache.odds.sync = 1.0;
+            disk.cache().odds.sync = 1.0;
             disk.write("a", 0, &[2]).unwrap();
             disk.sync("a").unwrap_err();
             let shown = whole(&mut disk).unwrap()[0];
-            disk.cache.odds.sync = 0.0;
+            disk.cache().odds.sync = 0.0;
             disk.sync("a").unwrap();
             (shown, whole(&mut disk).unwrap()[0])
         };

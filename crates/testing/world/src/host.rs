@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::ahead::{Burst, Portable};
 use crate::clocks::Clocks;
 use crate::work::Used;
+use crate::workers::Workers;
 
 pub trait Hosted: Machine + Any {}
 impl<M: Machine + Any> Hosted for M {}
@@ -47,6 +48,7 @@ pub struct Server {
 pub struct Process {
     pub machine: Box<dyn Hosted>,
     pub inputs: Vec<Input>,
+    pub workers: Workers,
     /// What it has done on another thread, oldest first.
     pub done: VecDeque<Burst>,
     pub paused_until: Duration,
@@ -98,6 +100,17 @@ impl Server {
         });
         let done = work(&mut Io { now, disk: &mut disk, rng, actions: &mut actions });
         (done, actions)
+    }
+
+    /// Runs the jobs that are due, and puts the news of those that are over ahead of other inputs.
+    pub fn run_jobs(&mut self, at: Duration) {
+        let Some(mut process) = self.process.take() else { return };
+        let (done, held_up) = process
+            .workers
+            .advance(at, |job| (self.lend(Now::default(), |io| job.run(io.disk)).0, self.stalled));
+        process.inputs.splice(..0, done);
+        self.clocks.held_up += held_up;
+        self.process = Some(process);
     }
 
     pub fn has_blown(&self) -> bool {

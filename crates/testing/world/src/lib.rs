@@ -12,6 +12,7 @@ mod line;
 mod traffic;
 mod wires;
 mod work;
+mod workers;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -237,9 +238,12 @@ impl World {
         if process.paused_until > self.now {
             return;
         }
-        let (held, mut inputs) = (take(&mut process.held), take(&mut process.inputs).into_iter());
+        let held = take(&mut process.held);
         server.wakes = Duration::MAX;
+        server.run_jobs(self.now);
         self.perform_all(node, held);
+        let Some(process) = self.servers[node.0].process.as_mut() else { return };
+        let mut inputs = take(&mut process.inputs).into_iter();
         while let Some(input) = inputs.next() {
             self.lend(node, |machine, io| machine.handle(input, io));
             let process = self.servers[node.0].process.as_mut();

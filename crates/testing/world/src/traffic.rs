@@ -88,7 +88,7 @@ impl Arrival {
             Input::Peer { from, .. }
             | Input::Piece { from, .. }
             | Input::Underway { peer: from, .. } => admitted.contains_key(&from),
-            Input::Request { .. } => true,
+            Input::Request { .. } | Input::Done(_) => true,
             Input::Reply { call, .. } | Input::Ended { call } => request_of(call) == self.request,
         }
     }
@@ -145,7 +145,16 @@ impl World {
         self.traffic.calls.keys().filter(|(caller, _)| *caller == node).count()
     }
 
-    pub(crate) fn perform_all(&mut self, node: Node, actions: Vec<Action>) {
+    pub(crate) fn perform_all(&mut self, node: Node, mut actions: Vec<Action>) {
+        if let Some(process) = &mut self.servers[node.0].process {
+            process.workers.take_jobs(&mut actions, self.now);
+            process.workers.wake().into_iter().for_each(|at| self.wake(node, at));
+        }
+        self.perform_traffic(node, actions);
+    }
+
+    /// Performs actions from which the jobs have been taken.
+    pub(crate) fn perform_traffic(&mut self, node: Node, actions: Vec<Action>) {
         for action in actions {
             if self.servers[node.0].has_blown() {
                 break;
@@ -160,6 +169,7 @@ impl World {
 
     fn perform(&mut self, node: Node, action: Action) {
         match action {
+            Action::Job(_) => unreachable!("its workers have taken it"),
             Action::Admit(peers) => {
                 let process = self.servers[node.0].process.as_mut().expect("it has just acted");
                 process.admitted = peers.iter().map(|p| (p.id, p.address.is_some())).collect();

@@ -1,5 +1,5 @@
-//! Computing. With limits, a server has one core: its inputs wait while it works, and what it
-//! sends leaves when it has finished.
+//! Computing. With limits, a machine has one core: its inputs wait while it works, and what it
+//! sends leaves when it has finished. Each of its workers has another.
 //!
 //! The time is reckoned from the inputs and never measured, so that a run replays exactly.
 
@@ -14,6 +14,8 @@ use crate::{Node, World};
 const MESSAGE: Duration = Duration::from_micros(60);
 const CONNECTION: Duration = Duration::from_micros(55);
 const BYTE_NANOS: u64 = 6;
+/// The half of that which is left when a long message has come.
+pub const JOB_BYTE_NANOS: u64 = BYTE_NANOS / 2;
 
 /// What a node has used.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,14 +28,15 @@ pub struct Used {
     pub dropped: u64,
 }
 
-fn cost(input: &Input) -> Duration {
+fn cost(input: &Input, has_workers: bool) -> Duration {
     let (fixed, bytes) = match input {
-        // Half the work on a long message is done as its pieces come.
+        // Half the work on a long message is done as its pieces come, and the rest may be a job.
+        Input::Peer { bytes, .. } if bulk::is_long(bytes) && has_workers => (MESSAGE, 0),
         Input::Peer { bytes, .. } if bulk::is_long(bytes) => (MESSAGE, bytes.len() / 2),
         Input::Piece { bytes, .. } => (Duration::ZERO, bytes.len() / 2),
         Input::Peer { bytes, .. } => (MESSAGE, bytes.len()),
         Input::Request { bytes, .. } | Input::Reply { bytes, .. } => (CONNECTION, bytes.len()),
-        Input::Underway { .. } | Input::Ended { .. } => (Duration::ZERO, 0),
+        Input::Underway { .. } | Input::Ended { .. } | Input::Done(_) => (Duration::ZERO, 0),
     };
     fixed + Duration::from_nanos(BYTE_NANOS * bytes as u64)
 }
@@ -55,14 +58,16 @@ impl World {
         for node in nodes {
             let server = &mut self.servers[node.0];
             let Some(process) = server.process.as_mut() else { continue };
-            let Some(Burst { at, inputs, actions, wait }) = process.done.pop_front() else {
+            let Some(Burst { at, inputs, actions, wait, jobs_at }) = process.done.pop_front()
+            else {
                 self.step(node);
                 continue;
             };
             assert_eq!((at, inputs), (self.now, process.inputs.len()), "{node:?} foresaw wrongly");
             process.inputs.clear();
             server.wakes = Duration::MAX;
-            self.perform_all(node, actions);
+            self.perform_traffic(node, actions);
+            jobs_at.into_iter().for_each(|at| self.wake(node, at));
             self.poll_within(node, wait);
         }
     }
@@ -81,8 +86,9 @@ impl World {
         }
         if let Some(wires) = self.wires.as_mut().filter(|_| !server.is_crowd) {
             server.clocks.hindered = wires.full_for(node);
-            let takes: Duration = process.inputs.iter().map(cost).sum();
-            server.used.computing += takes;
+            let has_workers = process.workers.are_in_use();
+            let takes: Duration = process.inputs.iter().map(|one| cost(one, has_workers)).sum();
+            server.used.computing += takes + std::mem::take(&mut process.workers.computed);
             process.busy_until = self.now + takes;
         }
         true

@@ -2,6 +2,7 @@
 
 mod calls;
 mod files;
+mod jobs;
 mod kept;
 mod links;
 mod long;

@@ -85,7 +85,7 @@ fn worked<T>(result: Result<T, Error>) -> Option<T> {
 impl Trial {
     fn new(seed: u64) -> Self {
         let mut rng = Rng::seed_from_u64(seed);
-        let disk = Flaky { disk: MemoryDisk::new(), cache: Cache::new(Rng::from_rng(&mut rng)) };
+        let disk = Flaky::new(MemoryDisk::new(), Cache::new(Rng::from_rng(&mut rng)));
         let model = Model { values: vec![None], ..Model::default() };
         Self { disk, journal: None, model, rng, serial: 1 << 63 }
     }
@@ -130,12 +130,12 @@ impl Trial {
                     model.dropped.1 = model.dropped.1.max(first);
                 }
             }
-            (Step::SetOdds(odds), _) => disk.cache.odds = *odds,
+            (Step::SetOdds(odds), _) => disk.cache().odds = *odds,
             (Step::SetFull(full), _) => disk.disk.set_full(*full),
             (Step::Kill, journal) => *journal = None,
             (Step::PowerCut, journal) => {
                 *journal = None;
-                disk.cache.spill(&mut disk.disk);
+                disk.cache.lock().unwrap().spill(&mut disk.disk);
                 disk.disk.crash(&mut self.rng);
             }
             _ => {}
@@ -158,7 +158,7 @@ impl Trial {
 
     /// Everything reads back as it was written, synced or not.
     fn check(&mut self) {
-        let odds = std::mem::take(&mut self.disk.cache.odds);
+        let odds = std::mem::take(&mut self.disk.cache().odds);
         let (disk, model) = (&mut self.disk, &self.model);
         let value = snapshot::load::<Record>(disk, "value", 1).unwrap();
         assert!(model.values.contains(&value), "{value:?} is not among {:?}", model.values);
@@ -172,7 +172,7 @@ impl Trial {
                 assert_eq!(journal.read(disk, at).unwrap(), record);
             }
         }
-        self.disk.cache.odds = odds;
+        self.disk.cache().odds = odds;
     }
 }
 

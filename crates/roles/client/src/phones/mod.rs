@@ -304,6 +304,7 @@ impl Machine for Phones {
             Input::Peer { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
+            | Input::Done(_)
             | Input::Request { .. } => {}
         }
     }

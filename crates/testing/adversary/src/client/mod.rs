@@ -245,6 +245,7 @@ impl Machine for Mob {
             Input::Peer { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
+            | Input::Done(_)
             | Input::Request { .. } => {}
         }
     }

@@ -74,7 +74,8 @@ impl HostileRelay {
             Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Reply { .. }
-            | Input::Ended { .. } => true,
+            | Input::Ended { .. }
+            | Input::Done(_) => true,
         }
     }
 

@@ -110,6 +110,7 @@ impl Machine for Observer {
             Input::Peer { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
+            | Input::Done(_)
             | Input::Request { .. } => return,
         };
         let Some(index) = self.seats.iter().position(|seat| seat.call == Some(call)) else {
