@@ -51,7 +51,7 @@ impl Desk {
         for thread in threads {
             let mut waiting = self.replies(thread, |one| one.state == State::Stored).into_iter();
             for one in &thread.messages {
-                if let Author::Source(number) = one.from                {
+                if let Author::Source(number) = one.from {
                     self.inbox.serve(&thread.key, Tip::series(number));
                 }
                 let posted = match one.state {

@@ -78,7 +78,9 @@ impl Desk {
 
     /// A reply's day tells when it first went, and the inbox whether it still waits.
     fn expire_replies(&mut self, era: Era) {
-        let (oldest, Some(live)) = (self.first_day_kept(era), self.inbox.live_replies()) else { return };
+        let (oldest, Some(live)) = (self.first_day_kept(era), self.inbox.live_replies()) else {
+            return;
+        };
         let is_gone = |one: &Message| {
             one.state == State::Stored && one.day <= oldest && !live.contains(&one.id)
         };

@@ -59,7 +59,9 @@ impl Editions {
     /// Before the first table, the letters are among an earlier release's records.
     pub(crate) fn has_read(&self, feeds: &[Feed]) -> bool {
         let is_read = |feed: &&Feed| {
-            feed.listed && (feed.wanted.is_empty() || !feed.index.tables.is_empty()) && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
+            feed.listed
+                && (feed.wanted.is_empty() || !feed.index.tables.is_empty())
+                && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
         };
         feeds.iter().filter(is_read).count() >= copies(feeds.len())
     }
@@ -74,7 +76,8 @@ impl Editions {
         if self.reading.as_ref().is_some_and(|(_, it)| it.download.has_stalled(params, now)) {
             self.fail(now);
         }
-        let listed = feeds.iter().flat_map(|it| it.index.tables.iter().map(|one| (it.replica, one)));
+        let listed =
+            feeds.iter().flat_map(|it| it.index.tables.iter().map(|one| (it.replica, one)));
         let is_rested = |from| self.failed.get(&from).is_none_or(|at| now - *at > params.round());
         let unread = listed.filter(|it| !self.read.contains(&it.1.body.letters) && is_rested(it.0));
         let next = unread.max_by_key(|(from, Signed { body, .. })| {
@@ -164,8 +167,10 @@ impl Editions {
     ) {
         // By the round, so that it outranks any that comes back on an old disk.
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
-        let (params, root, serial) = (config.network.genesis().params, config.keys.root(), self.serial);
-        let (network, mailbox, mut rng) = (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
+        let (params, root, serial) =
+            (config.network.genesis().params, config.keys.root(), self.serial);
+        let (network, mailbox, mut rng) =
+            (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
         let includes = self.includes.range(..desk).rev().take(Edition::MOST).copied().collect();
         let (version, least) = (letters.version, least_len(&params));
         let task = io.spawn(Worker::Pool, least, move |_| {
@@ -196,9 +201,14 @@ impl Editions {
             && offered.is_none_or(|at| now - at >= params.round())
         {
             *offered = Some(now);
-            let has = |feed: &&Feed| feed.index.tables.iter().any(|it| it.body.covers(&whole.signed.body));
+            let has = |feed: &&Feed| {
+                feed.index.tables.iter().any(|it| it.body.covers(&whole.signed.body))
+            };
             for feed in feeds.iter().filter(|feed| !has(feed)) {
-                io.send(feed.replica, Talk::Table(Box::new(whole.signed.clone())).encode(params, 0));
+                io.send(
+                    feed.replica,
+                    Talk::Table(Box::new(whole.signed.clone())).encode(params, 0),
+                );
             }
         }
     }

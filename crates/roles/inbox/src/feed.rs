@@ -93,7 +93,9 @@ impl Feed {
     /// Sends whatever request is due, again if need be, and returns the time until the next.
     /// It doesn't rest on a listing that is older than `asked`.
     pub(crate) fn poll(&mut self, params: &Params, asked: Steady, io: &mut Io) -> Duration {
-        if io.now.steady >= self.due || (matches!(self.step, Step::Resting) && self.began < asked.max(self.hurried)) {
+        if io.now.steady >= self.due
+            || (matches!(self.step, Step::Resting) && self.began < asked.max(self.hurried))
+        {
             // One that has waited a round for its turn lists again, so that its silence means something.
             if matches!(self.step, Step::Resting | Step::Ready) {
                 (self.step, self.began) = (Step::Listing(io.rng.random()), io.now.steady);

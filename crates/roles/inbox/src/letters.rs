@@ -65,11 +65,13 @@ impl Letters {
         let (series, expired, entries) = Default::default();
         let new = Thread { key: key.clone(), series, expired, entries };
         let entries = &mut self.threads.entry(key.id()).or_insert(new).entries;
-        entries.iter().find(|(_, held)| held.id() == item.id()).map(|it| it.0).unwrap_or_else(|| {
-            entries.push((era, item));
-            self.version += 1;
-            era
-        })
+        entries.iter().find(|(_, held)| held.id() == item.id()).map(|it| it.0).unwrap_or_else(
+            || {
+                entries.push((era, item));
+                self.version += 1;
+                era
+            },
+        )
     }
 
     pub(crate) fn merge(&mut self, other: Self) {
@@ -120,7 +122,8 @@ impl Letters {
     pub(crate) fn expire(&mut self, now: Era) {
         self.change(|thread| {
             let is_gone = |entry: &(Era, Item)| entry.0.has_expired(now);
-            let oldest = &thread.entries[..thread.entries.iter().take_while(|it| is_gone(it)).count()];
+            let oldest =
+                &thread.entries[..thread.entries.iter().take_while(|it| is_gone(it)).count()];
             if let Some(last) = oldest.iter().rposition(|(_, item)| item.is_reply()) {
                 let names = thread.expired.chain(&compose(&oldest[..=last]));
                 thread.expired = *names.last().expect("a reply makes a letter");
@@ -143,7 +146,8 @@ impl Letters {
         capacity: usize,
         is_unconfirmed: impl Fn(MessageId) -> bool,
     ) -> Vec<(ThreadKey, Item)> {
-        let (mut rows, mut left) = (self.threads.values().map(Thread::rows).sum::<usize>(), Vec::new());
+        let (mut rows, mut left) =
+            (self.threads.values().map(Thread::rows).sum::<usize>(), Vec::new());
         let is_new = |item: &Item| item.is_reply() && is_unconfirmed(item.id());
         let stages: [&dyn Fn(&Item) -> bool; 3] = [&Item::is_seen, &|it| !it.is_reply(), &is_new];
         for goes in stages {
@@ -151,7 +155,9 @@ impl Letters {
                 if rows > capacity {
                     rows -= thread.rows();
                     let gone = thread.entries.extract_if(.., |(_, item)| goes(item));
-                    left.extend(gone.filter(|it| is_new(&it.1)).map(|it| (thread.key.clone(), it.1)));
+                    left.extend(
+                        gone.filter(|it| is_new(&it.1)).map(|it| (thread.key.clone(), it.1)),
+                    );
                     rows += thread.rows();
                 }
             });
@@ -256,7 +262,10 @@ mod tests {
         ]);
         let (before, mut expired, mut erased) = (slips(&all), all.clone(), all);
         expired.expire(Era(Era::LIFE));
-        assert_eq!(slips(&expired), [Slip { previous: None, ..before[1].clone() }, before[2].clone()]);
+        assert_eq!(
+            slips(&expired),
+            [Slip { previous: None, ..before[1].clone() }, before[2].clone()]
+        );
         erased.remove(|id| id == MessageId([3; 16]));
         assert_ne!(slips(&erased)[1].name, before[2].name);
     }
@@ -272,7 +281,10 @@ mod tests {
         for (capacity, kept, left) in [(8, 4, 0), (7, 3, 0), (5, 2, 0), (3, 1, 1), (0, 1, 1)] {
             let mut letters = all.clone();
             assert_eq!(letters.shed(capacity, |id| id == MessageId([2; 16])).len(), left);
-            assert!((1..=4).all(|it| letters.has_thread(key(it).id()) == (it <= kept)), "{capacity}");
+            assert!(
+                (1..=4).all(|it| letters.has_thread(key(it).id()) == (it <= kept)),
+                "{capacity}"
+            );
         }
     }
 }

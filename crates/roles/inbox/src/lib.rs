@@ -35,8 +35,7 @@ use std::collections::BTreeSet;
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
 use lanternwire_message::{
-    DEFAULT_WORK_BITS, Era, MessageId, Seen, TAKE_OVER, ThreadId,
-    ThreadKey,
+    DEFAULT_WORK_BITS, Era, MessageId, Seen, TAKE_OVER, ThreadId, ThreadKey,
 };
 use lanternwire_post::papers;
 use lanternwire_post::record::Key;
@@ -213,10 +212,7 @@ impl Inbox {
             replicas.iter().map(|one| Peer { id: one.id, address: Some(one.address.clone()) });
         io.actions.push(Action::Admit(peers.collect()));
         Ok(Self {
-            feeds: replicas
-                .iter()
-                .map(|one| Feed::new(one.id, io.now.steady))
-                .collect(),
+            feeds: replicas.iter().map(|one| Feed::new(one.id, io.now.steady)).collect(),
             posting: Posting::default(),
             status: Status { replicas: replicas.len(), ..Status::default() },
             publisher: Publisher::default(),
@@ -328,10 +324,7 @@ impl Inbox {
             is_offered
                 && feed.whole_as_of.is_some()
                 && self.reader.has_read(&feed.index)
-                && feed
-                    .wanted
-                    .iter()
-                    .all(|key| self.has_fetched(key))
+                && feed.wanted.iter().all(|key| self.has_fetched(key))
         })
     }
 

@@ -30,7 +30,8 @@ impl Parcels {
     pub(crate) fn open(mut self, params: &Params, now: Era) -> Vec<(ThreadKey, Era, Item)> {
         let mut items = Vec::new();
         let eras = (now.0.saturating_sub(Era::LIFE - 1)..=now.0 + 1).map(Era);
-        let threads = self.threads.values().take(if self.fetched.is_empty() { 0 } else { usize::MAX });
+        let threads =
+            self.threads.values().take(if self.fetched.is_empty() { 0 } else { usize::MAX });
         for (key, era) in threads.flat_map(|key| eras.clone().map(move |era| (key, era))) {
             for place in (0u32..).map(|number| codec::bare(&(era, number))) {
                 let name = Digest::of("lanternwire/1/slot-name", &[&key.0.0, &place]);
@@ -44,12 +45,18 @@ impl Parcels {
     }
 }
 
-fn open(params: &Params, key: &ThreadKey, place: &[u8], (name, pieces): (&MessageId, &Vec<u8>)) -> Option<Vec<Item>> {
+fn open(
+    params: &Params,
+    key: &ThreadKey,
+    place: &[u8],
+    (name, pieces): (&MessageId, &Vec<u8>),
+) -> Option<Vec<Item>> {
     let pieces = pieces.chunks(usize::from(params.room_out) - FRAMING_LEN);
     let sealed = Vec::from_iter(pieces.flat_map(|piece| piece.iter().skip(CHECK_LEN)).copied());
     let key = Zeroizing::new(Digest::of("lanternwire/1/letter-key", &[&key.0.0]).0);
     let plain = Zeroizing::new(aead::open(&key, name.0.last_chunk()?, place, &sealed)?);
-    let (read, reply): (Vec<MessageId>, Option<Reply>) = unpad(&Zeroizing::new([&plain[..], &PADDING].concat()))?;
+    let (read, reply): (Vec<MessageId>, Option<Reply>) =
+        unpad(&Zeroizing::new([&plain[..], &PADDING].concat()))?;
     let reply = reply.filter(|reply| check_text(&reply.text).is_ok());
     let reply = reply.map(|reply| Item::Reply { reply, is_seen: false });
     Some(read.into_iter().map(Item::Receipt).chain(reply).collect())

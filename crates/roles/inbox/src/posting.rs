@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Io, Steady};
 use lanternwire_message::{
-    BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds, take_overs,
+    BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
+    take_overs,
 };
 use lanternwire_protocol::Round;
 
@@ -97,7 +98,8 @@ impl Inbox {
     pub(crate) fn owes_a_table(&self) -> bool {
         let Posting { letters, editions, .. } = &self.posting;
         let day = |round| Date::day(&self.params, round);
-        let is_old = editions.stored(&self.feeds).map(|it| day(it.1.salt.round)) < self.status.round.map(day);
+        let is_old = editions.stored(&self.feeds).map(|it| day(it.1.salt.round))
+            < self.status.round.map(day);
         !self.knows_its_letters()
             || self.has_unposted()
             || is_old && !letters.is_empty() && self.author().is_some()
@@ -205,7 +207,9 @@ impl Inbox {
         let Some((desk, key)) = self.author() else { return };
         let Posting { editions, answered, .. } = &self.posting;
         let patience = params.rounds(period_rounds(&params));
-        if editions.is_building() || editions.unsynced_for(&self.feeds, now).is_some_and(|it| it < patience) {
+        if editions.is_building()
+            || editions.unsynced_for(&self.feeds, now).is_some_and(|it| it < patience)
+        {
             return;
         }
         let period = |round| Date::period(&params, round);

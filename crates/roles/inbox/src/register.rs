@@ -110,23 +110,21 @@ impl Register {
                         let latest = names.entry(Name::Posted(id)).or_insert(era);
                         *latest = era.max(*latest);
                     }
-                    Name::Niche(..) | Name::Filled(..) | Name::Relisting(_) | Name::Parcel(..) | Name::Reposted(..) | Name::Blind(_) | Name::Retold(_) | Name::Opened(..) => {}
+                    Name::Niche(..)
+                    | Name::Filled(..)
+                    | Name::Relisting(_)
+                    | Name::Parcel(..)
+                    | Name::Reposted(..)
+                    | Name::Blind(_)
+                    | Name::Retold(_)
+                    | Name::Opened(..) => {}
                     name => _ = names.insert(name, era),
                 }
             }
         })?;
         let (shut, unsaved) = (count_shut(&names), Entry::default());
         let (whole_from, appended, rolled) = (0, appended.unwrap_or(0), false);
-        Ok(Self {
-            journal,
-            names,
-            shut,
-            unsaved,
-            whole_from,
-            appended,
-            rolled,
-            expired: None,
-        })
+        Ok(Self { journal, names, shut, unsaved, whole_from, appended, rolled, expired: None })
     }
 
     /// Each [`Name::Recall`] up to the card of this serial.
@@ -197,7 +195,10 @@ impl Register {
         self.marks_in(MessageId::default()..=MessageId([u8::MAX; 16]))
     }
 
-    pub(crate) fn marks_in(&self, range: RangeInclusive<MessageId>) -> impl DoubleEndedIterator<Item = (MessageId, Era)> {
+    pub(crate) fn marks_in(
+        &self,
+        range: RangeInclusive<MessageId>,
+    ) -> impl DoubleEndedIterator<Item = (MessageId, Era)> {
         let marks = self.names.range(Name::Mark(*range.start())..=Name::Mark(*range.end()));
         marks.filter_map(|(name, era)| match name {
             Name::Mark(mark) => Some((*mark, *era)),
@@ -247,11 +248,10 @@ impl Register {
             self.rolled = true;
         }
         // A crash may leave the earlier segments, and what these cancel is still in those.
-        let cancels = (self.unsaved.names.iter().copied())
-            .filter(|(name, _)| *name == Name::Reopening);
+        let cancels =
+            (self.unsaved.names.iter().copied()).filter(|(name, _)| *name == Name::Reopening);
         let names = cancels.chain(self.names.iter().map(|(name, era)| (*name, *era))).collect();
-        let at =
-            self.journal.append(disk, &Entry { names, ..Entry::default() })?;
+        let at = self.journal.append(disk, &Entry { names, ..Entry::default() })?;
         (self.whole_from, self.appended, self.rolled) = (at.segment, 0, false);
         Ok(())
     }
@@ -291,9 +291,7 @@ mod tests {
             }
             for tip in [9].into_iter().chain(order) {
                 register.add(Name::Taken(MessageId([tip; 16])), Era(0));
-                register
-                    .save(disk, &Params::default(), Confirmed::default())
-                    .unwrap();
+                register.save(disk, &Params::default(), Confirmed::default()).unwrap();
             }
             assert_eq!(Register::open(disk).unwrap().taken().count(), earlier + 4);
             let read = |name: &String| {

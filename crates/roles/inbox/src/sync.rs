@@ -54,7 +54,9 @@ impl Inbox {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
                     self.feeds[feed].wanted.push_back(Key::Fragment { tip, index: 0 })
                 }
-                Key::Parcel { .. } if !self.knows_its_letters() => self.feeds[feed].wanted.push_back(key),
+                Key::Parcel { .. } if !self.knows_its_letters() => {
+                    self.feeds[feed].wanted.push_back(key)
+                }
                 Key::Fragment { .. } | Key::Parcel { .. } => {}
                 Key::Mark(mark) => self.register.add_mark(mark, era),
             }
@@ -213,7 +215,8 @@ impl Inbox {
     }
 
     fn check_reach(&mut self, now: Steady) {
-        let (params, unsynced) = (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
+        let (params, unsynced) =
+            (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
         self.status.stalled = unsynced
             .max(self.notes.unsynced_for(now))
             .is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
@@ -228,7 +231,10 @@ impl Inbox {
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             let have = |tip| self.register.has_fetched(tip) || self.unshown.0.contains(&tip);
             let has_table = self.posting.editions.has_found_any() || !feed.index.tables.is_empty();
-            feed.fetch(|key| if let Key::Fragment { tip, .. } = key { have(tip.name) } else { has_table }, io);
+            feed.fetch(
+                |key| if let Key::Fragment { tip, .. } = key { have(tip.name) } else { has_table },
+                io,
+            );
         }
     }
 }

@@ -413,7 +413,8 @@ impl Replica {
         }
         let is_merging = self.tend_pools(io);
         self.tend_tables(io);
-        self.caught_up |= self.behind.is_none() && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
+        self.caught_up |= self.behind.is_none()
+            && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
             && self.peers.iter().all(|peer| peer.has_copied() || peer.is_silent(&params, now));
         let mut wait = params.round() / 4;
         for peer in &mut self.peers {
@@ -506,8 +507,7 @@ impl Replica {
     fn keep_house(&mut self, io: &mut Io) {
         let (round, confirmed) = (self.totals.round, self.confirmed);
         let era = Era::of(&self.params, confirmed.round());
-        if self.expired != Some(era)
-            && self.depot.expire(io.disk, &self.params, confirmed).is_ok()
+        if self.expired != Some(era) && self.depot.expire(io.disk, &self.params, confirmed).is_ok()
         {
             self.expired = Some(era);
         }

@@ -41,16 +41,24 @@ impl Replica {
             }
             (Some(Talk::WantPage { name, page }), _) => {
                 let bytes = self.shelf.tables.page(name, page);
-                let bytes = bytes.unwrap_or_else(|| self.shelf.pools.page(io.disk, name, page).into());
+                let bytes =
+                    bytes.unwrap_or_else(|| self.shelf.pools.page(io.disk, name, page).into());
                 io.send(from, Talk::Page { name, page, bytes }.encode(&params, 0));
             }
             (Some(Talk::Page { name, page, bytes }), _) => {
-                self.table_copier.take((from, name, page), &bytes, &mut self.shelf.tables, io.now.steady);
+                self.table_copier.take(
+                    (from, name, page),
+                    &bytes,
+                    &mut self.shelf.tables,
+                    io.now.steady,
+                );
                 if let Some(peer) = peer {
                     self.peers[peer].copier.take((name, page, &bytes), &mut self.shelf, io);
                 }
             }
-            (Some(Talk::Table(edition)), None) => self.table_copier.offer(from, &[*edition], newsroom),
+            (Some(Talk::Table(edition)), None) => {
+                self.table_copier.offer(from, &[*edition], newsroom)
+            }
             (Some(Talk::WantNote(name)), _) => {
                 if let Some(note) = self.shelf.notes.read(io.disk, name) {
                     io.send(from, Talk::Note(Box::new(note)).encode(&params, 0));
@@ -58,8 +66,7 @@ impl Replica {
             }
             (Some(Talk::Note(note)), _) => {
                 let is_kept =
-                    Note::is_from(&note, newsroom)
-                        && self.shelf.notes.keep(io.disk, &note);
+                    Note::is_from(&note, newsroom) && self.shelf.notes.keep(io.disk, &note);
                 if is_kept && peer.is_none() {
                     io.send(from, Talk::Noted(note.body.heading.name).encode(&params, 0));
                 }

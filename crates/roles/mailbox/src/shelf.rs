@@ -23,7 +23,13 @@ pub(crate) struct Shelf {
 impl Shelf {
     pub(crate) fn open(disk: &mut dyn Disk, params: &Params, now: Round) -> Result<Self, Error> {
         let (loose, pools) = (Loose::open(disk, params)?, Pools::open(disk, params, now)?);
-        Ok(Self { loose, pools, notes: Notes::open(disk)?, tables: Tables::open(disk)?, digests: [None; 2] })
+        Ok(Self {
+            loose,
+            pools,
+            notes: Notes::open(disk)?,
+            tables: Tables::open(disk)?,
+            digests: [None; 2],
+        })
     }
 
     /// Rises with every change to its index.
@@ -37,7 +43,11 @@ impl Shelf {
         if *last == Some((version, seen)) {
             return None;
         }
-        let index = Index { pools: self.pools.list(for_desk), notes: self.notes.names(), tables: self.tables.list() };
+        let index = Index {
+            pools: self.pools.list(for_desk),
+            notes: self.notes.names(),
+            tables: self.tables.list(),
+        };
         *last = Some((version, index.digest()));
         (*last != Some((version, seen))).then_some(index)
     }

@@ -4,8 +4,8 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_post::talk::Talk;
-use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::BatchId;
+use lanternwire_protocol::wire::Message;
 use rand::Rng as _;
 
 use crate::backlog::Waiting;
@@ -31,9 +31,9 @@ impl Replica {
         let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
         let (mut spent, most) = (0, self.backlog.packets_a_turn());
         if !able {
- return false;
-}
- loop {
+            return false;
+        }
+        loop {
             let openable = |batch: &BatchId| {
                 follower.roster(batch.epoch).is_some()
                     && self.keys.secrets(batch.round).next().is_some()

@@ -76,7 +76,10 @@ impl Replica {
         let keyed = self.keys.secrets(totals.round).next().is_some();
         let card = self.papers.card.as_ref();
         let is_readable = card.is_some_and(|card| card.body.lapses > totals.round);
-        let disk_failing = self.disk.is_failing() || self.keys.is_unsaved() || pools.is_failing() || self.shelf.tables.is_failing();
+        let disk_failing = self.disk.is_failing()
+            || self.keys.is_unsaved()
+            || pools.is_failing()
+            || self.shelf.tables.is_failing();
         let has_bad_sector = self.depot.has_bad_sector() || pools.has_bad_sector();
         let flooded = self.is_flooded;
         let problems = [

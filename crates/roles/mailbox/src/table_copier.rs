@@ -50,7 +50,8 @@ impl TableCopier {
         }
         if self.coming.is_none() {
             let is_rested = |at: &Steady| now - *at >= params.rounds(RETRY_ROUNDS);
-            let offers = self.offers.iter().filter(|it| self.failed.get(it.0).is_none_or(is_rested));
+            let offers =
+                self.offers.iter().filter(|it| self.failed.get(it.0).is_none_or(is_rested));
             let offers = offers.flat_map(|(from, all)| all.iter().map(move |one| (from, one)));
             let wanted = offers.filter(|(_, Signed { body, .. })| {
                 tables.lacks(body)
@@ -87,7 +88,8 @@ impl TableCopier {
             Fetched::Failure => self.fail(now),
             Fetched::Whole(bytes) => match letters.take() {
                 None => {
-                    (*letters, *fetching) = (Some(bytes), Fetching::new(signed.body.rows, page.0, now))
+                    (*letters, *fetching) =
+                        (Some(bytes), Fetching::new(signed.body.rows, page.0, now))
                 }
                 Some(letters) => {
                     let table = Table { salt: signed.body.salt, rows: bytes };

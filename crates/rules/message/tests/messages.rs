@@ -228,7 +228,10 @@ fn a_table_is_built_at_its_capacity_and_doubles_past_it() {
             let slips = Letter::file(&[Letter::default()], &[LetterName([1; 4])]);
             let phone = |series| (reply_key(1, series as u16), slips.clone());
             let phones = Vec::from_iter((0..Table::capacity(len) + more).map(phone));
-            assert_eq!(Table::build(&pair.params, NOW, &phones, 0, &mut pair.rng).rows.len(), expected);
+            assert_eq!(
+                Table::build(&pair.params, NOW, &phones, 0, &mut pair.rng).rows.len(),
+                expected
+            );
         }
     }
 }
@@ -318,7 +321,8 @@ fn the_stored_vectors_are_what_this_code_makes() {
     let key = opened.thread.reply_key(0);
     let reads = [Date::day, Date::period].map(|of| key.tag(NEWEST, of(&pair.params, NOW)));
     let mut answer = vec![0; pair.params.room_out()];
-    Answer::Found(pair.table(&key, &[letter(tip.id)]).look_up(reads[0])).encode_into(&mut answer, &mut pair.rng);
+    Answer::Found(pair.table(&key, &[letter(tip.id)]).look_up(reads[0]))
+        .encode_into(&mut answer, &mut pair.rng);
     let payloads: Vec<_> = (tip.pieces().iter())
         .map(|piece| hex::encode(Payload::cell(pair.cell(piece), &mut pair.rng).encode()))
         .collect();

@@ -96,9 +96,7 @@ impl<T: Paged> Download<T> {
         (self.heard, self.asked) = (now, self.asked.max(self.pages()));
         match self.wanted.page_len(self.pages()) > 0 {
             true => Took::Page,
-            false if self.wanted.has_pages(&self.digests) => {
-                Took::Last
-            }
+            false if self.wanted.has_pages(&self.digests) => Took::Last,
             false => Took::Failure,
         }
     }
@@ -106,11 +104,19 @@ impl<T: Paged> Download<T> {
 
 impl Fetching {
     pub fn new(blob: Blob, source: NodeId, now: Steady) -> Self {
-        Self { download: Download::new(blob, source, now), bytes: Vec::with_capacity(blob.len as usize) }
+        Self {
+            download: Download::new(blob, source, now),
+            bytes: Vec::with_capacity(blob.len as usize),
+        }
     }
 
     /// Takes any [`Talk::Page`], with its sender.
-    pub fn take(&mut self, (from, name, page): (NodeId, MessageId, u32), bytes: &[u8], now: Steady) -> Fetched {
+    pub fn take(
+        &mut self,
+        (from, name, page): (NodeId, MessageId, u32),
+        bytes: &[u8],
+        now: Steady,
+    ) -> Fetched {
         if (from, name) != (self.download.source, self.download.wanted.name) {
             return Fetched::NotYet;
         }

@@ -157,10 +157,9 @@ impl Talk {
             Self::Cells { cells, .. } => {
                 bytes.len() + units.saturating_sub(cells.len()) * Cell::LEN
             }
-            Self::Listing(_)
-            | Self::Fetch { .. }
-            | Self::Fetched { .. }
-            | Self::Keys { .. } => bytes.len().div_ceil(room(params)).max(units) * room(params),
+            Self::Listing(_) | Self::Fetch { .. } | Self::Fetched { .. } | Self::Keys { .. } => {
+                bytes.len().div_ceil(room(params)).max(units) * room(params)
+            }
             _ => bytes.len(),
         };
         bytes.resize(len, 0);

@@ -209,7 +209,8 @@ fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
 
 #[test]
 fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() {
-    let names = ["kept", "recent", "cells", "pools", "note", "table", "receipts", "papers", "dated-keys"];
+    let names =
+        ["kept", "recent", "cells", "pools", "note", "table", "receipts", "papers", "dated-keys"];
     for (name, is_refused) in names.into_iter().flat_map(|name| [(name, false), (name, true)]) {
         let (mut rig, desk) = newsroom();
         let mut conversation = rig.tip(0, "tip");
