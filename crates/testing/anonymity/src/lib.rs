@@ -42,6 +42,8 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         running::observer::jobs,
         scale::slices::jobs,
         running::mailbox::jobs,
+        scale::hits::jobs,
+        running::reads::jobs,
         running::copies::jobs,
         running::surround::jobs,
         running::complaints::jobs,

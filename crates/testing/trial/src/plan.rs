@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Rng};
-use lanternwire_protocol::{HOPS, Params, Schedule};
+use lanternwire_protocol::{HOPS, Params, Schedule, Share};
 use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
 
@@ -174,7 +174,7 @@ impl Plan {
     }
 }
 
-/// The defaults, with the slot period, lanes, batch limit and least line that suit the scenario.
+/// The defaults, with the slot period, lanes, batch limit, noise and least line that suit the scenario.
 fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let (sizes, usual) = (&scenario.network, Params::default());
     let lanes = sizes.relays / HOPS as u32;
@@ -182,6 +182,7 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let longest_period = (f64::from(scenario.traffic.phones) / peak_round) as u64;
     let loops = sizes.authorities * u32::from(usual.witness_loops);
     let batch = (LANES_IN_A_BATCH * peak_round / f64::from(lanes)).clamp(2000.0, 190_000.0);
+    let healthy_batch = scenario.traffic.rate * sizes.round_ms as f64 / 1000.0 / f64::from(lanes);
     let line = scenario.limits.and_then(|limits| limits.relay_mbit_s);
     let chosen = Params {
         round_ms: sizes.round_ms,
@@ -191,6 +192,8 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
         lanes: lanes as u16,
         max_batch: batch as u32 + loops,
         least_line: line.map_or(usual.least_line, |mbit_s| (mbit_s * 1e6 / 8.0) as u64),
+        relay_loops: ((healthy_batch / 10.0) as u16).clamp(usual.relay_loops, Params::proposed().relay_loops),
+        stored_share: Share(100),
         ..usual
     };
     chosen.check()?;

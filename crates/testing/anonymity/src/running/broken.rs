@@ -39,8 +39,6 @@ pub struct Server {
     /// The round whose slice the meter times.
     pub timed: Option<Round>,
     secrets: BTreeMap<u64, HybridSecret>,
-    /// The answer key of each packet that the intruder has seen.
-    seen: BTreeMap<BatchId, Vec<Option<AnswerKey>>>,
     forged: BTreeMap<BatchId, Vec<(usize, AnswerKey, Forgery)>>,
 }
 
@@ -58,8 +56,6 @@ pub struct Meter {
     /// From the slice's arrival to its delivery: the world's time, plus the real time that
     /// the machine took.
     pub delay: Duration,
-    /// The polls that it has answered with part of a reply.
-    pub hits: u64,
     arrived: Option<Steady>,
     delivered: bool,
 }
@@ -76,7 +72,6 @@ impl Server {
             meter: Meter::default(),
             timed: None,
             secrets: BTreeMap::new(),
-            seen: BTreeMap::new(),
             forged: BTreeMap::new(),
         }
     }
@@ -95,7 +90,6 @@ impl Server {
         let packets: Vec<_> =
             slice.packets.chunks(packet::packet_len(&self.params, HOPS)).collect();
         let opened = packet::open_all(&batch, slice.mailbox, secret, &packets);
-        self.seen.insert(batch, opened.iter().map(|one| Some(one.as_ref()?.key.clone())).collect());
         let forged = opened.into_iter().enumerate().filter_map(|(at, one)| {
             let answer = intruder(batch.round, &Payload::decode(&one.as_ref()?.packet)?)?;
             Some((at, one?.key, answer))
@@ -107,10 +101,6 @@ impl Server {
     fn forge(&mut self, honest: Delivery, mut answers: Vec<u8>, io: &mut Io) -> Option<Message> {
         let len = packet::answer_len(&self.params, HOPS);
         let mut plain = vec![0; self.params.room_out()];
-        for (key, sealed) in self.seen.remove(&honest.batch)?.iter().zip(answers.chunks(len)) {
-            let answer = key.as_ref().and_then(|key| Answer::decode(&key.open(sealed, &[])?));
-            self.meter.hits += u64::from(matches!(answer, Some(Answer::Parcel { .. })));
-        }
         for (at, key, forgery) in self.forged.remove(&honest.batch)? {
             let sealed = &mut answers[at * len..][..len];
             match forgery {

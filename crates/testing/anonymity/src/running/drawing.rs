@@ -4,8 +4,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternwire_client::PACE;
-use lanternwire_message::{Answer, Fragment, MessageId, Payload, Piece};
+use lanternwire_message::{Answer, Fragment, Payload, Piece};
 
 use super::broken::Forgery;
 use super::net::{Net, Setup};
@@ -19,12 +18,12 @@ const QUESTION: &str =
 const PACKETS: usize = 10;
 const SLOTS_A_DAY: usize = 1800;
 
+/// The slots that carry a piece, with one newsroom and one witness.
+const PACE: f64 = 0.5;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Conduct {
     Records,
-    /// The mailbox answers every poll, cover included, with a piece of a parcel that doesn't
-    /// exist, and looks for polls that ask for the next piece.
-    Baits,
     /// It confirms none of its cells.
     Withholds,
     /// The same, while the source opens the app once an hour.
@@ -45,7 +44,6 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let control = (Kind::Control, Bound::AtLeast(0.8 * PACE * slots as f64), Some(Flaw::NoBackOff));
     let cases = [
         (Conduct::Records, defence, "the mailbox only records"),
-        (Conduct::Baits, defence, "it baits polls with made-up pieces"),
         (Conduct::Withholds, limit(20.0), "it confirms nothing"),
         (Conduct::Rations, limit(50.0), "it confirms one cell in five"),
         (
@@ -101,8 +99,7 @@ fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> us
 
 fn is_linkable(payload: &Payload) -> bool {
     match payload {
-        Payload::Loop | Payload::Cell { .. } => false,
-        Payload::Poll(poll) => (poll.which, poll.piece) != (0, 0),
+        Payload::Loop | Payload::Cell { .. } | Payload::Read(_) => false,
         Payload::Complaint(_) | Payload::WantFinding { .. } => true,
     }
 }
@@ -117,13 +114,6 @@ impl Conduct {
         room: usize,
     ) -> Option<Forgery> {
         Some(Forgery::Answer(match (self, payload) {
-            (Self::Baits, Payload::Poll(_)) => {
-                let piece = Piece { index: 0, count: 2, bytes: vec![0; room] };
-                Answer::Parcel {
-                    which: 1,
-                    fragment: Fragment { name: MessageId::default(), piece },
-                }
-            }
             (Self::Withholds | Self::WithholdsFromAnxious, Payload::Cell { .. }) => Answer::Nothing,
             (Self::Rations, Payload::Cell { .. }) if !linked.is_multiple_of(5) => Answer::Nothing,
             (Self::Dribbles | Self::Breeds, Payload::Cell { .. }) if linked == 1 => {

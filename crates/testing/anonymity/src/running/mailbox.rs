@@ -28,6 +28,8 @@ const SHORTEST_TIP: usize = 2;
 
 /// With fewer, the bound would let through an enemy who is right 55% of the time.
 const TRIALS: usize = 2000;
+/// With these it is 51.5%.
+const FULL_TRIALS: usize = 18_000;
 /// They are shared among this many networks, which run side by side.
 const NETWORKS: u64 = 4;
 
@@ -39,8 +41,6 @@ enum Case {
     Shipped,
     /// Blanks are all but never stored, and a source takes every slot.
     NoBlanks(Option<Shortcut>),
-    /// The windows differ in whether the phone fetches a reply.
-    Replies,
 }
 
 type View = fn(&Sample) -> Vec<f64>;
@@ -61,17 +61,11 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         let case = "the time, if no blank is stored and only cells wait for a copy";
         guess(&few(Case::NoBlanks(Some(Shortcut::Eager))), delay).control(QUESTION, case)
     };
-    let replies = move || {
-        let (bound, case) =
-            (Bound::Missed { aim: 0.515, most: 1.0 }, "or a poll that found a reply");
-        let row = guess(&few(Case::Replies), payloads).row(Kind::Limit, bound, QUESTION, case);
-        Report::from(row).headed(Figure::MailboxGuess)
-    };
-    vec![job(move || watch(effort)), job(replies), job(controls), job(eager)]
+    vec![job(move || watch(effort)), job(controls), job(eager)]
 }
 
 fn watch(effort: Effort) -> Report {
-    let scored = effort.share(TRIALS).max(TRIALS).div_ceil(NETWORKS as usize);
+    let scored = effort.share(FULL_TRIALS).max(TRIALS).div_ceil(NETWORKS as usize);
     let part = |n| move || sample(effort.seed.wrapping_mul(NETWORKS) ^ n, scored, Case::Shipped);
     let samples: Vec<_> = std::thread::scope(|scope| {
         let parts: Vec<_> = (0..NETWORKS).map(|n| scope.spawn(part(n))).collect();
@@ -96,10 +90,9 @@ fn payloads(sample: &Sample) -> Vec<f64> {
     let runs = BTreeSet::from_iter(cells.iter().flat_map(|cell| cell.windows(8)));
     let bytes = cells.iter().map(Vec::len).sum::<usize>().max(1);
     let mean = cells.iter().flatten().map(|byte| f64::from(*byte)).sum::<f64>() / bytes as f64;
-    let loops = sample.payloads.iter().filter(|one| **one == Payload::Loop).count();
+    let loops = sample.payloads.iter().filter(|one| matches!(one, Payload::Read(_))).count();
     let repeats = cells.iter().map(|cell| cell.len() - 7).sum::<usize>() - runs.len();
-    let hits = sample.meters.iter().map(|meter| meter.hits as usize).sum();
-    [cells.len(), loops, repeats, hits]
+    [cells.len(), loops, repeats]
         .map(|count| count as f64)
         .into_iter()
         .chain([mean])
@@ -166,10 +159,6 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
             server.intruder = Some(Box::new(intruder));
         });
     }
-    if case == Case::Replies {
-        net.write(phone, SHORTEST_TIP);
-        net.run(4 * WINDOW_ROUNDS);
-    }
     let inside: Vec<Node> = replicas.iter().map(|one| one.0).chain([net.desk.0]).collect();
     let ends: Vec<_> = inside.iter().copied().map(Some).chain([None]).collect();
     let links = Rc::new(RefCell::new(Links::new()));
@@ -186,24 +175,15 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
         let (first, began) = (net.round(), net.world.elapsed());
         replicas.iter().for_each(|one| net.with(*one, |server, _| server.timed = Some(first)));
         let has_tip = net.world.rng().random();
-        match case {
-            Case::Replies if has_tip => net.reply(),
-            Case::Shipped | Case::NoBlanks(_) if has_tip => net.write(phone, SHORTEST_TIP),
-            _ => {}
-        }
-        match case {
-            Case::NoBlanks(_) if has_tip => net.with(phone, |phone, _| phone.phones.hurry(ME)),
-            Case::Replies => {
-                net.run(2);
-                net.with(phone, |phone, _| phone.phones.poll_now(ME));
+        if has_tip {
+            net.write(phone, SHORTEST_TIP);
+            if shortcut.is_some() {
+                net.with(phone, |phone, _| phone.phones.hurry(ME));
             }
-            _ => {}
         }
         net.run(WINDOW_ROUNDS);
         let sent = net.with(phone, |phone, _| {
-            if case != Case::Replies {
-                phone.forget();
-            }
+            phone.forget();
             std::mem::take(&mut phone.sent)
         });
         carried += usize::from(sent.iter().filter(|one| one.is_tip).count() >= SHORTEST_TIP);
@@ -222,7 +202,7 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
         });
     }
     let tips = samples.iter().filter(|one| one.has_tip).count();
-    assert!(case == Case::Replies || 10 * carried > 8 * tips, "{carried} of {tips} tips left");
+    assert!(10 * carried > 8 * tips, "{carried} of {tips} tips left");
     samples
 }
 

@@ -8,6 +8,7 @@ pub mod drawing;
 pub mod mailbox;
 pub mod observer;
 pub mod outboxes;
+pub mod reads;
 pub mod strip;
 pub mod surround;
 mod thief;

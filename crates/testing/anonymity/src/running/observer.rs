@@ -183,7 +183,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
             let followed = std::array::from_fn(|honest| follow(&packets, &hops, honest, newsroom));
             window.push(Sample {
                 is_source,
-                links: measures(&sightings, began, &net.params),
+                links: measures(&sightings, began, &net.params, flaw.is_some()),
                 followed,
             });
         }
@@ -219,12 +219,13 @@ fn dropper(damage: Damage, first: Round, newsroom: MailboxId) -> Box<impl FnMut(
 }
 
 /// Totals, and the time, server, size and bit count of each of the first messages either way.
-fn measures(sightings: &[Sighting], began: Duration, params: &Params) -> Vec<f64> {
-    // Twelve slots' hellos and uploads, and the four responses of each of six.
-    const EACH_WAY: usize = 24;
+fn measures(sightings: &[Sighting], began: Duration, params: &Params, is_flawed: bool) -> Vec<f64> {
+    // Five for each slot of the longest window, and for the one that straddles its start.
+    const EACH_WAY: usize = 55;
     let mut measures = Vec::new();
     for outgoing in [true, false] {
         let those: Vec<_> = sightings.iter().filter(|one| one.outgoing == outgoing).collect();
+        assert!(those.len() <= EACH_WAY || is_flawed, "the enemy misses some of {} messages", those.len());
         let total = |of: fn(&Sighting) -> usize| those.iter().map(|one| of(one)).sum::<usize>();
         let totals = [those.len(), total(|one| one.len), total(|one| one.packet.iter().count())];
         measures.extend(totals.map(|total| total as f64));

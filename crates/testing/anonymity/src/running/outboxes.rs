@@ -19,7 +19,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 
 fn compare(effort: Effort) -> Vec<Row> {
     let newsrooms = NEWSROOMS as f64;
-    let setting = Setting { newsrooms, stored: 1.0, batch: 0.0, noise: (0.0, 0.0), alone: 1.0 };
+    let setting = Setting { newsrooms, pace: newsrooms / (newsrooms + 1.0), reads: false, stored: 1.0, batch: 0.0, noise: (0.0, 0.0), alone: 1.0 };
     let modelled = Ranks::of(setting.odds(PIECES, 20_000, effort.seed)).first();
     let odds = watch(setting, effort);
     let score = Score { trials: odds.len(), share: Ranks::of(odds).first() };
@@ -41,7 +41,7 @@ fn watch(setting: Setting, effort: Effort) -> Vec<f64> {
         net.run(WINDOW as u64);
         let first = net.round();
         let begins = Vec::from_iter(phones.iter().map(|_| rng.random_range(0..WINDOW)));
-        for slot in 0..=Setting::slots(PIECES) {
+        for slot in 0..=setting.slots(PIECES) {
             let writers = phones.iter().zip(&begins).filter(|(_, begins)| **begins == slot);
             writers.for_each(|(phone, _)| net.write(*phone, PIECES));
             net.run(1);

@@ -1,21 +1,22 @@
 //! Broken mailboxes count the cells and loops that each batch brings, and the observer sees who was
-//! in it. Together they rank suspects by the likelihood that each sent a tip.
+//! in it. Together they rank suspects by the likelihood that each sent a tip, or read replies.
 //!
 //! The enemy is told the newsroom, the tip's length, and the [`WINDOW`] in which it began. It runs
 //! the forward algorithm over a phone's hidden state: where its envelope goes, and how old that is.
 //! The rest of a batch is taken to be Poisson noise, and the other newsrooms are counted together.
 
-use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
 use lanternwire_message::envelope::{MAX_PIECES, padded_len};
 use lanternwire_protocol::Share;
 use rand::{Rng as _, SeedableRng};
 use rand_distr::{Distribution, Poisson};
 
-use super::PHONES;
+use super::{PACE, PHONES};
 use crate::{Bound, Effort, Figure, Job, Kind, Report, Row, Unit, job};
 
 pub const QUESTION: &str = "Who wrote this tip, by what broken mailboxes count?";
+
+const READING: &str = "Who reads replies, by what broken mailboxes count?";
 
 /// The slots in one of which the tip begins.
 pub const WINDOW: usize = 60;
@@ -38,6 +39,10 @@ const PLACES: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Setting {
     pub newsrooms: f64,
+    /// The share of slots that carry a piece.
+    pub pace: f64,
+    /// Whether the source sends reads. Those are stored as blanks are, and have no padding.
+    pub reads: bool,
     /// The share of blanks that are stored.
     pub stored: f64,
     /// The other phones in a batch.
@@ -53,8 +58,10 @@ pub struct Setting {
 pub struct Belief {
     places: [f64; PLACES],
     idle: [[f64; MAX_PIECES]; PLACES],
-    /// By the pieces that have gone.
-    sending: Vec<f64>,
+    /// For cells and for loops, by the pieces that have gone.
+    sending: [Vec<f64>; 2],
+    /// The chance of each, and how old an envelope seems once its real pieces have gone.
+    own: ([f64; 2], usize),
     done: [[f64; MAX_PIECES]; PLACES],
     slot: usize,
 }
@@ -100,16 +107,35 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
             }
         })
     };
-    cases.into_iter().map(case).collect()
+    let habits = [
+        ("sleepy", sleepy, (2, 30), Kind::Limit, most(0.13)),
+        ("sleepy", sleepy, (16, 9), Kind::Limit, most(0.3)),
+        ("sleepy", sleepy, (145, 1), Kind::Limit, most(0.56)),
+        ("busy", busy, (2, 30), Kind::Limit, most(0.2)),
+        ("busy", busy, (16, 9), Kind::Limit, most(0.5)),
+        ("busy", busy, (145, 1), Kind::Limit, most(0.65)),
+        ("mixing defeated", unmixed, (16, 9), Kind::Control, Bound::AtLeast(0.95)),
+    ];
+    let habit = |(name, setting, (reads, days), kind, bound): (&'static str, Setting, _, _, _)| {
+        job(move || {
+            let trials = (effort.share(20_000) / days).max(500);
+            let value = setting.reader(reads, days, trials, effort.seed).first();
+            let case = format!("{name}, {reads} reads on each of {days} days: first of 20 suspects");
+            Row { question: READING, case, kind, value, unit: Unit::Share, trials, bound }
+        })
+    };
+    habits.into_iter().map(habit).chain(cases.into_iter().map(case)).collect()
 }
 
 impl Setting {
     /// The coalition at full size, with three honest hops, and a third of the entries hostile.
     fn of(stored: Share, batch: f64) -> Self {
-        // Each adds five packets for each mailbox, and half of those stand for pieces.
-        let (loops, stored) = (3.0 * 5.0 * 40.0 * PACE, f64::from(stored));
+        // Each adds five packets for each mailbox.
+        let (loops, stored) = (3.0 * 5.0 * 40.0, f64::from(stored));
         Self {
             newsrooms: 40.0,
+            pace: PACE,
+            reads: false,
             stored,
             batch,
             noise: (loops, stored * (2.0 - stored)),
@@ -123,8 +149,8 @@ impl Setting {
     }
 
     /// The slots for which a suspect is watched.
-    pub fn slots(pieces: usize) -> usize {
-        WINDOW + (pieces as f64 / PACE) as usize + 24
+    pub fn slots(self, pieces: usize) -> usize {
+        WINDOW + (pieces as f64 / self.pace) as usize + 24
     }
 
     /// For each of so many sources, the likelihood ratio that the enemy gives it.
@@ -141,6 +167,12 @@ impl Setting {
         (0..trials).map(trial).collect()
     }
 
+    /// Of a source who sends a run of reads on each of several days.
+    fn reader(self, reads: usize, days: usize, trials: usize, seed: u64) -> Ranks {
+        let daily = Self { reads: true, ..self }.odds(reads, days * trials, seed);
+        Ranks::of(daily.chunks(days).map(|odds| odds.iter().product()).collect())
+    }
+
     /// What a source's slots carry. Its tip takes the place of whatever blank is leaving.
     fn source(self, pieces: usize, rng: &mut Rng) -> Vec<Carried> {
         use Carried::*;
@@ -148,9 +180,12 @@ impl Setting {
         let (settling, begins) = (4 * MAX_PIECES, rng.random_range(0..WINDOW));
         let slot = |slot| {
             if slot == settling + begins {
-                (place, left) = (OwnCell, padded_len(pieces, rng));
+                (place, left) = match self.reads {
+                    true => (if rng.random_bool(self.stored) { OwnCell } else { OwnLoop }, pieces),
+                    false => (OwnCell, padded_len(pieces, rng)),
+                };
             }
-            if !rng.random_bool(PACE) {
+            if !rng.random_bool(self.pace) {
                 return NoPiece;
             }
             if left == 0 {
@@ -161,7 +196,7 @@ impl Setting {
             left -= 1;
             place
         };
-        Vec::from_iter((0..settling + Self::slots(pieces)).map(slot)).split_off(settling)
+        Vec::from_iter((0..settling + self.slots(pieces)).map(slot)).split_off(settling)
     }
 
     /// For each thing that the suspect may have carried, its chance times how well it explains a
@@ -170,8 +205,8 @@ impl Setting {
         let (phones, noise) = (self.places(self.stored), self.places(self.noise.1));
         std::array::from_fn(|kind| {
             let (chance, mean) = match kind {
-                PLACES => (1.0 - PACE, others * (1.0 - PACE) + self.noise.0),
-                _ => (PACE, others * PACE * phones[kind] + self.noise.0 * noise[kind]),
+                PLACES => (1.0 - self.pace, (others + self.noise.0 / self.pace) * (1.0 - self.pace)),
+                _ => (self.pace, others * self.pace * phones[kind] + self.noise.0 * noise[kind]),
             };
             let mean = mean.max(1e-9);
             let rest = Poisson::new(mean).expect("the mean is positive").sample(rng);
@@ -189,7 +224,11 @@ impl Belief {
         Self {
             places,
             idle,
-            sending: vec![0.0; pieces],
+            sending: [vec![0.0; pieces], vec![0.0; pieces]],
+            own: match setting.reads {
+                true => ([setting.stored, 1.0 - setting.stored], MAX_PIECES - 1),
+                false => ([1.0, 0.0], pieces - 1),
+            },
             done: [[0.0; MAX_PIECES]; PLACES],
             slot: 0,
         }
@@ -210,21 +249,23 @@ impl Belief {
             }
             (0..PLACES).for_each(|at| state[at][0] += ended * self.places[at] * fits[at]);
         }
-        let (own, last) = (Carried::OwnCell as usize, self.sending.len() - 1);
-        self.sending[0] += f64::from(self.slot < WINDOW) / WINDOW as f64;
-        for gone in (0..=last).rev() {
-            let moved = self.sending[gone] * fits[own];
-            *self.sending.get_mut(gone + 1).unwrap_or(&mut self.done[own][last]) += moved;
-            self.sending[gone] *= fits[PLACES];
+        let (chances, age) = self.own;
+        for (own, sending) in self.sending.iter_mut().enumerate() {
+            sending[0] += chances[own] * f64::from(self.slot < WINDOW) / WINDOW as f64;
+            for gone in (0..sending.len()).rev() {
+                let moved = sending[gone] * fits[own];
+                *sending.get_mut(gone + 1).unwrap_or(&mut self.done[own][age]) += moved;
+                sending[gone] *= fits[PLACES];
+            }
         }
         let total: f64 = self.idle.as_flattened().iter().sum();
         let all = self.idle.as_flattened_mut().iter_mut().chain(self.done.as_flattened_mut());
-        all.chain(&mut self.sending).for_each(|weight| *weight /= total);
+        all.chain(self.sending.iter_mut().flatten()).for_each(|weight| *weight /= total);
         self.slot += 1;
     }
 
     pub fn odds(&self) -> f64 {
-        self.sending.iter().chain(self.done.as_flattened()).sum()
+        self.sending.iter().flatten().chain(self.done.as_flattened()).sum()
     }
 }
 
@@ -265,5 +306,13 @@ mod tests {
     fn a_short_tip_from_a_phone_that_mostly_sleeps_is_hidden_from_a_broken_mailbox() {
         let rank = Ranks::of(Setting::of(Share::ALL, 1667.0).odds(3, 2000, 1)).median();
         assert!(rank >= 100.0, "sleep gave the source away: it ranks {rank}");
+    }
+
+    /// No door can do more than an entry that lets in nobody else.
+    #[test]
+    fn so_is_a_short_reply_even_if_its_phone_is_alone_in_every_batch() {
+        let alone = Setting { alone: 1.0, ..Setting::of(Share::ALL, 1667.0) };
+        let rank = alone.reader(3, 1, 2000, 1).median();
+        assert!(rank >= 100_000.0, "its reads gave the source away: it ranks {rank}");
     }
 }

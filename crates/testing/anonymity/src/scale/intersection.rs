@@ -1,9 +1,9 @@
-//! A broken mailbox links some of a phone's packets, and the observer sees who was in each batch. It
-//! can link the polls that fetch a reply, and with the desk's keys the cells of a tip.
+//! A broken mailbox that has the desk's keys links a conversation's packets, and the observer sees
+//! who was in each batch.
 
 use std::collections::BTreeSet;
 
-use lanternwire_client::{Cohort, MOST_CALLS, PACE};
+use lanternwire_client::{Cohort, MOST_CALLS};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
@@ -12,10 +12,10 @@ use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
 
-use super::{PHONES, candidates, is_hostile};
+use super::{PACE, PHONES, candidates, is_hostile};
 use crate::{Bound, Curve, Effort, Job, Kind, Plot, Report, Row, Suspects, Unit, job};
 
-pub const QUESTION: &str = "Who sent packets that a broken mailbox can link?";
+pub const QUESTION: &str = "Who sent packets that a mailbox with the desk's keys can link?";
 const SLEEP: &str = "Suspects left as phones sleep";
 const OTHERS: &str = "Suspects left under refusals, and in controls";
 
@@ -258,29 +258,5 @@ impl Model {
             Some(spell) if was_awake => 1.0 - 1.0 / spell,
             Some(spell) => self.awake / (1.0 - self.awake) / spell,
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn suspects(model: Model, packets: usize, quantile: f64) -> f64 {
-        Suspects::quantile(&model.run(1, 100, packets)[packets - 1], quantile).left
-    }
-
-    #[test]
-    #[should_panic(expected = "sleep gave the source away")]
-    fn a_phone_that_mostly_sleeps_fetches_a_short_reply_unseen_by_a_broken_mailbox() {
-        let left = suspects(Model { awake: 0.1, ..USUAL }, 3, 0.5);
-        assert!(left >= 100.0, "sleep gave the source away: {left} suspects");
-    }
-
-    #[test]
-    #[should_panic(expected = "doors narrowed the suspects")]
-    fn doors_that_turn_phones_away_leave_as_many_suspects_as_doors_that_do_not() {
-        // With honest doors, even the worst conversation in a hundred leaves this many.
-        let left = suspects(Model { shutting: true, ..USUAL }, SHORT, 0.1);
-        assert!(left >= 850.0, "doors narrowed the suspects to {left}");
     }
 }

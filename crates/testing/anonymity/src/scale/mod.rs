@@ -4,6 +4,7 @@
 pub mod counts;
 pub mod cutting;
 pub mod fishing;
+pub mod hits;
 pub mod intersection;
 pub mod placement;
 pub mod repairs;
@@ -12,6 +13,12 @@ pub mod slices;
 use lanternwire_crypto::MixKey;
 use lanternwire_directory::Candidate;
 use lanternwire_protocol::{Address, Digest, Endpoint, NodeId, RelayEntry};
+
+const WITNESSES: usize = 9;
+const MAILBOXES: usize = WITNESSES + 40;
+
+/// The share of slots that carry a piece: those that draw a newsroom.
+const PACE: f64 = 1.0 - WITNESSES as f64 / MAILBOXES as f64;
 
 const PHONES: usize = 2_000_000;
 const RELAYS: u16 = 300;

@@ -8,14 +8,11 @@ use lanternwire_machine::Rng;
 use lanternwire_protocol::Params;
 use rand::{Rng as _, SeedableRng};
 
-use super::PHONES;
+use super::{MAILBOXES, PHONES, WITNESSES};
 use crate::report::Score;
 use crate::{Effort, Job, Kind, Row, job};
 
 const QUESTION: &str = "Is this phone writing, by the sizes of its batches' slices?";
-
-const WITNESSES: usize = 9;
-const MAILBOXES: usize = WITNESSES + 40;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let control = move || {
