@@ -145,6 +145,8 @@ pub struct Shown {
     pub written: Era,
     /// Its place among its phone's tips in the thread.
     pub number: u32,
+    /// Rises with the time of writing. It is for sorting, and is never stored.
+    pub rank: u64,
     pub seen: Seen,
 }
 

@@ -105,8 +105,8 @@ impl Inbox {
             return Taken::Left(intake);
         }
         let fresh = !marked(Mark::Shown);
-        let Tip { thread, written, number, seen, text, .. } = tip;
-        let tip = Shown { id, alias, thread, text, fresh, worked, written, number, seen };
+        let Tip { thread, written, number, seen, text, rank, .. } = tip;
+        let tip = Shown { id, alias, thread, text, fresh, worked, written, number, rank, seen };
         self.unshown.0.insert(id);
         self.unshown.1 += weight(&tip);
         self.unnoted.push((self.notes.owe(), tip));
@@ -122,8 +122,8 @@ impl Inbox {
     pub(crate) fn offer_noted(&mut self) {
         let noted = self.unnoted.extract_if(.., |(note, _)| self.notes.has_stored(*note));
         let mut noted = Vec::from_iter(noted.map(|(_, tip)| tip));
-        // A pool says nothing of the order in which its tips came.
-        noted.sort_by_key(|tip| (tip.written, tip.number));
+        // A pool says nothing of the order in which its tips came, and a phone may count again.
+        noted.sort_by_key(|tip| (tip.thread.id(), tip.rank, tip.written, tip.number));
         self.events.extend(noted.into_iter().map(Event::Tip));
     }
 }

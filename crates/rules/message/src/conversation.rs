@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
@@ -12,6 +13,7 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use rand::Rng as _;
 
 use crate::parcel::era_in;
+use crate::rank::Ranking;
 use crate::{
     Answer, Answered, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, Niche,
     Payload, Poll, SealedTip, Seen, Tag, ThreadId, ThreadKey, Tip, check_text, tag_round,
@@ -25,6 +27,7 @@ const REMEMBERED: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Conversation {
+    ranking: Ranking,
     mailbox: MailboxId,
     key: ThreadKey,
     /// The work's solution, or how far the search has come.
@@ -55,6 +58,7 @@ impl Conversation {
     pub fn new(restore: &Secret, mailbox: MailboxId, number: u32) -> Self {
         let parts: [&[u8]; 3] = [&restore.0, &mailbox.0.to_le_bytes(), &number.to_le_bytes()];
         Self {
+            ranking: Ranking(Secret(Digest::of("lanternwire/1/ranking", &parts).0)),
             mailbox,
             key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
             nonce: 0,
@@ -70,6 +74,16 @@ impl Conversation {
     /// another's.
     pub fn restored(self, rng: &mut impl rand::Rng) -> Self {
         Self { tips: u32::from(rng.random_range(1..u16::MAX)) << Tip::COUNT_BITS, ..self }
+    }
+
+    /// Reads one as versions 0.1.0 to 0.4.0 stored it. It needs [`Conversation::take_ranking`].
+    pub fn read_released(stored: &mut impl Read) -> std::io::Result<Self> {
+        Self::deserialize_reader(&mut [0; size_of::<Ranking>()].chain(stored))
+    }
+
+    /// Takes the secret behind tips' ranks from another that has the same restore secret.
+    pub fn take_ranking(&mut self, other: Self) {
+        self.ranking = other.ranking;
     }
 
     pub fn mailbox(&self) -> MailboxId {
@@ -123,21 +137,23 @@ impl Conversation {
         Ok(self.seal(params, card, heading, text, rng))
     }
 
-    /// Begins a tip that may be sealed any number of times, and is shown once.
-    pub fn begin(&mut self, written: Era, rng: &mut Rng) -> Heading {
-        self.next_heading(written, rng.random_range(1..=u64::MAX))
+    /// Begins a tip that may be sealed any number of times, and is shown once. `seconds` is the
+    /// phone's own time since 1970.
+    pub fn begin(&mut self, written: Era, seconds: u64, rng: &mut Rng) -> Heading {
+        let rank = self.ranking.rank(seconds);
+        Heading { rank, ..self.next_heading(written, rng.random_range(1..=u64::MAX)) }
     }
 
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
         let number = self.tips;
         self.tips = number.saturating_add(1);
-        Heading { written, number, stamp, former: None }
+        Heading { rank: 0, written, number, stamp, former: None }
     }
 
     /// For sealing afresh a tip that has no stamp, and has had so many `later` ones.
     pub fn heading_of(&self, params: &Params, tip: &SealedTip, later: u32) -> Heading {
         let number = self.tips.saturating_sub(later + 1);
-        Heading { written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
+        Heading { rank: 0, written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
     }
 
     /// Whether the letter says that a journalist has opened any sealing of this tip.
@@ -169,13 +185,13 @@ impl Conversation {
         &self,
         params: &Params,
         card: &NewsroomCard,
-        Heading { written, number, stamp, former }: Heading,
+        Heading { rank, written, number, stamp, former }: Heading,
         text: &str,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
-        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former }
+        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former, rank }
             .seal(params, card, rng)
     }
 

@@ -16,6 +16,7 @@ mod order;
 mod parcel;
 mod payload;
 mod pieces;
+mod rank;
 mod tag;
 mod thread;
 mod tip;

@@ -1,6 +1,8 @@
 //! A message from a source to a desk, sealed in an envelope to the newsroom's reading key. Sealing
 //! the same text twice makes two messages, unless both sealings have one stamp.
 
+use std::io::Read;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridSecret, MixSecret, Rng, aead, hpke};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
@@ -34,11 +36,14 @@ pub struct Tip {
     pub stamp: u64,
     /// The name of its first sealing, if an earlier release made that, with no stamp.
     pub former: Option<MessageId>,
+    /// Higher for a tip that was written later, on any phone. 0 if that is not known.
+    pub rank: u64,
 }
 
 /// What a tip keeps when it is sealed afresh, to a key that has replaced another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heading {
+    pub(crate) rank: u64,
     pub written: Era,
     pub(crate) number: u32,
     pub(crate) stamp: u64,
@@ -79,6 +84,13 @@ pub fn check_text(text: &str) -> Result<(), BadText> {
         0 => Err(BadText::Empty),
         1..=MAX_TEXT => Ok(()),
         len => Err(BadText::TooLong(len)),
+    }
+}
+
+impl Heading {
+    /// Reads one as version 0.4.0 stored it, with no rank.
+    pub fn read_released(stored: &mut impl Read) -> std::io::Result<Self> {
+        Self::deserialize_reader(&mut [0; size_of::<u64>()].chain(stored))
     }
 }
 
@@ -145,8 +157,8 @@ impl Tip {
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
-        // A tip with no stamp may have too little padding to stand for the last two fields.
-        Self::decode(&Zeroizing::new([&plain[..], &[0; size_of::<u64>() + 1]].concat()))
+        // A tip with no stamp may have too little padding to stand for the last three fields.
+        Self::decode(&Zeroizing::new([&plain[..], &[0; 2 * size_of::<u64>() + 1]].concat()))
     }
 
     /// Opens a tip that a phone of version 1 sealed, to an X25519 key.
@@ -161,7 +173,7 @@ impl Tip {
             unpad(&plain)?;
         check_text(&text).ok()?;
         let seen = Seen::of(last);
-        Some(Self { thread, nonce, written, number, seen, text, stamp: 0, former: None })
+        Some(Self { thread, nonce, written, number, seen, text, stamp: 0, former: None, rank: 0 })
     }
 
     /// The work done for this tip's thread.
@@ -173,7 +185,7 @@ impl Tip {
 impl SealedTip {
     /// What sealing adds to a text, besides padding and 4 bytes for each reply that it names. The
     /// opener counts as [`PIECE_ROOM`] bytes.
-    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + 8 + 1 + aead::TAG_LEN + PIECE_ROOM;
+    pub const OVERHEAD: usize = 32 + 8 + 8 + 4 + 4 + 4 + 8 + 1 + 8 + aead::TAG_LEN + PIECE_ROOM;
 
     /// The era in which it was written.
     pub(crate) fn written(&self, params: &Params) -> Era {

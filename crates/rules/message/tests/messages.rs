@@ -244,7 +244,7 @@ fn a_tip_names_each_of_seventy_replies() {
 #[test]
 fn all_sealings_of_a_tip_have_one_id_which_no_other_thread_can_take() {
     let Pair { params, card, mut phone, mut rng, .. } = pair();
-    let heading = phone.begin(Era::of(&params, NOW), &mut rng);
+    let heading = phone.begin(Era::of(&params, NOW), 0, &mut rng);
     let stranger = Conversation::new(&Secret([4; 32]), card.mailbox, 0);
     let [first, second, forged] = [&phone, &phone, &stranger].map(|one| {
         let sealed = one.seal(&params, &card, heading, TEXT, &mut rng);

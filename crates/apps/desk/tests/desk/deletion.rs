@@ -226,6 +226,7 @@ fn whatever_is_deleted_and_brought_back_a_sources_messages_end_up_in_the_order_i
                         tips + 1
                     };
                     let tip = Shown {
+                        rank: 0,
                         id: MessageId(rng.random()),
                         alias: None,
                         thread: key.clone(),

@@ -1,5 +1,7 @@
 //! The order of a source's tips, which a pool doesn't keep.
 
+use lanternwire_message::{Conversation, Era};
+
 use super::*;
 
 /// A phone is put back to a copy, and so uses a number again. Its tips are fetched one by one, or
@@ -9,11 +11,13 @@ fn assert_in_order_after_a_put_back(share_a_pool: bool) {
     let (mut phone, thread) = office.tip("one");
     let mut copy = phone.clone();
     let rig = &mut office.rig;
-    let tips = [
-        rig.write(&mut phone, "two"),
-        rig.write(&mut phone, "three"),
-        rig.write(&mut copy, "four"),
-    ];
+    let card = rig.keys().card(rig.mailbox).unwrap().clone();
+    let (era, mut seconds) = (Era::of(&rig.params, rig.round()), 0..);
+    let mut write = |phone: &mut Conversation, text| {
+        let heading = phone.begin(era, seconds.next().unwrap(), &mut rig.rng);
+        phone.seal(&rig.params, &card, heading, text, &mut rig.rng)
+    };
+    let tips = [write(&mut phone, "two"), write(&mut phone, "three"), write(&mut copy, "four")];
     for tip in &tips {
         let cells = rig.cells(tip);
         assert!(rig.confirms(0, &cells));
@@ -35,7 +39,6 @@ fn tips_from_a_phone_that_was_put_back_stand_in_the_order_written() {
 }
 
 #[test]
-#[should_panic(expected = "out of order")]
 fn tips_from_a_phone_that_was_put_back_stand_in_order_though_they_share_a_pool() {
     assert_in_order_after_a_put_back(true);
 }

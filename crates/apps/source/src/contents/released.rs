@@ -78,6 +78,10 @@ impl Released {
         if self.network.is_none() && !history.keys().all(has_worked) {
             return Err(SourceError::OtherNetwork);
         }
+        for (id, record) in &history {
+            let conversation = mail.conversation(*id).into_iter();
+            conversation.for_each(|one| one.take_ranking(record.seed.conversation()));
+        }
         let papers =
             Papers { history, notes: self.notes, orders: self.orders, ..Papers::default() };
         Ok(Contents { network: self.network.unwrap_or(network), mail, papers })

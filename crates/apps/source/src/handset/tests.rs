@@ -61,6 +61,11 @@ fn key(phone: &Handset) -> Key {
     Key::derive(&normalised("six words"), phone.salt())
 }
 
+/// A conversation with no letters, as earlier releases stored it.
+pub(super) fn as_released(conversation: &Conversation) -> ([u8; 46], [u8; 10]) {
+    (*codec::bare(conversation)[32..].first_chunk().unwrap(), [0; 10])
+}
+
 fn begin_conversation(disk: &mut Watched, phone: &mut Handset) {
     disk.lend(|io| phone.create(key(phone), io));
     let seed = Seed::draw(MailboxId(1));
@@ -131,7 +136,8 @@ fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
         } else {
             let mut conversation = Conversation::new(&Secret([3; 32]), mailbox, 0);
             conversation.work(&card, u64::MAX);
-            let threads = vec![(ThreadId(0), (mailbox, Some(conversation), [0u8; 19]))];
+            let threads =
+                vec![(ThreadId(0), (mailbox, Some(as_released(&conversation)), [0u8; 19]))];
             let released =
                 codec::bare(&(threads, 1u32, &phone.unlocked.as_ref().unwrap().papers.history));
             let key = key(phone.salt());

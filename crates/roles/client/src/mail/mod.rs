@@ -10,8 +10,8 @@ mod tips;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::Rng;
-use lanternwire_message::Conversation;
+use lanternwire_machine::{Rng, Wall};
+use lanternwire_message::{Conversation, Era};
 use lanternwire_protocol::{MailboxId, Round};
 
 use self::polls::Polls;
@@ -128,11 +128,13 @@ impl Mail {
         &mut self,
         thread: ThreadId,
         text: &str,
+        now: Wall,
         cx: &mut Context,
     ) -> Result<MessageId, Refused> {
         let held = self.threads.get_mut(&thread).ok_or(Refused::UnknownThread)?;
         let id = MessageId { phone: cx.phone, thread, number: held.written };
-        held.unread.insert(id.number, Unread::new(&mut held.conversation, text, cx.rng));
+        let heading = held.conversation.begin(Era(0), now.0.as_secs(), cx.rng);
+        held.unread.insert(id.number, Unread::new(heading, text));
         held.written += 1;
         cx.events.push(Event::Message { id, state: State::Queued });
         Ok(id)

@@ -29,11 +29,16 @@ pub struct ReleasedSealings {
 #[derive(BorshDeserialize)]
 struct ReleasedThread {
     _mailbox: MailboxId,
-    conversation: Option<Conversation>,
+    conversation: Option<ReleasedConversation>,
     written: u32,
     kept: BTreeMap<u32, Kept>,
     _turns: (Turn, Option<Turn>),
 }
+
+#[derive(BorshDeserialize)]
+struct ReleasedConversation(
+    #[borsh(deserialize_with = "Conversation::read_released")] Conversation,
+);
 
 type Turn = (Round, u8, u8);
 
@@ -49,6 +54,7 @@ struct Kept {
 
 #[derive(BorshDeserialize)]
 struct Sealing {
+    #[borsh(deserialize_with = "Heading::read_released")]
     heading: Heading,
     /// `None` while the tip's bytes only hold their room.
     key: Option<Digest>,
@@ -76,7 +82,7 @@ impl ReleasedMail {
     ) -> Mail {
         let mut mail = Mail { opened: self.opened, ..Mail::default() };
         for (id, ReleasedThread { conversation, written, kept, .. }) in self.threads {
-            let Some(conversation) = conversation else { continue };
+            let Some(ReleasedConversation(conversation)) = conversation else { continue };
             let oldest = Addressee::with(first_root(conversation.mailbox()));
             let unread = kept.into_iter().map(|(number, Kept { mut tip, state, left, .. })| {
                 let (sealing, mut addressee, _) =

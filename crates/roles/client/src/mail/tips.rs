@@ -6,7 +6,6 @@
 //! only [`RESENDS`] times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::Rng;
 use lanternwire_message::{Conversation, Era, Heading, SealedTip, Tip, take_overs};
 use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round};
 
@@ -87,10 +86,10 @@ fn week(params: &Params) -> u64 {
 }
 
 impl Unread {
-    pub fn new(conversation: &mut Conversation, text: &str, rng: &mut Rng) -> Self {
+    pub fn new(heading: Heading, text: &str) -> Self {
         Self {
             state: State::Queued,
-            text: Some((conversation.begin(Era(0), rng), text.to_owned())),
+            text: Some((heading, text.to_owned())),
             tip: SealedTip { id: Default::default(), send_by: Round(0), bytes: Vec::new() },
             addressee: Addressee::default(),
             stub: None,

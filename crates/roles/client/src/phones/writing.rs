@@ -95,7 +95,7 @@ impl Phones {
         let mailbox = conversation.mailbox();
         self.likely_card(mailbox)?;
         let mail = self.post.mail.entry(phone).or_default();
-        let id = mail.write(thread, text, context!(self, phone, io.rng))?;
+        let id = mail.write(thread, text, io.now.wall, context!(self, phone, io.rng))?;
         self.seal_next(phone, io);
         Ok(id)
     }

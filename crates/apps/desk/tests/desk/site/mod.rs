@@ -77,6 +77,7 @@ pub fn site_with(tips: &[&str]) -> Site {
 
 fn tip(source: u8, number: u8, text: &str) -> Event {
     Event::Tip(Shown {
+        rank: 0,
         id: MessageId(std::array::from_fn(|at| if at == 0 { number } else { source })),
         alias: None,
         thread: ThreadKey(Secret([source; 32])),

@@ -101,18 +101,28 @@ impl Rig {
                 (draw_seed(mailbox, io), phone.likely_card(mailbox).unwrap().unwrap());
             let mut conversation = seed.conversation();
             conversation.work(&card, u64::MAX);
-            conversation.begin(Default::default(), io.rng);
+            conversation.begin(Default::default(), 0, io.rng);
             let (thread, text) = (ThreadKey(Secret([1; 32])), text.to_owned());
             let (nonce, written, number, seen, stamp, former) = Default::default();
             let shown = Message::new(if is_cleared { "" } else { &text }.into(), Progress::Stored);
-            let plain =
-                codec::bare(&Tip { thread, nonce, written, number, seen, text, stamp, former });
+            let plain = codec::bare(&Tip {
+                thread,
+                nonce,
+                written,
+                number,
+                seen,
+                text,
+                stamp,
+                former,
+                rank: 0,
+            });
             let info =
                 [&b"lanternwire/1/tip"[..], &card.network.0, &mailbox.0.to_le_bytes()].concat();
             let bytes = hpke::seal_hybrid(&card.reading_key, &info, &plain, io.rng);
             let tip = SealedTip { id: lanternwire_message::MessageId::of(&bytes), send_by, bytes };
             let kept = vec![(0u32, (tip, State::Stored, 0u32, true, Round(0)))];
-            let thread = (mailbox, Some(conversation), 1u32, kept, [0u8; 11]);
+            let released = tests::as_released(&conversation);
+            let thread = (mailbox, Some(released), 1u32, kept, [0u8; 11]);
             let history = vec![(ThreadId(0), (seed, vec![shown], false))];
             let plain = codec::bare(&(vec![(ThreadId(0), thread)], 1u32, history));
             let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
