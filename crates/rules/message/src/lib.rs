@@ -17,6 +17,7 @@ mod order;
 mod payload;
 mod pieces;
 mod table;
+mod rank;
 mod tag;
 mod thread;
 mod tip;
