@@ -15,7 +15,6 @@ import pytest
 from lanternwire_client import cli
 from lanternwire_client.codec import VERSION, Invalid, encode
 from lanternwire_client.files import ThreadFile
-from lanternwire_client.messages import Nothing, Parcel
 from lanternwire_client.phone import Phone, Thread
 
 from support import AWKWARD, PROGRAM, until
@@ -80,31 +79,32 @@ def test_a_tip_of_several_pieces_reaches_the_desk_and_its_reply_comes_back(
     assert thread.stat().st_mode & 0o077 == 0
 
 
-def test_another_root_keys_letters_are_read_from_the_first_niche(demo, client, tmp_path):
-    file = tmp_path / "thread"
+def test_no_tag_leaves_twice_though_each_read_is_another_command(demo, client, tmp_path, monkeypatch):
+    file, fill, tags = tmp_path / "thread", Phone._fill, list[bytes]()
     client("send", file, "--to", demo["newsroom"], text=b"About the quince")
-    answer(demo, "quince", "Go on")
-    assert client("read", file, "--wait") == ["Go on"]
-    # As if it had passed those niches at another desk, and had no reply there.
-    passed = replace(load(file), replies=[], times=[])
-    for root, replies in [(passed.root, []), (bytes([1] * 32), ["Go on"])]:
-        save(file, replace(passed, root=root))
-        assert client("read", file) == replies
+    for reply in ("Go on", "And then?"):
+        answer(demo, "quince", reply)
+
+    async def watched(phone, mailbox, payload):
+        tags.append(payload.tag)
+        return await fill(phone, mailbox, payload)
+
+    monkeypatch.setattr(Phone, "_fill", watched)
+    for _ in range(3):
+        network = cli.open_network(Path(demo["genesis"]))
+        replies = asyncio.run(cli.read(network, Namespace(thread=file, wait=False, all=False)))
+    assert replies == ["Go on", "And then?"] and len(set(tags)) == len(tags) >= 4
 
 
 def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_path, monkeypatch):
-    file, exchange, pieces = tmp_path / "thread", Phone._exchange, list[Parcel]()
+    file, read = tmp_path / "thread", Phone._read
     client("send", file, "--to", demo["newsroom"], text=b"About the medlar")
     answer(demo, "medlar", "Go on. " * 300)
 
-    async def one_piece(phone, payload):
-        if pieces:
-            return Nothing()
-        got = await exchange(phone, payload)
-        pieces.extend([got] if isinstance(got, Parcel) else [])
-        return got if pieces else None
+    async def one_slip(phone, under, index, *rest):
+        return None if index else await read(phone, under, index, *rest)
 
-    monkeypatch.setattr(Phone, "_exchange", one_piece)
+    monkeypatch.setattr(Phone, "_read", one_slip)
     network = cli.open_network(Path(demo["genesis"]))
     with pytest.raises(Invalid, match="only in part"):
         asyncio.run(cli.read(network, Namespace(thread=file, wait=False, all=False)))
@@ -115,7 +115,7 @@ def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, mo
     file = tmp_path / "thread"
     save(file, Thread(0))
 
-    async def fetch(phone, wait):
+    async def fetch(phone, wait, claim):
         save(file, replace(load(file), tips=1))
 
     monkeypatch.setattr(Phone, "fetch", fetch)
@@ -133,8 +133,8 @@ def test_a_read_leaves_alone_a_conversation_that_has_taken_its_files_path(
     file.parent.mkdir()
     save(file, Thread(0))
 
-    async def fetch(phone, wait):
-        phone.thread.root = bytes([1] * 32)
+    async def fetch(phone, wait, claim):
+        phone.thread.letters = [bytes([1] * 4)]
         (tmp_path / moved).rename(tmp_path / "aside")
         file.parent.mkdir(exist_ok=True)
         save(file, other)

@@ -77,12 +77,21 @@ async def send(network: Network, arguments: Namespace) -> object:
 async def read(network: Network, arguments: Namespace) -> object:
     with ThreadFile(arguments.thread) as file:
         thread = file.load()
+
+        def claim(tag: bytes) -> bool:
+            if tag in thread.spent:
+                return False
+            with file.changing() as stored:
+                is_new = tag not in stored.spent
+                thread.spent = stored.spent = stored.spent + [tag] * is_new
+            return is_new
+
         try:
-            await Phone(network, thread).fetch(arguments.wait)
+            await Phone(network, thread).fetch(arguments.wait, claim)
         finally:
             with file.changing() as stored:
-                stored.wanted, stored.replies = thread.wanted, thread.replies
-                stored.awaited, stored.root = thread.awaited, thread.root
+                stored.letters, stored.replies = thread.letters, thread.replies
+                stored.awaited = thread.awaited
                 stored.times, stored.places = thread.times, thread.places
     arranged = stored.arranged()
     if arguments.all:

@@ -19,7 +19,7 @@ class Envelope:
 
     mailbox: int
     pieces: list[bytes]
-    # Whether it travels as cells, and not as loops.
+    # Whether it travels as cells, and not as bare tags.
     is_stored: bool = True
     is_opened: bool = False
     refusals: int = 0
@@ -60,8 +60,8 @@ def seal(plain: bytes, reading_key: bytes, newsroom: bytes) -> list[bytes]:
 def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes) -> list[bytes]:
     size = len(tip.text.encode())
     require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
-    # It is sealed only once, so it has no stamp and no former name.
-    return seal(encode(tip) + bytes(9), reading_key, newsroom)
+    # It is sealed only once, so it has no stamp, former name or rank.
+    return seal(encode(tip) + bytes(17), reading_key, newsroom)
 
 
 def cell(piece: bytes, is_opener: bool, reading_key: bytes, newsroom: bytes) -> Cell:

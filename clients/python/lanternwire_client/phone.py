@@ -5,20 +5,19 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from . import envelopes
-from .codec import U16, U32, U64, Bytes32, Invalid, encode, require
+from .codec import U16, U32, U64, Bytes16, Bytes32, Invalid, decode_padded, encode, require
 from .documents import NewsroomCard
 from .envelopes import Envelope
+from .letters import NEWEST, PERIOD_SLOTS, Calendar, LetterName, ReplyKey, Slip
 from .messages import (
     ERAS,
     MAX_SEEN,
     Answer,
     Answered,
-    Collector,
+    TAKE_OVER,
+    Found,
+    Read,
     Letter,
-    Loop,
-    Niche,
-    Nothing,
-    Parcel,
     Payload,
     Reply,
     ReplyName,
@@ -32,6 +31,14 @@ from .messages import (
 from .network import Network, random
 from .slots import Slots
 from .verdicts import ReceiptExhibit
+
+# The share of slots that go to newsrooms.
+PACE = 40 / 49
+# How often a chain is begun again, if it changes or a replica lags while it is read.
+WALKS = 3
+
+# Syncs a tag as spent, unless it is already. It says whether the tag may leave.
+Claim = Callable[[bytes], bool]
 
 
 @dataclass(frozen=True)
@@ -60,13 +67,17 @@ class Thread:
     phase: U32 = field(default_factory=lambda: random.getrandbits(32))
     nonce: U64 = 0
     tips: U32 = 0
-    wanted: list[Niche] = field(default_factory=list)
+    # Only earlier releases used this and `root`.
+    niches: list[tuple[U64, U32]] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
     awaited: list[Awaited] = field(default_factory=list)
     root: Bytes32 = bytes(32)
     # When each of the last replies was posted, or 0.
     times: list[U64] = field(default_factory=list)
     places: list[Place] = field(default_factory=list)
+    # The letters that have been read, with all before them, and every tag that may have left.
+    letters: list[LetterName] = field(default_factory=list)
+    spent: list[Bytes16] = field(default_factory=list)
 
     def arranged(self) -> list[Reply | int]:
         """The replies, among the numbers from 1 of the source's messages."""
@@ -114,6 +125,8 @@ class Phone:
         self._failed: list[int] = []
         self._avoided: set[int] = set()
         self._outbox: list[Envelope] = []
+        # When the table that last answered was built, for each desk that can be asked.
+        self._built: dict[int | None, int] = {}
 
     async def send(self, text: str) -> ReceiptExhibit:
         """Sends a tip until it is stored, and gives the entry's receipt for its last packet."""
@@ -136,70 +149,80 @@ class Phone:
         assert self.receipt
         return self.receipt
 
-    async def fetch(self, wait: bool) -> None:
-        """Polls until the mailbox has no more, and with `wait` until there is a new reply too."""
-        thread, known, misses = self.thread, len(self.thread.replies), 0
-        params = self.network.params
-        collector = Collector(thread.key, params.keep_rounds, params.slot_rounds, thread.wanted)
-
-        def poll() -> Payload:
-            directory = self.network.newest
-            root = directory.newsroom_at[thread.mailbox].root
-            if thread.root != root:
-                # Another root key's desk numbers its niches from the start.
-                thread.root, thread.wanted, collector.wanted = root, [], {}
-            return collector.poll(self.slots.round)
-
+    async def fetch(self, wait: bool, claim: Claim) -> None:
+        """Reads every letter that is new, and with `wait` goes on until there is a new reply."""
+        known = len(self.thread.replies)
+        await self.network.refresh()
         while True:
-            answer = await self._exchange(poll)
-            found = isinstance(answer, Parcel) and collector.take(answer)
-            if isinstance(found, Letter):
-                thread.wanted = list(collector.wanted.values())
-                if found.reply:
-                    thread.add(found.reply, found.earlier, found.posted, found.answers)
-            elif not found:
-                if answer == Nothing() and (not wait or len(thread.replies) > known):
-                    require(not collector.is_midway, "a reply has come only in part; read again")
-                    return
-                await self._delay(misses)
-                misses += 1
+            card = self._card(self.thread.mailbox)
+            for side in (1, 0) if card and card.serial >= TAKE_OVER else (None,):
+                walks = 1
+                while not await self._walk(side, claim):
+                    require(walks < WALKS, "a reply has come only in part; read again")
+                    walks += 1
+            if not wait or len(self.thread.replies) > known:
+                return
+            for _ in range(PERIOD_SLOTS):
+                await self._pass_slot()
 
-    async def _exchange(self, poll: Callable[[], Payload]) -> Answer | None:
-        """Sends one poll to the newsroom, in a slot that the outbox doesn't win."""
+    async def _walk(self, side: int | None, claim: Claim) -> bool:
+        """Reads from the newest letter back to a known one. False if a slip was not there."""
+        thread, under, letters = self.thread, NEWEST, dict[bytes, Letter]()
+        while (first := await self._read(under, 0, side, claim)) and first.name not in thread.letters:
+            data = first.data
+            for index in range(1, first.count):
+                slip = await self._read(under, index, side, claim)
+                if not slip or slip.name != first.name:
+                    return False
+                data += slip.data
+            letters[first.name], under = decode_padded(data, Letter), first.previous
+            if under in (NEWEST, *thread.letters, *letters):
+                break
+        for letter in reversed(letters.values()):
+            if posted := letter.posted:
+                thread.add(posted.reply, posted.earlier, posted.round, posted.answers)
+        is_whole = bool(first) or under == NEWEST
+        thread.letters += letters if is_whole else []
+        return is_whole
+
+    async def _read(self, under: bytes, index: int, side: int | None, claim: Claim) -> Slip | None:
+        """Tries date after date, until a table that has one answers."""
+        key = ReplyKey(self.thread.key)
         while True:
-            if await self._leaves_slot_free():
-                if self.thread.mailbox not in self._usable():
-                    await self._cover()
-                    continue
-                answer = await self._fill(self.thread.mailbox, poll())
-                if self.slots.has_left:
-                    return answer
-
-    async def _delay(self, earlier: int) -> None:
-        least = 6 << min(earlier, 6)
-        for _ in range(random.randint(least, 2 * least)):
-            await self._pass_slot()
+            await self.slots.wait()
+            params, now = self.network.params, self.slots.round
+            calendar = Calendar(params.key_rounds, params.slot_rounds)
+            dates = [*calendar.filed(self._built.get(side, now), now), calendar.period(now)]
+            unspent = (date for date in dates if claim(key.tag(under, index, date)))
+            may_leave = random.random() < PACE and self.thread.mailbox in self._usable()
+            if not may_leave or not (date := next(unspent, None)):
+                await self._cover()
+                continue
+            tag = key.tag(under, index, date)
+            sided = tag if side is None else tag[:15] + bytes([tag[15] & ~1 | side])
+            answer = await self._fill(self.thread.mailbox, Read(sided))
+            if answer == Stored():
+                return None
+            if isinstance(answer, Found):
+                self._built[side] = answer.built
+                if date in calendar.filed(answer.built, now):
+                    return key.open(tag, answer)
 
     async def _pass_slot(self) -> None:
-        if await self._leaves_slot_free():
-            await self._cover()
-
-    async def _leaves_slot_free(self) -> bool:
-        """Waits for a slot, and fills it with the outbox's front piece if that wins the coin."""
+        """Waits for a slot, and fills it with the outbox's front piece if that wins the lot."""
         await self.slots.wait()
-        if random.getrandbits(1) or not (envelope := self._front()):
-            return True
-        payload: Payload = Loop()
+        if random.random() >= PACE or not (envelope := self._front()):
+            return await self._cover()
+        payload: Payload = cover()
         if (card := self._card(envelope.mailbox)) and envelope.is_stored:
             key, name = card.reading_key, self._name(envelope.mailbox)
             payload = envelopes.cell(envelope.pieces[0], not envelope.is_opened, key, name)
         answer = await self._fill(envelope.mailbox, payload)
-        if answer == Stored():
+        if isinstance(answer, Stored | Found):
             envelope.note_stored()
         elif answer or envelope.mailbox in self._failed:
             envelope.note_refusal()
         self._outbox = [each for each in self._outbox if each.pieces]
-        return False
 
     def _front(self) -> Envelope | None:
         """The first envelope that can go. A blank is made when there is none."""
@@ -224,7 +247,8 @@ class Phone:
 
     async def _cover(self) -> None:
         if usable := self._usable():
-            await self._fill(random.choice(usable), cover())
+            witnesses = [each for each in usable if each not in self.network.newest.newsroom_at]
+            await self._fill(random.choice(witnesses or usable), cover())
 
     def _usable(self) -> list[int]:
         keyed = list(self.network.keys(self.slots.round))

@@ -69,6 +69,13 @@ pub struct Thread {
     /// Since the last unlock or `check_now`, the mailbox has said that no more replies wait. A look
     /// that lost packets can end without that.
     pub looked: bool,
+    /// The phone has looked for this newsroom's replies so often that it has stopped doing so by
+    /// itself. `check_now` still looks, so warn the source first that each look hides them a little less.
+    pub rationed: bool,
+    /// The packets that long replies would take to fetch, or 0. They wait for `fetch_long_reply`.
+    pub long_reply: u32,
+    /// It was restored from a phrase, and replies come once the newsroom's desk has next been open.
+    pub awaits_desk: bool,
 }
 
 impl Thread {

@@ -28,7 +28,7 @@ pub use error::SourceError;
 pub use handset::{Handset, Newsroom, Status, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::MAX_TEXT;
-pub use outlook::{LONG_TEXT, Outlook, outlook};
+pub use outlook::{LONG_TEXT, Outlook, outlook, seconds_for};
 pub use phrase::new_passphrase;
 pub use proxy::{Route, forget_proxy, proxy_of};
 pub use source::Source;

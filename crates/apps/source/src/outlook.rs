@@ -18,6 +18,12 @@ pub struct Outlook {
 /// For a text of so many bytes, with the `slot_ms` of the phone's status.
 #[cfg_attr(feature = "bindings", uniffi::export)]
 pub fn outlook(bytes: u32, slot_ms: u64) -> Outlook {
-    let ms = SealedTip::pieces_for(bytes as usize) as f64 * slot_ms as f64 / PACE;
-    Outlook { seconds: (ms / 1000.0).ceil() as u64, thins_the_crowd: bytes as usize > LONG_TEXT }
+    let seconds = seconds_for(SealedTip::pieces_for(bytes as usize) as u32, slot_ms);
+    Outlook { seconds, thins_the_crowd: bytes as usize > LONG_TEXT }
+}
+
+/// About how long so many packets for newsrooms take, such as a thread's `long_reply`.
+#[cfg_attr(feature = "bindings", uniffi::export)]
+pub fn seconds_for(packets: u32, slot_ms: u64) -> u64 {
+    (f64::from(packets) * slot_ms as f64 / PACE / 1000.0).ceil() as u64
 }

@@ -142,12 +142,24 @@ impl Source {
         self.with(|phone, _| phone.threads())
     }
 
-    /// Spends the next slots on looking for replies. It sends no extra packet.
+    /// Spends the next slots on looking for replies. It sends no extra packet. Call it only when
+    /// the source asks, since it goes beyond the allowance: see `Thread.rationed`.
     pub fn check_now(&self) -> Result<(), SourceError> {
         self.with(|phone, _| {
             phone.check_now();
             Ok(())
         })
+    }
+
+    /// The same for one conversation.
+    pub fn check_thread(&self, thread: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.check_thread(id(thread)))
+    }
+
+    /// Fetches what `Thread.long_reply` counts. Ask the source first: so many packets for one
+    /// newsroom hide among fewer phones.
+    pub fn fetch_long_reply(&self, thread: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.fetch_long_reply(id(thread)))
     }
 
     /// Notes that the first `replies` of those that `threads` gave have been shown.
@@ -198,15 +210,16 @@ impl Source {
         self.with(move |phone, _| Ok(phone.record(id(thread))?.seed.phrase(network)))
     }
 
-    /// Takes up a conversation from another phone. Its unexpired replies come again; what the
-    /// source wrote does not.
+    /// Takes up a conversation from another phone. Its unexpired replies come again, once the desk has
+    /// learnt of this phone. What the source wrote does not. It takes as long as a first contact.
     pub fn restore(&self, phrase: String) -> Result<u32, SourceError> {
         let thread = leaving_no_trace(|| {
             let seed = Seed::from_phrase(&Zeroizing::new(phrase), self.network.id())?;
             let conversation = seed.conversation().restored(&mut OsRng.unwrap_err());
-            self.start(seed, conversation)
+            // A newsroom's lapsed card is no reason to refuse the phrase.
+            self.start(seed, self.worked(conversation.clone()).unwrap_or(conversation))
         })?;
-        self.check_now()?;
+        self.check_thread(thread)?;
         self.await_kept().map(|()| thread)
     }
 

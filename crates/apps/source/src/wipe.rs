@@ -28,8 +28,8 @@ const REQUEST: &str = "wipe";
 /// A running phone looks for a request twice in a round.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// More than any of the phone's files holds.
-const MOST_OVERWRITTEN: u64 = 4 << 20;
+/// The most that any of the phone's files holds.
+const MOST_OVERWRITTEN: u64 = diary::LEN as u64;
 
 /// Erases the phone in `folder`, even if it can't be opened or another process is running it. The
 /// next `Source.open` makes what a new phone has.

@@ -86,6 +86,9 @@ enum Command {
         /// Keep looking until a reply comes, or is the last message
         #[arg(long)]
         wait: bool,
+        /// Fetch long replies, and look however often the phone has, without asking
+        #[arg(long)]
+        yes: bool,
     },
     /// Fetch and check the receipts for a conversation's last packet
     Trace {
@@ -151,7 +154,7 @@ impl Args {
             Command::Send { to, text } => unlocked(passphrase)?.send(&to, text),
             Command::Reply { thread, text } => unlocked(passphrase)?.reply(thread, text),
             Command::List => unlocked(passphrase)?.list(),
-            Command::Read { thread, wait } => unlocked(passphrase)?.read(thread, wait),
+            Command::Read { thread, wait, yes } => unlocked(passphrase)?.read(thread, wait, yes),
             Command::Trace { thread, out } => unlocked(passphrase)?.trace(thread, out.as_deref()),
             Command::Phrase { thread } => {
                 let phrase = unlocked(passphrase)?.source.restore_phrase(thread)?;

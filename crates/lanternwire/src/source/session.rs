@@ -1,7 +1,7 @@
 //! One command's run of the phone: waiting for the network, and printing what it brought.
 
 use std::fmt::Write as _;
-use std::io::Write as _;
+use std::io::{IsTerminal as _, Write as _};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -11,6 +11,7 @@ use lanternwire_node::files;
 use lanternwire_protocol::fold;
 use lanternwire_source::{
     Connection, LONG_TEXT, Newsroom, Progress, Source, SourceError, Thread, check_message, outlook,
+    seconds_for,
 };
 use lanternwire_web::inert;
 use serde_json::json;
@@ -23,7 +24,9 @@ const GLANCE: Duration = Duration::from_millis(25);
 const CONNECTING: Duration = Duration::from_secs(30);
 
 /// How often `read` starts a look again that lost packets have ended.
-const MORE_LOOKS: u32 = 8;
+const MORE_LOOKS: u32 = 4;
+
+const ENEMY: &str = "someone both watches the network and has broken into the newsroom's mailbox";
 
 #[derive(Clone, Copy)]
 pub struct Output {
@@ -172,9 +175,8 @@ impl Session {
         }
         if outlook.thins_the_crowd {
             eprintln!(
-                "A text of over {LONG_TEXT} bytes hides among fewer phones, if someone both watches \
-                 the network and has broken into the newsroom's mailbox. To call it off, press \
-                 Ctrl-C and run `lanternwire source delete N --yes`."
+                "A text of over {LONG_TEXT} bytes hides among fewer phones, if {ENEMY}. To call it \
+                 off, press Ctrl-C and run `lanternwire source delete N --yes`."
             );
         }
         Ok(text)
@@ -236,7 +238,7 @@ impl Session {
         self.output.print(&threads, if threads.is_empty() { "No conversations." } else { &words })
     }
 
-    pub fn read(mut self, id: Option<u32>, wait: bool) -> Result<()> {
+    pub fn read(mut self, id: Option<u32>, wait: bool, yes: bool) -> Result<()> {
         self.only = id;
         let chosen = || match id {
             Some(id) => Ok(vec![self.thread(id)?]),
@@ -245,20 +247,43 @@ impl Session {
         let before = replies(&chosen()?);
         self.connect()?;
         eprintln!("Looking for replies...");
-        let mut more_looks = MORE_LOOKS;
+        let (mut more_looks, mut may_exceed, mut may_fetch) = (MORE_LOOKS, None, None);
         let done = self.wait_online(self.timeout, || {
             let (status, threads) = (self.source.status()?, chosen()?);
             if status.full || threads.iter().any(|one| one.busy) || id.is_none() && status.busy {
                 return Ok(status.full);
             }
-            if !wait || is_answered(&threads, before) {
-                if threads.iter().all(|one| one.looked) || more_looks == 0 {
+            if let Some(long) = threads.iter().find(|one| one.long_reply > 0) {
+                let minutes = seconds_for(long.long_reply, status.slot_ms).div_ceil(60);
+                let warning = format!(
+                    "A long reply waits. Fetching it takes about {minutes} min, and hides among fewer \
+                     phones if {ENEMY}."
+                );
+                if may_fetch != Some(false) && *may_fetch.insert(agrees(&warning, yes)?) {
+                    self.source.fetch_long_reply(long.id)?;
+                    return Ok(false);
+                }
+            }
+            let is_looked = threads.iter().all(|one| one.looked);
+            if !wait || is_answered(&threads, before) || may_fetch == Some(false) {
+                if is_looked || more_looks == 0 {
                     return Ok(true);
                 }
                 more_looks -= 1;
             }
-            self.source.check_now()?;
-            Ok(false)
+            if threads.iter().any(|one| one.rationed) && may_exceed.is_none() {
+                let warning = format!(
+                    "This phone has looked for replies often of late. Each further look hides among \
+                     fewer phones, if {ENEMY}."
+                );
+                may_exceed = Some(agrees(&warning, yes)?);
+            }
+            // Within its allowance, the phone looks in each period by itself.
+            let idle = threads.iter().filter(|one| !one.looked || one.rationed && is_looked);
+            for thread in idle.filter(|_| may_exceed != Some(false)) {
+                self.source.check_thread(thread.id)?;
+            }
+            Ok(may_exceed == Some(false))
         })?;
         self.source.save()?;
         let threads = chosen()?;
@@ -275,6 +300,12 @@ impl Session {
             status.trouble.is_some() || threads.iter().any(|one| one.mailbox_down == Some(true));
         if !done {
             self.stuck("the time ran out, so there may be more to come; try again later")?;
+        } else if !hindered && threads.iter().any(|one| one.awaits_desk) {
+            self.stuck("the newsroom's desk has yet to learn of this phone; read again later")?;
+        } else if may_exceed == Some(false) && threads.iter().any(|one| !one.looked)
+            || threads.iter().any(|one| one.long_reply > 0)
+        {
+            self.stuck("you chose not to fetch everything, so replies may be waiting")?;
         } else if hindered || threads.iter().any(|one| !one.looked) {
             self.stuck("packets are not getting through, so replies may be waiting")?;
         }
@@ -294,7 +325,7 @@ impl Session {
         self.connect()?;
         let had = self.source.threads()?;
         let id = self.source.restore(phrase)?;
-        self.read(Some(id), false)?;
+        self.read(Some(id), false, false)?;
         ensure!(
             had.iter().all(|one| one.id != id || one.cleared_replies == 0),
             "this phone has that conversation already, so the replies that you have cleared don't \
@@ -333,6 +364,18 @@ impl Session {
         self.source.save()?;
         self.output.print(&json!({ "deleted": id }), &format!("Conversation {id} is deleted."))
     }
+}
+
+/// Warns, and asks at a terminal. In a script, running the command is the source's word.
+fn agrees(warning: &str, yes: bool) -> Result<bool> {
+    eprintln!("{warning}");
+    if yes || !std::io::stdin().is_terminal() {
+        return Ok(true);
+    }
+    eprint!("Go on? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(matches!(&*answer.trim().to_lowercase(), "y" | "yes"))
 }
 
 fn replies(threads: &[Thread]) -> u32 {
@@ -382,6 +425,9 @@ mod tests {
                 mailbox_down: None,
                 busy: false,
                 looked: true,
+                rationed: false,
+                long_reply: 0,
+                awaits_desk: false,
             };
             is_answered(&[thread], 1)
         };

@@ -1,10 +1,11 @@
 //! What a slot's packet holds, and whom its answer is for.
 
 use lanternwire_machine::Rng;
-use lanternwire_message::Payload;
+use lanternwire_message::{Payload, Tag};
 use lanternwire_protocol::MailboxId;
 
-use crate::{PieceId, ThreadId};
+use crate::outbox::Query;
+use crate::{PieceId, Slot};
 
 pub struct Cargo {
     pub mailbox: MailboxId,
@@ -13,19 +14,44 @@ pub struct Cargo {
     /// Whether the payload has been put in a packet, and whether an entry has signed for that.
     pub has_left: bool,
     pub is_accepted: bool,
+    /// The tag that its piece has spent on this slot, and whether any packet has held that.
+    pub query: Option<(Query, Slot)>,
+    pub was_shown: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
     Cover,
     Piece(PieceId),
-    Poll(ThreadId),
     Complaint,
 }
 
 impl Cargo {
     pub fn new(mailbox: MailboxId, purpose: Purpose, payload: &Payload) -> Self {
-        Self { mailbox, payload: payload.encode(), purpose, has_left: false, is_accepted: false }
+        Self {
+            mailbox,
+            payload: payload.encode(),
+            purpose,
+            has_left: false,
+            is_accepted: false,
+            query: None,
+            was_shown: false,
+        }
+    }
+
+    /// The tag that its payload has now.
+    pub fn tag(&self) -> Option<Tag> {
+        Payload::decode(&self.payload)?.tag()
+    }
+
+    /// Gives it a random tag, in place of one that the disk may not show as spent.
+    pub fn hide_tag(&mut self, rng: &mut Rng) {
+        if let Some(mut payload) = Payload::decode(&self.payload) {
+            if let Payload::Cell { tag, .. } | Payload::Read(tag) = &mut payload {
+                *tag = Tag::random(rng);
+            }
+            self.payload = payload.encode();
+        }
     }
 
     /// Readies it for its packet, given which mailboxes have a key for that round. Cover goes in
@@ -40,6 +66,8 @@ impl Cargo {
     ) -> Option<()> {
         self.has_left =
             is_keyed(&self.mailbox) && !(has_moved && self.purpose == Purpose::Complaint);
+        self.was_shown |=
+            self.has_left && self.query.is_some_and(|(it, _)| self.tag() == Some(it.tag));
         if !self.has_left {
             self.mailbox = rand::seq::IteratorRandom::choose(mailboxes.filter(is_keyed), rng)?;
             self.payload = Payload::cover(rng).encode();
@@ -64,8 +92,8 @@ mod tests {
             assert_eq!((cargo.payload == real, cargo.mailbox.0), (cargo.has_left, keyed));
             cargo.has_left
         };
-        let poll = Purpose::Poll(ThreadId(0));
-        assert!(leaves(poll, true, 2) && leaves(Purpose::Complaint, false, 2));
-        assert!(!leaves(poll, false, 1) && !leaves(Purpose::Complaint, true, 2));
+        let piece = Purpose::Piece(PieceId::random(&mut Rng::seed_from_u64(2)));
+        assert!(leaves(piece, true, 2) && leaves(Purpose::Complaint, false, 2));
+        assert!(!leaves(piece, false, 1) && !leaves(Purpose::Complaint, true, 2));
     }
 }

@@ -54,6 +54,8 @@ pub enum Event {
     Offered(Slot),
     /// The slot just offered carries this piece, of a tip or a blank.
     Piece(Slot, crate::PieceId),
+    /// What its tag has found, unless it was a retry. The tag may have been a read.
+    Found(Slot, crate::Label, lanternwire_message::Lookup),
     /// That piece holds part of this message. A phone that has started locked can't know it.
     Carries(Slot, MessageId),
     /// The last of a message's pieces is leaving for the first time.

@@ -13,12 +13,12 @@ use lanternwire_protocol::packet::{self, Route};
 use lanternwire_protocol::{BatchId, MailboxId, Network, Roster, Round, Schedule, Verdict};
 use rand::Rng as _;
 
+use crate::Slot;
 use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
 use crate::inquiry::{Inquiries, is_sampled};
 use crate::saved_flight::{LATE_ROUNDS, Signed};
 use crate::view::View;
-use crate::{PhoneId, Slot};
 
 /// Packets built in one call, so that a host of many phones keeps reading its sockets.
 const BUILT_AT_ONCE: usize = 256;
@@ -70,15 +70,6 @@ impl Flights {
     pub fn late(&self, now: Round) -> Option<&Signed> {
         let late = self.open.iter().filter(|(slot, _)| slot.round + LATE_ROUNDS <= now);
         late.filter_map(|(_, flight)| flight.signed.as_ref()).min_by_key(|one| one.0.batch.round)
-    }
-
-    /// Keeps the answers to some of a phone's open packets from reaching its mail.
-    pub fn disown(&mut self, phone: PhoneId, is_one: impl Fn(Purpose) -> bool) {
-        for (slot, Flight { cargo, .. }) in &mut self.open {
-            if slot.phone == phone && is_one(cargo.purpose) {
-                cargo.purpose = Purpose::Cover;
-            }
-        }
     }
 
     pub fn wake(&self) -> Option<Steady> {

@@ -34,7 +34,7 @@ pub use cohort::Cohort;
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
-pub use mail::{Addressee, Mail, ReleasedMail, ReleasedSealings};
+pub use mail::{Addressee, Looking, Mail, ReleasedMail, ReleasedSealings};
 pub use outbox::{FILE as OUTBOX_FILE, Label, PieceId, Stub};
 pub use phones::{Config, Phones};
 pub use post::PACE;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::envelope::Piece;
-use lanternwire_message::{Answer, Cell, Payload};
+use lanternwire_message::{Answer, Cell, Payload, Tag};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Hop, MailboxId, NewsroomCard, NodeId, Params, Roster, Round, Vouchers};
 use lanternwire_store::Error;
@@ -14,14 +14,14 @@ use rand::seq::IndexedRandom;
 
 use crate::cargo::{Cargo, Purpose};
 use crate::complaint::Complaints;
-use crate::mail::{Context, Mail};
+use crate::mail::{Context, Mail, Occasion};
 use crate::outbox::{Leaving, Outbox, Outcome, PieceId};
 use crate::view::View;
-use crate::{Event, PhoneId, Slot};
+use crate::{Event, PhoneId, Slot, ThreadId};
 
-/// The share of slots that carry a piece from the outbox. Complaints have the others, and polls
-/// whatever those leave.
-pub const PACE: f64 = 0.5;
+/// The share of slots without a complaint that carry a piece from the outbox: the newsrooms' share
+/// of a full network's mailboxes. The others go to witnesses.
+pub const PACE: f64 = 40.0 / 49.0;
 
 /// The share of blanks' pieces that are openers: one over a blank's mean length.
 const OPENERS: f64 = 0.21;
@@ -100,8 +100,9 @@ impl Post {
             || self.complaints.get(&phone).is_some_and(|held| !held.is_empty())
     }
 
-    pub fn hurry(&mut self, phone: PhoneId, round: Round, quick: u8) {
-        self.mail.get_mut(&phone).into_iter().for_each(|mail| mail.hurry(round, quick));
+    /// Ends the pauses of a phone's envelopes, and begins a look in one conversation or in all.
+    pub fn look(&mut self, phone: PhoneId, only: Option<ThreadId>, occasion: Occasion, now: Round) {
+        self.mail.get_mut(&phone).into_iter().for_each(|mail| mail.look(only, occasion, now));
         self.outboxes.get_mut(&phone).into_iter().for_each(Outbox::hurry);
     }
 
@@ -116,15 +117,20 @@ impl Post {
             let has_sealed = mail.tend(outbox, cx);
             if !has_vault {
                 outbox.release();
+                outbox.release_reads();
             }
             has_sealed
         };
         self.with_mail(cx, tend).unwrap_or(false)
     }
 
-    /// Tops up the outbox of a phone that is alone.
+    /// Finds pieces for reads, and tops up the outbox of a phone that is alone.
     pub fn stock(&mut self, cx: &mut Context) {
-        if let Some(outbox) = self.outboxes.get_mut(&cx.phone).filter(|_| !self.is_crowd) {
+        let Some(outbox) = self.outboxes.get_mut(&cx.phone) else { return };
+        let (view, stored) = (cx.view, cx.view.params().stored_share);
+        let draw = |to, rng: &mut Rng| Some((view.likely_card(to, cx.round)?, stored.draw(rng)));
+        outbox.place_reads(draw, cx.rng);
+        if !self.is_crowd {
             if cx.view.is_current() {
                 outbox.drop_unlisted(|mailbox| cx.view.newest().newsroom(mailbox).is_some());
             }
@@ -141,31 +147,30 @@ impl Post {
         if keyed.iter().all(|mailbox| cx.avoided.contains(mailbox)) {
             cx.avoided = &[];
         }
-        let mut draws = std::iter::from_fn(|| keyed.choose(cx.rng).copied());
-        let anywhere = draws.find(|mailbox| !cx.avoided.contains(mailbox))?;
+        let open = keyed.iter().filter(|mailbox| !cx.avoided.contains(mailbox));
+        let (newsrooms, witnesses): (Vec<_>, Vec<_>) =
+            open.partition(|mailbox| cx.view.newest().newsroom(**mailbox).is_some());
+        let anywhere: MailboxId = *witnesses.choose(cx.rng).or_else(|| newsrooms.choose(cx.rng))?;
         self.tend(cx);
         self.stock(cx);
-        let mut is_piece = cx.rng.random_bool(PACE);
-        let complaint = self.with_complaints(cx.phone, |held| held.load(!is_piece, cx));
-        if let Some(Some(cargo)) = complaint {
+        let has_won = cx.rng.random();
+        if let Some(Some(cargo)) = self.with_complaints(cx.phone, |held| held.load(has_won, cx)) {
             return Some(cargo);
         }
-        if is_hurried {
-            is_piece = self.outboxes.get(&cx.phone).is_some_and(Outbox::has_tip_ready);
-        }
-        // Complaints may leave polls nothing, so meanwhile those can have half of the pieces' slots.
-        let is_complaining = self.complaints.get(&cx.phone).is_some_and(|held| held.active() > 0);
-        let may_poll = !is_piece || is_complaining && cx.rng.random();
-        let mail = self.mail.get_mut(&cx.phone).filter(|_| may_poll);
-        let cargo = mail.and_then(|mail| mail.poll(slot.round, cx));
-        let cargo = cargo.or_else(|| is_piece.then(|| self.load_piece(slot, cx))?);
+        let is_urgent =
+            is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
+        let is_piece = cx.rng.random_bool(PACE) || is_urgent;
+        let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
     fn load_piece(&mut self, slot: Slot, cx: &mut Context) -> Option<Cargo> {
         let outbox = self.outboxes.get_mut(&cx.phone);
         let front = outbox.and_then(|one| one.next(|mailbox| open_card(mailbox, cx).is_some()));
-        let Leaving { id, mailbox, is_stored, piece, tip } = front.or_else(|| lone_blank(cx))?;
+        let Leaving { id, mailbox, is_stored, piece, tip, query } =
+            front.or_else(|| lone_blank(cx))?;
+        self.outboxes.entry(cx.phone).and_modify(|one| one.tries = one.tries.wrapping_add(1));
+        let tag = query.map_or_else(|| Tag::random(cx.rng), |query| query.tag);
         cx.events.push(Event::Piece(slot, id));
         if let Some((message, is_last)) = tip {
             cx.events.push(Event::Carries(slot, message));
@@ -174,11 +179,12 @@ impl Post {
         let payload = match open_card(mailbox, cx).filter(|_| is_stored) {
             Some(card) => {
                 let piece = piece.unwrap_or_else(|| Piece::padding(cx.rng));
-                Payload::cell(Cell::seal(&piece, card, cx.rng), cx.rng)
+                Payload::Cell { tag, cell: Cell::seal(&piece, card, cx.rng) }
             }
-            None => Payload::Loop,
+            None => Payload::Read(tag),
         };
-        Some(Cargo::new(mailbox, Purpose::Piece(id), &payload))
+        let query = query.map(|query| (query, slot));
+        Some(Cargo { query, ..Cargo::new(mailbox, Purpose::Piece(id), &payload) })
     }
 
     /// Notes that an entry has signed for a slot's packet.
@@ -199,19 +205,30 @@ impl Post {
             Purpose::Complaint => {
                 self.with_complaints(cx.phone, |held| held.settle(answer(), cargo.is_accepted, cx));
             }
-            Purpose::Poll(thread) => {
-                self.with_mail(cx, |mail, outbox, cx| match cargo.has_left {
-                    true => mail.polled(thread, answer(), outbox, cx),
-                    false => mail.take_back(thread, cx.round),
-                });
-            }
             Purpose::Piece(id) => {
                 let outcome = match heard {
-                    Heard::Answer(..) if answer() == Some(Answer::Stored) => Outcome::Stored,
+                    Heard::Answer(..) if answer().is_some_and(|it| it.is_stored()) => {
+                        Outcome::Stored
+                    }
                     Heard::Answer(_, exit) | Heard::Refusal(exit) => Outcome::Refused(exit),
                     Heard::Nothing => Outcome::Lost,
                 };
-                self.outboxes.get_mut(&cx.phone).and_then(|outbox| outbox.settle(id, outcome));
+                if let Some(outbox) = self.outboxes.get_mut(&cx.phone) {
+                    cargo.query.inspect(|(query, _)| outbox.land(query.label, cargo.was_shown));
+                    outbox.settle(id, outcome);
+                }
+                // What another tag has found would pass for a miss.
+                if let Some((query, slot)) = cargo.query
+                    && !matches!(outcome, Outcome::Lost)
+                    && cargo.tag() == Some(query.tag)
+                {
+                    let (sent, answer) =
+                        ((query.label, slot.round), answer().unwrap_or(Answer::Nothing));
+                    self.with_mail(cx, |mail, outbox, cx| mail.answered(sent, &answer, outbox, cx));
+                    if let (Answer::Found(lookup), false) = (answer, self.is_crowd) {
+                        cx.events.push(Event::Found(slot, query.label, lookup));
+                    }
+                }
                 self.with_mail(cx, Mail::follow);
                 self.stock(cx);
             }
@@ -229,7 +246,7 @@ impl Post {
         self.complaints.entry(phone).or_default().file(&sent, answer, hop, roster, rng);
     }
 
-    fn with_mail<T>(
+    pub fn with_mail<T>(
         &mut self,
         cx: &mut Context,
         act: impl FnOnce(&mut Mail, &mut Outbox, &mut Context) -> T,
@@ -264,5 +281,6 @@ fn lone_blank(cx: &mut Context) -> Option<Leaving> {
         is_stored,
         piece,
         tip: None,
+        query: None,
     })
 }

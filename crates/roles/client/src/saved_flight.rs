@@ -1,8 +1,8 @@
 //! A late packet on disk, so that a phone which is killed while it waits still learns its verdict.
 //!
 //! Most phones run for seconds at a time. Without this, an entry could keep their answers back until
-//! they had gone, and never be complained of. Only a piece is saved: a poll could show that it was
-//! real. The coin that gives a slot to the outbox says nothing of tips.
+//! they had gone, and never be complained of. Only a piece is saved. The lot
+//! that gives a slot to the outbox says nothing of tips.
 
 use std::sync::Arc;
 

@@ -1,11 +1,10 @@
 //! The phone's end of one thread with one newsroom.
 //!
-//! Everything follows from the restore secret, so a new phone finds every parcel that still waits.
+//! Everything follows from the restore secret, so a new phone finds every letter that still waits.
 //! A reply is handed out once, provided that the caller stores the conversation before showing it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Read;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
@@ -14,8 +13,8 @@ use rand::Rng as _;
 
 use crate::rank::Ranking;
 use crate::{
-    Answered, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, SealedTip, Seen,
-    ThreadId, ThreadKey, Tip, check_text,
+    Answer, Answered, Assembly, BadText, Era, Heading, Learnt, Letter, MAX_WORK_BITS, MessageId,
+    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, check_text,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -32,10 +31,7 @@ pub struct Conversation {
     /// The work's solution, or how far the search has come.
     nonce: u64,
     tips: u32,
-    /// The next niche's number, for each era that has yielded a parcel.
-    next: BTreeMap<Era, u32>,
-    /// The parcel being fetched: its name and its pieces so far.
-    partial: Option<(MessageId, Assembly)>,
+    pub reader: Reader,
     shown: BTreeMap<MessageId, Era>,
     last_reply: Option<MessageId>,
 }
@@ -50,8 +46,7 @@ impl Conversation {
             key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
             nonce: 0,
             tips: 0,
-            next: BTreeMap::new(),
-            partial: None,
+            reader: Reader::default(),
             shown: BTreeMap::new(),
             last_reply: None,
         }
@@ -64,8 +59,12 @@ impl Conversation {
     }
 
     /// Reads one as versions 0.1.0 to 0.4.0 stored it. It needs [`Conversation::take_ranking`].
-    pub fn read_released(stored: &mut impl Read) -> std::io::Result<Self> {
-        Self::deserialize_reader(&mut [0; size_of::<Ranking>()].chain(stored))
+    pub fn read_released(stored: &mut impl std::io::Read) -> std::io::Result<Self> {
+        type Polls = (BTreeMap<Era, u32>, Option<(MessageId, Assembly)>);
+        let (mailbox, key, nonce, tips, _, shown, last_reply): (_, _, _, _, Polls, _, _) =
+            BorshDeserialize::deserialize_reader(stored)?;
+        let (ranking, reader) = (Ranking(Secret::default()), Reader::default());
+        Ok(Self { ranking, mailbox, key, nonce, tips, reader, shown, last_reply })
     }
 
     /// Takes the secret behind tips' ranks from another that has the same restore secret.
@@ -182,6 +181,52 @@ impl Conversation {
             .seal(params, card, rng)
     }
 
+    /// 0 on the phone that began the thread. A desk serves any other only once it has had a tip of it.
+    pub fn series(&self) -> u16 {
+        Tip::series(self.tips)
+    }
+
+    /// Begins a tip that only tells the desk of the series. It uses up no number.
+    pub fn announce(&self, rng: &mut Rng) -> Heading {
+        let stamp = rng.random_range(1..=u64::MAX);
+        Heading { rank: 0, written: Era(0), number: self.tips, stamp, former: None }
+    }
+
+    /// A tag for one of the reader's wants, or `None` if no date is left for now. Store the
+    /// conversation before the tag leaves, or a crash would have it given out again.
+    pub fn read(&mut self, want: Want, now: (&Params, Round), periods: Periods) -> Option<Read> {
+        self.reader.read(&self.key.reply_key(self.series()), want, now, periods)
+    }
+
+    /// Takes the answer to a read, given its packet's round.
+    pub fn take(&mut self, read: &Read, answer: &Answer, sent: (&Params, Round)) -> Learnt {
+        let key = self.key.reply_key(self.series());
+        self.reader.take(&key, (read, answer), sent, |id| self.shown.contains_key(&id))
+    }
+
+    /// The letters that have become whole, without any reply that was handed out before. If it
+    /// `is_patient`, they wait for any short and older one that is on its way.
+    pub fn letters(&mut self, is_patient: bool) -> Vec<Letter> {
+        let whole = self.reader.collect(is_patient);
+        whole.into_iter().map(|(letter, era)| self.accept(letter, era)).collect()
+    }
+
+    fn accept(&mut self, mut letter: Letter, now: Era) -> Letter {
+        while self.shown.len() >= REMEMBERED
+            && let Some((&oldest, &era)) = self.shown.iter().min_by_key(|(_, era)| **era)
+            && is_past(era, now)
+        {
+            self.shown.remove(&oldest);
+        }
+        letter.reply = letter.reply.filter(|reply| self.shown.insert(reply.id, now).is_none());
+        if let Some(reply) = &mut letter.reply {
+            let shown = BTreeSet::from_iter(self.shown.keys().map(|id| id.start()));
+            reply.earlier.set_aside(|name| shown.contains(name));
+            self.last_reply = Some(reply.id);
+        }
+        letter
+    }
+
     fn seen(&self) -> Seen {
         let mut shown = Vec::from_iter(self.recent());
         shown.sort_by_key(|(id, era)| Reverse((Some(*id) == self.last_reply, *era)));
@@ -190,7 +235,7 @@ impl Conversation {
 
     /// The replies that a desk may still be waiting to hear of.
     fn recent(&self) -> impl Iterator<Item = (MessageId, Era)> {
-        let newest = self.next.keys().next_back().copied().unwrap_or_default();
+        let newest = self.shown.values().max().copied().unwrap_or_default();
         self.shown
             .iter()
             .map(|(id, era)| (*id, *era))

@@ -3,8 +3,7 @@
 //! The vault changes only while the app is on screen. Meanwhile every phone writes one page of
 //! [`Recent`](crate::recent::Recent) and a few of the outbox on each beat. On leaving, it writes
 //! the vault and the outbox whole. Nothing is written because something was typed or received.
-//! A tip leaves only once its keys are on disk, and a reply is stored with the keys that have
-//! consumed it.
+//! A tip leaves only once its keys are on disk, and a read once its date is.
 
 use std::sync::mpsc;
 
@@ -42,7 +41,10 @@ impl Handset {
     /// The app has left the screen.
     pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), SourceError> {
         (self.shown_until, self.was_on_screen) = (Steady::default(), false);
-        self.write_whole(true, io)
+        let saved = self.write_whole(true, io);
+        // The disk may have had no room for it at the start.
+        Diary::lay_out(io.disk, io.rng).and_then(|()| self.diary.flush(io.disk)).ok();
+        saved
     }
 
     /// The program is ending. A short run in the background has nothing more to write.
@@ -50,7 +52,13 @@ impl Handset {
         self.heed_wipe(io);
         match self.was_on_screen || self.is_on_screen(io.now.steady) {
             true => self.save(io),
-            false => Ok(()),
+            false if self.phones.is_new_run() => Ok(()),
+            false => {
+                // A failure costs only a piece that is sent again, and a read.
+                self.phones.note_progress(io).ok();
+                self.diary.flush(io.disk).ok();
+                Ok(())
+            }
         }
     }
 
@@ -75,6 +83,7 @@ impl Handset {
         if saved.is_ok() {
             self.recent.follow(self.vault.nonce);
             self.take_change();
+            self.phones.release_reads();
         }
         // If the disk has failed, a tip that was taken before that goes all the same.
         self.phones.release();
@@ -186,8 +195,12 @@ impl Handset {
                 self.note_change(io);
             }
             let written = self.recent.beat(io.disk);
-            if written.is_err() || self.recent.is_written() && self.is_noted() {
+            let is_kept = self.recent.is_written() && self.is_noted();
+            if is_kept || written.is_err() {
                 self.phones.release();
+            }
+            if is_kept && written.is_ok() {
+                self.phones.release_reads();
             }
             if let Err(why) = written.and(self.phones.beat(io)) {
                 self.problem.get_or_insert(why.to_string());

@@ -143,8 +143,10 @@ impl Handset {
             Err(Error::Damaged { .. }) => (Vault::blank(io.rng), true),
             read => (read?, false),
         };
+        let phones = open_phones(&network, io)?;
         let mut phone = Self {
-            phones: open_phones(&network, io)?,
+            diary: Diary::new(phones.pieces_tried(), io.rng),
+            phones,
             rosters: [Roster::founding(&network)].into(),
             first_roots: FirstRoots::open(io.disk),
             outbox: Config::new(network.clone()).outbox,
@@ -159,7 +161,6 @@ impl Handset {
             beat_at: io.now.steady,
             shown_until: Steady::default(),
             was_on_screen: false,
-            diary: Diary::new(io.rng),
             tries: BTreeMap::new(),
             asking: Vec::new(),
             covered: Vec::new(),
@@ -237,7 +238,7 @@ impl Handset {
         self.was_on_screen |= self.unlocked.is_some();
         self.withdraw_traces(io);
         // What was waiting for the end of a look can be sealed only now.
-        self.phones.mail(ME).hold_polls = true;
+        self.phones.mail(ME).hold_reads = true;
         (0..LAST_STEPS).all(|_| self.phones.seal_next(ME, io));
         self.take_events(io);
         self.note_change(io);
@@ -334,7 +335,7 @@ impl Handset {
             )
         };
         let thread = |(id, record): (&ThreadId, &Record)| {
-            let (messages, arrivals) = shown(*id, record);
+            let ((messages, arrivals), looking) = (shown(*id, record), mail.looking(*id));
             Thread {
                 id: id.0 + 1,
                 newsroom: self
@@ -348,14 +349,28 @@ impl Handset {
                 unseen: record.replies().skip(notes.seen(*id)).count() as u32,
                 mailbox_down: self.is_down(record.seed.mailbox),
                 busy: !self.full && mail.is_busy_with(*id),
-                looked: mail.has_looked(*id),
+                looked: looking.is_complete,
+                rationed: looking.is_rationed,
+                long_reply: looking.long_slips,
+                awaits_desk: looking.awaits_desk,
             }
         };
         Ok(history.iter().map(thread).collect())
     }
 
     pub(crate) fn check_now(&mut self) {
-        self.phones.poll_now(ME);
+        self.phones.look(ME, None);
+    }
+
+    pub(crate) fn check_thread(&mut self, thread: ThreadId) -> Result<(), SourceError> {
+        self.record(thread)?;
+        self.phones.look(ME, Some(thread));
+        Ok(())
+    }
+
+    pub(crate) fn fetch_long_reply(&mut self, thread: ThreadId) -> Result<(), SourceError> {
+        self.conversation(thread)?.reader.allow_long();
+        self.check_thread(thread)
     }
 
     pub(crate) fn trace(

@@ -10,7 +10,7 @@ use lanternwire_protocol::packet::Sent;
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
-use crate::diary::{Diary, Entry};
+use crate::diary::{Diary, Entry, Try};
 use crate::{Message, Progress, history, trace};
 
 impl Handset {
@@ -27,10 +27,14 @@ impl Handset {
             }
             Event::Message { id, state } => self.message((id.thread, id.number))?.reach(state),
             Event::Piece(slot, piece) => {
-                self.tries.insert(slot, Entry { piece, sent: None, hindrance: None });
+                let tried = Try { piece, sent: None, hindrance: None };
+                self.tries.insert(slot, Entry { tried, found: None });
+            }
+            Event::Found(slot, label, lookup) => {
+                self.tries.get_mut(&slot)?.found = Some((label, slot.round, lookup));
             }
             Event::Accepted { slot, sent, .. } => {
-                self.tries.get_mut(&slot)?.sent = Some(sent.clone());
+                self.tries.get_mut(&slot)?.tried.sent = Some(sent.clone());
                 self.enter_packet(self.carrying.get(&slot)?.thread, sent)?;
             }
             Event::Ended { slot, sent, ending, .. } => self.note_ending(slot, &sent, &ending)?,
@@ -47,15 +51,15 @@ impl Handset {
     fn note_ending(&mut self, slot: Slot, sent: &Sent, ending: &Ending) -> Option<()> {
         let roster = self.rosters.iter().find(|held| held.epoch == sent.batch.epoch)?;
         let why = trace::hindrance(&self.network, roster, ending)?;
-        let entry = self.tries.get_mut(&slot).filter(|entry| entry.hindrance.is_none())?;
-        entry.hindrance = Some(why.clone());
+        let entry = self.tries.get_mut(&slot).filter(|entry| entry.tried.hindrance.is_none())?;
+        entry.tried.hindrance = Some(why.clone());
         let id = self.carrying.get(&slot)?;
         self.enter_hindrance((id.thread, id.number), why)
     }
 
     pub(super) fn end_slot(&mut self, slot: Slot, io: &mut Io) {
         if let Some(entry) = self.tries.remove(&slot) {
-            self.diary.write(&entry, io.disk, io.rng).ok();
+            self.diary.write(entry, self.phones.is_new_run(), io.disk, io.rng).ok();
         }
     }
 
@@ -67,11 +71,15 @@ impl Handset {
                 mail.state(*id, number).into_iter().for_each(|state| message.reach(state));
             }
         }
-        for entry in Diary::read(mail.stubs().map(|(_, stub)| stub.label), io.disk) {
+        for entry in Diary::tries(mail.stubs().map(|(_, stub)| stub.label), io.disk) {
             if let Some(id) = self.phones.mail_of(ME).owner(entry.piece) {
                 entry.sent.and_then(|sent| self.enter_packet(id.0, sent));
                 entry.hindrance.and_then(|why| self.enter_hindrance(id, why));
             }
+        }
+        for (label, round, answer) in self.diary.answers(self.phones.mail_of(ME).reads(), io.disk) {
+            self.take_events(io);
+            self.phones.take_answer(ME, (label, round), &answer, io);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Who gets the vault's bytes.
 //!
 //! A source's own writing stops early enough to leave room for the longest reply. Replies may then
-//! use all that is left: a reply's pieces take no less room than its text will, so polls go on
-//! until the next pieces themselves might not fit. If several replies' pieces fill the vault before
+//! use all that is left: a reply's slips take no less room than its text will, so reads go on
+//! until the next slips themselves might not fit. If several replies' slips fill the vault before
 //! one is whole, the others give way to it.
 
 use lanternwire_message::MAX_TEXT;
@@ -20,12 +20,12 @@ const SLACK: usize = 128;
 pub const MESSAGE_COST: usize = 6 * 1024;
 
 impl Handset {
-    /// The bytes left once every conversation has had an answer to the poll that it may have out.
+    /// The bytes left once every conversation has had one more slip.
     pub(super) fn spare(&self) -> usize {
-        let piece = self.roster().params.room_out() + SLACK;
+        let slip = self.roster().params.room_out() + SLACK;
         let (Some(open), Some(stored)) = (&self.unlocked, self.contents()) else { return 0 };
         let used = borsh::object_length(&stored);
-        CAPACITY.saturating_sub(used.unwrap_or(CAPACITY) + open.papers.history.len() * piece)
+        CAPACITY.saturating_sub(used.unwrap_or(CAPACITY) + open.papers.history.len() * slip)
     }
 
     /// The room for the source's own writing, were `freed` bytes given up for it.
@@ -35,8 +35,8 @@ impl Handset {
 
     /// Call it after anything that changes what the vault holds.
     pub(super) fn share_room(&mut self) {
-        while self.spare() == 0 && self.phones.mail(ME).drop_some_pieces().is_some() {}
+        while self.spare() == 0 && self.phones.mail(ME).drop_some_slips().is_some() {}
         self.full = self.unlocked.is_some() && self.spare() == 0;
-        self.phones.mail(ME).hold_polls = self.full;
+        self.phones.mail(ME).hold_reads = self.full;
     }
 }

@@ -126,7 +126,7 @@ impl Handset {
         open.papers.notes.seen.remove(&thread);
         open.papers.orders.remove(&thread);
         open.papers.crossings.remove(&thread);
-        self.phones.delete_thread(ME, thread);
+        self.phones.delete_thread(ME, thread, io);
         self.withdraw_traces(io);
         let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));
         self.discard_drafts(own.map(|draft| draft.id));

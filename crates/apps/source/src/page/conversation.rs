@@ -151,6 +151,14 @@ pub async fn receipts(visit: SignedIn, Path(id): Path<u32>) -> Response {
     visit.leave(trace.map(|trace| Once::Receipts(id, trace)), &format!("receipts-{id}"))
 }
 
+pub async fn ask_fetch(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Screen {
+    Ok(views::ask_fetch(t, &visit.thread(id)?, visit.page.source.status()?.slot_ms))
+}
+
+pub async fn fetch(visit: SignedIn, Path(id): Path<u32>) -> Reply {
+    visit.page.source.fetch_long_reply(id).map(|()| go(&format!("thread-{id}")))
+}
+
 pub async fn ask_clear(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Screen {
     Ok(views::ask_clear(t, &visit.thread(id)?, visit.page.take_notice()))
 }

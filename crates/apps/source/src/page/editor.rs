@@ -103,6 +103,7 @@ enum Then {
     Home,
     Lock,
     Look,
+    Fetch,
     Seen,
     Phrase,
     Receipts,
@@ -479,7 +480,11 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
     let next = match written.then {
         Then::Home | Then::Lock => String::new(),
         Then::Stay | Then::Send | Then::Seen => editor.place(),
-        Then::Look => page.source.check_now().map(|()| editor.place())?,
+        Then::Look => {
+            editor.thread.map_or(Ok(()), |id| page.source.check_thread(id))?;
+            editor.place()
+        }
+        Then::Fetch => about("fetch"),
         Then::Phrase => about("phrase"),
         Then::Receipts => about("receipts"),
         Then::Clear => about("clear"),

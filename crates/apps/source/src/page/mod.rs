@@ -130,6 +130,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/thread-{id}", get(conversation::thread))
         .route("/phrase-{id}", get(conversation::show_phrase).post(conversation::phrase))
         .route("/receipts-{id}", get(conversation::show_receipts).post(conversation::receipts))
+        .route("/fetch-{id}", get(conversation::ask_fetch).post(conversation::fetch))
         .route("/clear-{id}", get(conversation::ask_clear).post(conversation::clear))
         .route("/delete-{id}", get(conversation::ask_delete).post(conversation::delete))
         .fallback(StatusCode::NOT_FOUND)

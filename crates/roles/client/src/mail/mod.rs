@@ -1,9 +1,10 @@
-//! One phone's conversations: their keys, their unread tips, and their polls for replies.
+//! One phone's conversations: their keys, their unread tips, and their reads of replies.
 //!
 //! This is the part of a phone that the vault keeps, so a locked phone has none of it. A tip leaves
 //! through the [`Outbox`], which needs nothing from here.
 
-mod polls;
+mod allowance;
+mod reads;
 mod released;
 mod tips;
 
@@ -11,26 +12,32 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::{Rng, Wall};
-use lanternwire_message::{Conversation, Era};
-use lanternwire_protocol::{MailboxId, Round};
+use lanternwire_message::{Conversation, Era, Side, take_overs};
+use lanternwire_protocol::{MailboxId, Params, Round};
 
-use self::polls::Polls;
-pub(crate) use self::polls::QUICK;
+use self::allowance::Allowance;
+pub use self::reads::Looking;
+pub(crate) use self::reads::Occasion;
+use self::reads::Reads;
 pub use self::released::{ReleasedMail, ReleasedSealings};
 pub use self::tips::Addressee;
 use self::tips::Unread;
-use crate::outbox::{Label, Outbox, PieceId, Stub};
+use crate::outbox::{Outbox, PieceId, Stub};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
+
+/// The number of the empty tip by which a restored phone tells the desk of its series.
+const ANNOUNCEMENT: u32 = u32::MAX;
 
 /// All that a phone must store to resume its conversations: their keys, and the unread texts.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Mail {
     threads: BTreeMap<ThreadId, Thread>,
     opened: u32,
+    allowances: BTreeMap<MailboxId, Allowance>,
     /// Set by a host that has no room for another reply.
     #[borsh(skip)]
-    pub hold_polls: bool,
+    pub hold_reads: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -40,8 +47,12 @@ struct Thread {
     unread: BTreeMap<u32, Unread>,
     /// The desk whose letters it has been reading.
     addressee: Addressee,
-    #[borsh(skip)]
-    polls: Polls,
+    /// Until then, replicas may hold a former desk's table too, and a read must say which it wants.
+    two_tables: Option<Era>,
+    /// Since when the desk may have had something to answer. It is 0 once no announcement is out.
+    arrived: Option<Round>,
+    has_announced: bool,
+    reads: Reads,
 }
 
 /// What one call on a phone's mail needs.
@@ -50,12 +61,18 @@ pub(crate) struct Context<'a> {
     pub view: &'a View,
     pub round: Round,
     pub avoided: &'a [MailboxId],
-    pub backoff_slots: u64,
+    /// See [`Config::insists`](crate::Config::insists).
+    pub insists: bool,
     pub rng: &'a mut Rng,
     pub events: &'a mut Vec<Event>,
 }
 
-impl Context<'_> {
+impl<'a> Context<'a> {
+    /// Dates keep the lengths with which the network was founded.
+    fn founded(&self) -> &'a Params {
+        &self.view.network.genesis().params
+    }
+
     /// Whether any packet, cover or not, may go to this mailbox now.
     pub fn reaches(&self, mailbox: MailboxId) -> bool {
         self.view.reachable().contains(&mailbox) && !self.avoided.contains(&mailbox)
@@ -63,7 +80,12 @@ impl Context<'_> {
 }
 
 impl Mail {
-    pub(crate) const NONE: Self = Self { threads: BTreeMap::new(), opened: 0, hold_polls: false };
+    pub(crate) const NONE: Self = Self {
+        threads: BTreeMap::new(),
+        opened: 0,
+        allowances: BTreeMap::new(),
+        hold_reads: false,
+    };
 
     pub(crate) fn threads(&self) -> usize {
         self.threads.len()
@@ -71,15 +93,15 @@ impl Mail {
 
     /// Messages that the mailbox doesn't yet have whole.
     pub(crate) fn unstored(&self) -> usize {
-        let all = self.threads.values().flat_map(|thread| thread.unread.values());
-        all.filter(|tip| tip.state < State::Stored).count()
+        let all = self.threads.values().flat_map(|thread| thread.unread.range(..ANNOUNCEMENT));
+        all.filter(|(_, tip)| tip.state < State::Stored).count()
     }
 
     pub(crate) fn is_busy(&self) -> bool {
         self.threads.values().any(Thread::is_busy)
     }
 
-    /// Whether a conversation has a tip on its way, or a poll that was asked for.
+    /// Whether a conversation has a tip on its way, or a look for replies that is not over.
     pub fn is_busy_with(&self, thread: ThreadId) -> bool {
         self.threads.get(&thread).is_some_and(Thread::is_busy)
     }
@@ -112,15 +134,18 @@ impl Mail {
     pub(crate) fn open(&mut self, conversation: Conversation) -> ThreadId {
         let id = ThreadId(self.opened);
         self.opened += 1;
-        let (written, unread, addressee, polls) = Default::default();
-        self.threads.insert(id, Thread { conversation, written, unread, addressee, polls });
+        self.threads.insert(id, Thread::new(conversation));
         id
     }
 
-    /// Forgets a conversation, and gives the labels of its envelopes.
-    pub(crate) fn remove(&mut self, thread: ThreadId) -> impl Iterator<Item = Label> + use<> {
-        let unread = self.threads.remove(&thread).map(|thread| thread.unread).unwrap_or_default();
-        unread.into_values().filter_map(|tip| Some(tip.stub?.label))
+    /// Forgets a conversation, and sends no more of it.
+    pub(crate) fn remove(&mut self, thread: ThreadId, outbox: &mut Outbox, rng: &mut Rng) {
+        if let Some(Thread { unread, reads, .. }) = self.threads.remove(&thread) {
+            unread.values().filter_map(|tip| tip.stub).for_each(|stub| outbox.withdraw(stub.label));
+            reads.pending.iter().for_each(|(label, _)| outbox.withdraw_read(*label, rng));
+        }
+        let mailboxes = Vec::from_iter(self.threads.values().map(|one| one.conversation.mailbox()));
+        self.allowances.retain(|mailbox, _| mailboxes.contains(mailbox));
     }
 
     /// Takes a checked text. [`Mail::tend`] seals it.
@@ -140,13 +165,14 @@ impl Mail {
         Ok(id)
     }
 
-    /// Learns what has become of each tip, and takes one short step towards sealing those that must
-    /// go. Returns whether there was a step to take.
+    /// Learns what has become of each tip, queues reads, and takes one short step towards sealing the
+    /// tips that must go. Returns whether there was a step to take.
     pub(crate) fn tend(&mut self, outbox: &mut Outbox, cx: &mut Context) -> bool {
         self.follow(outbox, cx);
-        for (&thread, Thread { conversation, unread, polls, .. }) in &mut self.threads {
+        self.read(outbox, cx);
+        for (&thread, Thread { conversation, unread, reads, .. }) in &mut self.threads {
             // A look may find the receipt that makes a second sending needless.
-            let is_looking = polls.is_looking() && !self.hold_polls;
+            let is_looking = reads.is_looking() && !self.hold_reads;
             let mut due = unread.iter_mut().filter(|(_, tip)| tip.is_to_be_sealed(is_looking));
             if let Some((&number, tip)) = due.next()
                 && let Some(card) = cx.view.likely_card(conversation.mailbox(), cx.round)
@@ -162,17 +188,20 @@ impl Mail {
     pub(crate) fn follow(&mut self, outbox: &mut Outbox, cx: &mut Context) {
         for (&id, thread) in &mut self.threads {
             let mailbox = thread.conversation.mailbox();
-            if cx.view.is_current() {
-                thread.meet(Addressee::at(mailbox, cx.view.newest()));
-            }
             let card = cx.view.likely_card(mailbox, cx.round);
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
+            if thread.conversation.series() != 0
+                && !std::mem::replace(&mut thread.has_announced, true)
+            {
+                let heading = thread.conversation.announce(cx.rng);
+                thread.unread.insert(ANNOUNCEMENT, Unread::new(heading, ""));
+            }
             for (&number, tip) in &mut thread.unread {
-                let before = tip.state;
                 tip.follow(MessageId { phone: cx.phone, thread: id, number }, desk, outbox, cx);
-                if before < State::Stored && tip.state == State::Stored {
-                    thread.polls.begin(cx);
-                }
+            }
+            if let Some(desk) = desk.filter(|_| cx.view.is_current()) {
+                thread.meet(desk, Era::of(cx.view.params(), cx.round), cx.round);
+                thread.note_arrival(cx.round);
             }
         }
     }
@@ -187,16 +216,48 @@ impl Mail {
 }
 
 impl Thread {
-    fn is_busy(&self) -> bool {
-        self.unread.values().any(Unread::is_busy) || self.polls.is_looking()
+    fn new(conversation: Conversation) -> Self {
+        let (written, unread, addressee, two_tables, arrived, has_announced, reads) =
+            Default::default();
+        Self { conversation, written, unread, addressee, two_tables, arrived, has_announced, reads }
     }
 
-    /// A new root key comes with empty replicas, so its desk numbers the niches from the start.
-    /// An earlier release didn't note whose letters it read, so those may have been another's.
-    fn meet(&mut self, desk: Addressee) {
-        if desk.root != std::mem::replace(&mut self.addressee, desk).root {
-            self.conversation.rewind();
+    fn is_busy(&self) -> bool {
+        self.unread.values().any(Unread::is_busy) || self.reads.is_looking()
+    }
+
+    /// A phone can't tell when a desk was replaced, so it counts from when it learns of that.
+    fn meet(&mut self, desk: Addressee, era: Era, now: Round) {
+        let old = std::mem::replace(&mut self.addressee, desk);
+        if desk.has_replaced(old) {
+            self.two_tables = Some(era.plus(Era::LIFE + 1));
+            let is_new = old.root.is_none() && self.conversation.series() == 0;
+            let reader = &mut self.conversation.reader;
+            reader.change_desk();
+            reader.look(Side::Present, now);
+            reader.look(Side::Former, now);
+            // A new root key comes with empty replicas.
+            if is_new || take_overs(desk.serial) <= take_overs(old.serial) {
+                reader.forget_former_desk();
+            }
         }
+        if self.two_tables.take_if(|until| *until <= era).is_some() {
+            self.conversation.reader.forget_former_desk();
+        }
+    }
+
+    fn note_arrival(&mut self, now: Round) {
+        // One that was given up before the mailbox had it is made afresh.
+        if self.unread.get(&ANNOUNCEMENT).is_some_and(|tip| tip.state > State::Read) {
+            self.has_announced = self.unread[&ANNOUNCEMENT].state == State::Expired;
+            self.unread.remove(&ANNOUNCEMENT);
+        }
+        let is_read = self.unread.range(..ANNOUNCEMENT).count() < self.written as usize;
+        let has_left = self.unread.values().any(Unread::has_left);
+        self.arrived = match self.unread.contains_key(&ANNOUNCEMENT) {
+            true => self.arrived.or(has_left.then_some(now)),
+            false => (self.arrived.is_some() || is_read || has_left).then_some(Round(0)),
+        };
     }
 }
 

@@ -117,9 +117,10 @@ impl ReleasedMail {
                 };
                 (number, unread)
             });
-            let (unread, polls) = (unread.collect(), Default::default());
-            let addressee = sealings.threads.get(&id).copied().unwrap_or_default();
-            mail.threads.insert(id, Thread { conversation, written, unread, addressee, polls });
+            let unread = unread.collect();
+            let addressee = sealings.threads.get(&id).copied().unwrap_or(oldest);
+            mail.threads
+                .insert(id, Thread { written, unread, addressee, ..Thread::new(conversation) });
         }
         mail
     }

@@ -110,6 +110,13 @@ impl Unread {
         self.is_due || self.stage == Stage::Leaving
     }
 
+    /// Whether a desk may have all of it.
+    pub fn has_left(&self) -> bool {
+        self.is_opened && self.stage != Stage::Leaving
+            || self.resends > 0
+            || self.state == State::Stored
+    }
+
     pub fn is_to_be_sealed(&self, is_looking: bool) -> bool {
         self.is_due && !(is_looking && self.is_opened && self.stage != Stage::Unsealed)
     }

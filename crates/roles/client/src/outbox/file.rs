@@ -2,7 +2,7 @@
 //!
 //! Every write is of whole pages in place, in numbers that don't depend on what the outbox holds.
 //! A crash loses nothing, by two rules. A state lists only envelopes whose pieces are all on disk.
-//! A page gets other bytes only once no state that could be read lists it.
+//! A page gets another piece only once no state that could be read lists it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
@@ -13,7 +13,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
-use super::{CAPACITY, Envelope, Header, Held, Outbox};
+use super::{CAPACITY, Carried, Envelope, Header, Held, Label, Outbox, Query};
 
 pub const FILE: &str = "outbox";
 const VERSION: u8 = 1;
@@ -35,6 +35,9 @@ pub struct OutboxFile {
     turn: u8,
     /// What each page holds. One that no envelope has is random, or soon will be.
     pieces: Vec<Piece>,
+    /// And its piece's query, masked by its envelope's label. So whatever takes the page over, and
+    /// whoever reads it later, gets no old tag.
+    queries: Vec<[u8; 32]>,
     /// Those that the state on disk lists, and those that hold random bytes that never left.
     listed: Pages,
     clean: Pages,
@@ -45,13 +48,23 @@ struct State {
     turn: u8,
     ticket: u64,
     drops: u32,
+    tries: u16,
     dropped: Vec<([u8; 8], u8)>,
     /// In their order.
     envelopes: Vec<(Header, Vec<Place>)>,
 }
 
-/// A piece's page and a check on it, unless it has been stored.
-type Place = Option<(u8, [u8; 2])>;
+/// A piece's page, a check on it and whether that page's tag may leave, unless it has been stored.
+type Place = Option<(u8, [u8; 2], bool)>;
+
+fn mask(bytes: &[u8], envelope: Label) -> [u8; 32] {
+    let pad = Digest::of("lanternwire/1/query-mask", &[&envelope.0]);
+    std::array::from_fn(|at| bytes[at] ^ pad.0[at])
+}
+
+fn unmask(masked: &[u8; 32], envelope: Label) -> Query {
+    borsh::from_slice(&mask(masked, envelope)).expect("any 32 bytes are a query")
+}
 
 fn check(piece: &Piece) -> [u8; 2] {
     *Digest::of("lanternwire/1/outbox-piece", &[&*piece.bytes]).0.first_chunk().expect("2 of 32")
@@ -75,24 +88,36 @@ impl OutboxFile {
     /// seals its tips again.
     pub fn open(network: Digest, disk: &mut dyn Disk, rng: &mut Rng) -> (Self, Outbox) {
         let pieces = (0..CAPACITY).map(|_| Piece::padding(rng)).collect();
-        let mut file =
-            Self { network, is_laid_out: false, turn: 0, pieces, listed: 0, clean: Pages::MAX };
+        let queries = (0..CAPACITY).map(|_| rng.random()).collect();
+        let mut file = Self {
+            network,
+            is_laid_out: false,
+            turn: 0,
+            pieces,
+            queries,
+            listed: 0,
+            clean: Pages::MAX,
+        };
         let mut outbox = Outbox::new(rng);
         let mut page = |at: usize| disk.read(FILE, (at * PAGE) as u64, PAGE).ok();
         let [even, odd] = [0, 1].map(|at| file.decode(&page(at)?));
+        // A state that can't be read may have been the newer, and have spent a tag.
+        let may_be_old = even.is_none() || odd.is_none();
         let state = match (even, odd) {
             (Some(even), Some(odd)) if odd.turn == even.turn.wrapping_add(1) => odd,
             (Some(state), _) | (None, Some(state)) => state,
             (None, None) => return (file, outbox),
         };
-        for (at, piece) in (STATES..).zip(&mut file.pieces) {
-            let len = piece.bytes.len();
-            page(at).inspect(|page| piece.bytes.copy_from_slice(&page[..len]));
+        for (at, (piece, query)) in (STATES..).zip(file.pieces.iter_mut().zip(&mut file.queries)) {
+            if let Some(Ok(read)) = page(at).map(|page| BorshDeserialize::deserialize(&mut &*page))
+            {
+                (*piece.bytes, *query) = read;
+            }
         }
         (outbox.ticket, outbox.issued, outbox.drops) = (state.ticket, state.ticket, state.drops);
-        outbox.dropped = state.dropped.into();
+        (outbox.dropped, outbox.tries) = (state.dropped.into(), state.tries);
         for (header, places) in state.envelopes {
-            match file.envelope(header.clone(), &places) {
+            match file.envelope(header.clone(), &places, may_be_old) {
                 Some(envelope) => outbox.queue.push(envelope),
                 None => outbox.note_drop(&header),
             }
@@ -104,12 +129,14 @@ impl OutboxFile {
     }
 
     /// `None` if a piece is damaged.
-    fn envelope(&self, header: Header, places: &[Place]) -> Option<Envelope> {
+    fn envelope(&self, header: Header, places: &[Place], may_be_old: bool) -> Option<Envelope> {
         let held = |(at, place): (usize, &Place)| {
-            let Some((page, sum)) = *place else { return Some(None) };
+            let Some((page, sum, is_live)) = *place else { return Some(None) };
             let piece = self.pieces.get(usize::from(page)).filter(|piece| check(piece) == sum)?;
             let piece = Piece { is_opener: at == 0 && !header.is_opened, ..piece.clone() };
-            Some(Some(Held { piece: Some(piece), page: Some(page), is_out: false }))
+            let mut carried = Carried::new(unmask(&self.queries[usize::from(page)], header.label));
+            carried.is_spent = !is_live || may_be_old;
+            Some(Some(Held { piece: Some(piece), page: Some(page), is_out: false, carried }))
         };
         let pieces = places.iter().enumerate().map(held).collect::<Option<_>>()?;
         Some(Envelope { header, pieces, mark: None })
@@ -124,8 +151,8 @@ impl OutboxFile {
         (self.digest(state).0 == *digest).then(|| State::deserialize(&mut state).ok())?
     }
 
-    /// After a try at a piece, however it ended: the state, and then the page that this has freed.
-    pub fn after_try(
+    /// The state, which spends the tag that is about to leave, and then the page that this has freed.
+    pub fn slot(
         &mut self,
         outbox: &mut Outbox,
         disk: &mut dyn Disk,
@@ -162,7 +189,7 @@ impl OutboxFile {
     }
 
     fn write_all_pieces(&self, disk: &mut dyn Disk) -> Result<(), Error> {
-        let pages = Vec::from_iter(self.pieces.iter().flat_map(|piece| page_of(&*piece.bytes)));
+        let pages = Vec::from_iter((0..CAPACITY).flat_map(|at| self.page(at)));
         write(disk, [(STATES, pages)])
     }
 
@@ -178,45 +205,65 @@ impl OutboxFile {
         for _ in 0..count {
             let page = self.change_page(outbox, rng).inspect(|page| changed |= 1 << page);
             let at = page.map_or_else(|| rng.random_range(0..CAPACITY), usize::from);
-            pages.push((STATES + at, page_of(&*self.pieces[at].bytes)));
+            pages.push((STATES + at, self.page(at)));
         }
         self.place_padding(outbox, rng);
         write(disk, pages).inspect_err(|_| self.disown(changed, outbox))
     }
 
-    /// Gives a page to the next piece that has none, or else erases one that was sent or discarded.
+    fn page(&self, at: usize) -> Vec<u8> {
+        let mut page = [&self.pieces[at].bytes[..], &self.queries[at]].concat();
+        page.resize(PAGE, 0);
+        page
+    }
+
+    /// Gives a page to the next piece or query that the disk lacks, or else erases one that was sent
+    /// or discarded.
     fn change_page(&mut self, outbox: &mut Outbox, rng: &mut Rng) -> Option<u8> {
         let free = !(self.listed | pages_of(&outbox.queue));
         let spent = members(free & !self.clean).choose(rng);
-        let mut all = outbox.queue.iter_mut().flat_map(|one| one.pieces.iter_mut().flatten());
-        match all.find(|held| held.page.is_none() && held.piece.is_some()) {
-            Some(held) => {
-                let page = spent.or_else(|| members(free).choose(rng))?;
-                self.pieces[usize::from(page)] = held.piece.clone()?;
-                (held.page, self.clean) = (Some(page), self.clean & !(1 << page));
-                Some(page)
-            }
-            None => spent.inspect(|page| {
+        let is_lacking = |held: &Held| match held.page {
+            Some(_) => held.carried.is_unwritten,
+            None => free != 0 && (held.piece.is_some() || held.carried.is_unwritten),
+        };
+        let Some((label, held)) = all_held(outbox).find(|(_, held)| is_lacking(held)) else {
+            return spent.inspect(|page| {
                 self.pieces[usize::from(*page)] = Piece::padding(rng);
+                self.queries[usize::from(*page)] = rng.random();
                 self.clean |= 1 << page;
-            }),
+            });
+        };
+        let page = held.page.or(spent).or_else(|| members(free).choose(rng))?;
+        if held.page.replace(page).is_none() {
+            self.pieces[usize::from(page)] =
+                held.piece.clone().unwrap_or_else(|| Piece::padding(rng));
         }
+        self.queries[usize::from(page)] = mask(&codec::bare(&held.carried.query), label);
+        (held.carried.is_unwritten, self.clean) = (false, self.clean & !(1 << page));
+        Some(page)
     }
 
     /// Padding takes pages that are random already, so it needs no write.
     fn place_padding(&mut self, outbox: &mut Outbox, rng: &mut Rng) {
-        let all = outbox.queue.iter_mut().flat_map(|one| one.pieces.iter_mut().flatten());
-        for held in all.filter(|held| held.page.is_none() && held.piece.is_none()) {
-            held.page = members(self.clean).choose(rng);
-            held.page.inspect(|page| self.clean &= !(1 << page));
+        for (label, Held { piece, page, carried, .. }) in all_held(outbox) {
+            if page.is_none()
+                && piece.is_none()
+                && let Some(clean) = members(self.clean).choose(rng)
+            {
+                (*page, self.clean) = (Some(clean), self.clean & !(1 << clean));
+                if !carried.is_unwritten && !carried.is_spent {
+                    carried.query = unmask(&self.queries[usize::from(clean)], label);
+                }
+            }
         }
     }
 
-    /// Takes back pages whose write has failed.
+    /// Takes back pages whose write has failed. One that was listed has only had a new query.
     fn disown(&mut self, pages: Pages, outbox: &mut Outbox) {
         self.clean &= !pages;
-        for held in outbox.queue.iter_mut().flat_map(|one| one.pieces.iter_mut().flatten()) {
-            held.page.take_if(|page| pages >> *page & 1 == 1);
+        for (_, held) in all_held(outbox) {
+            held.carried.is_unwritten |= held.page.is_some_and(|page| pages >> page & 1 == 1);
+            held.page.take_if(|page| (pages & !self.listed) >> *page & 1 == 1);
         }
     }
 
@@ -227,8 +274,9 @@ impl OutboxFile {
         // The vault takes a tip for sent if this count has passed it and the state doesn't list it.
         let unlisted = unplaced.iter().find_map(|one| one.tip()).map(|mark| mark.stub.ticket);
         let place = |held: &Option<Held>| {
-            let page = held.as_ref()?.page?;
-            Some((page, check(&self.pieces[usize::from(page)])))
+            let Held { page, carried, .. } = held.as_ref()?;
+            let is_live = !carried.is_spent && !carried.is_unwritten;
+            page.map(|page| (page, check(&self.pieces[usize::from(page)]), is_live))
         };
         let listing =
             |one: &&Envelope| (one.header.clone(), one.pieces.iter().map(place).collect());
@@ -237,6 +285,7 @@ impl OutboxFile {
             turn,
             ticket: unlisted.map_or(outbox.ticket, |ticket| ticket.wrapping_sub(1)),
             drops: outbox.drops,
+            tries: outbox.tries,
             dropped: outbox.dropped.iter().copied().collect(),
             envelopes: placed.iter().map(listing).collect(),
         });
@@ -263,10 +312,11 @@ impl OutboxFile {
     }
 }
 
-fn page_of(bytes: &[u8]) -> Vec<u8> {
-    let mut page = bytes.to_vec();
-    page.resize(PAGE, 0);
-    page
+/// Each piece, with its envelope's label.
+fn all_held(outbox: &mut Outbox) -> impl Iterator<Item = (Label, &mut Held)> {
+    outbox.queue.iter_mut().flat_map(|Envelope { header, pieces, .. }| {
+        pieces.iter_mut().flatten().map(|held| (header.label, held))
+    })
 }
 
 fn write(

@@ -5,6 +5,7 @@
 //! of its own. What marks a tip in memory never reaches the disk.
 
 mod file;
+mod reads;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,8 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, NodeId};
 use rand::Rng as _;
 
 pub use self::file::{FILE, OutboxFile};
+pub use self::reads::Query;
+use self::reads::{Carried, Reads};
 use crate::MessageId;
 
 /// The most pieces that it holds.
@@ -83,12 +86,14 @@ pub enum Outcome {
 pub struct Leaving {
     pub id: PieceId,
     pub mailbox: MailboxId,
-    /// Whether it travels as a cell, and not as a loop.
+    /// Whether it travels as a cell, and not as a bare tag.
     pub is_stored: bool,
     /// `None` for padding, which any random bytes will do for.
     pub piece: Option<Piece>,
     /// The message that it is part of, and whether it is the last part leaving for the first time.
     pub tip: Option<(MessageId, bool)>,
+    /// `None` for a retry, which carries a random tag.
+    pub query: Option<Query>,
 }
 
 pub struct Outbox {
@@ -109,6 +114,9 @@ pub struct Outbox {
     dropped: VecDeque<([u8; 8], u8)>,
     /// The vault has added or withdrawn something that the disk doesn't show yet.
     is_changed: bool,
+    reads: Reads,
+    /// Counts the tries at pieces, from a random start. It is the diary's place.
+    pub tries: u16,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -117,7 +125,7 @@ struct Header {
     mailbox: MailboxId,
     /// The number of its front piece.
     front: u8,
-    /// Whether it travels as cells, and not as loops.
+    /// Whether it travels as cells, and not as bare tags.
     is_stored: bool,
     is_opened: bool,
     /// The refusals in a row, a bit for each of their exits, and the slots still to let pass.
@@ -133,13 +141,13 @@ struct Envelope {
     mark: Option<Mark>,
 }
 
-#[derive(Default)]
 struct Held {
     /// `None` for padding, which any random bytes will do for.
     piece: Option<Piece>,
     /// Where the disk has it.
     page: Option<u8>,
     is_out: bool,
+    carried: Carried,
 }
 
 struct Mark {
@@ -172,13 +180,26 @@ impl Stub {
     }
 }
 
+impl Held {
+    fn new(piece: Option<Piece>, rng: &mut Rng) -> Self {
+        Self { piece, page: None, is_out: false, carried: Carried::new(Query::random(rng)) }
+    }
+}
+
 impl Envelope {
-    fn new(mailbox: MailboxId, is_stored: bool, real: Vec<Piece>, rng: &mut Rng) -> Self {
-        let len = padded_len(real.len(), rng);
-        let mut pieces = VecDeque::from_iter(
-            real.into_iter().map(|piece| Some(Held { piece: Some(piece), ..Held::default() })),
-        );
-        pieces.resize_with(len, || Some(Held::default()));
+    fn padded(mailbox: MailboxId, is_stored: bool, real: Vec<Piece>, rng: &mut Rng) -> Self {
+        Self::new(mailbox, is_stored, padded_len(real.len(), rng), real, rng)
+    }
+
+    fn new(
+        mailbox: MailboxId,
+        is_stored: bool,
+        len: usize,
+        real: Vec<Piece>,
+        rng: &mut Rng,
+    ) -> Self {
+        let mut real = real.into_iter();
+        let pieces = (0..len).map(|_| Some(Held::new(real.next(), rng))).collect();
         let (label, front) = (Label(rng.random()), rng.random());
         let (is_opened, refusals, exits, pause) = Default::default();
         let header = Header { label, mailbox, front, is_stored, is_opened, refusals, exits, pause };
@@ -208,7 +229,7 @@ impl Envelope {
 
 impl Outbox {
     pub fn new(rng: &mut Rng) -> Self {
-        let (ticket, drops) = rng.random();
+        let (ticket, drops, tries) = rng.random();
         let (queue, arriving, released, withdrawn, dropped, is_changed) = Default::default();
         Self {
             queue,
@@ -220,6 +241,8 @@ impl Outbox {
             drops,
             dropped,
             is_changed,
+            reads: Reads::default(),
+            tries,
         }
     }
 
@@ -242,7 +265,7 @@ impl Outbox {
             && let Some((card, is_stored)) = draw(rng)
         {
             let opener = Piece::blank(card, rng);
-            self.queue.push(Envelope::new(card.mailbox, is_stored, vec![opener], rng));
+            self.queue.push(Envelope::padded(card.mailbox, is_stored, vec![opener], rng));
         }
     }
 
@@ -255,7 +278,7 @@ impl Outbox {
         rng: &mut Rng,
     ) -> Stub {
         let real = pieces.len();
-        let mut envelope = Envelope::new(mailbox, true, pieces, rng);
+        let mut envelope = Envelope::padded(mailbox, true, pieces, rng);
         self.issued = self.issued.wrapping_add(1);
         let Header { label, front: first, .. } = envelope.header;
         let last = first.wrapping_sub(real as u8 - 1);
@@ -282,7 +305,7 @@ impl Outbox {
     fn admit(&mut self) {
         while let Some(next) = self.arriving.front_mut().filter(|_| self.released > 0) {
             for envelope in &mut self.queue {
-                envelope.pieces.truncate(envelope.real().unwrap_or(usize::MAX));
+                self.reads.cut(envelope.real().unwrap_or(usize::MAX), envelope);
             }
             let room = CAPACITY - self.queue.iter().filter_map(Envelope::real).sum::<usize>();
             if next.real() > Some(room) {
@@ -290,16 +313,26 @@ impl Outbox {
             }
             next.pieces.truncate(room);
             self.ticket = next.mark.as_ref().map_or(self.ticket, |mark| mark.stub.ticket);
-            // One that was begun and then passed over would show that a tip had come.
-            self.queue.retain(|one| one.tip().is_some() || !one.header.is_opened);
-            self.queue.extend(self.arriving.pop_front());
-            self.queue.sort_by_key(|one| one.tip().is_none());
-            while let Some(last) = self.queue.last().filter(|last| last.tip().is_none())
-                && self.len() - last.len() > STOCK
-            {
-                self.queue.pop();
+            for blank in self.queue.iter_mut().filter(|one| one.tip().is_none() && one.is_own()) {
+                self.reads.cut(0, blank);
             }
+            self.queue.retain(|one| one.len() > 0);
+            let next = self.arriving.pop_front().expect("it is in front");
+            self.put_ahead(next);
             (self.released, self.is_changed) = (self.released - 1, true);
+        }
+    }
+
+    /// Puts an envelope behind those that the vault needs, and ahead of all others.
+    fn put_ahead(&mut self, envelope: Envelope) {
+        // One that was begun and then passed over would show that the vault had been at work.
+        self.queue.retain(|one| one.is_own() || !one.header.is_opened);
+        self.queue.push(envelope);
+        self.queue.sort_by_key(|one| !one.is_own());
+        while let Some(last) = self.queue.last().filter(|last| !last.is_own())
+            && self.len() - last.len() > STOCK
+        {
+            self.queue.pop();
         }
     }
 
@@ -310,7 +343,7 @@ impl Outbox {
 
     /// Forgets every envelope, so that no stub is of any use.
     pub fn clear(&mut self, rng: &mut Rng) {
-        *self = Self { is_changed: true, ..Self::new(rng) };
+        *self = Self { is_changed: true, tries: self.tries, ..Self::new(rng) };
     }
 
     /// What has become of the envelope of message `id`. If it is still here, it is marked as that.
@@ -341,10 +374,10 @@ impl Outbox {
         self.queue.iter_mut().for_each(|one| one.header.pause = 0);
     }
 
-    /// Whether a tip's piece could leave now.
-    pub fn has_tip_ready(&self) -> bool {
-        let is_ready = |one: &Envelope| one.header.pause == 0 && one.next().is_some();
-        self.queue.iter().any(|one| one.tip().is_some() && is_ready(one))
+    /// Whether a tip's piece or a read could leave now.
+    pub fn has_own_ready(&self) -> bool {
+        let is_ready = |one: &Envelope| one.next().is_some_and(|next| next < one.own_len());
+        self.queue.iter().any(|one| one.header.pause == 0 && is_ready(one))
     }
 
     /// Fills a slot with the front piece, of those whose newsrooms are open.
@@ -364,12 +397,13 @@ impl Outbox {
         let id = PieceId { label: header.label, number: header.front.wrapping_sub(at as u8) };
         let held = pieces[at].as_mut()?;
         held.is_out = true;
+        let query = self.reads.spend(&mut held.carried);
         let (mailbox, is_stored, piece) = (header.mailbox, header.is_stored, held.piece.clone());
         let tip = mark.as_mut().filter(|mark| mark.stub.holds(id)).map(|mark| {
             let is_last = id.number == mark.stub.last;
             (mark.id, is_last && !std::mem::replace(&mut mark.has_left, true))
         });
-        Some(Leaving { id, mailbox, is_stored, piece, tip })
+        Some(Leaving { id, mailbox, is_stored, piece, tip, query })
     }
 
     /// Takes the end of a try at a piece from [`Outbox::next`].

@@ -35,8 +35,9 @@ const TICK: Duration = Duration::from_millis(2);
 pub struct Config {
     pub network: Network,
     pub phones: u32,
-    /// The shortest delay, in slots, before a poll. It doubles up to 64-fold.
-    pub backoff_slots: u64,
+    /// Whether each source agrees to every long reply, and to any number of reads. That is for a
+    /// test's crowd: it tilts a newsroom's counts.
+    pub insists: bool,
     /// The most messages that one phone may have on their way.
     pub outbox: usize,
     /// The most conversations that one phone may have.
@@ -46,9 +47,9 @@ pub struct Config {
 }
 
 impl Config {
-    /// One phone. At 12 rounds a slot, no two of its idle polls share a tag.
+    /// One phone.
     pub fn new(network: Network) -> Self {
-        Self { network, phones: 1, backoff_slots: 6, outbox: 8, threads: 32, has_vault: false }
+        Self { network, phones: 1, insists: false, outbox: 8, threads: 32, has_vault: false }
     }
 }
 
@@ -92,7 +93,7 @@ macro_rules! context {
             view: &$phones.view,
             round: $phones.round,
             avoided: $phones.outages.avoided($phone, $phones.view.params(), $phones.round),
-            backoff_slots: $phones.config.backoff_slots,
+            insists: $phones.config.insists,
             rng: $rng,
             events: &mut $phones.events,
         }
@@ -227,7 +228,7 @@ impl Phones {
         self.post.complaints()
     }
 
-    /// Whether a phone has a tip on its way, a poll that was asked for, or a complaint.
+    /// Whether a phone has a tip on its way, a look for replies that is not over, or a complaint.
     pub fn is_busy(&self, phone: PhoneId) -> bool {
         self.post.is_busy(phone)
     }

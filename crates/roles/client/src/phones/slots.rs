@@ -31,10 +31,14 @@ impl Phones {
                 continue;
             };
             let (is_hurried, before) = (self.calendar.hurried.contains(&phone), self.events.len());
-            let Some(cargo) = self.post.load(slot, is_hurried, context!(self, phone, io.rng))
+            let Some(mut cargo) = self.post.load(slot, is_hurried, context!(self, phone, io.rng))
             else {
                 continue;
             };
+            // Every slot writes, or its timing would show where its packet is going.
+            if self.write_outbox(OutboxFile::slot, io).is_err() {
+                cargo.hide_tag(io.rng);
+            }
             self.totals.offered += 1;
             self.unsaved = true;
             self.events.insert(before, Event::Offered(slot));
@@ -139,9 +143,9 @@ impl Phones {
             }
         };
         self.post.settle(&mut flight.cargo, Heard::Nothing, context!(self, slot.phone, io.rng));
-        if flight.has_piece {
+        if flight.has_piece && self.is_new_run() {
             // On a full disk the outbox goes on from memory.
-            self.write_outbox(OutboxFile::after_try, io).ok();
+            self.write_outbox(OutboxFile::slot, io).ok();
         }
         let is_confirmed = matches!(ended, Some((_, Ending::Answered)));
         self.events.extend(ended.map(|(sent, ending)| Event::Ended {

@@ -2,19 +2,20 @@
 
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Disk, Io, Rng};
-use lanternwire_message::{Conversation, check_text};
-use lanternwire_protocol::{MailboxId, NodeId};
+use lanternwire_message::{Answer, Conversation, check_text};
+use lanternwire_protocol::{MailboxId, NodeId, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
 
 use super::Phones;
-use crate::cargo::Purpose;
-use crate::mail::{Context, QUICK};
+use crate::mail::{Context, Occasion};
 use crate::outbox::{Outbox, OutboxFile};
-use crate::{Mail, MessageId, PhoneId, Refused, ThreadId};
+use crate::{Label, Mail, MessageId, PhoneId, Refused, ThreadId};
 
 /// The only phone of a host that has a disk.
 const ALONE: PhoneId = PhoneId(0);
+
+const NEW_RUN_SLOTS: u64 = 16;
 
 impl Phones {
     pub fn mail(&mut self, phone: PhoneId) -> &mut Mail {
@@ -25,23 +26,35 @@ impl Phones {
         self.post.mail.get(&phone).unwrap_or(const { &Mail::NONE })
     }
 
-    /// Forgets every key and text. The outbox goes on, and polls stop.
+    /// Forgets every key and text. The outbox goes on, with the reads that it has.
     pub fn lock(&mut self, phone: PhoneId) {
         self.post.mail.remove(&phone);
     }
 
+    /// Takes the answer to one of [`Mail::reads`] that came while the phone was locked. Call it
+    /// before [`Phones::resume`].
+    pub fn take_answer(
+        &mut self,
+        phone: PhoneId,
+        read: (Label, Round),
+        answer: &Answer,
+        io: &mut Io,
+    ) {
+        let cx = context!(self, phone, io.rng);
+        self.post.with_mail(cx, |mail, outbox, cx| mail.answered(read, answer, outbox, cx));
+    }
+
     /// Call it once the mail is back. It learns what has become of its tips, and looks for replies.
     pub fn resume(&mut self, phone: PhoneId, io: &mut Io) {
-        self.poll_now(phone);
+        self.post.with_mail(context!(self, phone, io.rng), Mail::collect);
+        self.post.look(phone, None, Occasion::Unlock, self.round);
         self.seal_next(phone, io);
     }
 
-    /// Forgets every conversation of a phone, and all that it had yet to send. Their ids will be
-    /// used again, so polls that are still on their way no longer speak for them.
+    /// Forgets every conversation of a phone, and all that it had yet to send.
     pub fn forget(&mut self, phone: PhoneId, io: &mut Io) {
         self.lock(phone);
         self.post.outboxes.get_mut(&phone).into_iter().for_each(|outbox| outbox.clear(io.rng));
-        self.flights.disown(phone, |purpose| matches!(purpose, Purpose::Poll(_)));
     }
 
     pub fn open_thread(
@@ -58,11 +71,9 @@ impl Phones {
     }
 
     /// Forgets a conversation, and sends no more of it.
-    pub fn delete_thread(&mut self, phone: PhoneId, thread: ThreadId) {
-        let labels = self.mail(phone).remove(thread);
-        if let Some(outbox) = self.post.outboxes.get_mut(&phone) {
-            labels.for_each(|label| outbox.withdraw(label));
-        }
+    pub fn delete_thread(&mut self, phone: PhoneId, thread: ThreadId, io: &mut Io) {
+        let cx = context!(self, phone, io.rng);
+        self.post.with_mail(cx, |mail, outbox, cx| mail.remove(thread, outbox, cx.rng));
     }
 
     /// Starts a conversation under a random key. This does the newsroom's work, which may take
@@ -114,17 +125,29 @@ impl Phones {
         }
     }
 
-    /// Ends the pauses of a phone's envelopes, and has it poll each conversation until a poll finds
-    /// nothing. It gets no extra slot, and backs off again after two misses in a row.
-    pub fn poll_now(&mut self, phone: PhoneId) {
-        self.post.hurry(phone, self.round, QUICK);
+    /// The source asks for a look for replies, in one conversation or in all. It may go beyond the
+    /// newsroom's allowance, but gets no extra slot.
+    pub fn look(&mut self, phone: PhoneId, only: Option<ThreadId>) {
+        self.post.look(phone, only, Occasion::Asked, self.round);
     }
 
-    /// For the end of a test: [`Phones::poll_now`] without backing off, and a slot in every round
-    /// in which the phone is busy. That shows any observer that it has something to say.
+    /// For the end of a test: no pauses, and a slot in every round in which the phone is busy. That
+    /// shows any observer that it has something to say.
     pub fn hurry(&mut self, phone: PhoneId) {
-        self.post.hurry(phone, self.round, u8::MAX);
+        self.post.outboxes.get_mut(&phone).into_iter().for_each(Outbox::hurry);
         self.calendar.hurried.insert(phone);
+    }
+
+    /// Whether it has had few slots since it started. Most runs are short and end in a kill, so
+    /// until then each answer is written down at once.
+    pub fn is_new_run(&self) -> bool {
+        self.totals.offered <= NEW_RUN_SLOTS
+    }
+
+    /// Counts the [`Event::Piece`](crate::Event::Piece)s of a phone that is alone, from a random
+    /// start and across restarts.
+    pub fn pieces_tried(&self) -> u16 {
+        self.post.outboxes.get(&ALONE).map_or(0, |outbox| outbox.tries)
     }
 
     /// The oldest root key of a newsroom that the directories held show.
@@ -135,6 +158,16 @@ impl Phones {
     /// Lets the sealed tips leave. Call it once the mail, as it is now, is on disk.
     pub fn release(&mut self) {
         self.post.outboxes.values_mut().for_each(Outbox::release);
+    }
+
+    /// Lets the reads leave too. Unlike a tip, none may if the disk has failed.
+    pub fn release_reads(&mut self) {
+        self.post.outboxes.values_mut().for_each(Outbox::release_reads);
+    }
+
+    /// Writes what has become of the last piece, as the next slot would.
+    pub fn note_progress(&mut self, io: &mut Io) -> Result<(), Error> {
+        self.write_outbox(OutboxFile::slot, io)
     }
 
     /// Whether the disk has every sealed tip that the outbox has room for, and none that was deleted.
@@ -158,10 +191,8 @@ impl Phones {
         write: fn(&mut OutboxFile, &mut Outbox, &mut dyn Disk, &mut Rng) -> Result<(), Error>,
         io: &mut Io,
     ) -> Result<(), Error> {
+        let Some(file) = &mut self.outbox_file else { return Ok(()) };
         self.post.stock(context!(self, ALONE, io.rng));
-        match self.outbox_file.as_mut().zip(self.post.outboxes.get_mut(&ALONE)) {
-            Some((file, outbox)) => write(file, outbox, io.disk, io.rng),
-            None => Ok(()),
-        }
+        self.post.outboxes.get_mut(&ALONE).map_or(Ok(()), |one| write(file, one, io.disk, io.rng))
     }
 }

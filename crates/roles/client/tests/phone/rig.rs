@@ -120,7 +120,7 @@ impl Rig {
     /// Adds a machine of phones, without waiting for it.
     pub fn add_phones(&mut self, phones: u32) -> Handle<Phone> {
         let usual = Config::new(self.coalition.network.clone());
-        let config = Config { phones, backoff_slots: 2, ..usual };
+        let config = Config { phones, insists: true, ..usual };
         self.world.add(Place::default(), move |io| {
             let phones = Phones::open(config.clone(), io);
             phones.map(|phones| Phone {

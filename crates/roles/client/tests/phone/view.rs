@@ -288,7 +288,7 @@ fn a_new_tip_does_not_wait_for_the_polls_of_other_conversations() {
         let mut later = rig.phone(phone).events[from..].windows(2);
         let first = later.find(|pair| matches!(pair[0], Event::Piece(..))).unwrap();
         assert!(matches!(first[1], Event::Carries(..)), "it has the outbox's next slot");
-        rig.world.with(phone, |one, _| one.phones.poll_now(ME));
+        rig.world.with(phone, |one, _| one.phones.look(ME, None));
     }
     let phone = rig.phone(phone);
     let slots = phone.count(|event| matches!(event, Event::Offered(_)));

@@ -47,7 +47,7 @@ pub struct Sources {
     /// The number and length of each tip that is not yet stored whole.
     unstored: BTreeMap<client::MessageId, (u64, usize)>,
     /// The tips, by phone and number, whose replies may be on a mailbox and haven't been shown.
-    owed: BTreeSet<(PhoneId, u64)>,
+    owed: BTreeMap<(PhoneId, u64), ThreadId>,
     asked: Option<Round>,
     report_at: Steady,
 }
@@ -69,7 +69,7 @@ impl Sources {
         } else {
             let config = client::Config {
                 phones: own_phones(plan, node),
-                backoff_slots: 1,
+                insists: true,
                 outbox: OUTBOX,
                 threads: plan.scenario.network.newsrooms as usize,
                 ..shipped
@@ -98,7 +98,7 @@ impl Sources {
             part,
             threads: BTreeMap::new(),
             unstored: BTreeMap::new(),
-            owed: BTreeSet::new(),
+            owed: BTreeMap::new(),
             asked: None,
             report_at: Steady::default(),
             stage,
@@ -290,6 +290,7 @@ impl Sources {
             }
             Event::Unconfirmed(_) => record.count("packets given up", 1),
             Event::Piece(..)
+            | Event::Found(..)
             | Event::Carries(..)
             | Event::Message { .. }
             | Event::Overdue { .. } => {}
@@ -300,7 +301,7 @@ impl Sources {
         let Some((number, _)) = self.unstored.get(&id).copied() else { return };
         record.note(MessageId::Tip(number), Message { left: true, ..Message::default() });
         if self.asked.is_none() && writing::gets_reply(&self.stage.cast.plan, number) {
-            self.owed.insert((id.phone, number));
+            self.owed.insert((id.phone, number), id.thread);
         }
     }
 
@@ -310,8 +311,9 @@ impl Sources {
             return;
         }
         self.asked = Some(round);
+        self.owed.iter().for_each(|((phone, _), thread)| self.phones.look(*phone, Some(*thread)));
         let writers = self.unstored.keys().map(|id| id.phone);
-        let mut phones: BTreeSet<_> = writers.chain(self.owed.iter().map(|one| one.0)).collect();
+        let mut phones: BTreeSet<_> = writers.chain(self.owed.keys().map(|one| one.0)).collect();
         if self.phones.complaints() > 0 {
             let all = (0..own_phones(&self.stage.cast.plan, self.node)).map(PhoneId);
             phones.extend(all.filter(|phone| self.phones.is_busy(*phone)));

@@ -55,6 +55,7 @@ pub fn thread_list(
                 strong { (title(t, thread)) }
                 span {
                     @if drafts.iter().any(|draft| draft.thread == Some(thread.id)) { span.badge { (t.say("badge-draft")) } " " }
+                    @if thread.long_reply > 0 { span.badge { (t.say("long-reply")) } " " }
                     @if !thread.looked && thread.leaving() == 0 { span.badge { (t.say("badge-unchecked")) } " " }
                     @if thread.unseen > 0 {
                         span.badge.warn { (t.say("badge-new-reply")) }
@@ -160,9 +161,13 @@ fn messages(t: Words, status: &Status, thread: &Thread, focus: bool) -> Markup {
             p.notice.small { (t.say("leave-running")) }
         } @else if status.busy && status.trouble.is_none() {
             p.muted.small { (t.say("looking")) }
+        } @else if thread.awaits_desk {
+            p.notice.small { (t.say("awaits-desk")) }
         } @else if !thread.looked {
             p.notice.small { (t.say("not-looked")) }
         }
+        @if thread.rationed { p.muted.small { (t.say("rationed")) } }
+        @if thread.long_reply > 0 { (then("fetch", &t.say("long-reply"), "wide")) }
         @if first_new.is_none() { (here) }
     }
 }
@@ -228,6 +233,16 @@ pub fn ask_receipts(t: Words, id: u32, notice: Option<Notice>) -> Markup {
         button.primary.wide { (t.say("receipts-fetch")) }
     };
     ask(t, &t.say("receipts"), "receipts", id, notice, question)
+}
+
+pub fn ask_fetch(t: Words, thread: &Thread, slot_ms: u64) -> Markup {
+    let minutes = crate::seconds_for(thread.long_reply, slot_ms).div_ceil(60) as usize;
+    let question = html! {
+        p { (t.count("long-reply-advice", &[("count", minutes)])) }
+        p.notice.warn { (t.say("long-reply-risk")) }
+        button.primary.wide { (t.say("long-reply-fetch")) }
+    };
+    ask(t, &t.say("long-reply"), "fetch", thread.id, None, question)
 }
 
 pub fn ask_clear(t: Words, thread: &Thread, notice: Option<Notice>) -> Markup {
