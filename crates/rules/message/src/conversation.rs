@@ -1,19 +1,20 @@
 //! The phone's end of one thread with one newsroom.
 //!
-//! Everything follows from the restore secret, so a new phone finds every parcel that still waits.
+//! Everything follows from the restore secret, so a new phone finds every letter that still waits.
 //! A reply is handed out once, provided that the caller stores the conversation before showing it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use rand::Rng as _;
 
+use crate::rank::Ranking;
 use crate::{
-    Answered, Assembly, BadText, Era, Heading, Letter, MAX_WORK_BITS, MessageId, SealedTip, Seen,
-    ThreadId, ThreadKey, Tip, check_text,
+    Answer, Answered, Assembly, BadText, Era, Heading, Learnt, Letter, MAX_WORK_BITS, MessageId,
+    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, check_text,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -24,15 +25,13 @@ const REMEMBERED: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Conversation {
+    ranking: Ranking,
     mailbox: MailboxId,
     key: ThreadKey,
     /// The work's solution, or how far the search has come.
     nonce: u64,
     tips: u32,
-    /// The next niche's number, for each era that has yielded a parcel.
-    next: BTreeMap<Era, u32>,
-    /// The parcel being fetched: its name and its pieces so far.
-    partial: Option<(MessageId, Assembly)>,
+    pub reader: Reader,
     shown: BTreeMap<MessageId, Era>,
     last_reply: Option<MessageId>,
 }
@@ -42,12 +41,12 @@ impl Conversation {
     pub fn new(restore: &Secret, mailbox: MailboxId, number: u32) -> Self {
         let parts: [&[u8]; 3] = [&restore.0, &mailbox.0.to_le_bytes(), &number.to_le_bytes()];
         Self {
+            ranking: Ranking(Secret(Digest::of("lanternwire/1/ranking", &parts).0)),
             mailbox,
             key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
             nonce: 0,
             tips: 0,
-            next: BTreeMap::new(),
-            partial: None,
+            reader: Reader::default(),
             shown: BTreeMap::new(),
             last_reply: None,
         }
@@ -57,6 +56,20 @@ impl Conversation {
     /// another's.
     pub fn restored(self, rng: &mut impl rand::Rng) -> Self {
         Self { tips: u32::from(rng.random_range(1..u16::MAX)) << Tip::COUNT_BITS, ..self }
+    }
+
+    /// Reads one as versions 0.1.0 to 0.4.0 stored it. It needs [`Conversation::take_ranking`].
+    pub fn read_released(stored: &mut impl std::io::Read) -> std::io::Result<Self> {
+        type Polls = (BTreeMap<Era, u32>, Option<(MessageId, Assembly)>);
+        let (mailbox, key, nonce, tips, _, shown, last_reply): (_, _, _, _, Polls, _, _) =
+            BorshDeserialize::deserialize_reader(stored)?;
+        let (ranking, reader) = (Ranking(Secret::default()), Reader::default());
+        Ok(Self { ranking, mailbox, key, nonce, tips, reader, shown, last_reply })
+    }
+
+    /// Takes the secret behind tips' ranks from another that has the same restore secret.
+    pub fn take_ranking(&mut self, other: Self) {
+        self.ranking = other.ranking;
     }
 
     pub fn mailbox(&self) -> MailboxId {
@@ -110,21 +123,23 @@ impl Conversation {
         Ok(self.seal(params, card, heading, text, rng))
     }
 
-    /// Begins a tip that may be sealed any number of times, and is shown once.
-    pub fn begin(&mut self, written: Era, rng: &mut Rng) -> Heading {
-        self.next_heading(written, rng.random_range(1..=u64::MAX))
+    /// Begins a tip that may be sealed any number of times, and is shown once. `seconds` is the
+    /// phone's own time since 1970.
+    pub fn begin(&mut self, written: Era, seconds: u64, rng: &mut Rng) -> Heading {
+        let rank = self.ranking.rank(seconds);
+        Heading { rank, ..self.next_heading(written, rng.random_range(1..=u64::MAX)) }
     }
 
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
         let number = self.tips;
         self.tips = number.saturating_add(1);
-        Heading { written, number, stamp, former: None }
+        Heading { rank: 0, written, number, stamp, former: None }
     }
 
     /// For sealing afresh a tip that has no stamp, and has had so many `later` ones.
     pub fn heading_of(&self, params: &Params, tip: &SealedTip, later: u32) -> Heading {
         let number = self.tips.saturating_sub(later + 1);
-        Heading { written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
+        Heading { rank: 0, written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
     }
 
     /// Whether the letter says that a journalist has opened any sealing of this tip.
@@ -156,14 +171,60 @@ impl Conversation {
         &self,
         params: &Params,
         card: &NewsroomCard,
-        Heading { written, number, stamp, former }: Heading,
+        Heading { rank, written, number, stamp, former }: Heading,
         text: &str,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
-        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former }
+        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former, rank }
             .seal(params, card, rng)
+    }
+
+    /// 0 on the phone that began the thread. A desk serves any other only once it has had a tip of it.
+    pub fn series(&self) -> u16 {
+        Tip::series(self.tips)
+    }
+
+    /// Begins a tip that only tells the desk of the series. It uses up no number.
+    pub fn announce(&self, rng: &mut Rng) -> Heading {
+        let stamp = rng.random_range(1..=u64::MAX);
+        Heading { rank: 0, written: Era(0), number: self.tips, stamp, former: None }
+    }
+
+    /// A tag for one of the reader's wants, or `None` if no date is left for now. Store the
+    /// conversation before the tag leaves, or a crash would have it given out again.
+    pub fn read(&mut self, want: Want, now: (&Params, Round), periods: Periods) -> Option<Read> {
+        self.reader.read(&self.key.reply_key(self.series()), want, now, periods)
+    }
+
+    /// Takes the answer to a read, given its packet's round.
+    pub fn take(&mut self, read: &Read, answer: &Answer, sent: (&Params, Round)) -> Learnt {
+        let key = self.key.reply_key(self.series());
+        self.reader.take(&key, (read, answer), sent, |id| self.shown.contains_key(&id))
+    }
+
+    /// The letters that have become whole, without any reply that was handed out before. If it
+    /// `is_patient`, they wait for any short and older one that is on its way.
+    pub fn letters(&mut self, is_patient: bool) -> Vec<Letter> {
+        let whole = self.reader.collect(is_patient);
+        whole.into_iter().map(|(letter, era)| self.accept(letter, era)).collect()
+    }
+
+    fn accept(&mut self, mut letter: Letter, now: Era) -> Letter {
+        while self.shown.len() >= REMEMBERED
+            && let Some((&oldest, &era)) = self.shown.iter().min_by_key(|(_, era)| **era)
+            && is_past(era, now)
+        {
+            self.shown.remove(&oldest);
+        }
+        letter.reply = letter.reply.filter(|reply| self.shown.insert(reply.id, now).is_none());
+        if let Some(reply) = &mut letter.reply {
+            let shown = BTreeSet::from_iter(self.shown.keys().map(|id| id.start()));
+            reply.earlier.set_aside(|name| shown.contains(name));
+            self.last_reply = Some(reply.id);
+        }
+        letter
     }
 
     fn seen(&self) -> Seen {
@@ -174,7 +235,7 @@ impl Conversation {
 
     /// The replies that a desk may still be waiting to hear of.
     fn recent(&self) -> impl Iterator<Item = (MessageId, Era)> {
-        let newest = self.next.keys().next_back().copied().unwrap_or_default();
+        let newest = self.shown.values().max().copied().unwrap_or_default();
         self.shown
             .iter()
             .map(|(id, era)| (*id, *era))
