@@ -9,7 +9,7 @@ use lanternwire_follower::Follower;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
-use lanternwire_message::{Answer, Cell, Conversation, Letter, Payload, Polled, SealedTip};
+use lanternwire_message::{Answer, Cell, Conversation, Era, Letter, Payload, Learnt, Periods, SealedTip, Side, period_rounds, take_overs};
 use lanternwire_post::talk::Talk;
 use lanternwire_post::writes::Counts;
 use lanternwire_protocol::packet::{self, Route, Sent};
@@ -384,19 +384,52 @@ impl Rig {
         conversation
     }
 
-    /// Polls until a poll finds nothing.
+    /// Looks once, and reads until no slip is wanted. A look that finds nothing new spends no date.
     pub fn letters(&mut self, replica: usize, conversation: &mut Conversation) -> Vec<Letter> {
-        let mut letters = Vec::new();
-        loop {
-            let poll = conversation.poll(&self.params, self.round(), &mut self.rng);
-            match conversation
-                .take(self.ask(replica, &[poll]).expect("the replica answers").remove(0))
-            {
-                Polled::Nothing => return letters,
-                Polled::Piece => {}
-                Polled::Letter(letter) => letters.push(letter),
+        self.try_letters(replica, conversation).expect("the replica answers")
+    }
+
+    /// Whether the replica answers, and has no new letter for this phone.
+    pub fn denies(&mut self, replica: usize, conversation: &Conversation) -> bool {
+        self.try_letters(replica, &mut conversation.clone()).is_some_and(|all| all.is_empty())
+    }
+
+    fn try_letters(&mut self, replica: usize, conversation: &mut Conversation) -> Option<Vec<Letter>> {
+        let (mut phone, params, mut has_news) = (conversation.clone(), self.params, false);
+        if self.keys().card(self.mailbox).is_some_and(|card| take_overs(card.serial) > 0) {
+            if !phone.reader.has_former_desk() {
+                phone.reader.change_desk();
             }
+            phone.reader.look(Side::Former, self.round());
         }
+        phone.reader.look(Side::Present, self.round());
+        while let wants @ [_, ..] = &phone.reader.wants()[..] {
+            let now = (&params, self.round());
+            let reads = wants.iter().filter_map(|want| phone.read(*want, now, Periods::Last));
+            let reads = Vec::from_iter(reads);
+            if reads.is_empty() {
+                self.run(period_rounds(&params));
+                continue;
+            }
+            let payloads = Vec::from_iter(reads.iter().map(|it| Payload::Read(it.tag.on(it.side))));
+            for (read, answer) in reads.iter().zip(self.ask(replica, &payloads)?) {
+                has_news |= phone.take(read, &answer, now) == Learnt::Slip;
+            }
+            phone.reader.allow_long();
+        }
+        if has_news {
+            *conversation = phone;
+        }
+        Some(conversation.letters(false))
+    }
+
+    /// Tells the desk of a restored phone.
+    pub fn announce(&mut self, phone: &Conversation) {
+        let card = self.keys().card(self.mailbox).expect("the card is published").clone();
+        let mut heading = phone.announce(&mut self.rng);
+        heading.written = Era::of(&self.params, self.round());
+        let tip = phone.seal(&self.params, &card, heading, "", &mut self.rng);
+        assert!(self.store(0, &tip));
     }
 
     pub fn replies(&mut self, replica: usize, conversation: &mut Conversation) -> Vec<String> {

@@ -140,7 +140,9 @@ fn replies_that_wait_through_two_take_overs_arrive_and_expire_on_time() {
     desk.reply(&mut rig, 3, "three");
     rig.wipe(rig.replicas[0]);
     rig.run(6);
-    let mut replies = rig.replies(0, &mut source);
+    let mut replies = Vec::from_iter((0..12).flat_map(|_| {
+ rig.run(4);
+ rig.replies(0, &mut source)}));
     replies.sort();
     assert_eq!(replies, ["one", "three", "two"]);
     rig.run(700);
@@ -166,9 +168,9 @@ fn a_restored_phone_is_served_once_it_has_named_itself_and_so_are_the_three_befo
     rig.run(2);
     desk.reply(&mut rig, 1, "reply");
     for _ in 0..4 {
-        let mut phone = phones[0].clone().restored(&mut rig.rng);
+        let phone = phones[0].clone().restored(&mut rig.rng);
         assert!(rig.replies(0, &mut phone.clone()).is_empty());
-        rig.announce(&mut phone);
+        rig.announce(&phone);
         rig.run(8);
         phones.push(phone);
     }

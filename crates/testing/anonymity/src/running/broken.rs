@@ -25,6 +25,8 @@ pub enum Forgery {
     Answer(Answer),
     /// Bytes that don't open, so that the phone complains.
     Junk,
+    /// The true answer to the last packet that got one of these.
+    Replay,
 }
 
 pub struct Server {
@@ -39,6 +41,7 @@ pub struct Server {
     /// The round whose slice the meter times.
     pub timed: Option<Round>,
     secrets: BTreeMap<u64, HybridSecret>,
+    withheld: Answer,
     forged: BTreeMap<BatchId, Vec<(usize, AnswerKey, Forgery)>>,
 }
 
@@ -72,6 +75,7 @@ impl Server {
             meter: Meter::default(),
             timed: None,
             secrets: BTreeMap::new(),
+            withheld: Answer::Stored,
             forged: BTreeMap::new(),
         }
     }
@@ -103,13 +107,18 @@ impl Server {
         let mut plain = vec![0; self.params.room_out()];
         for (at, key, forgery) in self.forged.remove(&honest.batch)? {
             let sealed = &mut answers[at * len..][..len];
-            match forgery {
-                Forgery::Answer(answer) => {
-                    answer.encode_into(&mut plain, io.rng);
-                    key.seal_into(&plain, sealed);
+            let answer = match forgery {
+                Forgery::Answer(answer) => answer,
+                Forgery::Replay => {
+                    std::mem::replace(&mut self.withheld, Answer::decode(&key.open(sealed, &[])?)?)
                 }
-                Forgery::Junk => sealed[0] ^= 1,
-            }
+                Forgery::Junk => {
+                    sealed[0] ^= 1;
+                    continue;
+                }
+            };
+            answer.encode_into(&mut plain, io.rng);
+            key.seal_into(&plain, sealed);
         }
         let digests: Vec<_> = answers.chunks(len).map(packet::answer_digest).collect();
         let delivery = Delivery { answers: Commitment::of(&digests), ..honest };

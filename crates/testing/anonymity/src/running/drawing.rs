@@ -87,7 +87,7 @@ fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> us
     for slot in 1..=slots {
         net.run(1);
         if flaw == Some(Flaw::NoBackOff) {
-            net.with(net.phones[0], |phone, _| phone.forget());
+            net.with(net.phones[0], |phone, io| phone.forget(io));
             net.write(net.phones[0], PACKETS);
         }
         if conduct == Conduct::WithholdsFromAnxious && slot.is_multiple_of(SLOTS_A_DAY / 24) {

@@ -182,8 +182,8 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
             }
         }
         net.run(WINDOW_ROUNDS);
-        let sent = net.with(phone, |phone, _| {
-            phone.forget();
+        let sent = net.with(phone, |phone, io| {
+            phone.forget(io);
             std::mem::take(&mut phone.sent)
         });
         carried += usize::from(sent.iter().filter(|one| one.is_tip).count() >= SHORTEST_TIP);

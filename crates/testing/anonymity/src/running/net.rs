@@ -161,10 +161,12 @@ impl Net {
         self.with(phone, |phone, io| phone.write(newsroom, packets, io));
     }
 
-    /// Has that newsroom answer its first tip.
+    /// Has that newsroom answer its first tip at once, and withdraw its last answer.
     pub fn reply(&mut self) {
         let thread = self.shown.borrow()[0].thread.clone();
         let reply = |desk: &mut Desk, io: &mut Io| {
+            desk.0.withdraw(thread.id());
+            desk.0.ask(io.now.steady);
             desk.0.reply(&thread, Reply::new(MessageId::random(io.rng), "Tell me more."))
         };
         self.with(self.desk, reply).expect("it has a text");

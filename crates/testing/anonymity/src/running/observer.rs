@@ -166,8 +166,8 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
         let (mut window, mut told) = (Vec::new(), Vec::new());
         let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays.borrow_mut().hops));
         for (index, &phone) in phones.iter().enumerate() {
-            let sent = net.with(phone, |phone, _| {
-                phone.forget();
+            let sent = net.with(phone, |phone, io| {
+                phone.forget(io);
                 std::mem::take(&mut phone.sent)
             });
             let is_source = index % 2 == 0;

@@ -47,8 +47,8 @@ fn watch(setting: Setting, effort: Effort) -> Vec<f64> {
             net.run(1);
         }
         for phone in &phones {
-            let sent = net.with(*phone, |phone, _| {
-                phone.forget();
+            let sent = net.with(*phone, |phone, io| {
+                phone.forget(io);
                 std::mem::take(&mut phone.sent)
             });
             let mut belief = Belief::new(setting, PIECES);

@@ -38,6 +38,7 @@ pub struct Phone {
     pieces: BTreeSet<Slot>,
     /// Each accepted packet. Experiments score guesses against these, and enemies never see them.
     pub sent: Vec<Truth>,
+    pub replies: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +73,7 @@ impl Phone {
             carrying: BTreeSet::new(),
             pieces: BTreeSet::new(),
             sent: Vec::new(),
+            replies: 0,
         })
     }
 
@@ -86,8 +88,8 @@ impl Phone {
     }
 
     /// Deletes its conversations, so that it sends only cover again.
-    pub fn forget(&mut self) {
-        self.threads.drain(..).for_each(|thread| self.phones.delete_thread(ME, thread));
+    pub fn forget(&mut self, io: &mut Io) {
+        self.threads.drain(..).for_each(|thread| self.phones.delete_thread(ME, thread, io));
     }
 
     fn take_events(&mut self) {
@@ -95,6 +97,7 @@ impl Phone {
             match event {
                 Event::Carries(slot, _) => drop(self.carrying.insert(slot)),
                 Event::Piece(slot, _) => drop(self.pieces.insert(slot)),
+                Event::Reply { .. } => self.replies += 1,
                 Event::Accepted { slot, sent, .. } => {
                     let is_tip = self.carrying.contains(&slot);
                     self.sent.push(Truth {
