@@ -9,7 +9,10 @@ use lanternwire_follower::Follower;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
-use lanternwire_message::{Answer, Cell, Conversation, Era, Letter, Payload, Learnt, Periods, SealedTip, Side, period_rounds, take_overs};
+use lanternwire_message::{
+    Answer, Cell, Conversation, Era, Learnt, Letter, Payload, Periods, SealedTip, Side,
+    period_rounds, take_overs,
+};
 use lanternwire_post::talk::Talk;
 use lanternwire_post::writes::Counts;
 use lanternwire_protocol::packet::{self, Route, Sent};
@@ -394,7 +397,11 @@ impl Rig {
         self.try_letters(replica, &mut conversation.clone()).is_some_and(|all| all.is_empty())
     }
 
-    fn try_letters(&mut self, replica: usize, conversation: &mut Conversation) -> Option<Vec<Letter>> {
+    fn try_letters(
+        &mut self,
+        replica: usize,
+        conversation: &mut Conversation,
+    ) -> Option<Vec<Letter>> {
         let (mut phone, params, mut has_news) = (conversation.clone(), self.params, false);
         if self.keys().card(self.mailbox).is_some_and(|card| take_overs(card.serial) > 0) {
             if !phone.reader.has_former_desk() {

@@ -1,7 +1,6 @@
 //! Decides, from the record alone, when time 0 is and when a run has settled.
 
 use lanternwire_message::SealedTip;
-use lanternwire_post::pool::Span;
 use lanternwire_protocol::{Epoch, HOPS, Params, Schedule};
 
 use crate::{Backlog, Cast, Document, Record, Role, Run};

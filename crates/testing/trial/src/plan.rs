@@ -192,7 +192,8 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
         lanes: lanes as u16,
         max_batch: batch as u32 + loops,
         least_line: line.map_or(usual.least_line, |mbit_s| (mbit_s * 1e6 / 8.0) as u64),
-        relay_loops: ((healthy_batch / 10.0) as u16).clamp(usual.relay_loops, Params::proposed().relay_loops),
+        relay_loops: ((healthy_batch / 10.0) as u16)
+            .clamp(usual.relay_loops, Params::proposed().relay_loops),
         stored_share: Share(100),
         ..usual
     };

@@ -45,11 +45,15 @@ impl Months {
         source.replies_shown.extend(self.office.rig.replies(2, &mut source.phone));
     }
 
-    /// A new phone fetches again the replies that still wait, and they must be the latest.
+    /// Once the desk has heard of it, a new phone fetches again the replies that still wait, and they must be the latest.
     fn restore_phone(&mut self, name: &str) {
         self.poll(name);
         let (source, rig) = (self.sources.get_mut(name).unwrap(), &mut self.office.rig);
         source.phone = Conversation::new(&source.secret, MAILBOX, 0).restored(&mut rig.rng);
+        rig.announce(&source.phone);
+        rig.world.start(self.office.desk).unwrap();
+        rig.run(8);
+        rig.world.kill(self.office.desk);
         let again = rig.replies(0, &mut source.phone);
         assert!(!again.is_empty() && source.replies_shown.ends_with(&again), "{again:?}");
     }

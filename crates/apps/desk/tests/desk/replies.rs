@@ -78,7 +78,7 @@ fn a_lost_receipt_of_an_earlier_era_hides_nothing_and_a_restart_posts_nothing_ag
     let (mut source, thread) = office.tip("tip");
     lose(&mut office, |office| {
         office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
-        office.rig.run(4);
+        office.settle();
         office.reply(thread, "lost");
         office.rig.world.kill(office.desk);
     });
@@ -109,8 +109,7 @@ fn only_the_replies_that_a_source_has_received_are_called_seen() {
     );
 }
 
-/// The restored desk can't see the first reply, so it puts the second in the same niche. Returns all
-/// that the source gets.
+/// The restored desk can't see the first reply when it posts the second. Returns all that the source gets.
 fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
@@ -158,7 +157,7 @@ fn a_source_is_told_that_a_tip_was_read_though_the_replicas_lose_the_receipt() {
     let (mut source, thread) = office.tip("tip");
     lose(&mut office, |office| {
         office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
-        office.rig.run(4);
+        office.settle();
     });
     office.rig.run(10);
     let letters = office.rig.letters(2, &mut source);
@@ -166,7 +165,7 @@ fn a_source_is_told_that_a_tip_was_read_though_the_replicas_lose_the_receipt() {
 }
 
 #[test]
-fn each_lost_reply_takes_one_letter_and_one_more_for_its_gap() {
+fn each_lost_reply_takes_one_letter() {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
     let texts = Vec::from_iter((0..12).map(|number| format!("reply {number}")));
@@ -174,7 +173,7 @@ fn each_lost_reply_takes_one_letter_and_one_more_for_its_gap() {
     lose(&mut office, |office| texts.iter().for_each(|text| office.reply(thread, text)));
     office.rig.run(100);
     let letters = office.rig.letters(2, &mut source);
-    assert!(letters.len() <= 2 * (texts.len() + 1), "{} letters", letters.len());
+    assert!(letters.len() == texts.len(), "{} letters", letters.len());
     assert_eq!(Vec::from_iter(letters.into_iter().filter_map(|one| Some(one.reply?.text))), texts);
 }
 
@@ -215,7 +214,7 @@ fn put_back_past_a_reply(office: &mut Office) -> (lanternwire_message::Conversat
 }
 
 #[test]
-fn a_reply_that_a_tip_has_passed_over_goes_again_and_is_shown_in_its_place() {
+fn the_replies_of_a_newsroom_that_was_put_back_are_shown_in_their_places() {
     let mut office = office();
     let (mut source, thread) = put_back_past_a_reply(&mut office);
     office.reply(thread, "two");
@@ -260,7 +259,7 @@ fn the_first_reply_arrives_though_the_desks_whole_folder_was_put_back_with_the_r
 }
 
 #[test]
-fn a_reply_goes_again_only_if_two_replicas_restarted_while_the_desk_was_closed() {
+fn a_reply_takes_one_letter_however_many_replicas_restarted_while_the_desk_was_closed() {
     const ERA: u64 = 300;
     for restarted in [1, 2] {
         let mut rig = Rig::new(Params { keep_rounds: 6 * ERA, ..Params::default() });
@@ -277,26 +276,26 @@ fn a_reply_goes_again_only_if_two_replicas_restarted_while_the_desk_was_closed()
         office.rig.world.start(office.desk).unwrap();
         office.reply(thread, "reply");
         office.rig.run(2 * ERA);
-        assert_eq!(office.rig.letters(0, &mut source).len(), restarted);
+        assert_eq!(office.rig.letters(0, &mut source).len(), 1);
     }
 }
 
 #[test]
-fn a_receipt_in_a_niche_that_the_phone_has_passed_goes_again_once() {
+fn a_receipt_of_a_newsroom_that_was_put_back_comes_once() {
     let mut office = office();
     let (mut source, thread) = put_back_past_a_reply(&mut office);
     let tip = office.rig.write(&mut source, "follow-up");
     assert!(office.rig.store(0, &tip));
     office.rig.run(4);
     office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
-    office.rig.run(4);
-    assert!(office.rig.letters(0, &mut source).is_empty());
+    office.settle();
+    let letters = office.rig.letters(0, &mut source);
+    assert!(matches!(&letters[..], [only] if only.read.contains(&tip.id.start())), "{letters:?}");
     office.rig.switch_off(6 * DAY, office.desk);
     office.rig.run(10);
     office.restart();
     office.rig.run(10);
-    let letters = office.rig.letters(0, &mut source);
-    assert!(matches!(&letters[..], [only] if only.read.contains(&tip.id)), "{letters:?}");
+    assert!(office.rig.letters(0, &mut source).is_empty());
 }
 
 #[test]
@@ -306,7 +305,7 @@ fn a_reply_that_was_queued_in_a_backup_waits_until_that_is_put_to_use_and_is_nev
     let saved = office.with(|desk, ada, io| {
         desk.reply(ada, thread, "at noon", io).and_then(|_| desk.backup(ada, io)).unwrap()
     });
-    office.rig.run(4);
+    office.settle();
     assert_eq!(office.rig.replies(0, &mut source), ["at noon"]);
     (0..4).for_each(|_| office.leap(20));
     office.restore(&saved);

@@ -37,7 +37,7 @@ fn count_pages(rig: &mut Rig, to: impl Into<Node>) -> Rc<RefCell<usize>> {
     let (to, bytes) = (to.into(), Rc::new(RefCell::new(0)));
     let seen = bytes.clone();
     rig.world.watch(move |passing| {
-        if let Some(Talk::Page { cells, .. }) = talk(passing).filter(|_| passing.to == to) {
+        if let Some(Talk::Page { bytes: cells, .. }) = talk(passing).filter(|_| passing.to == to) {
             *seen.borrow_mut() += cells.len();
         }
         Fate::Pass

@@ -141,8 +141,9 @@ fn replies_that_wait_through_two_take_overs_arrive_and_expire_on_time() {
     rig.wipe(rig.replicas[0]);
     rig.run(6);
     let mut replies = Vec::from_iter((0..12).flat_map(|_| {
- rig.run(4);
- rig.replies(0, &mut source)}));
+        rig.run(4);
+        rig.replies(0, &mut source)
+    }));
     replies.sort();
     assert_eq!(replies, ["one", "three", "two"]);
     rig.run(700);

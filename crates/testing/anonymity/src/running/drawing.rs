@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternwire_message::{Answer, Fragment, Payload, Piece};
+use lanternwire_message::{Answer, Payload, Piece};
 
 use super::broken::Forgery;
 use super::net::{Net, Setup};
@@ -71,7 +71,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 /// The network's one witness is the hostile one.
 fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> usize {
     let mut net = Net::start(&Setup { newsrooms: 1, flaw, ..Setup::default() }, seed);
-    let (linked, room) = (Rc::new(Cell::new(0)), Fragment::room_out(&net.params));
+    let linked = Rc::new(Cell::new(0));
     for server in [net.replicas[0], net.witnesses[0]] {
         let (linked, mut asked, mut thief) = (linked.clone(), 0, Thief::new(&net));
         let intruder = move |_, payload: &Payload| {
@@ -79,7 +79,7 @@ fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> us
             linked.set(linked.get() + usize::from(is_linked));
             asked += usize::from(matches!(payload, Payload::WantFinding { piece: 0, .. }));
             let is_passed = !is_linked && matches!(payload, Payload::Cell { .. });
-            conduct.answer(payload, linked.get(), asked, room).filter(|_| !is_passed)
+            conduct.answer(payload, linked.get(), asked).filter(|_| !is_passed)
         };
         net.with(server, |server, _| server.intruder = Some(Box::new(intruder)));
     }
@@ -91,7 +91,7 @@ fn draw_out(seed: u64, slots: usize, conduct: Conduct, flaw: Option<Flaw>) -> us
             net.write(net.phones[0], PACKETS);
         }
         if conduct == Conduct::WithholdsFromAnxious && slot.is_multiple_of(SLOTS_A_DAY / 24) {
-            net.with(net.phones[0], |phone, _| phone.phones.poll_now(ME));
+            net.with(net.phones[0], |phone, io| phone.phones.resume(ME, io));
         }
     }
     linked.get()
@@ -106,13 +106,7 @@ fn is_linkable(payload: &Payload) -> bool {
 
 impl Conduct {
     /// `linked` counts the linkable packets so far, and `asked` the requests for a finding.
-    fn answer(
-        self,
-        payload: &Payload,
-        linked: usize,
-        asked: usize,
-        room: usize,
-    ) -> Option<Forgery> {
+    fn answer(self, payload: &Payload, linked: usize, asked: usize) -> Option<Forgery> {
         Some(Forgery::Answer(match (self, payload) {
             (Self::Withholds | Self::WithholdsFromAnxious, Payload::Cell { .. }) => Answer::Nothing,
             (Self::Rations, Payload::Cell { .. }) if !linked.is_multiple_of(5) => Answer::Nothing,

@@ -19,7 +19,7 @@ use super::net::{Net, Setup};
 use super::phone::{Flaw, ME};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
-use crate::{Bound, Effort, Figure, Job, Kind, Report, job};
+use crate::{Effort, Figure, Job, Kind, Report, job};
 
 const QUESTION: &str = "Did these slices hold a tip?";
 
@@ -92,11 +92,7 @@ fn payloads(sample: &Sample) -> Vec<f64> {
     let mean = cells.iter().flatten().map(|byte| f64::from(*byte)).sum::<f64>() / bytes as f64;
     let loops = sample.payloads.iter().filter(|one| matches!(one, Payload::Read(_))).count();
     let repeats = cells.iter().map(|cell| cell.len() - 7).sum::<usize>() - runs.len();
-    [cells.len(), loops, repeats]
-        .map(|count| count as f64)
-        .into_iter()
-        .chain([mean])
-        .collect()
+    [cells.len(), loops, repeats].map(|count| count as f64).into_iter().chain([mean]).collect()
 }
 
 fn links(sample: &Sample) -> Vec<f64> {

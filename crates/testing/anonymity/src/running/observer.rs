@@ -225,7 +225,11 @@ fn measures(sightings: &[Sighting], began: Duration, params: &Params, is_flawed:
     let mut measures = Vec::new();
     for outgoing in [true, false] {
         let those: Vec<_> = sightings.iter().filter(|one| one.outgoing == outgoing).collect();
-        assert!(those.len() <= EACH_WAY || is_flawed, "the enemy misses some of {} messages", those.len());
+        assert!(
+            those.len() <= EACH_WAY || is_flawed,
+            "the enemy misses some of {} messages",
+            those.len()
+        );
         let total = |of: fn(&Sighting) -> usize| those.iter().map(|one| of(one)).sum::<usize>();
         let totals = [those.len(), total(|one| one.len), total(|one| one.packet.iter().count())];
         measures.extend(totals.map(|total| total as f64));

@@ -19,7 +19,15 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 
 fn compare(effort: Effort) -> Vec<Row> {
     let newsrooms = NEWSROOMS as f64;
-    let setting = Setting { newsrooms, pace: newsrooms / (newsrooms + 1.0), reads: false, stored: 1.0, batch: 0.0, noise: (0.0, 0.0), alone: 1.0 };
+    let setting = Setting {
+        newsrooms,
+        pace: newsrooms / (newsrooms + 1.0),
+        reads: false,
+        stored: 1.0,
+        batch: 0.0,
+        noise: (0.0, 0.0),
+        alone: 1.0,
+    };
     let modelled = Ranks::of(setting.odds(PIECES, 20_000, effort.seed)).first();
     let odds = watch(setting, effort);
     let score = Score { trials: odds.len(), share: Ranks::of(odds).first() };

@@ -116,11 +116,18 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ("busy", busy, (145, 1), Kind::Limit, most(0.65)),
         ("mixing defeated", unmixed, (16, 9), Kind::Control, Bound::AtLeast(0.95)),
     ];
-    let habit = |(name, setting, (reads, days), kind, bound): (&'static str, Setting, _, _, _)| {
+    let habit = |(name, setting, (reads, days), kind, bound): (
+        &'static str,
+        Setting,
+        (usize, usize),
+        _,
+        _,
+    )| {
         job(move || {
             let trials = (effort.share(20_000) / days).max(500);
             let value = setting.reader(reads, days, trials, effort.seed).first();
-            let case = format!("{name}, {reads} reads on each of {days} days: first of 20 suspects");
+            let case =
+                format!("{name}, {reads} reads on each of {days} days: first of 20 suspects");
             Row { question: READING, case, kind, value, unit: Unit::Share, trials, bound }
         })
     };
@@ -205,7 +212,9 @@ impl Setting {
         let (phones, noise) = (self.places(self.stored), self.places(self.noise.1));
         std::array::from_fn(|kind| {
             let (chance, mean) = match kind {
-                PLACES => (1.0 - self.pace, (others + self.noise.0 / self.pace) * (1.0 - self.pace)),
+                PLACES => {
+                    (1.0 - self.pace, (others + self.noise.0 / self.pace) * (1.0 - self.pace))
+                }
                 _ => (self.pace, others * self.pace * phones[kind] + self.noise.0 * noise[kind]),
             };
             let mean = mean.max(1e-9);

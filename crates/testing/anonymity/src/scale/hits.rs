@@ -6,7 +6,9 @@ use std::collections::HashMap;
 
 use lanternwire_crypto::Secret;
 use lanternwire_machine::Rng;
-use lanternwire_message::{Date, Letter, LetterName, Lookup, MessageId, Reply, Table, Tag, ThreadKey};
+use lanternwire_message::{
+    Date, Letter, LetterName, Lookup, MessageId, Reply, Table, Tag, ThreadKey,
+};
 use lanternwire_protocol::{Params, Round};
 use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
@@ -37,7 +39,10 @@ fn guess(seed: u64, reseals: bool) -> Score {
     while rows < Table::capacity(TABLE_LEN) * 99 / 100 {
         let text = "x".repeat(rng.random_range(1..1000));
         let reply = rng.random_bool(0.2).then(|| Reply::new(MessageId::random(rng), &text));
-        let (key, letters) = (ThreadKey(Secret(rng.random())).reply_key(0), [Letter { reply, read: vec![rng.random()] }]);
+        let (key, letters) = (
+            ThreadKey(Secret(rng.random())).reply_key(0),
+            [Letter { reply, read: vec![rng.random()] }],
+        );
         let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
         for (filed, slip) in &slips {
             tags.extend(Date::filed(&params, round).map(|date| (key.tag(*filed, date), true)));
@@ -47,18 +52,22 @@ fn guess(seed: u64, reseals: bool) -> Score {
     }
     tags.extend((0..tags.len()).map(|_| (Tag::random(rng), false)));
     tags.shuffle(rng);
-    let build = |least, draws| Table::build(&params, round, &phones, least, &mut Rng::seed_from_u64(draws));
+    let build =
+        |least, draws| Table::build(&params, round, &phones, least, &mut Rng::seed_from_u64(draws));
     let first = build(TABLE_LEN, !seed);
     // With the same draws and the same size, it would be the same table.
     let second = if reseals { build(TABLE_LEN, rng.random()) } else { build(2 * TABLE_LEN, !seed) };
     let asked = tags[..trials_for(TRIALS)].iter();
-    let found = Vec::from_iter(asked.map(|(tag, truth)| (*tag, [first.look_up(*tag), second.look_up(*tag)], *truth)));
+    let found = Vec::from_iter(
+        asked.map(|(tag, truth)| (*tag, [first.look_up(*tag), second.look_up(*tag)], *truth)),
+    );
     let mut counts = HashMap::<&[u8], u32>::new();
     for row in found.iter().map(|(_, [one, _], _)| &one.rows[..32]).chain(first.rows.chunks(32)) {
         *counts.entry(row).or_default() += 1;
     }
     let trial = |(tag, [one, other], truth): &(Tag, [Lookup; 2], bool)| {
-        let changed = Vec::from_iter(one.rows.iter().zip(*other.rows).map(|(one, other)| one ^ other));
+        let changed =
+            Vec::from_iter(one.rows.iter().zip(*other.rows).map(|(one, other)| one ^ other));
         let parts = one.rows.chunks(32).chain(changed.chunks(32)).chain([&tag.0[..]]);
         let ones = parts.map(|part| part.iter().map(|byte| byte.count_ones()).sum::<u32>());
         let bytes = tag.0.iter().chain(&one.rows[..16]).map(|byte| u32::from(*byte));
