@@ -460,7 +460,8 @@ impl Replica {
         self.table_copier.poll(tables, &self.params, time, io);
         let (now, patience) = (io.now.steady, self.params.rounds(BEHIND_ROUNDS));
         let is_copying = |since: &Steady| self.table_copier.is_busy() && now - *since < patience;
-        self.behind = if self.is_current() { self.behind.filter(is_copying) } else { Some(now) };
+        let has_listed = self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current);
+        self.behind = if has_listed { self.behind.filter(is_copying) } else { Some(now) };
     }
 
     /// After a failure it tries once a round.
