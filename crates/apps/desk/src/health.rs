@@ -125,7 +125,8 @@ impl Desk {
         }
         if self.inbox.summary().displaced {
             warnings.push(
-                "Another desk has the newsroom's key, and new tips go to it. If you know that desk, \
+                "Another desk has the newsroom's key, and new tips go to it. Replies that are \
+                 written here stay queued. If you know that desk, \
                  use it. If this one came from a copy of the folder, or from a backup that was cut \
                  off, restore a later backup. If that desk is lost with its backups, run \
                  `lanternwire desk take-over`. If there has been no other desk, the root key is \

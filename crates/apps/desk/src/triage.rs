@@ -167,7 +167,6 @@ impl Desk {
         for (id, reply) in &new {
             if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
                 let source = thread.key.id();
-                self.post(*id, |queued| queued == reply.id)?;
                 // A follow-up may have come while the reply was being written, even if it is all that
                 // is left of its thread.
                 let messages = self.store.of_source(source).flat_map(|part| &part.messages);
@@ -175,6 +174,8 @@ impl Desk {
                 if matches!(tips[..], [Author::Source(0)]) {
                     self.mark_read(*id);
                 }
+                // After the receipt, so that one letter has both.
+                self.post(*id, |queued| queued == reply.id)?;
                 self.put_to_use();
             }
         }

@@ -1,7 +1,7 @@
 //! Building and offering the desk's tables, and reading the letters in those that it finds.
 //!
-//! A table replaces the last, so none is built until the letters of every table that two replicas
-//! list have been read. The next waits for two replicas to hold it, however slow the line is.
+//! The newest table alone answers tags, so none is built until the letters of every table that two
+//! replicas list have been read. The next waits for two replicas to hold it, however slow the line is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +10,7 @@ use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
 use lanternwire_message::{MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, Whole};
+use lanternwire_post::note::{Heading, NoteName};
 use lanternwire_post::talk::{Talk, copies};
 use lanternwire_protocol::{Params, Round, Signed};
 use rand::SeedableRng;
@@ -29,15 +30,14 @@ const ROWS_TO_LETTERS: usize = 16;
 
 pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
 
-#[derive(Default)]
 pub(crate) struct Editions {
-    /// The letters that it has written, merged, or found that it can't open.
-    read: BTreeSet<Blob>,
+    /// That of its latest edition, with every one that it has merged since.
+    heading: Heading,
+    /// Those whose letters none of its keys opens.
+    pub(crate) shut: BTreeSet<NoteName>,
     reading: Option<(Edition, Fetching)>,
     /// When each replica last failed to hand any over.
     failed: BTreeMap<NodeId, Steady>,
-    /// The desks whose letters it has merged.
-    includes: BTreeSet<u32>,
     /// The highest that it has seen.
     serial: u64,
     building: Option<(u64, Task<Whole>)>,
@@ -56,18 +56,28 @@ struct Out {
 }
 
 impl Editions {
+    pub(crate) fn new(writer: u64) -> Self {
+        let (shut, reading, failed, serial, building, latest, out, pages) = Default::default();
+        let heading = Heading::new(writer);
+        Self { heading, shut, reading, failed, serial, building, latest, out, pages }
+    }
+
+    fn is_read(&self, edition: &Edition) -> bool {
+        self.heading.covers(edition.heading.name) || self.shut.contains(&edition.heading.name)
+    }
+
     /// Before the first table, the letters are among an earlier release's records.
     pub(crate) fn has_read(&self, feeds: &[Feed]) -> bool {
         let is_read = |feed: &&Feed| {
             feed.listed
                 && (feed.wanted.is_empty() || !feed.index.tables.is_empty())
-                && feed.index.tables.iter().all(|it| self.read.contains(&it.body.letters))
+                && feed.index.tables.iter().all(|it| self.is_read(&it.body))
         };
         feeds.iter().filter(is_read).count() >= copies(feeds.len())
     }
 
     pub(crate) fn has_found_any(&self) -> bool {
-        !self.includes.is_empty()
+        !self.heading.replaces.is_empty()
     }
 
     /// Asks for the letters that it hasn't read, the newest first.
@@ -79,14 +89,14 @@ impl Editions {
         let listed =
             feeds.iter().flat_map(|it| it.index.tables.iter().map(|one| (it.replica, one)));
         let is_rested = |from| self.failed.get(&from).is_none_or(|at| now - *at > params.round());
-        let unread = listed.filter(|it| !self.read.contains(&it.1.body.letters) && is_rested(it.0));
+        let unread = listed.filter(|it| !self.is_read(&it.1.body) && is_rested(it.0));
         let next = unread.max_by_key(|(from, Signed { body, .. })| {
-            (std::cmp::Reverse(self.failed.get(from)), body.desk, body.serial)
+            (std::cmp::Reverse(self.failed.get(from)), body.rank())
         });
         if let Some((from, signed)) = next.filter(|_| self.reading.is_none()) {
             let edition = &signed.body;
             if Edition::is_from(signed, config.signer()) {
-                self.serial = self.serial.max(edition.serial);
+                self.serial = self.serial.max(edition.heading.name.serial);
                 self.reading = Some((edition.clone(), Fetching::new(edition.letters, from, now)));
             } else {
                 self.failed.insert(from, now);
@@ -119,14 +129,16 @@ impl Editions {
         };
         let edition = edition.clone();
         self.reading = None;
-        self.read.insert(edition.letters);
         let mut keys = config.keys.reading_secrets();
         let Some(found) = keys.find_map(|key| sealed::open(key, PURPOSE, &sealed)) else {
+            self.shut.insert(edition.heading.name);
             return false;
         };
         let is_first = letters.is_empty() && self.latest.is_none();
         letters.merge(found);
-        self.includes.extend(edition.includes.iter().chain([&edition.desk]));
+        // Even if it adds nothing, it may be answering in place of one that has more.
+        letters.version += 1;
+        self.heading.include(&edition.heading);
         if is_first {
             self.latest = Some((letters.version, edition));
         }
@@ -167,18 +179,18 @@ impl Editions {
     ) {
         // By the round, so that it outranks any that comes back on an old disk.
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
-        let (params, root, serial) =
-            (config.network.genesis().params, config.keys.root(), self.serial);
+        self.heading.name.serial = self.serial;
+        let (params, root, heading) =
+            (config.network.genesis().params, config.keys.root(), self.heading.clone());
         let (network, mailbox, mut rng) =
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
-        let includes = self.includes.range(..desk).rev().take(Edition::MOST).copied().collect();
         let (version, least) = (letters.version, least_len(&params));
         let task = io.spawn(Worker::Pool, least, move |_| {
             let table = Table::build(&params, round, &letters.slips(CAPACITY), least, &mut rng);
             let padded = table.rows.len() / ROWS_TO_LETTERS;
             let sealed = sealed::seal(&key, PURPOSE, &letters, padded, &mut rng);
             let (salt, rows, letters) = (table.salt, Blob::of(&table.rows), Blob::of(&sealed));
-            let edition = Edition { network, mailbox, desk, serial, includes, salt, rows, letters };
+            let edition = Edition { network, mailbox, desk, heading, salt, rows, letters };
             Whole { signed: Signed::new(edition, &root), table, letters: sealed }
         });
         self.building = Some((version, task));
@@ -190,10 +202,6 @@ impl Editions {
         if let Some((version, task)) = &mut self.building
             && let Some(whole) = task.take()
         {
-            let listed = feeds.iter().flat_map(|feed| &feed.index.tables).map(|it| &it.body);
-            let known = listed.chain(self.latest.iter().map(|(_, edition)| edition));
-            self.read = &self.read & &known.map(|edition| edition.letters).collect();
-            self.read.insert(whole.signed.body.letters);
             self.latest = Some((*version, whole.signed.body.clone()));
             (self.building, self.out) = (None, Some(Out { whole, offered: None, moved: now }));
         }

@@ -45,6 +45,7 @@ use lanternwire_protocol::{
     Directory, Identity, MailboxId, Network, Newsroom, Params, Roster, Round, codec,
 };
 use lanternwire_store::Error;
+use rand::Rng as _;
 
 use beat::{Beat, Phase};
 use feed::Feed;
@@ -215,7 +216,7 @@ impl Inbox {
         io.actions.push(Action::Admit(peers.collect()));
         Ok(Self {
             feeds: replicas.iter().map(|one| Feed::new(one.id, io.now.steady)).collect(),
-            posting: Posting::default(),
+            posting: Posting::new(io.rng.random()),
             status: Status { replicas: replicas.len(), ..Status::default() },
             publisher: Publisher::default(),
             events: Vec::new(),

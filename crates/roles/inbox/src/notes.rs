@@ -50,8 +50,7 @@ struct Out {
 
 impl Notes {
     pub(crate) fn new(params: Params, now: Steady, rng: &mut Rng) -> Self {
-        let name = NoteName { writer: rng.random(), serial: 0 };
-        let (heading, asked) = (Heading { name, replaces: Vec::new() }, BTreeMap::new());
+        let (heading, asked) = (Heading::new(rng.random()), BTreeMap::new());
         Self { params, heading, stored: 0, needed: 0, is_due: true, written: now, out: None, asked }
     }
 
@@ -78,8 +77,7 @@ impl Notes {
     }
 
     pub(crate) fn take(&mut self, note: &Signed<Note>, config: &Config, register: &mut Register) {
-        let Heading { name, replaces } = &note.body.heading;
-        if self.heading.covers(*name) || !Note::is_from(note, config.signer()) {
+        if self.heading.covers(note.body.heading.name) || !Note::is_from(note, config.signer()) {
             return;
         }
         let marks: Option<Vec<Entry>> =
@@ -87,13 +85,7 @@ impl Notes {
         for (mark, era) in marks.unwrap_or_default() {
             register.add(Name::Mark(mark), Era(era.into()));
         }
-        for other in replaces.iter().rev().chain([name]) {
-            if !self.heading.covers(*other) {
-                self.heading.replaces.retain(|one| one.writer != other.writer);
-                self.heading.replaces.insert(0, *other);
-            }
-        }
-        self.heading.replaces.truncate(Note::MOST);
+        self.heading.include(&note.body.heading);
     }
 
     /// Call it when there is a new mark. Returns the serial of the note that will hold that.

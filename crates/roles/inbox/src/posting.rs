@@ -21,7 +21,6 @@ use crate::parcels::Parcels;
 use crate::register::Name;
 use crate::{Event, Inbox};
 
-#[derive(Default)]
 pub(crate) struct Posting {
     pub(crate) letters: Letters,
     pub(crate) editions: Editions,
@@ -45,6 +44,15 @@ pub enum Posted {
     Receipt(MessageId),
     Waiting(Reply),
     Seen(Reply),
+}
+
+impl Posting {
+    pub(crate) fn new(writer: u64) -> Self {
+        let (letters, parcels, pending, left, unconfirmed, series, expired, answered) =
+            Default::default();
+        let editions = Editions::new(writer);
+        Self { letters, editions, parcels, pending, left, unconfirmed, series, expired, answered }
+    }
 }
 
 impl Inbox {
@@ -105,10 +113,10 @@ impl Inbox {
             || is_old && !letters.is_empty() && self.author().is_some()
     }
 
-    /// Its number among the newsroom's desks and its card's key, unless the tables are another's to write.
+    /// Its number among the newsroom's desks and its card's key, unless another has displaced it.
     fn author(&self) -> Option<(u32, Secret)> {
         let (card, keys) = (&self.publisher.papers.card.as_ref()?.body, &self.config.keys);
-        let key = keys.secret_of(&card.reading_key).filter(|_| !keys.is_on_trial())?;
+        let key = keys.secret_of(&card.reading_key)?;
         Some((take_overs(card.serial), key.clone()))
     }
 
@@ -213,8 +221,12 @@ impl Inbox {
             return;
         }
         let period = |round| Date::period(&params, round);
-        let is_due = editions.last_built().map(period) != Some(period(round))
-            && editions.last_built() != Some(round + 1)
+        // Its round is its replicas', and may step back by one.
+        let is_new_period = editions
+            .last_built()
+            .is_none_or(|last| period(last) != period(round) && last != round + 1);
+        // The desk that was backed up may be keeping the schedule.
+        let is_due = is_new_period && (!self.config.keys.is_on_trial() || self.owes_a_table())
             || *answered != Some(self.asked) && self.owes_a_table();
         if now - self.asked >= params.rounds(UP_ROUNDS) || !self.posting.left.is_empty() {
             self.posting.answered = Some(self.asked);

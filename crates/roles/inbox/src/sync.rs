@@ -73,6 +73,7 @@ impl Inbox {
 
     pub(crate) fn try_new_keys(&mut self, now: Steady) {
         self.events.push(Event::KeysChanged);
+        self.posting.editions.shut.clear();
         self.fetch_again(now);
     }
 

@@ -59,7 +59,7 @@ impl TableCopier {
                     && !body.has_expired(params, confirmed)
             });
             let best = wanted.max_by_key(|(from, Signed { body, .. })| {
-                (body.desk, body.serial, std::cmp::Reverse(self.failed.get(from)))
+                (body.rank(), std::cmp::Reverse(self.failed.get(from)))
             });
             self.coming = best.map(|(from, signed)| {
                 let fetching = Fetching::new(signed.body.letters, *from, now);

@@ -1,4 +1,4 @@
-//! The tables from which a replica answers tags: the newest edition of each desk, one to a file.
+//! The tables from which a replica answers tags: each writer's last edition, one to a file.
 //!
 //! They are served from memory, so a failing disk hides no reply. Only those on the disk are listed.
 
@@ -18,10 +18,10 @@ const PREFIX: &str = "table-";
 
 #[derive(Default)]
 pub(crate) struct Tables {
-    /// By [`Edition::desk`].
-    held: BTreeMap<u32, Arc<Whole>>,
-    /// What each file holds.
-    saved: BTreeMap<u32, Arc<Whole>>,
+    /// The highest first. None covers another.
+    held: Vec<Arc<Whole>>,
+    /// What each writer's file holds.
+    saved: BTreeMap<u64, Arc<Whole>>,
     saving: Option<Task<Result<Arc<Whole>, Error>>>,
     /// When a save last failed, until one works.
     failed: Option<Steady>,
@@ -35,9 +35,9 @@ impl Tables {
         let mut tables = Self::default();
         for file in disk.list().map_err(disk_error)?.iter().filter(|it| it.starts_with(PREFIX)) {
             let whole = snapshot::salvage::<Whole>(disk, file, 1)?.map(Arc::new);
-            match whole.filter(|whole| *file == file_of(whole.signed.body.desk)) {
+            match whole.filter(|whole| *file == file_of(writer(whole))) {
                 Some(whole) => {
-                    tables.saved.insert(whole.signed.body.desk, whole.clone());
+                    tables.saved.insert(writer(&whole), whole.clone());
                     tables.keep(whole);
                 }
                 None => _ = disk.remove(file),
@@ -47,12 +47,13 @@ impl Tables {
     }
 
     pub(crate) fn answer(&self, tag: Tag) -> Answer {
+        let mut desks = self.held.chunk_by(is_one_desks);
         // Between several former desks the tag chooses blindly, and its phone tries again.
-        let back = match (tag.side(), self.held.len()) {
-            (Side::Former, held @ 2..) => 1 + usize::from(tag.0[0]) % (held - 1),
+        let back = match (tag.side(), desks.clone().count()) {
+            (Side::Former, desks @ 2..) => 1 + usize::from(tag.0[0]) % (desks - 1),
             _ => 0,
         };
-        let whole = self.held.values().nth_back(back);
+        let whole = desks.nth(back).map(|editions| &editions[0]);
         whole.map_or(Answer::Stored, |whole| Answer::Found(whole.table.look_up(tag)))
     }
 
@@ -65,19 +66,18 @@ impl Tables {
     }
 
     pub(crate) fn lacks(&self, edition: &Edition) -> bool {
-        !self.held.values().any(|held| held.signed.body.covers(edition))
-            && self.held.keys().filter(|desk| **desk > edition.desk).count() < Edition::MOST
+        let mut others = self.held.iter().map(|held| &held.signed.body);
+        others.clone().filter(|held| held.rank() > edition.rank()).count() < Edition::MOST
+            && !others.any(|held| held.covers(edition))
     }
 
     /// Takes a checked edition.
     pub(crate) fn keep(&mut self, whole: Arc<Whole>) {
-        let edition = &whole.signed.body;
-        if self.lacks(edition) {
-            self.held.retain(|_, held| !edition.covers(&held.signed.body));
-            self.held.insert(edition.desk, whole);
-            if self.held.len() > Edition::MOST {
-                self.held.pop_first();
-            }
+        if self.lacks(&whole.signed.body) {
+            self.held.retain(|held| !whole.signed.body.covers(&held.signed.body));
+            self.held.push(whole);
+            self.held.sort_by_key(|held| std::cmp::Reverse(held.signed.body.rank()));
+            self.held.truncate(Edition::MOST);
         }
     }
 
@@ -91,7 +91,7 @@ impl Tables {
         let before = self.version;
         if let Some(result) = self.saving.as_mut().and_then(|task| task.take()) {
             let saved = result.map(|whole| {
-                self.saved.insert(whole.signed.body.desk, whole);
+                self.saved.insert(writer(&whole), whole);
                 self.version += 1;
             });
             let has_worked = crate::note(&mut self.failed.is_some(), saved);
@@ -103,22 +103,23 @@ impl Tables {
         {
             let len = whole.table.rows.len() + whole.letters.len();
             self.saving = Some(io.spawn(Worker::Files, len, move |disk| {
-                snapshot::save(disk, &file_of(whole.signed.body.desk), 1, &*whole).map(|()| whole)
+                snapshot::save(disk, &file_of(writer(&whole)), 1, &*whole).map(|()| whole)
             }));
         }
         self.version > before
     }
 
     fn unsaved(&self) -> Option<&Arc<Whole>> {
-        self.held.values().rfind(|held| !self.saved.values().any(|it| Arc::ptr_eq(it, held)))
+        self.held.iter().find(|held| !self.saved.values().any(|it| Arc::ptr_eq(it, held)))
     }
 
     /// Erases what has expired, and what a saved edition has replaced.
     pub(crate) fn expire(&mut self, disk: &mut dyn Disk, params: &Params, now: Confirmed) {
-        self.held.retain(|_, held| !held.signed.body.has_expired(params, now.round()));
+        self.held.retain(|held| !held.signed.body.has_expired(params, now.round()));
         if self.saving.is_none() && self.unsaved().is_none() {
-            let is_gone = |desk: &u32, _: &mut _| {
-                !self.held.contains_key(desk) && disk.remove(&file_of(*desk)).is_ok()
+            let is_gone = |by: &u64, _: &mut _| {
+                self.held.iter().all(|held| writer(held) != *by)
+                    && disk.remove(&file_of(*by)).is_ok()
             };
             self.version += self.saved.extract_if(.., is_gone).count() as u64;
             self.failed = None;
@@ -126,6 +127,14 @@ impl Tables {
     }
 }
 
-fn file_of(desk: u32) -> String {
-    format!("{PREFIX}{desk}")
+fn is_one_desks(one: &Arc<Whole>, other: &Arc<Whole>) -> bool {
+    one.signed.body.desk == other.signed.body.desk
+}
+
+fn writer(whole: &Whole) -> u64 {
+    whole.signed.body.heading.name.writer
+}
+
+fn file_of(writer: u64) -> String {
+    format!("{PREFIX}{writer:016x}")
 }

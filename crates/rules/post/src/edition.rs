@@ -1,8 +1,8 @@
 //! One table as its desk signs it: the rows that answer tags, and the desk's own sealed copy of the
 //! letters, from which a restored desk builds the next.
 //!
-//! A desk that takes a newsroom over can't open that copy. So replicas keep the last edition of each
-//! desk, and its replies still reach their sources.
+//! Replicas keep an edition until a later one includes its letters, as they do a note. A desk that
+//! takes a newsroom over can't open the old desk's, so that one's table goes on serving them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use lanternwire_message::{Era, MessageId, Salt, Table};
 use lanternwire_protocol::{Digest, MailboxId, Params, Round, Signed, codec};
 
 use crate::download::Paged;
+use crate::note::{Heading, Note};
 use crate::papers::Newsroom;
 use crate::pool::page_digest;
 
@@ -25,10 +26,8 @@ pub struct Edition {
     pub mailbox: MailboxId,
     /// The take-overs that its desk's card counts.
     pub desk: u32,
-    /// Above that of every edition which its writer has seen.
-    pub serial: u64,
-    /// The earlier desks whose letters it includes.
-    pub includes: Vec<u32>,
+    /// Its serial is above that of every edition which its writer has seen.
+    pub heading: Heading,
     pub salt: Salt,
     pub rows: Blob,
     pub letters: Blob,
@@ -50,8 +49,8 @@ pub struct Whole {
 }
 
 impl Edition {
-    /// The most desks whose editions a replica keeps.
-    pub const MOST: usize = 4;
+    /// The most editions that a replica keeps.
+    pub const MOST: usize = 8;
 
     pub const MAX_LETTERS_LEN: usize = 128 << 20;
 
@@ -61,16 +60,18 @@ impl Edition {
         (edition.network, edition.mailbox) == (network, mailbox)
             && Table::is_valid_len(edition.rows.len as usize)
             && (1..=Self::MAX_LETTERS_LEN).contains(&(edition.letters.len as usize))
-            && edition.includes.len() <= Self::MOST
+            && edition.heading.replaces.len() <= Note::MOST
             && signed.check_from(root).is_ok()
     }
 
     /// Whether it is the other, or takes its place.
     pub fn covers(&self, other: &Self) -> bool {
-        match self.desk == other.desk {
-            true => (self.serial, self.salt) >= (other.serial, other.salt),
-            false => self.desk > other.desk && self.includes.contains(&other.desk),
-        }
+        self.heading.covers(other.heading.name)
+    }
+
+    /// Of one desk's editions, the highest answers tags.
+    pub fn rank(&self) -> (u32, u64, u64) {
+        (self.desk, self.heading.name.serial, self.heading.name.writer)
     }
 
     pub fn has_expired(&self, params: &Params, now: Round) -> bool {

@@ -410,7 +410,9 @@ impl Rig {
             phone.reader.look(Side::Former, self.round());
         }
         phone.reader.look(Side::Present, self.round());
+        let patience = self.round() + 8 * period_rounds(&params);
         while let wants @ [_, ..] = &phone.reader.wants()[..] {
+            assert!(self.round() < patience, "it still wants {wants:?}: {:?}", phone.reader);
             let now = (&params, self.round());
             let reads = wants.iter().filter_map(|want| phone.read(*want, now, Periods::Last));
             let reads = Vec::from_iter(reads);

@@ -9,8 +9,7 @@ use crate::office::{DAY, Office, office};
 fn answered() -> (Office, Conversation) {
     let mut office = office();
     let (source, thread) = office.tip("old");
-    office.with(|desk, ada, io| desk.reply(ada, thread, "reply", io)).unwrap();
-    office.rig.run(4);
+    office.reply(thread, "reply");
     (office, source)
 }
 

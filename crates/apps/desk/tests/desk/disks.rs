@@ -41,8 +41,7 @@ fn a_reply_that_a_full_disk_refuses_is_never_sent_and_no_promise_is_made() {
     let error = office.with(|desk, ada, io| desk.reply(ada, thread, "refused", io)).unwrap_err();
     assert!(!error.to_string().contains("will be saved"), "{error}");
     office.set_full(false);
-    office.with(|desk, ada, io| desk.reply(ada, thread, "again", io)).unwrap();
-    office.rig.run(6);
+    office.reply(thread, "again");
     assert_eq!(office.rig.replies(0, &mut source), ["again"]);
     office.restart();
     office.rig.run(6);

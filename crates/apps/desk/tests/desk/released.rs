@@ -162,7 +162,8 @@ fn their_backups_open_old_and_new_tips_and_know_which_were_shown() {
     for format in 2..=4 {
         let mut restored = MemoryDisk::new();
         Desk::unpack(&read(format, "desk.backup"), &mut restored).unwrap();
-        let (mut office, source) = later(format, restored);
+        let (mut office, mut source) = later(format, restored);
+        assert_eq!(office.rig.replies(0, &mut source).len(), 2);
         assert_eq!(
             others(&mut office),
             [(38, vec![State::Recovered]), (2718, vec![State::Unread])]
@@ -170,5 +171,22 @@ fn their_backups_open_old_and_new_tips_and_know_which_were_shown() {
         assert_eq!(office.texts(source.thread()).last().unwrap(), "A follow-up that waits.");
         office.tip("A new tip.");
         assert_eq!((office.list(Folder::All, "").total, office.report().tips_shut), (5, 0));
+    }
+}
+
+#[test]
+fn replies_and_receipts_that_only_the_mailbox_has_come_through_an_upgrade_from_any_format() {
+    for format in 1..=4 {
+        let mut desk = sample(&format!("{format}/newsroom/desk"));
+        let files = desk.list().unwrap();
+        let lost = Vec::from_iter(files.iter().filter(|name| name.ends_with("-00000000")));
+        assert!(!lost.is_empty(), "{files:?}");
+        lost.into_iter().for_each(|name| desk.write(name, 20, &[0x5a; 64]).unwrap());
+        let (mut office, mut source) =
+            if format == 1 { (upgraded(desk), source()) } else { later(format, desk) };
+        assert!(!office.texts(source.thread()).concat().contains("A reply that"));
+        let letters = office.rig.letters(0, &mut source);
+        assert_eq!(letters.iter().filter(|one| one.reply.is_some()).count(), 2, "format {format}");
+        assert!(letters.iter().any(|one| !one.read.is_empty()), "format {format}");
     }
 }

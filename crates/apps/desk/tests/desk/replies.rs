@@ -274,6 +274,7 @@ fn a_reply_takes_one_letter_however_many_replicas_restarted_while_the_desk_was_c
         }
         office.rig.run(8);
         office.rig.world.start(office.desk).unwrap();
+        office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
         office.reply(thread, "reply");
         office.rig.run(2 * ERA);
         assert_eq!(office.rig.letters(0, &mut source).len(), 1);
@@ -312,7 +313,7 @@ fn a_reply_that_was_queued_in_a_backup_waits_until_that_is_put_to_use_and_is_nev
     office.rig.run(10);
     assert_eq!(office.states(thread)[1], State::Queued, "a backup that is only tried has sent it");
     office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
-    office.rig.run(10);
+    office.settle();
     assert_eq!(office.states(thread)[1], State::Stored);
     let letters = office.rig.letters(0, &mut source);
     assert!(!letters.is_empty() && letters.iter().all(|one| one.reply.is_none()), "{letters:?}");

@@ -73,8 +73,7 @@ fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
     office.pass(6);
     let (source, thread) = office.tip("tip");
     office.reply(thread, "reply");
-    // Every machine restarts in between, so it goes again on its 28th day, and never after that.
-    for (days, state) in [(29, State::Stored), (28, State::Stored), (13, State::Expired)] {
+    for (days, state) in [(29, State::Stored), (4, State::Stored), (2, State::Expired)] {
         office.leap(days - 1);
         office.pass(1);
         let waits = !office.rig.replies(0, &mut source.clone()).is_empty();
@@ -83,17 +82,17 @@ fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
 }
 
 #[test]
-fn a_restored_desk_knows_that_too_whether_a_later_letter_is_that_reply_or_another() {
-    for goes_again in [true, false] {
+fn a_restored_desk_knows_that_too_whether_the_table_has_that_reply_or_another() {
+    for is_live in [true, false] {
         let mut office = office();
         office.pass(6);
         let (source, thread) = office.tip("tip");
         office.reply(thread, "reply");
         let saved = office.backup();
-        if goes_again {
+        if is_live {
             office.leap(28);
             office.pass(1);
-            office.stay_away(11);
+            office.stay_away(4);
         } else {
             office.stay_away(40);
             office.reply(thread, "another");
@@ -101,8 +100,8 @@ fn a_restored_desk_knows_that_too_whether_a_later_letter_is_that_reply_or_anothe
         office.restore(&saved);
         office.rig.run(12);
         let waits = office.rig.replies(0, &mut source.clone()).contains(&"reply".to_owned());
-        let state = if goes_again { State::Stored } else { State::Expired };
-        assert_eq!((office.states(thread)[1], waits), (state, goes_again));
+        let state = if is_live { State::Stored } else { State::Expired };
+        assert_eq!((office.states(thread)[1], waits), (state, is_live));
     }
 }
 

@@ -68,8 +68,7 @@ fn a_desk_that_loses_power_at_any_step_and_then_its_disk_shows_each_tip_once() {
         rig.tip(0, "tip");
         rig.world.start(desk.node).unwrap();
         rig.world.crash_after(desk.node, steps);
-        rig.run(5);
-        assert!(!rig.world.is_up(desk.node));
+        assert!(rig.world.run_until(rig.params.rounds(20), |world| !world.is_up(desk.node)));
         rig.world.start(desk.node).unwrap();
         rig.run(3);
         rig.wipe(desk.node);
@@ -316,7 +315,7 @@ fn tips_shown_as_two_mailbox_disks_fill_are_not_shown_again_when_the_other_disks
         rig.world.run_for(Duration::from_millis(1));
     }
     (1..3).for_each(|replica| rig.world.disk(rig.replicas[replica]).set_full(true));
-    rig.run(7);
+    rig.run(PERIOD + 7);
     assert_eq!(
         (desk.shown().len(), rig.world.status(desk.node)["stalled"].as_bool()),
         (1, Some(true))

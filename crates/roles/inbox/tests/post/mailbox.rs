@@ -209,8 +209,7 @@ fn a_tip_that_no_replica_could_read_for_a_while_still_reaches_the_desk() {
 
 #[test]
 fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() {
-    let names =
-        ["kept", "recent", "cells", "pools", "note", "table", "receipts", "papers", "dated-keys"];
+    let names = ["cells", "pools", "note", "table", "receipts", "papers", "dated-keys"];
     for (name, is_refused) in names.into_iter().flat_map(|name| [(name, false), (name, true)]) {
         let (mut rig, desk) = newsroom();
         let mut conversation = rig.tip(0, "tip");
@@ -233,7 +232,7 @@ fn a_replica_starts_though_any_one_file_is_damaged_and_fetches_what_that_held() 
         rig.run(3);
         let status = rig.world.status(replica);
         assert_eq!(status["ready"], true, "{name}: {status}");
-        let is_mail = ["kept", "recent", "cells"].contains(&name);
+        let is_mail = name == "cells";
         assert_eq!(status["problems"].to_string().contains("damaged"), is_mail, "{name}");
         assert_eq!(rig.replies(0, &mut conversation), ["reply"], "{name}");
     }

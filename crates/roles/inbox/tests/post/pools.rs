@@ -32,13 +32,14 @@ fn run_to(rig: &mut Rig, round: u64) {
     rig.run(round - rig.round().0);
 }
 
-/// Counts the bytes of pages that reach a node from now on.
+/// Counts the bytes of pools that reach a node from now on.
 fn count_pages(rig: &mut Rig, to: impl Into<Node>) -> Rc<RefCell<usize>> {
     let (to, bytes) = (to.into(), Rc::new(RefCell::new(0)));
     let seen = bytes.clone();
     rig.world.watch(move |passing| {
         if let Some(Talk::Page { bytes: cells, .. }) = talk(passing).filter(|_| passing.to == to) {
-            *seen.borrow_mut() += cells.len();
+            *seen.borrow_mut() +=
+                if cells.len().is_multiple_of(Cell::LEN) { cells.len() } else { 0 };
         }
         Fate::Pass
     });

@@ -1,11 +1,14 @@
 //! The desk's tables: when they go, whose are kept, and what a restore or a take-over does to them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::{Input, Machine};
-use lanternwire_message::{Answer, MessageId, Payload, Reply, Side, Tag, period_rounds};
+use lanternwire_message::{
+    Answer, Date, Filed, Letter, LetterName, MessageId, Payload, Reply, Side, Tag, period_rounds,
+};
 use lanternwire_post::edition::Edition;
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::{Identity, Params, Signed};
@@ -73,14 +76,14 @@ fn a_replica_takes_no_table_that_is_anothers_or_of_the_future_or_older_than_its_
         (|_| {}, None, true),
         (|_| {}, Some(stranger), false),
         (|edition| edition.salt.round = edition.salt.round + 1000, None, false),
-        (|edition| edition.serial = 0, None, false),
+        (|edition| edition.heading.name.serial = 0, None, false),
     ];
     for (case, (spoil, signer, is_taken)) in cases.into_iter().enumerate() {
         let (mut rig, _desk) = newsroom();
         let offered = offers(&mut rig);
         rig.run(period_rounds(&rig.params));
         let mut edition = offered.take().remove(0);
-        (edition.serial, edition.salt.random) = (edition.serial + 1, 7);
+        (edition.heading.name.serial, edition.salt.random) = (edition.heading.name.serial + 1, 7);
         spoil(&mut edition);
         let signed = Signed::new(edition, &signer.unwrap_or(rig.root()));
         let (from, bytes) = (rig.desk_id(), Talk::Table(signed.into()).encode(&rig.params, 0));
@@ -130,7 +133,7 @@ fn take_over(rig: &mut Rig, desk: &Desk) {
 #[test]
 fn replies_that_wait_through_two_take_overs_arrive_and_expire_on_time() {
     let (mut rig, desk) = newsroom_with(Params { keep_rounds: 600, list_rounds: 30, ..quick() });
-    let mut source = rig.tip(0, "tip");
+    rig.tip(0, "tip");
     rig.run(2);
     for (id, text) in (1..).zip(["one", "two"]) {
         desk.reply(&mut rig, id, text);
@@ -140,12 +143,17 @@ fn replies_that_wait_through_two_take_overs_arrive_and_expire_on_time() {
     desk.reply(&mut rig, 3, "three");
     rig.wipe(rig.replicas[0]);
     rig.run(6);
-    let mut replies = Vec::from_iter((0..12).flat_map(|_| {
-        rig.run(4);
-        rig.replies(0, &mut source)
-    }));
-    replies.sort();
-    assert_eq!(replies, ["one", "three", "two"]);
+    let (key, filed) =
+        (desk.tips()[0].thread.reply_key(0), Filed { under: LetterName::NEWEST, index: 0 });
+    let dates = Date::filed(&rig.params, rig.round()).filter(|it| matches!(it, Date::Day(_)));
+    let tags = Vec::from_iter(dates.map(|date| key.tag(filed, date)));
+    let answers = rig.ask(0, &Vec::from_iter(tags.iter().copied().map(Payload::Read))).unwrap();
+    let text = |(tag, answer)| {
+        let Answer::Found(lookup) = answer else { panic!("it has no table") };
+        Letter::join(&key.open(tag, &lookup)).unwrap().reply.unwrap().text
+    };
+    let texts = BTreeSet::from_iter(tags.into_iter().zip(answers).map(text));
+    assert_eq!(Vec::from_iter(texts), ["one", "three", "two"]);
     rig.run(700);
     rig.world.kill(desk.node);
     rig.run(4);
@@ -153,7 +161,7 @@ fn replies_that_wait_through_two_take_overs_arrive_and_expire_on_time() {
 }
 
 #[test]
-fn a_backup_that_is_only_being_tried_writes_no_table() {
+fn a_backup_that_is_only_being_tried_writes_no_table_of_its_own_accord() {
     let (mut rig, desk) = newsroom_with(quick());
     rig.wipe(desk.node);
     rig.world.with(desk.node, |reader, _| reader.inbox.keys_mut().set_on_trial(true));
