@@ -178,7 +178,7 @@ fn a_phone_that_was_frozen_through_a_wipe_does_not_write_its_vault_back() {
 }
 
 #[test]
-fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
+fn reads_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
     begin_conversation(&mut disk, &mut phone);
@@ -188,7 +188,7 @@ fn polls_stop_only_when_the_vault_is_full_and_go_on_once_it_is_cleared() {
         disk.run(phone, 1);
         disk.lend(|io| phone.save(io)).unwrap();
         assert_eq!(phone.report(&Reach::default(), Awake::default()).full, phone.full);
-        phone.phones.mail(ME).hold_polls && phone.full
+        phone.phones.mail(ME).hold_reads && phone.full
     };
     // The longest tip, its sealed copy and the longest reply.
     assert!(!is_held_after(&mut phone, 3 * crate::MAX_TEXT + 4096));

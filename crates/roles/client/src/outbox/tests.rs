@@ -42,6 +42,7 @@ impl Bench {
     }
 
     fn stock(&mut self) {
+        self.outbox.place_reads(|_, _| Some((&self.card, true)), &mut self.rng);
         self.outbox.stock(|_| Some((&self.card, true)), &mut self.rng);
     }
 
@@ -66,9 +67,18 @@ impl Bench {
     fn slot(&mut self, outcome: Outcome) -> Leaving {
         self.stock();
         let leaving = self.outbox.next(|_| true).unwrap();
+        leaving.query.inspect(|query| self.outbox.land(query.label, true));
         self.outbox.settle(leaving.id, outcome);
         self.stock();
         leaving
+    }
+
+    fn read(&mut self, mailbox: MailboxId) -> Query {
+        let tag = lanternwire_message::Tag::random(&mut self.rng);
+        let label = self.outbox.add_read(mailbox, tag, &mut self.rng);
+        self.outbox.release_reads();
+        self.stock();
+        Query { tag, label }
     }
 
     /// Writes with the power failing after so many changes to the disk. Returns whether it did.
@@ -77,7 +87,7 @@ impl Bench {
             changes = changes.checked_sub(1).ok_or(std::io::ErrorKind::Other)?;
             Ok(())
         });
-        let write = if is_beat { OutboxFile::beat } else { OutboxFile::after_try };
+        let write = if is_beat { OutboxFile::beat } else { OutboxFile::slot };
         write(&mut self.file, &mut self.outbox, disk, &mut self.rng).is_err()
     }
 }
@@ -246,11 +256,11 @@ fn a_tip_and_an_equally_long_stored_blank_give_the_same_pieces_and_the_same_byte
         }
         let slot = |slot: u8| {
             let refusal = Outcome::Refused(NodeId([slot; 32]));
-            let Leaving { id, mailbox, is_stored, piece, .. } =
+            let Leaving { id, mailbox, is_stored, piece, query, .. } =
                 bench.slot([Outcome::Stored, refusal, Outcome::Lost][usize::from(slot % 3)]);
             bench.write_until_cut(false, 99);
             let file = bench.disk.read(FILE, 0, 130 * 4096).unwrap();
-            (id, mailbox, is_stored, piece, Digest::of("test", &[&file]))
+            (id, mailbox, is_stored, piece, query, Digest::of("test", &[&file]))
         };
         Vec::from_iter((0..60).map(slot))
     });
@@ -263,12 +273,80 @@ fn the_most_envelopes_fit_in_the_state() {
     (0..DROPS_KEPT).for_each(|_| bench.outbox.note_drop(&bench.outbox.queue[0].header.clone()));
     bench.outbox.queue.clear();
     for len in [1; STOCK].into_iter().chain([CAPACITY - STOCK]) {
-        let mut blank =
-            Envelope::new(NEWSROOM, true, vec![Piece::padding(&mut bench.rng)], &mut bench.rng);
-        blank.pieces.resize_with(len, || Some(Held::default()));
+        let blank = Envelope::new(
+            NEWSROOM,
+            true,
+            len,
+            vec![Piece::padding(&mut bench.rng)],
+            &mut bench.rng,
+        );
         bench.outbox.queue.push(blank);
     }
     bench.save();
     bench.restart();
     assert_eq!(bench.outbox.len(), CAPACITY);
+}
+
+#[test]
+fn no_tag_leaves_twice_through_power_cuts_failed_writes_and_a_rotten_state() {
+    let mut reads_sent = 0;
+    for seed in 0..30 {
+        let (mut bench, mut left, mut reads) = (Bench::new(seed), Vec::new(), Vec::new());
+        for step in 0..300 {
+            let changes =
+                if bench.rng.random_ratio(1, 6) { bench.rng.random_range(0..8) } else { 99 };
+            let mut is_cut = false;
+            match bench.rng.random_range(0..20) {
+                0 => drop(bench.add(step, 2)),
+                1 => {
+                    let state = bench.rng.random_range(0..2) * 4096;
+                    bench.disk.write(FILE, state, &[7; 9]).and(bench.disk.sync(FILE)).unwrap();
+                    bench.restart();
+                }
+                to @ 2..6 => reads.push(bench.read(MailboxId(to % 2)).tag),
+                6..12 => is_cut = bench.write_until_cut(true, changes),
+                _ => {
+                    bench.stock();
+                    let Leaving { id, query, .. } = bench.outbox.next(|_| true).unwrap();
+                    is_cut = bench.write_until_cut(false, changes);
+                    if let Some(Query { tag, label }) = query {
+                        assert!(is_cut || !left.contains(&tag), "seed {seed}, step {step}");
+                        left.extend((!is_cut).then_some(tag));
+                        bench.outbox.land(label, !is_cut);
+                    }
+                    bench.outbox.settle(id, [Outcome::Stored, Outcome::Lost][step as usize % 2]);
+                }
+            }
+            if bench.rng.random_ratio(1, if is_cut { 2 } else { 10 }) {
+                bench.restart();
+            }
+        }
+        reads_sent += reads.iter().filter(|tag| left.contains(tag)).count();
+    }
+    assert!(reads_sent > 300, "{reads_sent}");
+}
+
+#[test]
+fn a_read_waits_for_the_vault_and_then_outlasts_a_restart() {
+    let mut bench = Bench::new(1);
+    let label =
+        bench.outbox.add_read(MailboxId(2), Query::random(&mut bench.rng).tag, &mut bench.rng);
+    assert!((0..5).all(|_| bench.slot(Outcome::Stored).mailbox == NEWSROOM));
+    bench.outbox.release_reads();
+    bench.stock();
+    bench.save();
+    bench.restart();
+    let Leaving { mailbox, query, .. } = bench.slot(Outcome::Lost);
+    assert_eq!((mailbox, query.unwrap().label), (MailboxId(2), label));
+    assert!(bench.slot(Outcome::Stored).query.is_none() && !bench.outbox.follow_read(label));
+}
+
+#[test]
+fn a_new_tip_goes_ahead_of_reads_and_carries_those_for_its_newsroom() {
+    let mut bench = Bench::new(1);
+    let (other, own) = (bench.read(MailboxId(2)), bench.read(NEWSROOM));
+    let (stub, _) = bench.add(0, 2);
+    let [first, second, third] = [(); 3].map(|()| bench.slot(Outcome::Stored));
+    assert!(stub.holds(first.id) && stub.holds(second.id));
+    assert_eq!((first.query, third.query, third.mailbox), (Some(own), Some(other), MailboxId(2)));
 }

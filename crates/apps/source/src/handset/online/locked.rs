@@ -170,23 +170,26 @@ fn a_locked_phone_makes_the_same_writes_for_each_piece_of_a_tip_as_for_a_blanks(
     let [tip, blanks] = [true, false].map(|has_tip| {
         let mut rig = Rig::new(params());
         if has_tip {
-            rig.send(&"x".repeat(20_000));
+            rig.send(&"x".repeat(60_000));
         }
-        let (_, writes) = rig.meter();
+        let (phone, writes) = rig.meter();
+        rig.run(20);
+        let (_, before) = (writes.take(), rig.world.get(phone).unwrap().0.slots);
         rig.run(100);
         assert_eq!(rig.tips().len(), usize::from(has_tip));
-        let writes = writes.take();
-        assert!(writes.len() > 3 * 30);
-        BTreeSet::from_iter(writes.chunks(3).map(<[_]>::to_vec))
+        let (writes, slots) = (writes.take(), rig.world.get(phone).unwrap().0.slots);
+        let to_outbox = writes.iter().filter(|(file, _)| file == "outbox").count() as u64;
+        assert_eq!(to_outbox, 2 * (slots - before));
+        BTreeSet::from_iter(writes)
     });
-    let pages = ["outbox", "outbox", "diary"].map(|file| (file.to_owned(), 1));
-    assert!(tip == blanks && tip == [pages.to_vec()].into(), "{tip:?} and {blanks:?}");
+    let pages = ["outbox", "diary"].map(|file| (file.to_owned(), 1));
+    assert!(tip == blanks && tip == pages.into(), "{tip:?} and {blanks:?}");
 }
 
 /// At the default settings. A large network's directories and keys come on top: see the client's
 /// `cost` test.
 #[test]
-fn an_idle_phones_slots_write_under_13_mb_a_day() {
+fn an_idle_phones_slots_write_under_17_and_a_half_mb_a_day() {
     let mut rig =
         Rig::new(Params { lanes: 1, relay_loops: 0, witness_loops: 0, ..Params::default() });
     let (phone, writes) = rig.meter();
@@ -196,7 +199,7 @@ fn an_idle_phones_slots_write_under_13_mb_a_day() {
     let daily =
         pages * 4096 * (86_400 / rig.params.rounds(rig.params.slot_rounds).as_secs()) / slots;
     println!("{daily} bytes a day, from {slots} slots");
-    assert!(slots >= 399 && daily < 13_000_000);
+    assert!(slots >= 399 && daily < 17_500_000);
 }
 
 /// At 60 slots a day, five slots are two hours and 17 are seven.

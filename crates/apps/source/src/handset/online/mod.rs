@@ -1,10 +1,13 @@
 //! A phone with its vault, on a simulated network with one newsroom.
 
 mod locked;
+mod rationing;
 mod reading;
 mod released;
 mod roots;
 mod sending;
+mod tables;
+mod waits;
 
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
@@ -168,6 +171,7 @@ impl Rig {
         self.world.with(self.desk, |desk, io| {
             let id = lanternwire_message::MessageId::random(io.rng);
             desk.0.reply(&thread, Reply::new(id, text)).unwrap();
+            desk.0.ask(io.now.steady);
         });
         self.run(4);
     }
@@ -178,6 +182,12 @@ impl Rig {
 
     fn thread(&self, number: usize) -> Thread {
         self.phone().threads().unwrap().remove(number)
+    }
+
+    /// Those of the first conversation.
+    fn replies(&self) -> Vec<String> {
+        let messages = self.thread(0).messages.into_iter();
+        messages.filter(|one| one.state == Progress::Received).map(|one| one.text).collect()
     }
 
     fn state(&self) -> Progress {

@@ -6,17 +6,16 @@ use super::*;
 
 impl Rig {
     /// Asks for replies, and returns the first conversation's once that look is over.
-    fn look(&mut self) -> Vec<String> {
+    pub(super) fn look(&mut self) -> Vec<String> {
         self.with(|phone, _| phone.check_now());
         self.until(1000, "the look ends", |rig| !rig.thread(0).busy);
-        let replies =
-            self.thread(0).messages.into_iter().filter(|one| one.state == Progress::Received);
-        replies.map(|one| one.text).collect()
+        self.replies()
     }
 
     fn post(&mut self, reply: Reply) {
         let thread = self.shown.borrow()[0].thread.clone();
         self.world.with(self.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
+        self.world.with(self.desk, |desk, io| desk.0.ask(io.now.steady));
         self.run(4);
     }
 
@@ -43,7 +42,14 @@ impl Rig {
     }
 
     fn pieces(&mut self) -> usize {
-        self.with(|phone, _| phone.conversation(ThreadId(0)).unwrap().pieces_held())
+        self.with(|phone, _| phone.conversation(ThreadId(0)).unwrap().reader.held())
+    }
+
+    /// Agrees to each long reply that the phone asks about.
+    pub(super) fn agree(&mut self) {
+        for thread in self.phone().threads().unwrap().iter().filter(|one| one.long_reply > 0) {
+            self.with(|phone, _| phone.fetch_long_reply(ThreadId(thread.id - 1))).unwrap();
+        }
     }
 }
 
@@ -55,13 +61,14 @@ fn reply(after: u8, text: &str) -> Reply {
 
 #[test]
 fn five_long_replies_all_arrive_though_the_vault_holds_only_three() {
-    let mut rig = Rig::new(Params { room_out: 4000, ..params() });
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
     (0..5).for_each(|tip| rig.deliver(&format!("tip {tip}")));
     rig.lock();
     (0..5).for_each(|tip| rig.answer(tip, &"x".repeat(64_000)));
     rig.unlock();
-    for _ in 0..400 {
+    for _ in 0..1500 {
         rig.run(1);
+        rig.agree();
         for thread in (0..5).map(ThreadId).filter(|_| rig.phone().full).collect::<Vec<_>>() {
             rig.with(|phone, _| phone.mark_seen(thread, 1).and(phone.clear(thread))).unwrap();
         }
@@ -74,13 +81,15 @@ fn five_long_replies_all_arrive_though_the_vault_holds_only_three() {
 }
 
 #[test]
-fn a_look_outlasts_any_number_of_lost_polls_that_have_pieces_between_them() {
+fn a_look_outlasts_any_number_of_lost_reads_that_have_slips_between_them() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     rig.lock();
     let long = "x".repeat(10_000);
     rig.answer(0, &long);
     rig.unlock();
+    rig.look();
+    rig.agree();
     for _ in 0..3 {
         let held = rig.pieces();
         while rig.pieces() < held + 1000 {
@@ -88,7 +97,7 @@ fn a_look_outlasts_any_number_of_lost_polls_that_have_pieces_between_them() {
             rig.run(1);
         }
         rig.lose_answers();
-        // Long enough that the poll's answer is never collected, and the next one's is.
+        // Long enough that the read's answer is never collected, and the next one's is.
         rig.run(12);
         rig.set_offline(false);
     }
@@ -97,7 +106,7 @@ fn a_look_outlasts_any_number_of_lost_polls_that_have_pieces_between_them() {
 }
 
 #[test]
-fn a_look_whose_polls_were_all_lost_does_not_count() {
+fn a_look_whose_reads_were_all_lost_does_not_count() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     assert!(rig.look().is_empty() && rig.thread(0).looked);
@@ -106,7 +115,7 @@ fn a_look_whose_polls_were_all_lost_does_not_count() {
 }
 
 #[test]
-fn a_phone_that_calls_before_its_round_polls_with_that_rounds_tags() {
+fn a_phone_that_calls_before_its_round_gets_its_reply() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     let (phone, one_way) = (rig.phone.0, rig.params.round() / 4);
@@ -118,6 +127,8 @@ fn a_phone_that_calls_before_its_round_polls_with_that_rounds_tags() {
     let long = "x".repeat(20_000);
     rig.answer(0, &long);
     rig.unlock();
+    assert!(rig.look().is_empty());
+    rig.agree();
     assert!(rig.look() == [long]);
 }
 
@@ -157,12 +168,10 @@ fn a_reply_that_the_mailbox_lost_is_shown_before_those_written_after_it() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     rig.stop();
-    let (thread, lost) = (rig.shown.borrow()[0].thread.clone(), reply(0, "come"));
-    rig.post(lost.clone());
+    rig.post(reply(0, "come"));
     rig.wipe_replicas();
     rig.run(30);
     rig.post(reply(1, "do not come"));
-    rig.world.with(rig.desk, |desk, _| desk.0.mend(&thread, &[lost], &[]));
     rig.run(10);
     rig.start();
     assert_eq!(rig.look(), ["come", "do not come"]);

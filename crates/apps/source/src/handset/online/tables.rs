@@ -1,0 +1,194 @@
+//! Reading from tables: while locked, on a restored phone, and across desks and crashes.
+
+use std::collections::BTreeSet;
+
+use lanternwire_message::{Date, Filed, LetterName};
+use lanternwire_protocol::{Digest, Round};
+
+use super::*;
+
+/// The accepted packets whose tags are among these, with the tag of each.
+pub(super) struct Reads {
+    tags: BTreeSet<[u8; 15]>,
+    pub seen: BTreeMap<Digest, [u8; 15]>,
+}
+
+impl Reads {
+    /// Watches for the first slips of the first thread's newest letter.
+    pub fn new(rig: &Rig) -> Self {
+        let key = rig.shown.borrow()[0].thread.reply_key(0);
+        let dates = (-3..2000).flat_map(|number| [Date::Day(number), Date::Period(number)]);
+        let filed = |index| Filed { under: LetterName::NEWEST, index };
+        let tags = dates.flat_map(|date| [0, 1, 2].map(|index| key.tag(filed(index), date)));
+        Self {
+            tags: tags.map(|tag| *tag.0.first_chunk().unwrap()).collect(),
+            seen: BTreeMap::new(),
+        }
+    }
+
+    /// Returns how many more have left after so many rounds.
+    pub fn count(&mut self, rig: &mut Rig, rounds: f64) -> usize {
+        let before = self.seen.len();
+        for _ in 0..(rounds * 8.0) as u32 {
+            rig.world.run_for(rig.params.round() / 8);
+            for sent in rig.phone().tries.values().filter_map(|one| one.tried.sent.as_ref()) {
+                let tag =
+                    codec::bare(sent).windows(15).find_map(|bytes| self.tags.get(bytes).copied());
+                self.seen.extend(tag.map(|tag| (sent.digest(0), tag)));
+            }
+        }
+        self.seen.len() - before
+    }
+}
+
+impl Rig {
+    /// Wipes the phone, and takes up its first conversation from the phrase.
+    fn restore(&mut self) {
+        self.with(|phone, io| {
+            let seed = phone.record(ThreadId(0)).unwrap().seed.clone();
+            phone.wipe(io).unwrap();
+            phone.create(Key::quick(phone.salt()), io);
+            let thread = phone.start(seed.clone(), seed.conversation().restored(io.rng)).unwrap();
+            phone.check_thread(thread).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_reply_is_fetched_by_short_locked_runs_between_two_glances() {
+    let mut rig = Rig::new(Params { slot_rounds: 12, keep_rounds: 600 * ERA, ..params() });
+    rig.send("tip");
+    rig.until(200, "it arrives", |rig| rig.tips().len() == 1);
+    rig.lock();
+    let reply = "two slips ".repeat(70);
+    rig.answer(0, &reply);
+    rig.unlock();
+    rig.lock();
+    rig.stop();
+    for _ in 0..8 {
+        rig.run(100);
+        rig.world.start(rig.phone).unwrap();
+        rig.until(30, "a slot is answered", |rig| rig.phone().answered == 1);
+        rig.world.kill(rig.phone);
+    }
+    rig.set_offline(true);
+    rig.start();
+    assert!(rig.replies() == [reply]);
+}
+
+#[test]
+fn an_answer_waits_in_the_diary_while_a_locked_phone_runs_on() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    rig.deliver("tip");
+    rig.lock();
+    rig.run(30);
+    rig.answer(0, "reply");
+    rig.unlock();
+    rig.lock();
+    rig.run(600);
+    rig.world.kill(rig.phone);
+    rig.set_offline(true);
+    rig.start();
+    assert_eq!(rig.replies(), ["reply"]);
+}
+
+#[test]
+fn no_crash_or_full_disk_has_a_tag_leave_twice_or_a_reply_shown_twice() {
+    let mut rig = Rig::new(Params { keep_rounds: 600 * ERA, ..params() });
+    rig.deliver("tip");
+    rig.with(Handset::save).unwrap();
+    let (mut reads, mut written) = (Reads::new(&rig), Vec::new());
+    for turn in 0..400 {
+        if turn % 40 == 0 {
+            written.push(format!("{turn:1000}"));
+            rig.answer(0, &written[turn / 40]);
+        }
+        rig.with(|phone, _| phone.check_now());
+        let (fate, rounds) =
+            (rig.world.rng().random_range(0..6), rig.world.rng().random_range(0.0..5.0));
+        rig.world.disk(rig.phone).set_full(fate == 0);
+        reads.count(&mut rig, rounds);
+        if fate == 1 {
+            rig.lock();
+            reads.count(&mut rig, 2.0);
+        }
+        rig.world.crash(rig.phone);
+        rig.world.disk(rig.phone).set_full(false);
+        rig.world.start(rig.phone).unwrap();
+        reads.count(&mut rig, if fate < 3 { 3.0 } else { 0.0 });
+        rig.unlock();
+    }
+    let tags = BTreeSet::from_iter(reads.seen.values());
+    assert!(
+        tags.len() == reads.seen.len() && tags.len() > 100,
+        "{} of {}",
+        tags.len(),
+        reads.seen.len()
+    );
+    assert!(rig.look() == written);
+}
+
+#[test]
+fn a_restored_phone_gets_its_replies_once_the_desk_has_fetched_its_hidden_tip() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    ["first", "second"].into_iter().for_each(|text| rig.answer(0, text));
+    rig.world.kill(rig.desk);
+    rig.restore();
+    assert!(rig.look().is_empty() && rig.thread(0).awaits_desk && !rig.thread(0).looked);
+    rig.stop();
+    rig.world.start(rig.desk).unwrap();
+    rig.run(20);
+    rig.start();
+    assert_eq!(rig.look(), ["first", "second"]);
+    assert!(rig.thread(0).looked && rig.thread(0).messages.len() == 2 && rig.tips() == ["tip"]);
+    rig.restore();
+    assert_eq!(rig.look(), ["first", "second"], "one look is enough while the desk is open");
+}
+
+#[test]
+fn replies_of_a_desk_that_was_taken_over_and_of_its_successor_all_arrive() {
+    for is_open in [false, true] {
+        let mut rig = Rig::new(params());
+        rig.deliver("tip");
+        rig.lock();
+        let old = ["old".to_owned(), "older ".repeat(200)];
+        old.iter().for_each(|text| rig.answer(0, text));
+        rig.world.kill(rig.desk);
+        rig.take_over();
+        rig.run(if is_open { 0 } else { 40 });
+        rig.unlock();
+        rig.until(80, "the new desk has the tip", |rig| rig.tips().len() == 2);
+        rig.answer(1, "new");
+        assert!(rig.look() == [&old[..], &["new".into()]].concat() && rig.thread(0).looked);
+    }
+}
+
+#[test]
+fn a_conversation_that_begins_after_a_take_over_takes_no_miss_from_the_former_table() {
+    let mut rig = Rig::new(params());
+    rig.world.kill(rig.desk);
+    rig.take_over();
+    rig.run(40);
+    rig.deliver("tip");
+    for count in 1..=8 {
+        rig.lock();
+        rig.answer(0, "reply");
+        rig.unlock();
+        assert_eq!(rig.look().len(), count);
+    }
+}
+
+#[test]
+fn reads_wait_for_the_networks_time() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.lock();
+    rig.run(10);
+    rig.stop();
+    rig.set_offline(true);
+    rig.start();
+    rig.run(20);
+    assert_eq!(rig.phone().phones.mail_of(ME).reads().count(), 0);
+    assert_eq!(rig.with(|phone, io| phone.phones.round(io.now)), None::<Round>);
+}
