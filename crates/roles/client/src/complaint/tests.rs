@@ -70,7 +70,7 @@ impl Harmed {
     fn with<T>(&mut self, act: impl FnOnce(&mut Complaints, &mut Context) -> T) -> T {
         let (view, rng, events) = (&self.view, &mut self.rng, &mut Vec::new());
         let (phone, round) = (PhoneId(0), Round(2));
-        let mut cx = Context { phone, view, round, avoided: &[], backoff_slots: 1, rng, events };
+        let mut cx = Context { phone, view, round, avoided: &[], insists: false, rng, events };
         act(&mut self.complaints, &mut cx)
     }
 

@@ -230,7 +230,7 @@ impl Thread {
     fn meet(&mut self, desk: Addressee, era: Era, now: Round) {
         let old = std::mem::replace(&mut self.addressee, desk);
         if desk.has_replaced(old) {
-            self.two_tables = Some(era.plus(Era::LIFE + 1));
+            self.two_tables = (take_overs(desk.serial) > 0).then(|| era.plus(Era::LIFE + 1));
             let is_new = old.root.is_none() && self.conversation.series() == 0;
             let reader = &mut self.conversation.reader;
             reader.change_desk();

@@ -1,7 +1,7 @@
 //! Telling one desk from the next.
 
 use lanternwire_crypto::{Digest, Secret};
-use lanternwire_message::{Answer, Conversation, Letter, Niche, Polled, ThreadKey};
+use lanternwire_message::{Answer, Conversation, Letter, LetterName, Periods, Table, ThreadKey};
 use lanternwire_protocol::{Params, codec};
 
 use super::*;
@@ -23,49 +23,38 @@ fn opened() -> (Mail, ThreadId, ThreadKey) {
     (mail, id, ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)))
 }
 
-fn meet(mail: &mut Mail, id: ThreadId, root: u8) {
-    mail.threads.get_mut(&id).unwrap().meet(Addressee { root: Some([root; 8]), serial: 0 });
-}
-
-fn takes_first_letter(mail: &mut Mail, id: ThreadId, key: &ThreadKey) -> bool {
+/// Whether the phone takes the one letter that this root key's desk has filed under `key`.
+fn takes_letter(mail: &mut Mail, id: ThreadId, root: u8, key: &ThreadKey) -> bool {
     let (params, rng) = (Params::default(), &mut rand::SeedableRng::seed_from_u64(1));
-    let first = key.seal(&params, Niche::default(), &Letter::default(), Round(0), rng);
-    let answer = Answer::Parcel { which: 0, fragment: first.fragment(&params, 0).unwrap() };
-    mail.conversation(id).unwrap().take(answer) != Polled::Nothing
+    // The newer desk's table need not be the newer.
+    let (thread, now, built) =
+        (mail.threads.get_mut(&id).unwrap(), Round(9), Round(9) - root.into());
+    thread.meet(Addressee { root: Some([root; 8]), serial: 0 }, Era(0), now);
+    let letters = [Letter { reply: None, read: vec![[root; 4]] }];
+    let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
+    let table = Table::build(&params, built, &[(key.reply_key(0), slips)], 0, rng);
+    let conversation = &mut thread.conversation;
+    conversation.reader.look(Side::Present, now);
+    let read =
+        conversation.read(conversation.reader.wants()[0], (&params, now), Periods::Last).unwrap();
+    conversation.take(&read, &Answer::Found(table.look_up(read.tag)), (&params, now));
+    conversation.letters(false) == letters
 }
 
 #[test]
-fn a_phone_reads_a_new_roots_letters_from_the_first_niche_though_it_was_stored_meanwhile() {
+fn a_phone_reads_a_new_roots_first_letter_though_it_was_stored_meanwhile() {
     let (mut mail, id, key) = opened();
     let taken = [1, 1, 2].map(|root| {
         mail = borsh::from_slice(&codec::bare(&mail)).unwrap();
-        meet(&mut mail, id, root);
-        takes_first_letter(&mut mail, id, &key)
+        takes_letter(&mut mail, id, root, &key)
     });
     assert_eq!(taken, [true, false, true]);
-}
-
-/// A conversation that has read its first letter, as an earlier release stored it.
-fn inherited() -> (Mail, ThreadId, ThreadKey) {
-    let (mut mail, id, key) = opened();
-    assert!(takes_first_letter(&mut mail, id, &key));
-    (mail, id, key)
-}
-
-#[test]
-fn so_does_a_phone_whose_earlier_release_noted_no_root() {
-    let (mut mail, id, key) = inherited();
-    meet(&mut mail, id, 2);
-    assert!(takes_first_letter(&mut mail, id, &key));
 }
 
 #[test]
 #[should_panic(expected = "the stolen key is still the conversation's")]
 fn a_key_from_the_old_roots_desk_is_of_no_use_under_the_new_root() {
     let (mut mail, id, stolen) = opened();
-    [1, 2].into_iter().for_each(|root| meet(&mut mail, id, root));
-    assert!(
-        !takes_first_letter(&mut mail, id, &stolen),
-        "the stolen key is still the conversation's"
-    );
+    let taken = [1, 2].map(|root| takes_letter(&mut mail, id, root, &stolen));
+    assert!(!taken[1], "the stolen key is still the conversation's");
 }

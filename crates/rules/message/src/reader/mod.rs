@@ -338,3 +338,6 @@ impl Reader {
         self.letters.values_mut().for_each(|known| known.slips.clear());
     }
 }
+
+#[cfg(test)]
+mod tests;
