@@ -86,6 +86,12 @@ pub enum Learnt {
     Nothing,
 }
 
+impl Chain {
+    fn under(&self, name: LetterName) -> LetterName {
+        if self.newest == Some(name) { LetterName::NEWEST } else { name }
+    }
+}
+
 impl Known {
     fn is_whole(&self) -> bool {
         self.slips.len() == usize::from(self.count)
@@ -146,7 +152,7 @@ impl Reader {
         let mut wants = Vec::new();
         for (&side, chain) in &self.chains {
             for name in self.walk(chain).into_iter().rev().filter(|it| !chain.missed.contains(it)) {
-                let under = if chain.newest == Some(name) { LetterName::NEWEST } else { name };
+                let under = chain.under(name);
                 let want = |index, is_first, is_long| Want {
                     side,
                     filed: Filed { under, index },
@@ -230,7 +236,7 @@ impl Reader {
                     return Learnt::Slip;
                 }
             }
-            (None, Some(name)) if counts => {
+            (None, Some(name)) if counts && chain.under(name) == read.filed.under => {
                 chain.missed.insert(name);
                 if !was_checked && !names_newest {
                     chain.doubted.get_or_insert(round);
