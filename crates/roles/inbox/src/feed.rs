@@ -26,7 +26,7 @@ pub(crate) struct Feed {
     pub(crate) wanted: VecDeque<Key>,
     /// Whether all that the replica held, after its own catch-up, has been listed.
     pub(crate) listed: bool,
-    /// Its pools, notes and tables, as it last listed them once it had caught up.
+    /// Its tables, and its pools and notes as it last listed them once it had caught up.
     pub(crate) index: Index,
     index_digest: Digest,
     /// Every cell that it stored before this round is in those pools.
@@ -162,6 +162,8 @@ impl Feed {
             if let Some(index) = listing.index {
                 (self.index_digest, self.index) = (index.digest(), index);
             }
+        } else if let Some(index) = listing.index {
+            (self.index_digest, self.index.tables) = (Digest::default(), index.tables);
         }
         self.whole_as_of = (listing.caught_up && !listing.more).then_some(self.began);
         self.listed |= self.whole_as_of.is_some();
