@@ -19,8 +19,9 @@ refuses to replace a replica that answers while one that stays doesn't. It can o
 enough witnesses have heard that from each replica that stays. Nothing tells a dead replica from a late one, so the operator names the dead with `--lost`. A newsroom that has never had a card has no mail, and is not checked.
 
 The first version passed a hasty move on real processes: a moved replica keeps its key, and the old server's pings vouched for the new one. A fresh key for every move would have ended that, but sets aside a folder
-for a move that may never be submitted. So a process that has seen its own address change stops saying that it has caught up. An old server that is restarted on its old data after the move still would.
+for a move that may never be submitted. So a process that has seen its own address change stops saying that it has caught up. An old server that was restarted on its old data after the move still did. So a replica now says it only once its host has found
+that the listed address leads to it, by the check in [replica-with-anothers-key-was-ready.md](replica-with-anothers-key-was-ready.md). Storing the first address on its disk was the other choice, but a folder that is carried to the new host would then never vouch.
 
 **Cost.** Running `newsroom` a second time needs a witness that answers.
 
-**Tests.** `admit_newsroom` and `move_the_mailbox` in the guide's test on real processes, and `a_petition_that_another_move_has_overtaken_is_refused`.
+**Tests.** `admit_newsroom` and `move_the_mailbox`, with `restart_at_the_old_address`, in the guide's test on real processes, and `a_petition_that_another_move_has_overtaken_is_refused`.

@@ -1,5 +1,6 @@
 //! Running the role that a home's settings name.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -8,6 +9,7 @@ use anyhow::{Context, Result};
 use lanternwire_follower::Follower;
 use lanternwire_founding::BeaconShare;
 use lanternwire_machine::{Io, Machine};
+use lanternwire_mailbox::{Mailbox, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
 use lanternwire_protocol::{Epoch, Params, Schedule, codec};
 use lanternwire_relay::Relay;
@@ -15,8 +17,8 @@ use lanternwire_store::FileDisk;
 use lanternwire_witness::Witness;
 use sd_notify::NotifyState;
 
-use super::Process;
 use super::ration::{Ration, Spent};
+use super::{Process, ports};
 use crate::coalition::Witnesses;
 
 /// By then every batch that a relay held has returned or has a verdict.
@@ -38,7 +40,11 @@ pub fn run(home: &Home) -> Result<()> {
         }
         Role::Mailbox => {
             let config = lanternwire_mailbox::Config { network, identity };
-            serve(home, |io| lanternwire_mailbox::Mailbox::open(config, io), stop_on_signal)
+            let unplaced = |mut replica: Mailbox| {
+                replica.set_whereabouts(Whereabouts::Unknown);
+                replica
+            };
+            serve(home, |io| Mailbox::open(config, io).map(unplaced), |one| tend_replica(one, home))
         }
         Role::Authority => {
             let config = lanternwire_directory::Config { network, identity, beacon: share(home)? };
@@ -94,6 +100,33 @@ fn fetch_first_directory(home: &Home, io: &mut Io) {
 
 fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
     Ok(node.stop_on_signal(|_| {})?)
+}
+
+fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
+    let (watched, listen, round) = (replica.clone(), home.settings.listen, home.network.round());
+    std::thread::spawn(move || watch_whereabouts(&watched, listen, round / 4));
+    stop_on_signal(replica)
+}
+
+/// Checks each address that the replica is listed at, until it is known to lead here. Ends only when
+/// the node does.
+fn watch_whereabouts(
+    replica: &Handle<Mailbox>,
+    listen: SocketAddr,
+    pause: Duration,
+) -> Result<(), Stopped> {
+    let mut known = Whereabouts::Unknown;
+    loop {
+        known = match (replica.with(|one, _| one.listed_at().cloned())?, known) {
+            (None, _) => Whereabouts::Unknown,
+            (Some(listed), Whereabouts::At(here)) if listed == here => Whereabouts::At(here),
+            (Some(listed), _) => ports::misplaced(&listed, listen, &replica.traffic()?)
+                .map_or(Whereabouts::At(listed), Whereabouts::Elsewhere),
+        };
+        let found = known.clone();
+        replica.post(|one, _| one.set_whereabouts(found))?;
+        std::thread::sleep(pause);
+    }
 }
 
 fn tend_witness(witness: Handle<Witness>, home: &Home) -> Result<()> {

@@ -7,8 +7,8 @@ use lanternwire_protocol::{Epoch, Network, NodeId, Standing};
 use lanternwire_web::inert;
 use serde_json::Value;
 
+use super::Process;
 use super::init::TICKET;
-use super::{Process, ports};
 use crate::coalition::Witnesses;
 
 const NO_MEMBER: &str = "not a member";
@@ -59,15 +59,6 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     {
         node["advice"] =
             format!("It is not a member: {}.", why.as_deref().unwrap_or_default()).into();
-    }
-    // Its operator erases the replica that it replaces as soon as it is called ready.
-    if let (Some(process), Some(node)) = (&process, &mut status.node)
-        && role == Role::Mailbox
-        && let Some(address) = node["address"].as_str().and_then(|it| it.parse().ok())
-        && let Some(why) = ports::misplaced(&address, home.settings.listen, &process.traffic()?)
-    {
-        node["ready"] = false.into();
-        node["problems"].as_array_mut().into_iter().for_each(|all| all.push(why.as_str().into()));
     }
     if json {
         println!("{}", serde_json::to_string_pretty(&status)?);

@@ -1,6 +1,8 @@
 //! `docs/coalition.md` and `docs/audit.md`, followed step by step on real processes.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Stdio;
 
@@ -57,6 +59,19 @@ impl Coalition {
     fn status_at(&self, authority: &str) -> Value {
         let status = run(self.path(), &format!("status --json --home {authority}/authority"));
         serde_json::from_slice::<Value>(&status.stdout).unwrap_or_default()["node"].clone()
+    }
+
+    /// What a server says at its own `/status`, as a monitor reads it.
+    fn own_status(&self, home: &str) -> Value {
+        let ask = || {
+            let run = fs::read(self.path().join(home).join("run.json")).ok()?;
+            let run: Value = serde_json::from_slice(&run).ok()?;
+            let mut line = TcpStream::connect(run["metrics"].as_str()?).ok()?;
+            line.write_all(b"GET /status HTTP/1.0\r\nHost: localhost\r\n\r\n").ok()?;
+            let answer = std::io::read_to_string(line).ok()?;
+            serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
+        };
+        ask().unwrap_or_default()
     }
 
     fn epoch_at(&self, authority: &str) -> u64 {
@@ -224,6 +239,7 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
         format!("coalition submit --wait --genesis genesis.bin {file}")
     };
     let new = [(); 3].map(|()| format!("--replica {}", it.address()));
+    let old_settings = fs::read(it.path().join("post/mailbox-1/node.toml")).unwrap();
     let stale = petition(it, &[at[0].clone(), new[1].clone(), at[2].clone()], "stale");
     for place in 0..3 {
         let home = format!("post/mailbox-{}", place + 1);
@@ -236,6 +252,9 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
             it.refused(&hasty, "doesn't answer");
             it.stop(&home);
             it.refused(&hasty, "doesn't answer");
+            restart_at_the_old_address(it, &home, &old_settings);
+            it.refused(&hasty, "doesn't answer");
+            it.stop("left");
             start_with_anothers_key(it, &home, "post/mailbox-2");
         }
         it.stop(&home);
@@ -260,6 +279,22 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
     });
 }
 
+/// The old host reboots, with its data and its settings as they were.
+fn restart_at_the_old_address(it: &mut Coalition, home: &str, settings: &[u8]) {
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.args(["-a", home, "left"]).current_dir(it.path()).status().unwrap().success());
+    fs::write(it.path().join("left/node.toml"), settings).unwrap();
+    // Its first run may be the one that hears of the move.
+    for _ in 0..2 {
+        it.stop("left");
+        fs::remove_file(it.path().join("left/run.json")).unwrap();
+        it.start("left");
+        eventually("it has caught up", || it.own_status("left")["caught_up"] == true);
+        let epoch = it.epoch_at("ada");
+        eventually("it has pinged", || it.own_status("left")["epoch"].as_u64() > Some(epoch));
+    }
+}
+
 /// The new server is given the wrong replica's key, while that replica runs where it is listed.
 fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
     fs::create_dir(it.path().join("mistake")).unwrap();
@@ -271,6 +306,11 @@ fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
         let said = String::from_utf8(run(it.path(), "status --home mistake").stdout).unwrap();
         assert!(!said.contains("state      ready"), "{said}");
         said.contains("its key is listed at")
+    });
+    eventually("it has copied the mail and the keys", || {
+        let status = it.own_status("mistake");
+        assert_ne!(status["ready"], true);
+        status["caught_up"] == true && status["key_periods"].as_u64() > Some(0)
     });
     assert_eq!(it.doctor("mistake", "ports")["result"], "fail");
     it.stop("mistake");

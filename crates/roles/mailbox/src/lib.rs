@@ -35,6 +35,7 @@ mod shelf;
 mod slices;
 mod status;
 mod tags;
+mod whereabouts;
 
 use std::collections::BTreeSet;
 
@@ -65,6 +66,7 @@ use retired::Retired;
 use rollback::Rollback;
 use shelf::Shelf;
 pub use status::Status;
+pub use whereabouts::Whereabouts;
 
 /// The rounds between checkpoints, after which nothing on disk dates a reply within its era.
 const CHECKPOINT_ROUNDS: u64 = 16;
@@ -91,6 +93,7 @@ pub struct Mailbox {
     decoded: (u64, Allowance<NodeId>),
     hears_witnesses: bool,
     wall_error_ms: i64,
+    whereabouts: Whereabouts,
 }
 
 struct Replica {
@@ -176,6 +179,7 @@ impl Mailbox {
             decoded,
             hears_witnesses,
             wall_error_ms,
+            whereabouts: Whereabouts::AsListed,
         };
         mailbox.find_place(io)?;
         Ok(mailbox)
@@ -259,7 +263,8 @@ impl Machine for Mailbox {
             let pause = self.follower.network().rounds(CHECKPOINT_ROUNDS);
             self.unopened = Some((error, io.now.steady + pause));
         }
-        self.follower.set_caught_up(self.replica.as_ref().is_some_and(|one| one.caught_up), io);
+        let is_caught_up = self.replica.as_ref().is_some_and(|one| one.caught_up);
+        self.follower.set_caught_up(is_caught_up && self.is_where_listed(), io);
         let Some(replica) = &mut self.replica else {
             if self.unopened.is_none()
                 && let Err(error) = self.retired.tidy(&self.follower, io)

@@ -3,7 +3,7 @@
 use lanternwire_protocol::{Epoch, MailboxId, Round};
 use serde::Serialize;
 
-use crate::{Mailbox, Replica};
+use crate::{Mailbox, Replica, Whereabouts};
 
 /// The number of records is left out: read each round, it would date every reply.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -38,15 +38,17 @@ pub struct Status {
 impl Mailbox {
     pub fn report(&self) -> Status {
         let clock = self.follower.clock();
-        let mut replicas = self.follower.newest().newsrooms.iter().flat_map(|one| &one.replicas);
-        let listed = replicas.find(|one| one.id == self.identity.id());
         let mut status = Status {
-            address: listed.map(|one| one.address.to_string()),
+            address: self.listed_at().map(ToString::to_string),
             epoch: self.follower.newest().epoch,
             clock_locked: clock.is_locked(),
             wall_error_ms: self.wall_error_ms,
             ..self.replica.as_ref().map(Replica::report).unwrap_or_default()
         };
+        status.ready &= self.is_where_listed();
+        if let Whereabouts::Elsewhere(why) = &self.whereabouts {
+            status.problems.push(why.clone());
+        }
         if !clock.is_settled(Default::default()) {
             status.problems.push(
                 "No witness has told it the time. Check this machine's date and its network."

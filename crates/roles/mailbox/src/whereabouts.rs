@@ -1,0 +1,41 @@
+//! Whether this process is the server that the directory lists under its key.
+//!
+//! A replica keeps its key when it moves, and a folder can be copied to the wrong host. Either way
+//! a second process has the key, and catches up as well as the first. It must not call itself
+//! ready, or tell the witnesses that it has caught up: an operator takes both as leave to erase mail.
+
+use lanternwire_machine::Address;
+
+use crate::Mailbox;
+
+/// What the replica's host has found, since only that knows its sockets.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// The host puts each key at its listed address, as a simulator does.
+    AsListed,
+    Unknown,
+    At(Address),
+    /// With what its operator is told.
+    Elsewhere(String),
+}
+
+impl Mailbox {
+    /// Where the newest directory lists its key.
+    pub fn listed_at(&self) -> Option<&Address> {
+        let mut replicas = self.follower.newest().newsrooms.iter().flat_map(|one| &one.replicas);
+        let me = self.identity.id();
+        replicas.find(|one| one.id == me).map(|one| &one.address)
+    }
+
+    pub fn set_whereabouts(&mut self, found: Whereabouts) {
+        self.whereabouts = found;
+    }
+
+    pub(crate) fn is_where_listed(&self) -> bool {
+        match &self.whereabouts {
+            Whereabouts::AsListed => true,
+            Whereabouts::At(address) => self.listed_at() == Some(address),
+            Whereabouts::Unknown | Whereabouts::Elsewhere(_) => false,
+        }
+    }
+}
