@@ -4,6 +4,7 @@ import re
 import signal
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -103,3 +104,20 @@ def test_a_tip_whose_program_is_killed_after_send_leaves_with_no_passphrase(
     assert short_runs_bring(lambda: found(demo, "Unattended"))
     # The last run may have been killed before the last piece's answer came.
     assert short_runs_bring(lambda: phone.json("list")[0]["messages"][0]["state"] == "stored")
+
+
+@pytest.mark.parametrize("seconds", [0.1, 0.4, 0.8])
+def test_a_kill_before_the_answer_leaves_one_whole_form_of_a_text(
+    phone: Phone, seconds: float
+) -> None:
+    """It is the draft that was last confirmed, or else the tip. It is never both, or neither."""
+    long = "".join(f"{number} " for number in range(12_000))
+    with ThreadPoolExecutor() as browser, killed_after(phone) as page:
+        page.submit("write", "editor", text="As confirmed", then="stay")
+        form = {**page.hidden("write"), "newsroom": page.newsroom()}
+        press = browser.submit(page.post, "editor", text=long, then="send", **form)
+        time.sleep(seconds)
+    with killed_after(phone) as page:
+        has_draft = "As confirmed" in page.get()
+    assert phone.texts() == ([] if has_draft else [long])
+    assert press.exception() or not has_draft
