@@ -429,3 +429,20 @@ def test_a_double_tap_on_a_new_passphrase_opens_the_vault_though_its_first_answe
     with locked.expect_navigation():
         first.post("start", phrase=passphrase)
     expect(locked.locator("h1")).to_have_text("Your messages", timeout=5000)
+
+
+@pytest.mark.parametrize("scripts", [False])
+def test_a_text_that_is_too_large_for_a_form_stays_in_it_until_a_lock(
+    page: Page, demo: Demo
+) -> None:
+    write(page, demo, "")
+    field = page.locator("#text")
+    # A form takes three bytes for each of these characters. Laying them out would take long.
+    field.evaluate("it => { it.hidden = true; it.value = '?'.repeat(2_000_000) }")
+    press(page, "Keep my text")
+    expect(page.frame_locator("#refusal").get_by_role("alert")).to_contain_text("far too long")
+    shoot(page, "too-large")
+    assert field.evaluate("it => it.value.length") == 2_000_000
+    press(page, "Lock")
+    expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
+    expect(page.get_by_role("alert")).to_contain_text("neither sent nor kept")

@@ -90,6 +90,7 @@ unsent-locked = The page had locked, so nothing was sent.
 unsent-unkept = That text was neither sent nor kept.
 unsent-wiped = That page was from before a wipe, so its text was not kept.
 unsent-huge = That text is far too long, and was neither sent nor kept.
+still-in-form = It is still in its box, so copy it or shorten it.
 sent-already = That text has been sent already.
 bad-form = That form was not understood; try again.
 no-page = There is no such page.

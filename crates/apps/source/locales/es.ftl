@@ -92,6 +92,7 @@ unsent-locked = La página se había bloqueado, así que no se envió nada.
 unsent-unkept = Ese texto no se envió ni se guardó.
 unsent-wiped = Esa página era anterior a un borrado, así que su texto no se guardó.
 unsent-huge = Ese texto es demasiado largo, y no se envió ni se guardó.
+still-in-form = Sigue en su cuadro, así que cópialo o acórtalo.
 sent-already = Ese texto ya se ha enviado.
 bad-form = No se entendió ese formulario; inténtalo de nuevo.
 no-page = Esa página no existe.

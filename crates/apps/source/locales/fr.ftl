@@ -92,6 +92,7 @@ unsent-locked = La page s’était verrouillée, rien n’a donc été envoyé.
 unsent-unkept = Ce texte n’a été ni envoyé ni conservé.
 unsent-wiped = Cette page datait d’avant un effacement, son texte n’a donc pas été conservé.
 unsent-huge = Ce texte est beaucoup trop long et n’a été ni envoyé ni conservé.
+still-in-form = Il est toujours dans son champ ; copiez-le ou raccourcissez-le.
 sent-already = Ce texte a déjà été envoyé.
 bad-form = Ce formulaire n’a pas été compris ; réessayez.
 no-page = Cette page n’existe pas.

@@ -7,6 +7,7 @@
 mod conversation;
 mod editor;
 mod entry;
+mod oversized;
 mod returned;
 mod views;
 mod words;
@@ -19,7 +20,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Method, StatusCode, header};
-use axum::middleware::{map_request, map_response_with_state};
+use axum::middleware::{from_fn_with_state, map_request, map_response_with_state};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use lanternwire_web::{Language, Sessions, asset};
@@ -48,6 +49,8 @@ struct Page {
     /// For the next screen. It never quotes a text.
     notice: Mutex<Option<Notice>>,
     mistyped: Mutex<Option<Mistyped>>,
+    /// When an editor's form was last too large to read.
+    oversized_at: Mutex<Option<Instant>>,
     /// A new passphrase has been drawn, and has been neither put to use nor said to be void.
     has_offered: AtomicBool,
     language: Mutex<Option<&'static Language>>,
@@ -111,6 +114,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         editors,
         notice,
         mistyped,
+        oversized_at: Mutex::default(),
         has_offered,
         language,
     });
@@ -125,7 +129,10 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/wipe", get(entry::ask_wipe).post(entry::wipe))
         .route("/language", post(words::choose))
         .route("/write", get(editor::compose))
-        .route("/editor", post(editor::submit))
+        .route(
+            "/editor",
+            post(editor::submit).layer(from_fn_with_state(page.clone(), oversized::guard)),
+        )
         .route("/restore", get(conversation::ask_restore).post(conversation::restore))
         .route("/thread-{id}", get(conversation::thread))
         .route("/phrase-{id}", get(conversation::show_phrase).post(conversation::phrase))
@@ -140,6 +147,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
             std::future::ready(request)
         }))
         .route("/draft", post(editor::autosave))
+        .route("/refusal", get(oversized::frame))
         .route("/kept", post(editor::kept))
         .route("/live", get(conversation::live_home))
         .route("/live-write", get(editor::live_compose))

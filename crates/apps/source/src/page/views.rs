@@ -78,7 +78,10 @@ fn languages(t: Words) -> Markup {
 /// A button that keeps the editor's text, and then does something else.
 fn then(what: &str, label: &str, class: &str) -> Markup {
     let lock = (what == "lock").then_some("./lock");
-    html! { button class=(class) form="editor" name="then" value=(what) data-lock=[lock] formnovalidate { (label) } }
+    html! {
+        button class=(class) form="editor" name="then" value=(what) data-lock=[lock]
+            formaction=[lock.and(Some("./editor?lock"))] formnovalidate { (label) }
+    }
 }
 
 fn told(t: Words, notice: Option<&Notice>, focus: bool) -> Markup {

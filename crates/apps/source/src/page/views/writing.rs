@@ -90,8 +90,19 @@ pub(super) fn below_editor(t: Words, sheet: &Sheet, place: &str, footer: Markup)
         noscript.keeping {
             p.muted.small { (t.say("no-scripts")) }
             (then("stay", &t.say("keep-text"), "uncovered"))
+            iframe #refusal src="./refusal" title=(t.say("length")) tabindex="-1" {}
         }
     }
+}
+
+/// The clear frame that lies over an editor without scripts.
+pub fn oversized(t: Words, is_refused: bool) -> Markup {
+    let body = html! {
+        .curtain.clear lang=(t.tag()) dir="auto" {
+            @if is_refused { p.notice.bad role="alert" { (t.say("unsent-huge")) " " (t.say("still-in-form")) } }
+        }
+    };
+    lanternwire_web::page("Lanternwire", &[], body)
 }
 
 pub(super) fn draft_card(t: Words, name: &str, place: &str, draft: &Draft) -> Markup {

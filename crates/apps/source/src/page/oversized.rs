@@ -1,0 +1,43 @@
+//! An editor's form that is too large to read.
+//!
+//! Its text can't be handed back, so the browser must not let go of it. The answer has no content,
+//! which leaves the screen as it is. A frame on that screen then says why, with no script.
+
+use std::time::{Duration, Instant};
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::Next;
+use axum::response::IntoResponse;
+use http_body_util::BodyExt;
+
+use super::{MAX_FORM, Reply, Shared, Words, held, views};
+
+const SAID_FOR: Duration = Duration::from_secs(15);
+
+/// Reads every form to its end, since a browser that is cut off shows an error in the screen's place.
+pub async fn guard(State(page): Shared, request: Request, next: Next) -> Reply {
+    let ((parts, mut body), mut form) = (request.into_parts(), Vec::new());
+    while let Some(frame) = body.frame().await {
+        let Ok(frame) = frame else { return Ok(StatusCode::BAD_REQUEST.into_response()) };
+        if let Some(bytes) = frame.data_ref().filter(|_| form.len() <= MAX_FORM) {
+            form.extend_from_slice(bytes);
+        }
+    }
+    if form.len() <= MAX_FORM {
+        return Ok(next.run(Request::from_parts(parts, Body::from(form))).await);
+    }
+    // Nothing may keep a text on the screen against a lock.
+    if parts.uri.query() == Some("lock") {
+        page.lock()?;
+        return Ok(page.refuse("unsent-huge", ""));
+    }
+    *held(&page.oversized_at) = Some(Instant::now());
+    Ok(StatusCode::NO_CONTENT.into_response())
+}
+
+pub async fn frame(State(page): Shared, t: Words) -> impl IntoResponse {
+    let is_recent = held(&page.oversized_at).is_some_and(|at| at.elapsed() < SAID_FOR);
+    ([(header::REFRESH, "3")], views::oversized(t, is_recent))
+}
