@@ -174,8 +174,15 @@ THIRD_DIRECTORY = extended(
 FOURTH_DIRECTORY = extended(
     THIRD_DIRECTORY, lambda one: one.params.rules, 4, outgoing=choice(Nobody=None, Seat=SEAT)
 )
+FIFTH_DIRECTORY = extended(
+    FOURTH_DIRECTORY,
+    lambda one: one.params.rules,
+    5,
+    holders=many(U8),
+    closures=many(record(mailbox=U16, name=blob, ends=U64)),
+)
 CERTIFIED = record(
-    directory=extended(FOURTH_DIRECTORY, lambda one: one.params.rules, 5, holders=many(U8)),
+    directory=FIFTH_DIRECTORY,
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
 MAILBOX_KEY = signed(

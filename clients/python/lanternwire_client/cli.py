@@ -23,7 +23,8 @@ KERNELS_LINE = 4095
 
 async def newsrooms(network: Network, arguments: Namespace) -> object:
     await network.refresh()
-    return [newsroom.name for newsroom in network.newest.newsrooms]
+    listed = network.newest.newsroom_at.items()
+    return [one.name for mailbox, one in listed if not network.newest.is_closed(mailbox)]
 
 
 def read_text() -> str:
@@ -53,6 +54,7 @@ async def send(network: Network, arguments: Namespace) -> object:
     require(shows, "the text is blank; write something first")
     await network.refresh()
     mailbox = find_mailbox(network, arguments.to)
+    require(not network.newest.is_closed(mailbox), "the newsroom has closed")
     receipt = None
     with ThreadFile(arguments.thread) as file:
         # The key and the tip's number must be safe before any packet leaves.

@@ -124,6 +124,13 @@ Holder = IntEnum("Holder", "SEAT NEWSROOM WITHDRAWN", start=0)
 
 
 @dataclass(frozen=True)
+class Closure:
+    mailbox: U16
+    name: str
+    ends: U64
+
+
+@dataclass(frozen=True)
 class Directory:
     network: Bytes32
     epoch: U64
@@ -147,6 +154,12 @@ class Directory:
     stated_holders: list[Holder] = field(
         default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
     )
+    closures: list[Closure] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
+    )
+
+    def is_closed(self, mailbox: int) -> bool:
+        return any(one.mailbox == mailbox for one in self.closures)
 
     @property
     def signers(self) -> list[Signed[Seat]]:
@@ -297,10 +310,11 @@ class Delta:
             require(len(relays) + len(unplaced) <= MAX_RELAYS, "a delta lists too many relays")
         require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
         rest = self.rest.directory
+        has_none = rest.params.rules > FOURTH and Holder.NEWSROOM not in rest.holders
         new = replace(
             rest,
             seats=rest.seats or base.seats,
-            newsrooms=rest.newsrooms or base.newsrooms,
+            newsrooms=rest.newsrooms or ([] if has_none else base.newsrooms),
             cascades=list(zip(*[iter(relays)] * HOPS, strict=True)),
             unplaced=unplaced,
         )

@@ -100,6 +100,8 @@ pub(crate) struct LaterSettings {
     team: Later<Team>,
     /// The serials of the keys that signed that directory.
     signers: Later<Vec<(NodeId, u32)>>,
+    /// When the mailbox ends, if the newsroom has closed.
+    pub(crate) closes: Later<Option<Round>>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -255,11 +257,17 @@ impl Desk {
             &self.settings.later.0;
         let keys = newest.compare_keys(signers);
         let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge();
+        let is_undated = signers.is_empty() && newest.epoch > Epoch(0);
+        let closes = newest.closure(self.settings.mailbox).map(|one| one.ends);
+        if is_current && closes != self.settings.later.0.closes.0 {
+            let later = &mut self.settings.later.0;
+            (later.closes.0, later.listed_in.0) = (closes, newest.epoch);
+            self.unsaved.settings = true;
+        }
         let Some(listed) = newest.newsroom(self.settings.mailbox).filter(|_| is_current) else {
             return Ok(());
         };
-        let (has_moved, is_undated) =
-            (*listed != self.settings.newsroom, signers.is_empty() && newest.epoch > Epoch(0));
+        let has_moved = *listed != self.settings.newsroom;
         if has_moved {
             let old = std::mem::replace(&mut self.settings.newsroom, listed.clone());
             self.reopen_inbox(io).inspect_err(|_| self.settings.newsroom = old)?;

@@ -56,6 +56,10 @@ pub enum Error {
     )]
     Succeeded,
     #[error(
+        "the newsroom has closed and its mailbox has ended, so this desk can send nothing more"
+    )]
+    Closed,
+    #[error(
         "a passphrase needs at least {MIN_PASSPHRASE} characters; five random words make a good one"
     )]
     WeakPassphrase,

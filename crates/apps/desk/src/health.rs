@@ -75,8 +75,12 @@ impl Desk {
         self.settings.newsroom.root != self.root.id()
     }
 
-    pub(crate) fn check_not_succeeded(&self) -> Result<(), Error> {
-        if self.is_succeeded() { Err(Error::Succeeded) } else { Ok(()) }
+    pub(crate) fn check_can_send(&self) -> Result<(), Error> {
+        match self.settings.later.0.closes.0 {
+            _ if self.is_succeeded() => Err(Error::Succeeded),
+            Some(ends) if Some(ends) <= self.inbox.summary().round => Err(Error::Closed),
+            _ => Ok(()),
+        }
     }
 
     pub fn hears_every_replica(&self) -> bool {
@@ -133,12 +137,26 @@ impl Desk {
                  but gets no more tips and can send no reply. Use the desk that has the new key."
                     .into(),
             );
+        } else if self.check_can_send().is_err() {
+            warnings.push(
+                "The newsroom has closed. This desk keeps its threads, but gets no more tips and \
+                 can send no reply."
+                    .into(),
+            );
         } else if let Some(advice) = self.other_releases.advice() {
             warnings.push(advice);
         } else if self.has_tried() && replicas_up < replicas {
             warnings.push(format!(
                 "{replicas_up} of {replicas} mailbox replicas answer, and tips need two. Check \
                  this machine's connection, then tell whoever runs them."
+            ));
+        }
+        if let (Some(ends), Ok(())) = (self.settings.later.0.closes.0, self.check_can_send()) {
+            let day = Day::of(self.network.start_ms() + ends.0 * self.network.round_ms());
+            warnings.push(format!(
+                "The newsroom has closed, so only tips that were already on their way can come. \
+                 Sources can fetch replies until {}.",
+                day.in_words()
             ));
         }
         if *line == Line::MailboxStalled {

@@ -126,7 +126,7 @@ impl Desk {
 
     fn check_may_rotate(&self, login: &Login) -> Result<(), Error> {
         self.check_admin(login)?;
-        self.check_not_succeeded()?;
+        self.check_can_send()?;
         (!self.inbox.summary().displaced).then_some(()).ok_or(Error::Displaced)
     }
 
@@ -142,7 +142,7 @@ impl Desk {
     /// Has new tips come to this desk, in place of the other that gets them now.
     pub fn take_over(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
-        self.check_not_succeeded()?;
+        self.check_can_send()?;
         self.change_keys(io, |new| new.keys.take_over())
     }
 

@@ -138,7 +138,7 @@ impl Desk {
         also: impl Fn(&mut Thread),
     ) -> Result<(), Error> {
         let (from, day) = (Author::Staff(self.member(login)?.name.clone()), self.today);
-        self.check_not_succeeded()?;
+        self.check_can_send()?;
         let (mut new, mut turns) = (Vec::new(), BTreeMap::new());
         for &(id, thread, text) in replies {
             check_text(text)?;

@@ -64,6 +64,8 @@ pub struct Thread {
     /// True if this phone's last batch could not reach the newsroom's mailbox, and false if that
     /// answered its last packet. Otherwise the phone doesn't know.
     pub mailbox_down: Option<bool>,
+    /// The newsroom takes no more messages. Its replies can be fetched for 30 days more.
+    pub closed: bool,
     /// A message of it is on its way, or a look for its replies is not over.
     pub busy: bool,
     /// Since the last unlock or `check_now`, the mailbox has said that no more replies wait. A look

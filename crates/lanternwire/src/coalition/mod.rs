@@ -95,6 +95,8 @@ pub enum Command {
     Withdraw(withdrawals::Withdraw),
     /// Make a petition that retires a relay for good, as its volunteer or as an authority
     Retire(withdrawals::Retire),
+    /// Make a petition that closes a newsroom, with its root key or as an authority
+    Close(withdrawals::Close),
     /// Tell an authority that most relays are gone for good, so that it stops waiting for their word
     RelaysLost(Sponsor),
     /// Hand a petition to the witnesses
@@ -158,6 +160,7 @@ impl Command {
             Self::StandIn(stand_in) => stand_in.run(),
             Self::Withdraw(withdraw) => withdraw.run(),
             Self::Retire(retire) => retire.run(),
+            Self::Close(close) => close.run(),
             Self::RelaysLost(sponsor) => sponsor.give_up_on_relays(),
             Self::Submit { file, genesis, wait, lost } => {
                 petitions::submit(&genesis.read()?, &file, wait, &lost)

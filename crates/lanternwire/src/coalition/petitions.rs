@@ -139,7 +139,7 @@ pub(super) fn newest(network: &Network) -> Result<Ledger> {
     ledger.context("can't learn how the coalition stands now")
 }
 
-fn root_of(ledger: &Ledger, name: &str) -> Result<NodeId> {
+pub(super) fn root_of(ledger: &Ledger, name: &str) -> Result<NodeId> {
     let newsrooms = || ledger.roster().newsrooms.iter();
     // The first release let two newsrooms have names that fold alike.
     let exact = newsrooms().find(|one| one.name == name);
@@ -189,7 +189,7 @@ impl Sponsor {
         Ok(())
     }
 
-    fn open(&self) -> Result<Home> {
+    pub(super) fn open(&self) -> Result<Home> {
         let home = Home::open(&self.home)?;
         let role = home.settings.role;
         ensure!(role == Role::Authority, "that is a {role}'s folder; name an authority's");

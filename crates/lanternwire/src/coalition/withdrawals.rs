@@ -1,4 +1,4 @@
-//! Petitions that end an invitation or retire a relay.
+//! Petitions that end an invitation, retire a relay or close a newsroom.
 
 use std::path::{Path, PathBuf};
 
@@ -8,8 +8,8 @@ use lanternwire_founding::Petition;
 use lanternwire_node::{Home, Role, files};
 use lanternwire_protocol::{Network, NodeId, Signed, Withdrawal, Withdrawn, codec};
 
-use super::petitions::{describe, newest, read_ticket};
-use super::quoted;
+use super::petitions::{describe, newest, read_ticket, root_of};
+use super::{Sponsor, quoted};
 
 #[derive(Args)]
 pub struct Withdraw {
@@ -30,6 +30,24 @@ pub struct Retire {
     /// The relay's own folder, which retires it unaided, or an authority's, which needs a quorum
     #[arg(long, env = "LANTERNWIRE_HOME", value_name = "DIR")]
     home: PathBuf,
+    /// The petition to create
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
+
+#[derive(Args)]
+pub struct Close {
+    /// The newsroom's name, as `coalition show` lists it
+    newsroom: String,
+    /// Its root key, which closes it unaided
+    #[arg(long, value_name = "FILE", requires = "genesis", required_unless_present = "home")]
+    root: Option<PathBuf>,
+    /// With --root, the coalition's genesis file
+    #[arg(long, env = "LANTERNWIRE_GENESIS", value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// An authority's folder. A quorum must then endorse the petition
+    #[arg(long, value_name = "DIR", conflicts_with = "root")]
+    home: Option<PathBuf>,
     /// The petition to create
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -62,6 +80,29 @@ impl Retire {
         };
         let petition = Petition::withdrawal(network.id(), Withdrawn::Relay(relay), &identity);
         write(&network, &petition, &self.out)
+    }
+}
+
+impl Close {
+    pub fn run(self) -> Result<()> {
+        let (network, key) = match (&self.home, &self.root, &self.genesis) {
+            (Some(home), ..) => {
+                let Home { network, identity, .. } = Sponsor { home: home.clone() }.open()?;
+                (network, identity)
+            }
+            (_, Some(root), Some(genesis)) => {
+                (files::read_genesis(genesis)?, files::read_identity(root)?)
+            }
+            _ => unreachable!("the options require one or the other"),
+        };
+        let root = root_of(&newest(&network)?, &self.newsroom)?;
+        let is_entitled = self.home.is_some() || root == key.id();
+        ensure!(is_entitled, "that is not the root key of {}", quoted(&self.newsroom));
+        write(
+            &network,
+            &Petition::withdrawal(network.id(), Withdrawn::Newsroom(root), &key),
+            &self.out,
+        )
     }
 }
 
@@ -100,6 +141,25 @@ pub fn words(network: &Network, withdrawal: &Withdrawal) -> String {
                 None => "of which no witness can say whose it is".to_owned(),
             };
             format!("a petition to RETIRE the relay {relay},\n{whose}. That can't be undone.")
+        }
+        Withdrawn::Newsroom(root) => {
+            let listed = newest(network).ok().map(|ledger| {
+                ledger
+                    .roster()
+                    .newsrooms
+                    .iter()
+                    .find(|one| one.root == root)
+                    .map(|one| quoted(&one.name))
+            });
+            let which = match listed {
+                Some(Some(name)) => format!("which is {name}"),
+                Some(None) => "which is not listed".to_owned(),
+                None => "whose name no witness can give".to_owned(),
+            };
+            format!(
+                "a petition to CLOSE the newsroom with the root key {root},\n{which}. It takes no \
+                 more tips, and is unlisted once its replies have expired."
+            )
         }
     }
 }

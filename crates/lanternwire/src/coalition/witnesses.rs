@@ -215,8 +215,16 @@ pub fn show(network: &Network) -> Result<()> {
         println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
     }
     println!("\nNewsrooms:");
-    for newsroom in &roster.newsrooms {
-        println!("  {}  {}", newsroom.root.short(), quoted(&newsroom.name));
+    for (mailbox, newsroom) in roster.newsroom_mailboxes() {
+        let closed = roster
+            .closure(mailbox)
+            .map(|one| format!(", closed, and listed until round {}", one.ends));
+        println!(
+            "  {}  {}{}",
+            newsroom.root.short(),
+            quoted(&newsroom.name),
+            closed.unwrap_or_default()
+        );
     }
     println!("\nRelays:");
     for member in &ledger.record().members {

@@ -380,6 +380,7 @@ mod tests {
                 unseen: 0,
                 cleared_replies: 0,
                 mailbox_down: None,
+                closed: false,
                 busy: false,
                 looked: true,
             };

@@ -403,6 +403,30 @@ fn replace_the_root_key(it: &mut Coalition) {
     assert!(began.elapsed().as_secs() < 60, "it waited for a mailbox that is no longer its own");
 }
 
+/// The source hears of it, and still gets a reply that is written afterwards.
+fn close_the_newsroom(it: &Coalition) {
+    let close = "close Post --genesis genesis.bin --out post.end --root";
+    it.refused(&format!("coalition {close} post/root.key"), "not the root key");
+    assert!(it.step(&format!("{close} anew/root.key")).contains("which is \"Post\""));
+    it.step("submit --wait --genesis genesis.bin post.end");
+    assert!(it.shows("\"Post\", closed"));
+    let source = "source --timeout 120 --passphrase-file source.phrase";
+    let desk = "desk --home third --name editor --passphrase-file desk.phrase";
+    eventually("it is not offered", || !passes(it.path(), "source newsrooms").contains("Post"));
+    it.refused(&format!("{source} reply 1 unheard"), "has closed");
+    assert!(passes(it.path(), &format!("{desk} status")).contains("can fetch replies until"));
+    let threads: Value =
+        serde_json::from_str(&passes(it.path(), &format!("{desk} --json list"))).unwrap();
+    passes(
+        it.path(),
+        &format!("{desk} reply {} farewell", threads["threads"][0]["id"].as_str().unwrap()),
+    );
+    eventually("the reply comes", || {
+        let read = run(it.path(), &format!("{source} read 1"));
+        String::from_utf8_lossy(&read.stdout).contains("farewell")
+    });
+}
+
 fn audit(it: &Coalition) {
     assert!(passes(it.path(), "audit --genesis genesis.bin --save copy").contains("PASSED"));
     assert!(
@@ -447,6 +471,7 @@ fn a_coalition_founded_by_the_guide_grows_changes_a_key_carries_a_tip_and_passes
     move_the_mailbox(&mut it, replicas);
     replace_the_root_key(&mut it);
     withdraw(&mut it);
+    close_the_newsroom(&it);
     audit(&it);
 }
 

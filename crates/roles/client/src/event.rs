@@ -182,4 +182,6 @@ pub enum Refused {
     NoKey,
     #[error("the newsroom's key has lapsed, so it can't be written to until it publishes another")]
     Lapsed,
+    #[error("the newsroom has closed, and takes no more messages")]
+    Closed,
 }

@@ -346,7 +346,7 @@ impl View {
 
     fn has_every_key(&self) -> bool {
         let roster = self.newest();
-        self.reachable().len() == usize::from(roster.mailbox_count())
+        self.reachable().len() == roster.mailbox_ids().count()
             && roster.newsroom_mailboxes().all(|(id, _)| self.keys.card(id).is_some())
     }
 

@@ -104,7 +104,10 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
             (&ours.seats, &ours.outgoing) == (&theirs.seats, &theirs.outgoing),
             "the authorities' seats differ",
         ),
-        (ours.newsrooms == theirs.newsrooms, "the newsrooms differ"),
+        (
+            (&ours.newsrooms, &ours.closures) == (&theirs.newsrooms, &theirs.closures),
+            "the newsrooms differ",
+        ),
         (ours.params == theirs.params, "the parameters differ"),
         (built.record == given.record, "the record differs"),
         (ours == theirs, "the directory differs"),

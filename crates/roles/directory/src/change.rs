@@ -3,7 +3,7 @@
 //! A relay or a newsroom needs enough sponsors to include an honest authority, so liars alone
 //! can't fill the network with their own. A seat answers only to its offline root key.
 //! To take a newsroom's mailbox from its root key needs a quorum, and so does withdrawing an
-//! invitation or a relay without its own key.
+//! invitation, a relay or a newsroom without its own key.
 
 use std::collections::BTreeSet;
 
@@ -39,6 +39,10 @@ pub enum BadChange {
     Redeemed(NodeId),
     #[error("no relay with that key is listed, or it has been expelled")]
     NoRelay,
+    #[error("no newsroom with that root key is listed")]
+    NoNewsroom,
+    #[error("that newsroom has closed; to come back, it needs a new root key")]
+    Closed,
     #[error("another relay has just used the invitation; ask for a new one")]
     Taken,
     #[error("another change to it is waiting for the next document; hand this one in after that")]
@@ -174,7 +178,7 @@ impl Ledger {
                     own.check().map_err(forged)?;
                     match own.body.of {
                         Withdrawn::Invitation(_) => self.sponsored(invitations, some_honest),
-                        Withdrawn::Relay(_) => Ok(()),
+                        Withdrawn::Relay(_) | Withdrawn::Newsroom(_) => Ok(()),
                     }
                 }
                 _ => self.sponsored(signed, self.roster().thresholds().quorum),
@@ -212,6 +216,11 @@ impl Ledger {
                 Some(Standing::Retired { .. }) => Err(BadChange::Applied),
                 Some(_) => Ok(()),
             },
+            Withdrawn::Newsroom(root) => match self.roster().mailbox_of_newsroom(root) {
+                Some(mailbox) if self.roster().closure(mailbox).is_none() => Ok(()),
+                None if !record.withdrawn.contains(&root) => Err(BadChange::NoNewsroom),
+                _ => Err(BadChange::Applied),
+            },
         }
         .map(|()| Subject::Withdrawal(*of))
     }
@@ -248,6 +257,8 @@ impl Ledger {
             Err(BadChange::Malformed("the newsroom's name or its replicas are out of range"))
         } else if listed.contains(&admission.newsroom) {
             Err(BadChange::Applied)
+        } else if self.record().withdrawn.contains(root) {
+            Err(BadChange::Closed)
         } else if self.has_applied(admission) {
             Err(BadChange::Replaced)
         } else if self.takes_a_name(&admission.newsroom, listed) {

@@ -96,7 +96,9 @@ impl Delta {
         if new.directory.seats.is_empty() {
             new.directory.seats.clone_from(&base.seats);
         }
-        if new.directory.newsrooms.is_empty() {
+        let Directory { params, holders, .. } = &new.directory;
+        let has_none = params.rules.has_fifth_layout() && !holders.contains(&Holder::Newsroom);
+        if new.directory.newsrooms.is_empty() && !has_none {
             new.directory.newsrooms.clone_from(&base.newsrooms);
         }
         if !new.directory.params.rules.has_fifth_layout() {

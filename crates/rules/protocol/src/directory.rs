@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
-    BadSignature, BatchId, ByRelay, Delivery, Doors, Endpoint, Epoch, HOPS, Holder, Hop,
+    BadSignature, BatchId, ByRelay, Closure, Delivery, Doors, Endpoint, Epoch, HOPS, Holder, Hop,
     MAX_MAILBOXES, MAX_RELAYS, Network, Newsroom, Params, Round, Seat, Signed, Thresholds, codec,
 };
 
@@ -37,6 +37,8 @@ pub struct Directory {
     pub outgoing: Option<Signed<Seat>>,
     /// For each [`MailboxId`](crate::MailboxId) ever issued. Under rules 1 to 4 it follows from the lists.
     pub holders: Vec<Holder>,
+    /// In order of closing. Rules 1 to 4 have none.
+    pub closures: Vec<Closure>,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -193,7 +195,7 @@ impl BorshSerialize for Directory {
             self.outgoing.serialize(writer)?;
         }
         if params.rules.has_fifth_layout() {
-            self.holders.serialize(writer)?;
+            (&self.holders, &self.closures).serialize(writer)?;
         }
         Ok(())
     }
@@ -214,9 +216,12 @@ impl BorshDeserialize for Directory {
             true => Option::deserialize_reader(reader)?,
             false => None,
         };
-        let holders = match params.rules.has_fifth_layout() {
-            true => codec::at_most::<MAX_MAILBOXES, _, _>(reader)?,
-            false => Holder::in_order(seats.len(), newsrooms.len()),
+        let (holders, closures) = match params.rules.has_fifth_layout() {
+            true => (
+                codec::at_most::<MAX_MAILBOXES, _, _>(reader)?,
+                codec::at_most::<MAX_MAILBOXES, _, _>(reader)?,
+            ),
+            false => (Holder::in_order(seats.len(), newsrooms.len()), Vec::new()),
         };
         Ok(Self {
             network,
@@ -233,6 +238,7 @@ impl BorshDeserialize for Directory {
             term_seed,
             outgoing,
             holders,
+            closures,
         })
     }
 }
@@ -310,6 +316,7 @@ impl Roster {
             term_seed: network.id(),
             outgoing: None,
             holders: Holder::in_order(genesis.seats.len(), genesis.newsrooms.len()),
+            closures: Vec::new(),
         };
         let digest = directory.digest();
         Self {

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::NodeId;
 
-use crate::{Directory, MailboxId, Newsroom, Replica, Seat, Signed};
+use crate::{Directory, MailboxId, Newsroom, Replica, Round, Seat, Signed};
 
 /// What a mailbox id was issued to. A directory lists its seats and its newsrooms in order of id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,6 +15,15 @@ pub enum Holder {
     Newsroom,
     /// Nobody any longer.
     Withdrawn,
+}
+
+/// A newsroom that takes no more tips. This outlasts its listing, so its conversations keep its name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Closure {
+    pub mailbox: MailboxId,
+    pub name: String,
+    /// Until then it stays listed, for the tips on their way and the replies that wait.
+    pub ends: Round,
 }
 
 impl Holder {
@@ -59,6 +68,24 @@ impl Directory {
         self.newsrooms.get(self.index_among(Holder::Newsroom, mailbox)?)
     }
 
+    pub fn mailbox_of_newsroom(&self, root: NodeId) -> Option<MailboxId> {
+        self.newsroom_mailboxes().find(|(_, one)| one.root == root).map(|(id, _)| id)
+    }
+
+    pub fn closure(&self, mailbox: MailboxId) -> Option<&Closure> {
+        self.closures.iter().find(|one| one.mailbox == mailbox)
+    }
+
+    /// The name of the newsroom that has this mailbox, or had it.
+    pub fn newsroom_name(&self, mailbox: MailboxId) -> Option<&str> {
+        let listed = self.newsroom(mailbox).map(|one| &*one.name);
+        listed.or_else(|| Some(&self.closure(mailbox)?.name))
+    }
+
+    pub fn is_in_service(&self, mailbox: MailboxId) -> bool {
+        self.holders.get(usize::from(mailbox.0)).is_some_and(|one| *one != Holder::Withdrawn)
+    }
+
     /// Who signs a mailbox's keys.
     pub fn mailbox_owner(&self, mailbox: MailboxId) -> Option<NodeId> {
         let witness = self.seat(mailbox).map(|seat| seat.body.witness);
@@ -81,13 +108,22 @@ impl Directory {
         self.holders.push(Holder::Newsroom);
     }
 
+    /// Takes a newsroom off the list, and its id out of service.
+    pub fn remove_newsroom(&mut self, mailbox: MailboxId) -> Option<Newsroom> {
+        let at = self.index_among(Holder::Newsroom, mailbox)?;
+        self.holders[usize::from(mailbox.0)] = Holder::Withdrawn;
+        Some(self.newsrooms.remove(at))
+    }
+
     /// Whether every seat and newsroom has exactly one id, in a way that these rules can state.
     pub(crate) fn has_sound_holders(&self) -> bool {
         let count = |kind| self.holders.iter().filter(|holder| **holder == kind).count();
         let listed = (self.seats.len(), self.newsrooms.len());
         match self.params.rules.has_fifth_layout() {
             true => (count(Holder::Seat), count(Holder::Newsroom)) == listed,
-            false => self.holders == Holder::in_order(listed.0, listed.1),
+            false => {
+                self.holders == Holder::in_order(listed.0, listed.1) && self.closures.is_empty()
+            }
         }
     }
 

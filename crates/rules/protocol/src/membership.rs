@@ -88,11 +88,13 @@ pub enum Withdrawn {
     /// By its ticket.
     Invitation(NodeId),
     Relay(NodeId),
+    /// By its root key.
+    Newsroom(NodeId),
 }
 
 impl Withdrawn {
     pub fn own_key(self) -> NodeId {
-        let (Self::Invitation(key) | Self::Relay(key)) = self;
+        let (Self::Invitation(key) | Self::Relay(key) | Self::Newsroom(key)) = self;
         key
     }
 }

@@ -29,7 +29,7 @@ use crate::drafts::Waiting;
 use crate::history::{self, Record};
 use crate::recent::Recent;
 use crate::vault::{CAPACITY, Key, Plain, Salt, Vault};
-use crate::{Connection, SourceError, Thread, Trace, wipe};
+use crate::{Connection, Progress, SourceError, Thread, Trace, wipe};
 
 /// A slot has ended within this many rounds, however many repairs came meanwhile.
 const SLOT_LIFE_ROUNDS: u64 = 64;
@@ -47,6 +47,8 @@ const RESTING: &str = "It has gone four times, and the newsroom may still not ha
                        goes again if you unlock in a week.";
 
 const STRANDED: &str = "The newsroom has changed its desk, which may be unable to open it.";
+
+const CLOSED: &str = "The newsroom has closed, and may never read it.";
 
 const ME: PhoneId = PhoneId(0);
 
@@ -287,7 +289,14 @@ impl Handset {
     }
 
     pub(crate) fn check_newsroom(&self, mailbox: MailboxId) -> Result<(), SourceError> {
-        Ok(self.roster().newsroom(mailbox).map(drop).ok_or(Refused::UnknownNewsroom)?)
+        match self.roster().newsroom(mailbox) {
+            Some(_) => Ok(()),
+            None => self.check_not_closed(mailbox).and(Err(Refused::UnknownNewsroom.into())),
+        }
+    }
+
+    pub(crate) fn check_not_closed(&self, mailbox: MailboxId) -> Result<(), SourceError> {
+        self.roster().closure(mailbox).map_or(Ok(()), |_| Err(Refused::Closed.into()))
     }
 
     /// A batch says nothing of a mailbox for which it had no packet.
@@ -299,6 +308,7 @@ impl Handset {
     pub(crate) fn newsrooms(&self) -> Vec<Newsroom> {
         let newsrooms = self.roster().newsroom_mailboxes();
         newsrooms
+            .filter(|(id, _)| self.roster().closure(*id).is_none())
             .map(|(id, one)| Newsroom {
                 id: id.0,
                 name: one.name.clone(),
@@ -319,7 +329,9 @@ impl Handset {
             let desk = card.map(|card| Addressee::of(card, self.roster()));
             for (number, one) in (0..).zip(own) {
                 let is_stranded = desk.is_some_and(|desk| mail.is_stranded(id, number, desk));
-                if mail.is_unsealed(id, number) {
+                if self.roster().closure(record.seed.mailbox).is_some() {
+                    one.hindrance = (one.state != Progress::Read).then(|| CLOSED.to_owned());
+                } else if mail.is_unsealed(id, number) {
                     one.hindrance = Some(UNSEALED.to_owned());
                 } else if mail.is_resting(id, number) {
                     one.hindrance = Some(RESTING.to_owned());
@@ -339,9 +351,10 @@ impl Handset {
                 id: id.0 + 1,
                 newsroom: self
                     .roster()
-                    .newsroom(record.seed.mailbox)
-                    .map(|one| one.name.clone())
-                    .unwrap_or_default(),
+                    .newsroom_name(record.seed.mailbox)
+                    .unwrap_or_default()
+                    .into(),
+                closed: self.roster().closure(record.seed.mailbox).is_some(),
                 messages,
                 arrivals,
                 cleared_replies: record.cleared_replies(),

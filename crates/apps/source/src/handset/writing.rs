@@ -27,6 +27,11 @@ impl Handset {
     /// message that it becomes.
     pub(crate) fn check_room(&mut self, place: Place, text: &str) -> Result<(), SourceError> {
         check_message(text)?;
+        let mailbox = match place {
+            Place::Tip { newsroom } => MailboxId(newsroom),
+            Place::Thread(thread) => self.record(ThreadId(thread.wrapping_sub(1)))?.seed.mailbox,
+        };
+        self.check_not_closed(mailbox)?;
         let draft = self.draft_of(place, text)?;
         if let Some(problem) = &self.problem {
             return Err(SourceError::system(format!("nothing can be sent, since {problem}")));

@@ -252,6 +252,7 @@ mod tests {
             Refused::UnknownThread,
             Refused::NoKey,
             Refused::Lapsed,
+            Refused::Closed,
         ];
         let reports = (troubles.iter().filter_map(|one| one.trouble().map(String::from)))
             .chain(errors.iter().map(ToString::to_string))

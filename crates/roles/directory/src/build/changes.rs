@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lanternwire_protocol::{
-    Admission, Change, Directory, Epoch, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat, Signed,
-    Standing, Succession, Withdrawn,
+    Admission, Change, Closure, Directory, Epoch, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat,
+    Signed, Standing, Succession, Withdrawn,
 };
 
 use crate::change::admission_digest;
@@ -36,10 +36,12 @@ pub(super) fn apply(
             }
             (Change::Succession(all), _) => succeed(ledger, directory, record, &all[0].body),
             (Change::Seat(seat), Subject::Seat(at)) => seats.push((at, seat)),
+            (_, Subject::Withdrawal(Withdrawn::Newsroom(root))) => close(directory, root),
             (Change::Withdrawal { .. }, _) => {}
             _ => unreachable!("a change fills a slot of its own kind"),
         }
     }
+    unlist_closed(directory, record);
     reseat(ledger, checked, seats, directory);
 }
 
@@ -89,13 +91,31 @@ fn admit(ledger: &Ledger, directory: &mut Directory, record: &mut Record, admiss
     record.admitted.push(admission_digest(admission));
 }
 
+/// It stays listed for as long as a reply is kept.
+fn close(directory: &mut Directory, root: NodeId) {
+    let ends = directory.starts + directory.params.keep_rounds;
+    let listed = directory.newsroom_mailboxes().find(|(_, one)| one.root == root);
+    let closure = listed.map(|(mailbox, one)| Closure { mailbox, name: one.name.clone(), ends });
+    directory.closures.extend(closure);
+}
+
+fn unlist_closed(directory: &mut Directory, record: &mut Record) {
+    let ended = directory.closures.iter().filter(|one| one.ends <= directory.starts);
+    for mailbox in Vec::from_iter(ended.map(|one| one.mailbox)) {
+        record.withdrawn.extend(directory.remove_newsroom(mailbox).map(|one| one.root));
+    }
+}
+
 /// The new root key takes the old one's place, and so its mailbox and its sources' conversations.
+/// That reopens a closed newsroom, since a thief of the old key may have closed it.
 fn succeed(ledger: &Ledger, directory: &mut Directory, record: &mut Record, change: &Succession) {
     let (new, mut listed) = (&change.admission.newsroom, directory.newsrooms.clone());
     let is_new = listed.iter().all(|one| one.root != new.root);
     listed.iter_mut().filter(|one| one.root == change.replaces).for_each(|one| one.root = new.root);
     if is_new && !ledger.takes_a_name(new, &listed) {
         directory.newsrooms = listed;
+        let mailbox = directory.mailbox_of_newsroom(new.root);
+        directory.closures.retain(|one| Some(one.mailbox) != mailbox);
         admit(ledger, directory, record, &change.admission);
     }
 }

@@ -23,7 +23,8 @@ pub fn admission(rig: &Rig, name: &str, root: NodeId, port: u16) -> Change {
     let newsroom = Newsroom { name: name.into(), root, replicas };
     let admission = Admission { network: rig.coalition.network.id(), newsroom };
     let sign = |keys: &AuthorityKeys| Signed::new(admission.clone(), &keys.authority);
-    Change::Newsroom(rig.coalition.authorities[..2].iter().map(sign).collect())
+    let enough = Thresholds::of(rig.coalition.authorities.len()).some_honest;
+    Change::Newsroom(rig.coalition.authorities[..enough].iter().map(sign).collect())
 }
 
 fn new_keys(rig: &mut Rig) -> Change {
@@ -365,7 +366,7 @@ fn the_signature_of_a_replaced_key_spoils_no_invitation() {
 }
 
 /// Gives the first newsroom the root `new`, whose key is its one replica's too.
-fn succession(rig: &Rig, new: NodeId, sponsors: usize) -> Change {
+pub fn succession(rig: &Rig, new: NodeId, sponsors: usize) -> Change {
     let old = rig.latest().directory().newsrooms[0].clone();
     let Change::Newsroom(signed) = admission(rig, &old.name, new, 1) else { unreachable!() };
     let succession = Succession { admission: signed[0].body.clone(), replaces: old.root };

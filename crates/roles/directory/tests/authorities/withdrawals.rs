@@ -1,10 +1,10 @@
-//! Invitations and relays leave by their own key or a quorum's, and by nobody else's.
+//! Invitations, relays and newsrooms leave by their own key or a quorum's, and by nobody else's.
 
 use lanternwire_directory::BadChange;
 use lanternwire_founding::Petition;
 use lanternwire_protocol::*;
 
-use crate::changes::{new_relay, ticket};
+use crate::changes::{admission, new_relay, succession, ticket};
 use crate::rig::{Rig, spec};
 
 fn change(petition: Petition) -> Change {
@@ -101,5 +101,68 @@ fn retiring_is_no_escape_from_a_proof() {
         }
         rig.submit(1, proof);
         assert_eq!(Vec::from_iter(rig.next().record.expelled()), [relay]);
+    }
+}
+
+/// With one newsroom, whose replies are kept for three terms.
+fn rig_with_a_newsroom() -> (Rig, Identity) {
+    let mut spec = spec(9, 5);
+    let keep_rounds = 3 * spec.params.epoch_rounds;
+    spec.params = Params { keep_rounds, list_rounds: keep_rounds, ..spec.params };
+    let mut rig = Rig::new(1, spec, &[]);
+    rig.next();
+    let root = rig.coalition.newsrooms[0].root.clone();
+    (rig, root)
+}
+
+#[test]
+fn a_newsroom_closes_by_its_key_or_a_quorum_and_is_unlisted_once_its_replies_have_expired() {
+    for is_own in [true, false] {
+        let (mut rig, root) = rig_with_a_newsroom();
+        let (of, mailbox) = (Withdrawn::Newsroom(root.id()), MailboxId(9));
+        let replica = rig.coalition.newsrooms[0].replicas[0].clone();
+        for unfit in [by_seats(&rig, of, 5), by_key(&rig, of, &replica)] {
+            assert!(matches!(rig.hand_in(0, unfit), Err(BadChange::Sponsors { want: 6, .. })));
+        }
+        let closing = if is_own { by_key(&rig, of, &root) } else { by_seats(&rig, of, 6) };
+        rig.hand_in(0, closing.clone()).unwrap();
+        let first = rig.next().directory().clone();
+        let Closure { name, ends, .. } = first.closure(mailbox).unwrap().clone();
+        assert_eq!(ends, first.starts + first.params.keep_rounds);
+        while rig.latest().directory().starts < ends {
+            assert!(rig.latest().directory().newsroom(mailbox).is_some());
+            assert_eq!(rig.hand_in(0, closing.clone()), Err(BadChange::Applied));
+            rig.next();
+        }
+        let last = rig.latest().certified.clone();
+        assert!(last.directory.newsrooms.is_empty() && !last.directory.is_in_service(mailbox));
+        assert_eq!(last.directory.newsroom_name(mailbox), Some(&*name));
+        assert_eq!(Delta::between(&first, &last).apply(&first), Some(last));
+
+        assert_eq!(rig.hand_in(0, closing), Err(BadChange::Applied));
+        assert_eq!(rig.hand_in(0, admission(&rig, &name, root.id(), 3)), Err(BadChange::Closed));
+        let new = Identity::generate(rig.world.rng()).id();
+        rig.hand_in(0, admission(&rig, &name, new, 3)).unwrap();
+        assert_eq!(rig.next().directory().mailbox_of_newsroom(new), Some(MailboxId(10)));
+    }
+}
+
+#[test]
+fn a_new_root_key_reopens_a_newsroom_that_a_thief_of_the_old_one_closed() {
+    for is_in_time in [true, false] {
+        let (mut rig, stolen) = rig_with_a_newsroom();
+        let closing = by_key(&rig, Withdrawn::Newsroom(stolen.id()), &stolen);
+        rig.hand_in(0, closing.clone()).unwrap();
+        if !is_in_time {
+            assert_eq!(rig.next().directory().closures.len(), 1);
+        }
+        let new = Identity::generate(rig.world.rng()).id();
+        rig.hand_in(0, succession(&rig, new, 6)).unwrap();
+        for _ in 0..5 {
+            let document = rig.next();
+            assert!(document.directory().closures.is_empty());
+            assert_eq!(document.directory().mailbox_of_newsroom(new), Some(MailboxId(9)));
+        }
+        assert_eq!(rig.hand_in(0, closing), Err(BadChange::NoNewsroom));
     }
 }

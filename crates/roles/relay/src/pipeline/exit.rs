@@ -87,6 +87,11 @@ impl Mailboxes {
 }
 
 impl Parcel {
+    /// Any phone can address a withdrawn mailbox, so that must hold up no batch.
+    fn is_awaited(&self, place: &Place) -> bool {
+        self.delivered.is_none() && place.roster.is_in_service(self.mailbox)
+    }
+
     fn send(&self, place: &Place, batch: &BatchId, cx: &mut Cx) {
         let replicas = place.roster.replicas(self.mailbox);
         if let Some(replica) = replicas.get(self.replica % replicas.len().max(1))
@@ -176,7 +181,7 @@ impl Pipeline {
             mailboxes.detoured.insert(mailbox);
         }
         // A slice that was given up on is kept even now: witnesses will ask for it.
-        if is_gathering(held, cx) && held.parcels.iter().all(|one| one.delivered.is_some()) {
+        if is_gathering(held, cx) && !held.parcels.iter().any(|one| one.is_awaited(&self.place)) {
             self.gather(batch, cx);
         }
     }
@@ -195,7 +200,7 @@ impl Pipeline {
         // It starts at the call after the slices have left, and charges no mailbox for the mixing.
         let (since, hindered) = *held.posted.get_or_insert((now.awake, now.hindered));
         let unhindered = (now.awake - since).saturating_sub(now.hindered.saturating_sub(hindered));
-        let mut missing = held.parcels.iter().filter(|one| one.delivered.is_none()).peekable();
+        let mut missing = held.parcels.iter().filter(|one| one.is_awaited(&self.place)).peekable();
         let left = match (
             missing.peek().is_some(),
             missing.all(|one| self.mailboxes.down.contains(&one.mailbox)),
@@ -246,7 +251,9 @@ impl Pipeline {
                 true
             }
         });
-        self.mailboxes.down.extend(&failed);
+        self.mailboxes
+            .down
+            .extend(failed.iter().filter(|id| self.place.roster.is_in_service(**id)));
         for mailbox in &failed {
             let notice = Notice { batch, hop: Hop::EXIT, missing: Owed::Slice(*mailbox) };
             let notice = cx.node.signer.sign(notice);

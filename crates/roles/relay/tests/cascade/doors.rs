@@ -11,7 +11,8 @@ use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, O
 use lanternwire_protocol::packet::{Route, Sent, build};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Epoch, Group, MailboxId, NodeId, Params, Round, Says, Schedule, Step, codec,
+    BatchId, Change, Epoch, Group, MailboxId, NodeId, Params, Round, Says, Schedule, Signed, Step,
+    Withdrawal, Withdrawn, codec,
 };
 use lanternwire_world::{Fate, Handle, Place};
 
@@ -64,10 +65,14 @@ impl Counter {
     }
 
     fn packet(&mut self, round: Round) -> Sent {
+        self.packet_for(MailboxId(0), round)
+    }
+
+    fn packet_for(&mut self, mailbox: MailboxId, round: Round) -> Sent {
         let (roster, key) = (&self.rig.roster, HybridSecret::from_seed([1; 32]).public());
         let (batch, relays, mailboxes) =
             (roster.batch(0, round), &roster.cascades[0], roster.mailbox_count());
-        let route = Route { batch, first: 0, relays, mailboxes, mailbox: MailboxId(0), key: &key };
+        let route = Route { batch, first: 0, relays, mailboxes, mailbox, key: &key };
         build(&roster.params, &route, &[], self.rig.world.rng())
     }
 
@@ -176,6 +181,33 @@ impl Counter {
             _ => None,
         }
     }
+}
+
+#[test]
+fn a_packet_for_a_closed_newsroom_holds_up_no_batch_and_costs_nobody_anything() {
+    let mut it = Counter::with(Params { keep_rounds: 30, list_rounds: 30, ..params() });
+    let (root, closed) = (it.rig.roster.newsrooms[0].root, MailboxId(4));
+    let withdrawal = Withdrawal { network: it.rig.network.id(), of: Withdrawn::Newsroom(root) };
+    let signed = vec![Signed::new(withdrawal, &it.rig.identities[&root])];
+    let request = Request::Change(Box::new(Change::Withdrawal { signed, invitations: Vec::new() }));
+    let witness = it.rig.roster.seats[0].body.witness_address.public();
+    it.rig.world.with(it.callers[0], |_, io| io.call(CallId(0), witness, codec::encode(&request)));
+    it.rig.run_until(100, |rig| !rig.document().directory().is_in_service(closed));
+    it.rig.roster = it.rig.document().verify(&it.rig.network).unwrap();
+    it.rig.run(10);
+    it.rig.run_into_round(ROUND / 4);
+
+    let round = it.rig.round();
+    let [_, other] = [closed, MailboxId(0)].map(|mailbox| {
+        let packet = it.packet_for(mailbox, round).take_packet().into();
+        it.submit(mailbox.0.into(), 2, round, packet)
+    });
+    it.rig.run(1);
+    assert!(it.told(other).iter().any(|one| matches!(one, Response::Answered(..))));
+    assert_eq!(it.rig.status(4)["failed_slices"], 1);
+    it.rig.assert_promises();
+    let next = it.rig.next_draw();
+    assert_eq!((next.directory().cascades.len(), next.record.cuts.len()), (1, 0));
 }
 
 #[test]

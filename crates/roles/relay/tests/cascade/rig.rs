@@ -91,6 +91,7 @@ impl Rig {
                 .relays
                 .iter()
                 .chain(coalition.authorities.iter().map(|keys| &keys.witness))
+                .chain([&coalition.newsrooms[0].root])
                 .map(|one| (one.id(), one.clone()))
                 .collect(),
             witnesses: Vec::new(),

@@ -156,6 +156,7 @@ fn messages(t: Words, status: &Status, thread: &Thread, focus: bool) -> Markup {
         }
         (health_when_open(t, status))
         @if thread.mailbox_down == Some(true) { (mailbox_down(t, &thread.newsroom)) }
+        @if thread.closed { p.notice.warn { (t.say("said-closed")) } }
         @if thread.leaving() > 0 {
             p.notice.small { (t.say("leave-running")) }
         } @else if status.busy && status.trouble.is_none() {
