@@ -71,3 +71,9 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Under half as many cascades carry tips as the past week's most. See this witness's status page.
+      - alert: LanternwireCrowdTooSmall
+        expr: lanternwire_crowd < 100
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Too few phones share a batch to hide a source. See "Size it" in the coalition's guide.

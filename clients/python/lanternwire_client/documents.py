@@ -100,7 +100,9 @@ def read_genesis(data: bytes) -> Genesis:
     require(0 < len(genesis.seats) == len(signatures), "the genesis needs each seat's signature")
     keys = []
     for seat, signature in zip(genesis.seats, signatures, strict=True):
-        require(verifies(seat.signer, signature, genesis.id), "a root hasn't signed the genesis")
+        own = (seat.signer, seat.body.authority)
+        has_signed = any(verifies(key, signature, genesis.id) for key in own)
+        require(has_signed, "a seat hasn't signed the genesis")
         keys += [seat.signer, seat.verified().authority, seat.body.witness]
     require(len(set(keys)) == len(keys), "a key appears twice in the genesis")
     require(genesis.params.rules in RULES, "this network follows later rules; upgrade this client")

@@ -4,9 +4,9 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Address, Rng, download};
+use lanternwire_machine::{Address, Bytes, Rng, download};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Network, codec};
+use lanternwire_protocol::{Digest, Network, codec};
 use lanternwire_transport::channel::{BadFrame, Caller};
 use mio::{Events, Interest, Poll, Token};
 use rand::SeedableRng;
@@ -27,12 +27,23 @@ pub fn ask(
     request: &Request,
     timeout: Duration,
 ) -> Result<Response> {
+    let request = codec::encode(request);
+    let limit = Options::new(network).limits.responses_to(&request);
+    codec::decode(&ask_bytes(network.id(), to, request, limit, timeout)?).map_err(Error::other)
+}
+
+/// The same, for any port that is masked under `mask`, and a response of at most `limit` bytes.
+pub fn ask_bytes(
+    mask: Digest,
+    to: &Address,
+    request: Bytes,
+    limit: usize,
+    timeout: Duration,
+) -> Result<Bytes> {
     let began = Instant::now();
     let mut stream = connect(to, timeout)?;
     stream.set_write_timeout(Some(timeout))?;
-    let request = codec::encode(request);
-    let limit = Options::new(network).limits.responses_to(&request);
-    let mut channel = Caller::new(network.id(), request, &mut Rng::from_os_rng());
+    let mut channel = Caller::new(mask, request, &mut Rng::from_os_rng());
     while !channel.writer.is_empty() {
         channel.writer.write(|bytes| stream.write(bytes))?;
     }
@@ -47,7 +58,7 @@ pub fn ask(
             other => other?,
         };
         if let Some(reply) = channel.next(&mut &buffer[..len], limit).map_err(unwrapped)? {
-            return codec::decode(&reply.bytes).map_err(Error::other);
+            return Ok(reply.bytes);
         }
     }
 }

@@ -136,6 +136,22 @@ impl Home {
         network: &Network,
         identity: &Identity,
     ) -> Result<Self, FileError> {
+        Self::lay_out(path, &settings, Some(network), identity)?;
+        Ok(Self {
+            path: path.into(),
+            settings,
+            network: network.clone(),
+            identity: identity.clone(),
+        })
+    }
+
+    /// A founder's server has no `network` yet, and can't be opened until it has.
+    pub fn lay_out(
+        path: &Path,
+        settings: &Settings,
+        network: Option<&Network>,
+        identity: &Identity,
+    ) -> Result<(), FileError> {
         let settings_path = path.join(Self::SETTINGS);
         settings.check().map_err(|problem| FileError::new(&settings_path, problem))?;
         let folder = files::claim_folder(path)?;
@@ -143,16 +159,13 @@ impl Home {
         if !files::read_identity(&key_path).is_ok_and(|held| held.id() == identity.id()) {
             files::write_identity(&key_path, identity)?;
         }
-        files::write_genesis(&path.join(Self::GENESIS), network)?;
+        if let Some(network) = network {
+            files::write_genesis(&path.join(Self::GENESIS), network)?;
+        }
         let text = toml::to_string(&settings).expect("settings are plain values");
         files::write(&settings_path, text.as_bytes())?;
         folder.blur(Folder::ITSELF);
-        Ok(Self {
-            path: path.into(),
-            settings,
-            network: network.clone(),
-            identity: identity.clone(),
-        })
+        Ok(())
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {

@@ -36,7 +36,7 @@ mod segments;
 mod strain;
 mod workers;
 
-pub use ask::{ask, connect};
+pub use ask::{ask, ask_bytes, connect};
 pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups};
 pub use home::{Home, Role, Settings};
 pub use lanternwire_transport::Limits;

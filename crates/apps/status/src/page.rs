@@ -1,6 +1,6 @@
 //! The status page. It has no script, and reloads itself.
 
-use lanternwire_protocol::{Epoch, Hop, NodeId, Round};
+use lanternwire_protocol::{Epoch, Hop, NodeId, Params, Round};
 use lanternwire_web::page;
 use maud::{Markup, html};
 
@@ -75,6 +75,7 @@ fn summary(view: &View) -> Markup {
     let figures = [
         (format!("{carrying} of {all}"), "cascades open"),
         (format!("{taking} of {mailboxes}"), "mailboxes open"),
+        (view.crowd.map_or("–".into(), |phones| phones.to_string()), "phones a batch"),
         (record.members.len().to_string(), "relays enrolled"),
         (record.expelled().count().to_string(), "expelled"),
         (record.suspended().count().to_string(), "suspended"),
@@ -97,6 +98,12 @@ fn summary(view: &View) -> Markup {
             }
             @if !view.reaches_quorum {
                 p.notice.warn { "This witness can't reach a quorum of the authorities, so its view may be out of date." }
+            }
+            @if view.crowd.is_some_and(|phones| phones < Params::LEAST_CROWD) {
+                p.notice.warn {
+                    "The crowd is too small. Fewer than " (Params::LEAST_CROWD) " phones share a batch, so an enemy "
+                    "who watches the network and has broken into a mailbox has few suspects."
+                }
             }
             div.figures { @for (figure, label) in figures { div.card { b { (figure) } span.muted { (label) } } } }
         }
@@ -314,6 +321,7 @@ mod tests {
         change(&mut document);
         let (mailboxes, seats, absent) = Default::default();
         View {
+            crowd: None,
             running: Roster::founding(&network),
             network,
             witness: None,

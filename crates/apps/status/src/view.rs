@@ -26,6 +26,7 @@ pub struct View {
     pub health: Vec<Health>,
     pub document: Arc<Document>,
     pub reaches_quorum: bool,
+    pub crowd: Option<u32>,
     pub roll: Roll,
     pub proofs: Proofs,
 }
@@ -68,6 +69,7 @@ impl View {
             witness: witness.seat().map(|seat| seat.name.clone()),
             health: cascades.map(|cascade| witness.health(running.epoch, cascade)).collect(),
             reaches_quorum: liaison.reaches_quorum(io.now),
+            crowd: witness.crowd(),
             roll: Roll::of(witness, io.now),
             network,
             round,
@@ -170,6 +172,7 @@ impl View {
             "document": self.document.epoch(),
             "reaches_quorum": self.reaches_quorum,
             "cascades": cascades.collect::<Value>(),
+            "crowd": self.crowd,
             "settled": self.roll.settled,
             "mailboxes": self.roll.mailboxes,
             "seats": self.roll.seats,

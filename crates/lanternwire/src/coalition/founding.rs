@@ -1,33 +1,74 @@
-//! The ceremony's five steps, on a folder of public files. Each step can be run again.
+//! The ceremony's steps, on a folder that the founders share. Each step can be run again.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_crypto::Signature;
 use lanternwire_founding::{BeaconShare, Card, Ceremony, Charter};
 use lanternwire_node::{Home, files};
-use lanternwire_protocol::{Address, Endpoint, Genesis, Identity, Params, SignedGenesis, codec};
+use lanternwire_protocol::{
+    Address, Digest, Endpoint, Genesis, Identity, Network, Signed, SignedGenesis, codec,
+};
+use rand::Rng as _;
 
 use super::keys::Keys;
-use super::{Founder, make_folder, now_ms, quoted, read_value};
+use super::meeting::{self, Meeting};
+use super::size::Size;
+use super::{Founder, make_folder, now_ms, quoted, read_value, rng};
 
-const CHARTER: &str = "charter.toml";
+pub const CHARTER: &str = "charter.toml";
+
+const FIRST_AUTHORITY: &str = "authority-0";
 
 const YEAR_MS: u64 = 365 * 86_400_000;
 
-pub fn begin(ceremony: &Path, name: String) -> Result<()> {
-    let path = ceremony.join(CHARTER);
-    ensure!(!path.exists(), "{} already exists; choose a new folder", path.display());
-    make_folder(ceremony, 0o755)?;
-    let params = Params::proposed();
-    let charter = Charter { name, start_ms: now_ms(), params };
-    files::write(&path, toml::to_string(&charter)?.as_bytes())?;
-    println!("Wrote {}. Its parameters can't change once the genesis is signed.", path.display());
-    println!("Next: each founder runs `lanternwire coalition join` on this folder.");
-    Ok(())
+#[derive(clap::Args)]
+pub struct Begin {
+    /// The folder to make, which each founder then gets
+    ceremony: PathBuf,
+    /// The coalition's name
+    #[arg(long, value_parser = super::name)]
+    name: String,
+    /// Where the founders' servers will reach `coalition meet`. Without it, every step is by hand
+    #[arg(long, value_name = "HOST:PORT")]
+    meet: Option<Address>,
+    #[command(flatten)]
+    size: Size,
 }
 
-/// Nothing in a charter can change once it is signed, so it is held to all that `begin` would write.
+impl Begin {
+    pub fn run(self) -> Result<()> {
+        let path = self.ceremony.join(CHARTER);
+        ensure!(!path.exists(), "{} already exists; choose a new folder", path.display());
+        make_folder(&self.ceremony, 0o755)?;
+        if let Some(address) = self.meet.clone() {
+            let password = Digest(rng().random()).to_string();
+            let meeting = Meeting { address, seats: self.size.seats as usize, password };
+            files::write(
+                &self.ceremony.join(Meeting::FILE),
+                toml::to_string(&meeting)?.as_bytes(),
+            )?;
+        }
+        let charter = Charter { name: self.name, start_ms: now_ms(), params: self.size.choose() };
+        files::write(&path, toml::to_string(&charter)?.as_bytes())?;
+        println!("\nWrote {}.", path.display());
+        println!("Next: each founder runs `lanternwire coalition join` on this folder.");
+        if self.meet.is_some() {
+            println!(
+                "Send it to them privately, and meanwhile run `lanternwire coalition meet` on it."
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn read_charter(ceremony: &Path) -> Result<Charter> {
+    let path = ceremony.join(CHARTER);
+    let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
+    checked(charter).with_context(|| format!("{} is wrong", path.display()))
+}
+
+/// The name and the start can never change, so a charter is held to all that `begin` would write.
 fn checked(charter: Charter) -> Result<Charter> {
     let name = super::name(&charter.name).map_err(|advice| anyhow!("for its name, {advice}"))?;
     let (start_ms, now) = (charter.start_ms, now_ms());
@@ -41,22 +82,47 @@ fn checked(charter: Charter) -> Result<Charter> {
 }
 
 impl Founder {
-    pub fn join(&self, name: String, authority: Address, witness: Endpoint) -> Result<()> {
-        self.charter()?;
+    pub fn join(
+        &self,
+        name: String,
+        authority: Address,
+        witness: Endpoint,
+        out: Option<&Path>,
+    ) -> Result<()> {
+        read_charter(&self.ceremony)?;
+        match (Meeting::read(&self.ceremony)?, out) {
+            (Some(_), None) => bail!("name a folder for your two servers with --out"),
+            (None, Some(_)) => bail!(
+                "--out needs {}, from `begin --meet`",
+                self.ceremony.join(Meeting::FILE).display()
+            ),
+            _ => {}
+        }
         let keys = Keys(&self.keys);
         ensure!(
             !self.keys.join(Home::GENESIS).exists(),
             "{} belongs to a coalition that is already founded; choose a new folder",
             self.keys.display()
         );
-        let inside =
-            std::path::absolute(&self.keys)?.starts_with(std::path::absolute(&self.ceremony)?);
-        ensure!(!inside, "the ceremony folder is passed round, so keep the keys outside it");
+        for secret in out.into_iter().chain([&*self.keys]) {
+            let inside =
+                std::path::absolute(secret)?.starts_with(std::path::absolute(&self.ceremony)?);
+            ensure!(!inside, "the ceremony folder is passed round, so keep the keys outside it");
+        }
         let root = keys.first_root()?;
-        let card = Card::sign(keys.seat(0, name, authority, witness)?, &root);
-        self.publish(&root, "card", &card)?;
+        let seat = keys.seat(0, name, authority, witness)?;
         println!("Your root key is {}.", root.id());
-        println!("Next, once all have joined: `lanternwire coalition deal`.");
+        let Some(out) = out else {
+            self.publish(&root, "card", &Card::sign(seat, &root))?;
+            println!("Next, once all have joined: `lanternwire coalition deal`.");
+            return Ok(());
+        };
+        keys.write_homes(out, None, &seat)?;
+        let card = Card::sign_as(Signed::new(seat, &root), &keys.key(FIRST_AUTHORITY)?);
+        for server in ["authority", "witness"] {
+            meeting::prepare(&out.join(server), &self.ceremony, &card)?;
+        }
+        tell_how_to_start(out);
         Ok(())
     }
 
@@ -86,43 +152,47 @@ impl Founder {
         Ok(())
     }
 
-    pub fn finish(&self, out: &Path) -> Result<()> {
+    pub fn finish(&self, out: Option<&Path>) -> Result<()> {
+        let keys = Keys(&self.keys);
+        keys.root()?;
+        let (network, share) = match Meeting::read(&self.ceremony)? {
+            Some(_) => meeting::outcome(&self.ceremony, &keys.key(FIRST_AUTHORITY)?)?,
+            None if out.is_none() => bail!("name a folder for your two servers with --out"),
+            None => self.gather_signatures()?,
+        };
+        keys.keep(&network, &share)?;
+        println!("{} is founded, with the id {}.", quoted(network.name()), network.id());
+        if let Some(out) = out {
+            let seat = &network.genesis().seats[usize::from(share.seat)].body;
+            keys.write_homes(out, Some(&network), seat)?;
+            files::write_genesis(&out.join(Home::GENESIS), &network)?;
+            tell_how_to_start(out);
+            println!("Publish genesis.bin.");
+        }
+        Ok(())
+    }
+
+    fn gather_signatures(&self) -> Result<(Network, BeaconShare)> {
         let (_, genesis, share) = self.conclude()?;
-        let (id, all) = (genesis.digest(), self.read_all::<Signature>("signature")?);
+        let (id, all) = (genesis.digest(), read_all::<Signature>(&self.ceremony, "signature")?);
         let signatures = genesis.seats.iter().map(|seat| {
             let found = all.iter().copied().find(|one| seat.signer.signed(&id, one));
             let name = quoted(&seat.body.name);
             found.with_context(|| format!("{name} has not signed this genesis; wait for its file"))
         });
         let signatures = signatures.collect::<Result<_>>()?;
-        let network = SignedGenesis { genesis, signatures }.verify()?;
-        let keys = Keys(&self.keys);
-        keys.keep(&network, &share)?;
-        keys.write_homes(out, &network, &network.genesis().seats[usize::from(share.seat)].body)?;
-        files::write_genesis(&out.join(Home::GENESIS), &network)?;
-        println!("{} is founded, with the id {id}.", quoted(network.name()));
-        println!(
-            "Move `authority` and `witness` from {} to their servers, and start each",
-            out.display()
-        );
-        println!("with `lanternwire run --home FOLDER`. Publish genesis.bin.");
-        Ok(())
+        Ok((SignedGenesis { genesis, signatures }.verify()?, share))
     }
 
     fn conclude(&self) -> Result<(Identity, Genesis, BeaconShare)> {
         let root = Keys(&self.keys).root()?;
-        let (genesis, share) = self.ceremony()?.conclude(&self.read_all("deal")?, &root)?;
+        let (genesis, share) =
+            self.ceremony()?.conclude(&read_all(&self.ceremony, "deal")?, &root)?;
         Ok((root, genesis, share))
     }
 
-    fn charter(&self) -> Result<Charter> {
-        let path = self.ceremony.join(CHARTER);
-        let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
-        checked(charter).with_context(|| format!("{} is wrong", path.display()))
-    }
-
     fn ceremony(&self) -> Result<Ceremony> {
-        Ok(Ceremony::new(self.charter()?, self.read_all("card")?)?)
+        Ok(Ceremony::new(read_charter(&self.ceremony)?, read_all(&self.ceremony, "card")?)?)
     }
 
     fn publish(
@@ -136,16 +206,24 @@ impl Founder {
         println!("Wrote {}; give it to the other founders.", path.display());
         Ok(())
     }
+}
 
-    /// Skips hidden files, such as those that macOS leaves on a memory stick.
-    fn read_all<T: borsh::BorshDeserialize>(&self, kind: &str) -> Result<Vec<T>> {
-        let entries = self.ceremony.read_dir();
-        let entries = entries.with_context(|| format!("can't list {}", self.ceremony.display()))?;
-        let shown =
-            entries.flatten().filter(|one| !one.file_name().as_encoded_bytes().starts_with(b"."));
-        let mut paths: Vec<PathBuf> = shown.map(|entry| entry.path()).collect();
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == kind));
-        paths.sort();
-        paths.iter().map(|path| read_value(path, &format!("a founder's {kind}"))).collect()
-    }
+/// Skips hidden files, such as those that macOS leaves on a memory stick.
+pub fn read_all<T: borsh::BorshDeserialize>(ceremony: &Path, kind: &str) -> Result<Vec<T>> {
+    let entries = ceremony.read_dir();
+    let entries = entries.with_context(|| format!("can't list {}", ceremony.display()))?;
+    let shown =
+        entries.flatten().filter(|one| !one.file_name().as_encoded_bytes().starts_with(b"."));
+    let mut paths: Vec<PathBuf> = shown.map(|entry| entry.path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == kind));
+    paths.sort();
+    paths.iter().map(|path| read_value(path, &format!("a founder's {kind}"))).collect()
+}
+
+fn tell_how_to_start(out: &Path) {
+    println!(
+        "Move `authority` and `witness` from {} to their servers, and start each",
+        out.display()
+    );
+    println!("with `lanternwire run --home FOLDER`.");
 }

@@ -115,7 +115,7 @@ impl Keys<'_> {
     }
 
     /// Writes the folders that go to the servers. Neither holds the root key.
-    pub fn write_homes(&self, out: &Path, network: &Network, seat: &Seat) -> Result<()> {
+    pub fn write_homes(&self, out: &Path, network: Option<&Network>, seat: &Seat) -> Result<()> {
         let [authority, witness] = self.online(seat.serial)?;
         ensure!(
             (authority.id(), witness.id()) == (seat.authority, seat.witness),
@@ -128,7 +128,7 @@ impl Keys<'_> {
             listen_public: Some(listen_address(&seat.witness_address.public())),
             ..Settings::new(Role::Witness, listen_address(&seat.witness_address.peers))
         };
-        Home::create(&out.join("witness"), settings, network, &witness)?;
+        Home::lay_out(&out.join("witness"), &settings, network, &witness)?;
         Ok(())
     }
 
@@ -136,11 +136,14 @@ impl Keys<'_> {
         &self,
         folder: &Path,
         listen: SocketAddr,
-        network: &Network,
+        network: Option<&Network>,
         key: &Identity,
     ) -> Result<()> {
-        let home = Home::create(folder, Settings::new(Role::Authority, listen), network, key)?;
-        write_share(&home.path, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)
+        Home::lay_out(folder, &Settings::new(Role::Authority, listen), network, key)?;
+        if network.is_none() {
+            return Ok(());
+        }
+        write_share(folder, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)
     }
 
     fn genesis(&self) -> Result<Network> {
@@ -162,7 +165,7 @@ impl StandIn {
             "{} is in use; choose a new folder",
             self.out.display()
         );
-        keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), &network, &key)?;
+        keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), Some(&network), &key)?;
         let data = self.out.join("data");
         files::claim_folder(&data)?;
         files::write(&data.join(Authority::stand_in_file(key.id())), b"")?;
@@ -196,7 +199,7 @@ impl Rekey {
         };
         let authority = self.authority.unwrap_or(old.authority_address);
         let seat = keys.seat(old.serial + 1, old.name, authority, witness)?;
-        keys.write_homes(&self.out, &network, &seat)?;
+        keys.write_homes(&self.out, Some(&network), &seat)?;
         let petition = self.out.join("seat.petition");
         files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
         println!("Wrote new folders for both servers in {}.", self.out.display());
@@ -209,7 +212,7 @@ impl Rekey {
     }
 }
 
-fn write_share(folder: &Path, share: &BeaconShare) -> Result<()> {
+pub fn write_share(folder: &Path, share: &BeaconShare) -> Result<()> {
     let (path, bytes) = (folder.join(Home::BEACON), codec::encode(share));
     if !files::read(&path).is_ok_and(|held| held == bytes) {
         files::write_secret(&path, &bytes)?;

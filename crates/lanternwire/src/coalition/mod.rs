@@ -4,8 +4,10 @@
 mod asking;
 mod founding;
 mod keys;
+mod meeting;
 mod petitions;
 mod replicas;
+mod size;
 mod withdrawals;
 mod witnesses;
 
@@ -21,20 +23,22 @@ use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
 pub use asking::Canvass;
+pub use meeting::{attend, is_awaited};
 pub use witnesses::{Handed, Witnesses, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Founding, step 1, by one founder: write the charter into a new ceremony folder
-    Begin {
-        /// The folder of public files that the founders pass round
+    /// Say what parameters suit a readership, with the crowd, the delays and the traffic
+    Size(size::Size),
+    /// Founding, by one founder: choose the parameters, and write the ceremony's folder
+    Begin(founding::Begin),
+    /// Founding, by that founder: hold the meeting at which all their servers make the genesis
+    Meet {
+        /// The folder that `begin --meet` wrote
         ceremony: PathBuf,
-        /// The coalition's name
-        #[arg(long, value_parser = name)]
-        name: String,
     },
-    /// Founding, step 2, by each founder: make its keys, and add its card to the folder
+    /// Founding, by each founder: make its keys and, for a meeting, its two servers' folders
     Join {
         #[command(flatten)]
         founder: Founder,
@@ -50,30 +54,33 @@ pub enum Command {
         /// The port at which the public reaches its witness
         #[arg(long, value_name = "PORT")]
         public_port: u16,
+        /// For a meeting: where to make the folders `authority` and `witness`
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
     },
-    /// Founding, step 3, by each founder once all have joined: deal its part of the seed's key
+    /// Founding by hand, once all have joined: deal its part of the seed's key
     Deal(Founder),
-    /// Founding, step 4, by each founder once all have dealt: check the deals, sign the genesis
+    /// Founding by hand, once all have dealt: check the deals, sign the genesis
     Sign(Founder),
-    /// Founding, step 5, by each founder once all have signed: write its two servers' folders
+    /// Once all have signed: give a founder's private folder the genesis
     Finish {
         #[command(flatten)]
         founder: Founder,
-        /// Where to make the folders `authority` and `witness`, and `genesis.bin`
+        /// For a founding by hand: where to make `authority`, `witness` and `genesis.bin`
         #[arg(long, value_name = "DIR")]
-        out: PathBuf,
+        out: Option<PathBuf>,
     },
-    /// Invite one relay. More authorities then endorse the file, and it goes to the volunteer
+    /// Invite relays. More authorities then endorse each file, and it goes to its volunteer
     Invite {
         #[command(flatten)]
         sponsor: Sponsor,
-        /// Who runs the relay. No cascade holds two relays of one operator
-        #[arg(long, value_parser = name)]
-        operator: String,
+        /// Who runs the relay. No cascade holds two relays of one operator. Repeat it for more relays
+        #[arg(long, value_parser = name, required = true)]
+        operator: Vec<String>,
         /// How long the invitation lasts
         #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u64).range(1..=365))]
         days: u64,
-        /// The file to create. Whoever holds it can use it, so send it privately
+        /// The file to create or, for several, their folder. Whoever holds one can use it, so send it privately
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -99,9 +106,10 @@ pub enum Command {
     Close(withdrawals::Close),
     /// Tell an authority that most relays are gone for good, so that it stops waiting for their word
     RelaysLost(Sponsor),
-    /// Hand a petition to the witnesses
+    /// Hand petitions to the witnesses, in turn
     Submit {
-        file: PathBuf,
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
         #[command(flatten)]
         genesis: Genesis,
         /// Wait for the document that applies it
@@ -145,14 +153,19 @@ pub struct Genesis {
 impl Command {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Begin { ceremony, name } => founding::begin(&ceremony, name),
-            Self::Join { founder, name, authority, witness, public_port } => {
+            Self::Size(size) => {
+                size.choose();
+                Ok(())
+            }
+            Self::Begin(begin) => begin.run(),
+            Self::Meet { ceremony } => meeting::hold(&ceremony),
+            Self::Join { founder, name, authority, witness, public_port, out } => {
                 let witness = lanternwire_protocol::Endpoint { peers: witness, public_port };
-                founder.join(name, authority, witness)
+                founder.join(name, authority, witness, out.as_deref())
             }
             Self::Deal(founder) => founder.deal(),
             Self::Sign(founder) => founder.sign(),
-            Self::Finish { founder, out } => founder.finish(&out),
+            Self::Finish { founder, out } => founder.finish(out.as_deref()),
             Self::Invite { sponsor, operator, days, out } => sponsor.invite(operator, days, &out),
             Self::Newsroom(newsroom) => newsroom.run(),
             Self::Endorse { sponsor, files } => sponsor.endorse(&files),
@@ -162,8 +175,9 @@ impl Command {
             Self::Retire(retire) => retire.run(),
             Self::Close(close) => close.run(),
             Self::RelaysLost(sponsor) => sponsor.give_up_on_relays(),
-            Self::Submit { file, genesis, wait, lost } => {
-                petitions::submit(&genesis.read()?, &file, wait, &lost)
+            Self::Submit { files, genesis, wait, lost } => {
+                let network = genesis.read()?;
+                files.iter().try_for_each(|file| petitions::submit(&network, file, wait, &lost))
             }
             Self::Show { file: Some(file), genesis } => petitions::show(&genesis.read()?, &file),
             Self::Show { file: None, genesis } => witnesses::show(&genesis.read()?),

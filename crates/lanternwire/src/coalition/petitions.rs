@@ -16,7 +16,9 @@ use super::keys::Keys;
 use super::replicas::{self, Place};
 use super::withdrawals;
 use super::witnesses::Witnesses;
-use super::{Genesis, Handed, Sponsor, name, now_ms, quoted, read_value, rng, witnesses};
+use super::{
+    Genesis, Handed, Sponsor, make_folder, name, now_ms, quoted, read_value, rng, witnesses,
+};
 
 const DAY_MS: u64 = 86_400_000;
 const TELLING_ROUNDS: u64 = 4;
@@ -154,14 +156,23 @@ fn listed_replicas(ledger: &Ledger, root: NodeId) -> Vec<Replica> {
 }
 
 impl Sponsor {
-    pub fn invite(&self, operator: String, days: u64, out: &Path) -> Result<()> {
+    pub fn invite(&self, operators: Vec<String>, days: u64, out: &Path) -> Result<()> {
         let Home { network, identity, .. } = self.open()?;
         let expires = round_at(&network, now_ms().max(network.start_ms()) + days * DAY_MS);
-        let mut petition =
-            Petition::Relay(Box::new(Ticket::new(&network, operator, expires, &mut rng())));
-        petition.endorse(&identity);
-        files::write_secret(out, &codec::encode(&petition))?;
-        println!("{}: {}", out.display(), describe(&network, &petition)?);
+        let is_folder = operators.len() > 1;
+        if is_folder {
+            make_folder(out, 0o700)?;
+        }
+        for operator in operators {
+            let word = String::from_iter(operator.chars().filter(|c| c.is_alphanumeric()));
+            let ticket = Ticket::new(&network, operator, expires, &mut rng());
+            let name = format!("{word}-{}.invitation", ticket.invitation.ticket.short());
+            let path = if is_folder { out.join(name) } else { out.into() };
+            let mut petition = Petition::Relay(Box::new(ticket));
+            petition.endorse(&identity);
+            files::write_secret(&path, &codec::encode(&petition))?;
+            println!("{}: {}", path.display(), describe(&network, &petition)?);
+        }
         Ok(())
     }
 

@@ -39,6 +39,9 @@ pub struct Init {
     /// Take the identity from a file that `backup` made
     #[arg(long, value_name = "FILE")]
     restore: Option<PathBuf>,
+    /// Then run it, where no service will
+    #[arg(long)]
+    start: bool,
     #[command(flatten)]
     at: At,
 }
@@ -72,6 +75,9 @@ impl Init {
                 }
             };
             println!("{told}");
+        }
+        if self.start {
+            return super::run::run(&home);
         }
         println!(
             "Next: start it (`lanternwire run`, or its service), then run `doctor` and `backup`."

@@ -15,6 +15,7 @@ use clap::{Args, Subcommand};
 use lanternwire_node::{Home, files};
 
 pub use self::process::Process;
+use crate::coalition;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -68,7 +69,12 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Init(init) => init.run(),
-            Self::Run(at) => run::run(&at.open()?),
+            Self::Run(at) => {
+                if coalition::is_awaited(&at.home) {
+                    run::found(&at.home)?;
+                }
+                run::run(&at.open()?)
+            }
             Self::Doctor(report) => doctor::run(&report.at.open()?, report.json),
             Self::Status(report) => status::run(&report.at.open()?, report.json),
             Self::Drain(at) => process::drain(&at.home),
@@ -79,6 +85,10 @@ impl Command {
 
 impl At {
     fn open(&self) -> anyhow::Result<Home> {
+        anyhow::ensure!(
+            !coalition::is_awaited(&self.home),
+            "the coalition is not founded yet; run this server, and its log says what it waits for"
+        );
         Ok(Home::open(&self.home)?)
     }
 }

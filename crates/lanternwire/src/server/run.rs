@@ -1,6 +1,7 @@
 //! Running the role that a home's settings name.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -55,6 +56,13 @@ pub fn run(home: &Home) -> Result<()> {
             serve(home, |io| Witness::open(config, io), |witness| tend_witness(witness, home))
         }
     }
+}
+
+/// It may take days, so a service counts as started meanwhile.
+pub fn found(home: &Path) -> Result<()> {
+    lanternwire_node::ignore_hangups()?;
+    tell_systemd(NotifyState::Ready);
+    crate::coalition::attend(home)
 }
 
 pub(super) fn share(home: &Home) -> Result<BeaconShare> {

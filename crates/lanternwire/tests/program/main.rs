@@ -5,6 +5,7 @@ mod coalition;
 mod commands;
 mod demo;
 mod desk;
+mod founding;
 mod source;
 mod status_page;
 mod support;

@@ -70,6 +70,7 @@ fn the_page_names_the_relay_authorities_and_mailboxes_that_have_died() {
     let json = || serde_json::from_slice::<Value>(&get(url, "/status.json").1).unwrap();
     let says = |words: &str| eventually(words, || page(url).contains(words));
     says("Every cascade is carrying tips");
+    says("The crowd is too small");
 
     crash(&folder.join("mailbox-0-0"));
     says("2 of 3 answer");

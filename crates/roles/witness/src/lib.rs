@@ -12,6 +12,7 @@ mod bulletins;
 mod case;
 mod cases;
 mod charges;
+mod crowd;
 mod duties;
 mod event;
 mod examiner;
@@ -133,6 +134,11 @@ impl Witness {
 
     pub fn seat(&self) -> Option<&Seat> {
         Some(&self.station.follower.newest().seats[self.station.seat()?].body)
+    }
+
+    /// The phones in a usual batch of late, if it has seen any.
+    pub fn crowd(&self) -> Option<u32> {
+        self.loops.crowd.median()
     }
 
     pub fn health(&self, epoch: Epoch, cascade: u16) -> Health {

@@ -18,6 +18,7 @@ use lanternwire_protocol::{
 use rand::Rng as _;
 use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
+use crate::crowd::Crowd;
 use crate::freight::transit_rounds;
 use crate::listings::Listings;
 use crate::outstanding::Outstanding;
@@ -30,8 +31,6 @@ const CROWDED_PERCENT: usize = 60;
 const CASCADES_A_POLL: usize = 8;
 /// Loops leave together at most this often, since each time costs a sync.
 const SENDS_A_ROUND: u32 = 16;
-/// In large batches, a witness sends this many times `witness_loops`.
-const GROWTH: u16 = 3;
 /// A loop that has not come back this many rounds after its own is asked about. A large batch gets
 /// longer, or every witness would fetch the trail of every one.
 const OVERDUE_ROUNDS: u64 = 3;
@@ -42,6 +41,7 @@ pub struct Loops {
     /// Each try is named by the entry that it is meant for.
     caller: Caller<NodeId>,
     pub service: Service,
+    pub crowd: Crowd,
     round: Round,
     /// This round's cascades that are still to be sent to, the latest first.
     plan: Vec<Planned>,
@@ -95,6 +95,7 @@ impl Loops {
         Self {
             caller,
             service: Service::default(),
+            crowd: Crowd::default(),
             round,
             plan,
             invited,
@@ -188,11 +189,9 @@ impl Loops {
     /// are enough, since whatever is harmed there is likely to be a loop. One measure serves for
     /// all cascades, so that no entry can lower its own share.
     fn wanted(&self, roster: &Roster) -> u16 {
-        let share = self.largest[0].max(self.largest[1]) as usize / (2 * roster.seats.len());
-        let least = roster.params.witness_loops;
         // Each would take a phone's place.
-        let share = if self.is_crowded { 0 } else { share };
-        u16::try_from(share).unwrap_or(u16::MAX).clamp(least, GROWTH * least)
+        let largest = if self.is_crowded { 0 } else { self.largest[0].max(self.largest[1]) };
+        roster.params.witness_loops_in(largest, roster.seats.len())
     }
 
     /// Builds the loops that doors are waiting for.
@@ -261,6 +260,7 @@ impl Loops {
                     let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
                     self.service.count(sent.batch.round, entry, Stage::Accepted);
                     self.largest[0] = self.largest[0].max(packets);
+                    self.crowd.note(&receipt.body, self.wanted(&roster), &roster);
                     self.flying.insert(id, Loop { sent, receipt, due });
                 }
                 Report::Over(End::Full | End::Crowded) => _ = self.full[0].insert(entry),

@@ -23,6 +23,7 @@ pub struct Status {
     pub closed_cascades: usize,
     /// Those that its bulletin tells phones to pass over. When most are silent, it lists none.
     pub listed_cascades: usize,
+    pub crowd: Option<u32>,
     pub wall_error_ms: i64,
     pub loops_sent: u64,
     pub loops_intact: u64,
@@ -76,6 +77,7 @@ impl Witness {
                 .chain(station.liaison.damage())
                 .collect(),
             cascades: running.cascades.len(),
+            crowd: self.crowd(),
             closed_cascades: (0..running.cascades.len() as u16)
                 .filter(|cascade| {
                     !self.health(running.epoch, *cascade).carries(running, station.round)

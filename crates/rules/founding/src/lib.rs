@@ -8,8 +8,10 @@ mod ceremony;
 mod coalition;
 mod petition;
 mod sharing;
+mod sizing;
 
 pub use beacon::{BadBeacon, Beacon, BeaconShare, SeedSignature};
 pub use ceremony::{BadCeremony, Card, Ceremony, Charter, Deal};
 pub use coalition::{AuthorityKeys, Coalition, NewsroomKeys, NewsroomSpec, SeatSpec, Spec};
 pub use petition::{Petition, Ticket};
+pub use sizing::{Forecast, Readership};

@@ -130,7 +130,8 @@ impl SignedGenesis {
             {
                 return Err(BadGenesis::Repeated(*key));
             }
-            if !self.signatures.get(index).is_some_and(|one| seat.signer.signed(&id, one)) {
+            let is_its = |one| [seat.signer, *authority].iter().any(|key| key.signed(&id, one));
+            if !self.signatures.get(index).is_some_and(is_its) {
                 return Err(BadGenesis::Unsigned(name.clone()));
             }
         }

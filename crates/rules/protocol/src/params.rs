@@ -128,6 +128,12 @@ impl Params {
     /// The bytes of trails that a relay reads in a second to answer one server's questions.
     pub const ANSWER_RATE: u64 = 4 << 20;
 
+    /// With fewer phones in a batch, the status page and an alert warn the coalition.
+    pub const LEAST_CROWD: u32 = 100;
+
+    /// Of `relay_loops`, this many are loops and the rest is noise.
+    pub const MOST_LOOPS: u16 = 4;
+
     /// A cell with its tag, and the answer to one.
     const LEAST_ROOM_IN: u16 = 1218;
     const LEAST_ROOM_OUT: u16 = 505;
@@ -207,6 +213,17 @@ impl Params {
     /// The most packets that may cross `link` in one batch.
     pub fn max_packets(&self, link: usize) -> usize {
         self.max_batch as usize + link * usize::from(self.relay_loops)
+    }
+
+    /// The noise that a hop adds to a batch. Over five for each mailbox would cost desks more than it hid.
+    pub fn noise_for(&self, mailboxes: usize) -> usize {
+        usize::from(self.relay_loops.saturating_sub(Self::MOST_LOOPS)).min(5 * mailboxes)
+    }
+
+    /// What one witness sends into a batch of this size. Together they fill half of it, within bounds.
+    pub fn witness_loops_in(&self, packets: u32, seats: usize) -> u16 {
+        let share = u16::try_from(packets as usize / (2 * seats)).unwrap_or(u16::MAX);
+        share.clamp(self.witness_loops, 3 * self.witness_loops)
     }
 
     /// Which of a mailbox's dated keys opens the packets of `round`.

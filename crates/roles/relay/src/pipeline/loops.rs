@@ -6,7 +6,7 @@
 use lanternwire_crypto::Rng;
 use lanternwire_evidence::{Chain, Examined, examine};
 use lanternwire_protocol::packet::{Route, Sent, answer_len, build_all};
-use lanternwire_protocol::{BatchId, Hop, KeyRing, Proof, Receipt};
+use lanternwire_protocol::{BatchId, Hop, KeyRing, Params, Proof, Receipt};
 use rand::seq::IndexedRandom;
 
 use crate::node::{Cx, Place};
@@ -26,9 +26,6 @@ pub fn routes<'a>(place: &'a Place, batch: BatchId, ring: &'a KeyRing) -> Vec<Ro
 }
 
 impl Loops {
-    /// Any more that `relay_loops` allows are noise, which is not followed.
-    pub const MOST: u16 = 4;
-
     /// The loops for one batch, and their packets.
     pub fn derive(
         place: &Place,
@@ -37,7 +34,7 @@ impl Loops {
         rng: &mut Rng,
     ) -> (Self, Vec<Vec<u8>>) {
         let (params, keyed) = (&place.roster.params, routes(place, batch, ring));
-        let routes = (0..params.relay_loops.min(Self::MOST))
+        let routes = (0..params.relay_loops.min(Params::MOST_LOOPS))
             .filter_map(|_| keyed.choose(rng).map(|route| (*route, &[][..])));
         let mut loops = build_all(params, &routes.collect::<Vec<_>>(), rng);
         let packets = loops.iter_mut().map(Sent::take_packet).collect();

@@ -7,14 +7,11 @@
 use lanternwire_crypto::Rng;
 use lanternwire_message::Payload;
 use lanternwire_protocol::packet::{Route, Sent, build_all};
-use lanternwire_protocol::{BatchId, Consensus, Group, KeyRing, Order, Roster};
+use lanternwire_protocol::{BatchId, Consensus, Group, KeyRing, Order, Params, Roster};
 use rand::seq::IndexedRandom;
 
-use super::loops::{Loops, routes};
+use super::loops::routes;
 use crate::node::Place;
-
-/// More for each mailbox would cost desks more than it hid.
-const EACH_MAILBOX: usize = 5;
 
 /// The packets to add to a batch, if `relay_loops` leaves room for any beside the loops.
 pub fn derive(
@@ -24,12 +21,11 @@ pub fn derive(
     rng: &mut Rng,
 ) -> Vec<Vec<u8>> {
     let (roster, params) = (&place.roster, &place.roster.params);
-    let room = usize::from(params.relay_loops.saturating_sub(Loops::MOST));
-    if room == 0 || !is_in_use(roster, &batch, news) {
+    if params.relay_loops <= Params::MOST_LOOPS || !is_in_use(roster, &batch, news) {
         return Vec::new();
     }
     let routes = routes(place, batch, ring);
-    let count = room.min(EACH_MAILBOX * routes.len());
+    let count = params.noise_for(routes.len());
     let chosen: Vec<Route> = (0..count).filter_map(|_| routes.choose(rng).copied()).collect();
     let is_newsroom = Vec::from_iter(chosen.iter().map(|it| roster.newsroom(it.mailbox).is_some()));
     let payloads = Payload::noise(&is_newsroom, params.stored_share, rng);

@@ -46,7 +46,7 @@ pub struct Charter {
     pub params: Params,
 }
 
-/// One founder, signed by its root.
+/// One founder. The key that signs this also deals: its root, or its online authority key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Card {
     pub seat: Signed<Seat>,
@@ -100,9 +100,11 @@ pub enum BadCeremony {
 
 impl Card {
     pub fn sign(seat: Seat, root: &Identity) -> Signed<Self> {
-        let card =
-            Self { seat: Signed::new(seat, root), sealing_key: sealing_secret(root).public() };
-        Signed::new(card, root)
+        Self::sign_as(Signed::new(seat, root), root)
+    }
+
+    pub fn sign_as(seat: Signed<Seat>, dealer: &Identity) -> Signed<Self> {
+        Signed::new(Self { seat, sealing_key: sealing_secret(dealer).public() }, dealer)
     }
 }
 
@@ -116,13 +118,17 @@ impl Ceremony {
         cards.sort_by_key(name);
         let mut addresses = BTreeSet::new();
         for (index, card) in cards.iter().enumerate() {
-            if card.check().is_err() || card.body.seat.check_from(card.signer).is_err() {
+            let seat = &card.body.seat;
+            let is_own = [seat.signer, seat.body.authority].contains(&card.signer);
+            if !is_own || card.check().is_err() || seat.check().is_err() {
                 return Err(BadCeremony::Forged(name(card)));
             }
             if !card.body.seat.body.has_sound_ids() {
                 return Err(BadCeremony::Unsound(name(card)));
             }
-            if cards[..index].iter().any(|one| one.signer == card.signer || name(one) == name(card))
+            if cards[..index]
+                .iter()
+                .any(|one| one.body.seat.signer == seat.signer || name(one) == name(card))
             {
                 return Err(BadCeremony::Twice(name(card)));
             }

@@ -19,5 +19,6 @@ mod returning;
 mod samples;
 mod seats;
 mod seeds;
+mod sizing;
 mod threads;
 mod tip_slots;
