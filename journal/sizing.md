@@ -29,7 +29,7 @@ The threshold of 100 is a judgement. No measurement shows a cliff there.
 | 600 | 859 | 620 | 50 | 52 |
 | 12,000 | 3,965 | 2,624 | 1,000 | 989 |
 
-One constant of 950 bytes fits both. The test uses 600 and 4,800 phones, and the second was not fitted. TLS and TCP are left out. The desk's and replicas' figures are arithmetic only.
+One constant of 950 bytes fits both. The test uses 600 and 4,800 phones, and the second was not fitted: it gave 1,500 GB for a forecast of 1,480. TLS and TCP are left out. The desk's and replicas' figures are arithmetic only.
 
 **The real crowd** comes from the entry's receipts for a witness's own loops, which state the batch's size, less the witnesses' loops. Only cascades that a lane
 is using count. Otherwise one lane among 60 cascades would give a median of nobody.

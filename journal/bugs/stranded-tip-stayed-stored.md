@@ -14,4 +14,4 @@ After a clearing, the vault and its passphrase must not give the text. A phone c
 After a new root key there is no such key yet. After a take-over there is only the root, which every backup and every old copy of a desk holds, so those that were cut off would open later tips again.
 Refusing to clear unread tips would keep the text on the phone for a month, when clearing is what a source does in danger.
 
-**Test.** `a_cleared_tip_is_in_doubt_after_a_take_over_until_a_desk_that_fetched_it_opens_it`.
+**Test.** `an_earlier_releases_cleared_tip_is_in_doubt_after_a_new_root_though_the_phone_runs_locked_first`.
