@@ -100,7 +100,9 @@ def read_genesis(data: bytes) -> Genesis:
     require(0 < len(genesis.seats) == len(signatures), "the genesis needs each seat's signature")
     keys = []
     for seat, signature in zip(genesis.seats, signatures, strict=True):
-        require(verifies(seat.signer, signature, genesis.id), "a root hasn't signed the genesis")
+        own = (seat.signer, seat.body.authority)
+        has_signed = any(verifies(key, signature, genesis.id) for key in own)
+        require(has_signed, "a seat hasn't signed the genesis")
         keys += [seat.signer, seat.verified().authority, seat.body.witness]
     require(len(set(keys)) == len(keys), "a key appears twice in the genesis")
     require(genesis.params.rules in RULES, "this network follows later rules; upgrade this client")
@@ -121,6 +123,13 @@ class Unplaced:
 
 
 Holder = IntEnum("Holder", "SEAT NEWSROOM WITHDRAWN", start=0)
+
+
+@dataclass(frozen=True)
+class Closure:
+    mailbox: U16
+    name: str
+    ends: U64
 
 
 @dataclass(frozen=True)
@@ -147,6 +156,12 @@ class Directory:
     stated_holders: list[Holder] = field(
         default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
     )
+    closures: list[Closure] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
+    )
+
+    def is_closed(self, mailbox: int) -> bool:
+        return any(one.mailbox == mailbox for one in self.closures)
 
     @property
     def signers(self) -> list[Signed[Seat]]:
@@ -297,10 +312,11 @@ class Delta:
             require(len(relays) + len(unplaced) <= MAX_RELAYS, "a delta lists too many relays")
         require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
         rest = self.rest.directory
+        has_none = rest.params.rules > FOURTH and Holder.NEWSROOM not in rest.holders
         new = replace(
             rest,
             seats=rest.seats or base.seats,
-            newsrooms=rest.newsrooms or base.newsrooms,
+            newsrooms=rest.newsrooms or ([] if has_none else base.newsrooms),
             cascades=list(zip(*[iter(relays)] * HOPS, strict=True)),
             unplaced=unplaced,
         )
