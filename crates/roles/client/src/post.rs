@@ -153,13 +153,14 @@ impl Post {
         let anywhere: MailboxId = *witnesses.choose(cx.rng).or_else(|| newsrooms.choose(cx.rng))?;
         self.tend(cx);
         self.stock(cx);
-        let has_won = cx.rng.random();
+        let lot: f64 = cx.rng.random();
+        let has_won = lot >= 0.5;
         if let Some(Some(cargo)) = self.with_complaints(cx.phone, |held| held.load(has_won, cx)) {
             return Some(cargo);
         }
         let is_urgent =
             is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
-        let is_piece = cx.rng.random_bool(PACE) || is_urgent;
+        let is_piece = lot < PACE || is_urgent;
         let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }

@@ -150,10 +150,11 @@ impl Mail {
             let (_, read) = thread.reads.pending.extract_if(.., |one| one.0 == label).next()?;
             Some((id, read, thread))
         })?;
+        let look = &mut thread.reads.look;
         if self.hold_reads {
+            look.tries = look.tries.max(TRIES);
             return None;
         }
-        let look = &mut thread.reads.look;
         if thread.conversation.take(&read, answer, (cx.founded(), round)) == Learnt::Slip {
             look.tries = look.tries.saturating_add(MORE_TRIES).max(TRIES);
         } else if !answer.is_stored() {
@@ -191,20 +192,22 @@ impl Thread {
         reader.tidy(params, cx.view.confirmed.round());
         let may_exceed = look.occasion == Some(Occasion::Asked) || cx.insists;
         let period = Date::period(params, now);
-        if *look.period.get_or_insert(period) != period
-            && (others < IDLE_PENDING || look.occasion.is_some())
-            && (may_exceed && pending.is_empty() || !allowance.is_low(params, now))
-        {
-            (look.period, look.tries) = (Some(period), look.tries.max(MORE_TRIES));
+        let (built, is_open) = reader.table().unwrap_or((Round(0), true));
+        let awaits_desk = self.unread.contains_key(&ANNOUNCEMENT)
+            && built < arrived + DESK_PERIODS * period_rounds(params);
+        let is_due = match look.occasion {
+            Some(_) => awaits_desk,
+            None => others < IDLE_PENDING && (cx.insists || !allowance.is_low(params, now)),
+        };
+        if *look.period.get_or_insert(period) != period && is_due {
+            look.period = Some(period);
+            look.tries = look.tries.max(if look.occasion.is_none() { MORE_TRIES } else { 0 });
             reader.doubt(Side::Present, now);
         }
         if cx.insists {
             reader.allow_long();
         }
         let mut wants = reader.wants();
-        let (built, is_open) = reader.table().unwrap_or((Round(0), true));
-        let awaits_desk = self.unread.contains_key(&ANNOUNCEMENT)
-            && built < arrived + DESK_PERIODS * period_rounds(params);
         look.is_complete = match look.is_complete {
             true => wants.iter().all(|want| want.letter.is_none()),
             false => wants.is_empty() && !awaits_desk,
@@ -242,6 +245,7 @@ impl Thread {
                 allowance.spend(params, now);
             }
         }
+        if std::env::var("DBG").is_ok() { eprintln!("DBG {now:?} {look:?} {:?} ahead {} {:?} {:?}", Vec::from_iter(pending.iter().map(|p| (p.1.side,p.1.filed.index))), outbox.ahead_of_read(mailbox), self.conversation.reader.wants().first(), self.conversation.reader.table()); }
         look.is_rationed = allowance.is_low(params, now);
         look.occasion.take_if(|_| is_done || !goes_on);
     }

@@ -82,6 +82,16 @@ impl Envelope {
         self.own_len() > 0
     }
 
+    /// Moves a read up into a piece that is to be tried again, since it can't leave before an opener.
+    fn advance_read(&mut self, rng: &mut Rng) -> Option<()> {
+        let vacancy = self.vacancy()?;
+        let mut later = self.pieces.range_mut(vacancy..).flatten().map(|held| &mut held.carried);
+        let (free, read) = (later.next()?, later.find(|one| one.is_read && !one.is_spent)?);
+        *free = Carried::read(read.query);
+        *read = Carried { is_read: false, ..Carried::read(Query::random(rng)) };
+        Some(())
+    }
+
     /// The first piece that could take a read.
     fn vacancy(&self) -> Option<usize> {
         let is_free = |held: &Held| !held.is_out && !held.carried.is_read;
@@ -160,6 +170,7 @@ impl Outbox {
         mut draw: impl FnMut(MailboxId, &mut Rng) -> Option<(&'a NewsroomCard, bool)>,
         rng: &mut Rng,
     ) {
+        self.queue.iter_mut().for_each(|one| _ = one.advance_read(rng));
         let mut waiting = std::mem::take(&mut self.reads.waiting);
         waiting.retain(|&(mailbox, query)| {
             let vacancy = self.vacancy(mailbox);

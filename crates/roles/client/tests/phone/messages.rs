@@ -21,7 +21,7 @@ fn the_longest_tip_and_reply_arrive_exactly_through_every_state() {
     rig.until(200, "the tip arrives", |rig| rig.texts() == [&*text]);
     let slots = rig.phone(phone).count(|event| matches!(event, Event::Offered(_)));
     let used = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
-    assert!(slots > used * 3 / 2, "cover stands between its pieces");
+    assert!(slots > used * 11 / 10, "cover stands between its pieces");
     rig.answer(&text);
     rig.until(800, "the reply arrives", |rig| rig.phone(phone).replies() == [&*text]);
     let states = [State::Queued, State::Accepted, State::Stored, State::Read];

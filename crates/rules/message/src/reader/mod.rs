@@ -341,7 +341,7 @@ impl Reader {
 
     /// Gives them up. They are fetched again.
     pub fn drop_slips(&mut self) {
-        self.letters.values_mut().for_each(|known| known.slips.clear());
+        self.letters.values_mut().for_each(|known| (known.slips, known.tried) = Default::default());
     }
 }
 

@@ -193,8 +193,11 @@ fn an_idle_phones_slots_write_under_17_and_a_half_mb_a_day() {
     let mut rig =
         Rig::new(Params { lanes: 1, relay_loops: 0, witness_loops: 0, ..Params::default() });
     let (phone, writes) = rig.meter();
+    // A run's first slots write more.
+    rig.run(20 * rig.params.slot_rounds);
+    let (_, before) = (writes.take(), rig.world.get(phone).unwrap().0.slots);
     rig.run(400 * rig.params.slot_rounds);
-    let slots = rig.world.get(phone).unwrap().0.slots;
+    let slots = rig.world.get(phone).unwrap().0.slots - before;
     let pages: u64 = writes.take().iter().map(|(_, pages)| pages).sum();
     let daily =
         pages * 4096 * (86_400 / rig.params.rounds(rig.params.slot_rounds).as_secs()) / slots;

@@ -10,7 +10,7 @@ fn with_a_tip() -> (Rig, Reads) {
     rig.send("tip");
     rig.lock();
     rig.until(60, "it arrives", |rig| rig.tips().len() == 1);
-    let reads = Reads::new(&rig);
+    let reads = Reads::new(&mut rig);
     (rig, reads)
 }
 

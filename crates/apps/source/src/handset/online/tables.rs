@@ -15,7 +15,13 @@ pub(super) struct Reads {
 
 impl Reads {
     /// Watches for the first slips of the first thread's newest letter.
-    pub fn new(rig: &Rig) -> Self {
+    pub fn new(rig: &mut Rig) -> Self {
+        // Otherwise a try could end between two glances at it.
+        let delay = rig.params.round() / 4;
+        rig.world.watch(move |passing| match codec::decode(passing.bytes) {
+            Ok(Response::Answered(_)) => Fate::Delay(delay),
+            _ => Fate::Pass,
+        });
         let key = rig.shown.borrow()[0].thread.reply_key(0);
         let dates = (-3..2000).flat_map(|number| [Date::Day(number), Date::Period(number)]);
         let filed = |index| Filed { under: LetterName::NEWEST, index };
@@ -97,7 +103,7 @@ fn no_crash_or_full_disk_has_a_tag_leave_twice_or_a_reply_shown_twice() {
     let mut rig = Rig::new(Params { keep_rounds: 600 * ERA, ..params() });
     rig.deliver("tip");
     rig.with(Handset::save).unwrap();
-    let (mut reads, mut written) = (Reads::new(&rig), Vec::new());
+    let (mut reads, mut written) = (Reads::new(&mut rig), Vec::new());
     for turn in 0..400 {
         if turn % 40 == 0 {
             written.push(format!("{turn:1000}"));
