@@ -33,8 +33,8 @@ GUARDS = [
         [
             (
                 "rules/signer/src/ledger.rs",
-                "journal.append(disk, &record)?;\n        journal.sync(disk)?;",
-                "journal.append(disk, &record)?;",
+                "journal.sync(disk)",
+                "Ok(())",
             )
         ],
         "--workspace --test sim crash_points::a_relay",
@@ -42,7 +42,7 @@ GUARDS = [
     ),
     Guard(
         "the heeding of a receipt's failed sync",
-        [("rules/signer/src/ledger.rs", "journal.sync(disk)?;", "journal.sync(disk).ok();")],
+        [("rules/signer/src/ledger.rs", "journal.sync(disk)", "journal.sync(disk).or(Ok(()))")],
         "-p lanternwire-signer --lib a_failed_sync",
         "Err(Unsigned::Disk(_))",
     ),

@@ -10,6 +10,7 @@ mod memory_disk;
 mod segment;
 pub mod snapshot;
 mod times;
+mod write_behind;
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
@@ -19,6 +20,7 @@ pub use file_disk::FileDisk;
 pub use folder::{Access, Folder};
 pub use journal::{Journal, Position};
 pub use memory_disk::MemoryDisk;
+pub use write_behind::{Overlay, WriteBehind};
 
 /// Every file names the release that wrote it. So an earlier one asks for an upgrade, even if what
 /// has changed lies under encryption, or its caller's version was not raised.

@@ -4,18 +4,16 @@
 //! A trail is shown as it is read, so it has one.
 
 use std::collections::BTreeMap;
-use std::io::Result;
 
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Bytes, Disk};
 use lanternwire_protocol::{BatchId, Digest, Epoch, Round, Trail, codec};
-
-/// Small parts are gathered into writes of about this size.
-const WRITE_BYTES: usize = 256 << 10;
+use lanternwire_store::WriteBehind;
 
 pub struct BatchFiles {
     kind: &'static str,
     /// Whether each file was sound when it was last read.
     held: BTreeMap<Key, bool>,
+    pub changes: WriteBehind,
 }
 
 impl BatchFiles {
@@ -25,37 +23,27 @@ impl BatchFiles {
             let (epoch, part) = epoch.split_once('-').unwrap_or((epoch, "0"));
             Some((Round(round.parse().ok()?), Epoch(epoch.parse().ok()?), part.parse().ok()?))
         };
-        Self { kind, held: files.iter().filter_map(parse).map(|key| (key, true)).collect() }
+        let held = files.iter().filter_map(parse).map(|key| (key, true)).collect();
+        Self { kind, held, changes: WriteBehind::default() }
     }
 
-    /// Writes and syncs a batch's file, in place of any earlier one. It appears whole or not at all.
-    pub fn save<'a>(
-        &mut self,
-        batch: &BatchId,
-        parts: impl IntoIterator<Item = &'a [u8]>,
-        disk: &mut dyn Disk,
-    ) -> Result<()> {
-        let name = format!("{}.new", self.kind);
-        disk.remove(&name)?;
-        let (mut offset, mut buffer) = (0, Vec::new());
-        for part in parts.into_iter().flat_map(|part| part.chunks(WRITE_BYTES)) {
-            if buffer.len() >= WRITE_BYTES {
-                disk.write(&name, offset, &buffer)?;
-                offset += buffer.len() as u64;
-                buffer.clear();
-            }
-            buffer.extend_from_slice(part);
-        }
-        disk.write(&name, offset, &buffer)?;
-        disk.sync(&name)?;
-        disk.rename(&name, &self.name(key(batch)))?;
+    /// Has a batch's file written, in place of any earlier one. It can be loaded at once.
+    pub fn save(&mut self, batch: &BatchId, parts: Vec<Bytes>) {
+        self.changes.put(self.name(key(batch)), parts);
         self.held.insert(key(batch), true);
-        Ok(())
     }
 
-    pub fn save_trail(&mut self, trail: &Trail, disk: &mut dyn Disk) -> Result<()> {
+    pub fn is_saving(&self, batch: &BatchId) -> bool {
+        self.changes.is_busy(&self.name(key(batch)))
+    }
+
+    pub fn is_durable(&self, batch: &BatchId) -> bool {
+        self.changes.is_durable(&self.name(key(batch)))
+    }
+
+    pub fn save_trail(&mut self, trail: &Trail) {
         let bytes = codec::encode(trail);
-        self.save(&trail.batch, [&bytes[..], &checksum(&bytes)], disk)
+        self.save(&trail.batch, vec![bytes.clone(), checksum(&bytes).to_vec().into()])
     }
 
     /// A trail that is damaged, or can't be read, counts as lost until it is sound again.
@@ -79,36 +67,35 @@ impl BatchFiles {
         self.held.get(&key(batch)) == Some(&true)
     }
 
-    pub fn load(&self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Vec<u8>> {
+    pub fn load(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Vec<u8>> {
         let name = self.name(*self.held.get_key_value(&key(batch))?.0);
-        let len = disk.size(&name).ok()??;
-        disk.read(&name, 0, len.try_into().ok()?).ok()
+        let len = self.changes.over(disk).size(&name).ok()??;
+        self.load_part(batch, (0, len.try_into().ok()?), disk)
     }
 
     pub fn load_part(
-        &self,
+        &mut self,
         batch: &BatchId,
-        offset: u64,
-        len: usize,
+        (offset, len): (u64, usize),
         disk: &mut dyn Disk,
     ) -> Option<Vec<u8>> {
-        disk.read(&self.name(key(batch)), offset, len).ok()
+        let name = self.name(key(batch));
+        self.changes.over(disk).read(&name, offset, len).ok()
     }
 
-    /// A file that can't be removed now is left to [`BatchFiles::expire`].
-    pub fn remove(&mut self, batch: &BatchId, disk: &mut dyn Disk) {
-        if self.held.contains_key(&key(batch)) && disk.remove(&self.name(key(batch))).is_ok() {
-            self.held.remove(&key(batch));
+    pub fn remove(&mut self, batch: &BatchId) {
+        if self.held.remove(&key(batch)).is_some() {
+            self.changes.remove(self.name(key(batch)));
         }
     }
 
-    /// Deletes the files of rounds before `round`.
-    pub fn expire(&mut self, round: Round, disk: &mut dyn Disk) -> Result<()> {
-        while let Some(&oldest) = self.held.keys().next().filter(|oldest| oldest.0 < round) {
-            disk.remove(&self.name(oldest))?;
-            self.held.pop_first();
+    /// Has the files of rounds before `round` deleted. It takes only a few a call, or after a long
+    /// stop they would hold up every new trail.
+    pub fn expire(&mut self, round: Round) {
+        let old = self.held.extract_if(..(round, Epoch(0), 0), |_, _| true);
+        for (key, _) in Vec::from_iter(old.take(4 * usize::from(BatchId::MAX_PARTS))) {
+            self.changes.remove(self.name(key));
         }
-        Ok(())
     }
 
     pub fn count(&self) -> usize {

@@ -36,7 +36,9 @@ mod totals;
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::{accused, batch_of};
-use lanternwire_machine::{Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady};
+use lanternwire_machine::{
+    Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady, Worker,
+};
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{BatchId, Epoch, Evidence, Params, Round, Schedule, bulk, codec};
 
@@ -64,8 +66,8 @@ const BAD_MESSAGES: u64 = 16;
 const WITHDRAWAL: Duration = Duration::from_secs(2);
 
 /// A relay's state machine.
-pub struct Relay<M = Honest> {
-    node: Node<M>,
+pub struct Relay {
+    node: Node,
     door: Door,
     placements: BTreeMap<Epoch, Placement>,
     blame: Blame,
@@ -89,11 +91,13 @@ impl Relay {
     pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
         Self::with_mixer(config, Honest, io)
     }
-}
 
-impl<M: Mixer + 'static> Relay<M> {
-    pub fn with_mixer(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
-        let node = Node::open(config, mixer, io)?;
+    pub fn with_mixer(
+        config: Config,
+        mixer: impl Mixer + 'static,
+        io: &mut Io,
+    ) -> Result<Self, Error> {
+        let node = Node::open(config, Box::new(mixer), io)?;
         let params = node.follower.newest().settings();
         Ok(Self {
             allowance: Allowance::new(share(&params)),
@@ -115,14 +119,6 @@ impl<M: Mixer + 'static> Relay<M> {
     /// It is for tests, whose crowds are small.
     pub fn set_part_packets(&mut self, packets: usize) {
         self.node.part_packets = packets.max(1);
-    }
-
-    pub fn mixer(&self) -> &M {
-        self.node.signer.mixer()
-    }
-
-    pub fn mixer_mut(&mut self) -> &mut M {
-        self.node.signer.mixer_mut()
     }
 
     /// The clock, directories and keys as this relay knows them.
@@ -192,7 +188,7 @@ impl<M: Mixer + 'static> Relay<M> {
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
-        let Some(message) = self.node.follower.handle(from, message, io) else {
+        let Some(message) = self.node.follow(io, |it, io| it.handle(from, message, io)) else {
             return self.follow(io);
         };
         let cx = &mut Cx::new(&mut self.node, io);
@@ -285,7 +281,7 @@ impl<M: Mixer + 'static> Relay<M> {
             let all = self.placements.values().map(|one| (one.scene(), one.pipeline.sightings()));
             self.blame.poll(running.map(Placement::scene), all, cx);
         }
-        let mut wait = self.node.follower.poll(io);
+        let mut wait = self.node.follow(io, |it, io| it.poll(io));
         let cx = &mut Cx::new(&mut self.node, io);
         for placement in self.placements.values_mut() {
             wait = wait.min(placement.poll(&mut self.blame, cx));
@@ -346,9 +342,11 @@ impl<M: Mixer + 'static> Relay<M> {
                 |made| follower.roster(made).is_some_and(|of| of.due() == newest.due());
             let serves = |made, key| may_repair && listed == Some(key) && is_of_term(made);
             let endpoint = node.endpoint.clone();
-            let offered = node.signer.offer((network, epoch, round), endpoint, serves, io);
-            node.stored(offered)
+            node.signer.offer((network, epoch, round), endpoint, serves, io.rng)
         });
+        if wanted.is_some() && descriptor.is_none() {
+            return;
+        }
         if self.offered.is_some() && descriptor.is_none() {
             self.withdrew = Some(io.now.steady);
         }
@@ -386,8 +384,7 @@ impl<M: Mixer + 'static> Relay<M> {
         let live = self.placements.values().filter(|one| !one.is_over(cx.round));
         let is_listed = |key| live.clone().any(|one| one.place.entry().mix_key == key);
         let needed = |made, key| made > newest || awaited == Some(made) || is_listed(key);
-        let erased = cx.node.signer.erase_keys(needed, cx.io.disk);
-        cx.node.stored(erased);
+        cx.node.signer.erase_keys(needed);
         cx.node.tidy(cx.round, cx.io);
     }
 }
@@ -417,9 +414,10 @@ pub fn subject(message: &Message) -> Option<BatchId> {
     })
 }
 
-impl<M: Mixer + 'static> Machine for Relay<M> {
+impl Machine for Relay {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if !matches!(input, Input::Peer { .. } | Input::Request { .. }) {
+        if !matches!(input, Input::Peer { .. } | Input::Request { .. } | Input::Done(Worker::Pool))
+        {
             self.rest_at = Steady::default();
         }
         match input {
@@ -447,8 +445,11 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
                     placement.pipeline.take_piece((at, len), &bytes, cx);
                 }
             }
-            Input::Reply { call, bytes } => self.node.follower.hear_reply(call, &bytes, io),
-            Input::Ended { .. } | Input::Done(_) => {}
+            Input::Reply { call, bytes } => {
+                self.node.follow(io, |it, io| it.hear_reply(call, &bytes, io))
+            }
+            Input::Done(_) => self.node.mind_disk(io),
+            Input::Ended { .. } => {}
         }
     }
 
@@ -465,6 +466,7 @@ impl<M: Mixer + 'static> Machine for Relay<M> {
             self.take_signal(self.node.signer.id(), signal, io);
             wait = Duration::ZERO;
         }
+        self.node.mind_disk(io);
         wait.max(SOON)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Action, Bytes, Io, NodeId, RequestId};
+use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId, Task, Worker};
 use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
 use lanternwire_protocol::{
@@ -11,7 +11,7 @@ use lanternwire_protocol::{
     Refusal, RelayEntry, Roster, Round, Schedule, Signed, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
-use lanternwire_store::snapshot;
+use lanternwire_store::{Error as DiskError, WriteBehind, snapshot};
 
 use crate::files::BatchFiles;
 use crate::room::Room;
@@ -21,6 +21,9 @@ use crate::totals::Totals;
 
 /// The file that tests whether a failed disk takes writes again, and its size.
 const ROOM: (&str, usize) = ("room", 64 << 10);
+
+/// With this many waiting for the disk, a round adds none of its own.
+const MOST_CHORES: usize = 16;
 
 /// Enough that a batch still has 2,500 phones, besides witnesses' loops.
 const PART_PACKETS: usize = 2600;
@@ -46,7 +49,7 @@ pub enum Error {
     Folder(#[from] std::io::Error),
 }
 
-pub struct Node<M: ?Sized = dyn Mixer> {
+pub struct Node {
     pub endpoint: Endpoint,
     pub follower: Follower,
     pub trails: BatchFiles,
@@ -69,7 +72,11 @@ pub struct Node<M: ?Sized = dyn Mixer> {
     /// Whether it means to leave at the next draw.
     pub retiring: bool,
     pub disk_failed: bool,
-    pub signer: Signer<M>,
+    pub signer: Signer,
+    /// The follower's files.
+    snapshots: WriteBehind,
+    /// The ledger's jobs that nothing waits for. Each says if it has shown a failed disk to be sound.
+    chores: VecDeque<Task<Result<bool, DiskError>>>,
 }
 
 /// All that one call may use.
@@ -87,8 +94,8 @@ pub struct Place {
     pub hop: Hop,
 }
 
-impl<M: Mixer> Node<M> {
-    pub fn open(config: Config, mixer: M, io: &mut Io) -> Result<Self, Error> {
+impl Node {
+    pub fn open(config: Config, mixer: Box<dyn Mixer>, io: &mut Io) -> Result<Self, Error> {
         let Config { network, identity, endpoint } = config;
         let (files, me) = (io.disk.list()?, identity.id());
         let follower = Follower::open(network, me, io);
@@ -108,12 +115,38 @@ impl<M: Mixer> Node<M> {
             draining: false,
             retiring: false,
             disk_failed: false,
+            snapshots: WriteBehind::default(),
+            chores: VecDeque::new(),
             endpoint,
         })
     }
-}
 
-impl<M: Mixer + ?Sized> Node<M> {
+    /// Calls the follower with a disk that it never waits for.
+    pub fn follow<T>(&mut self, io: &mut Io, call: impl FnOnce(&mut Follower, &mut Io) -> T) -> T {
+        let disk = &mut self.snapshots.over(io.disk);
+        call(&mut self.follower, &mut Io { now: io.now, disk, rng: io.rng, actions: io.actions })
+    }
+
+    /// Starts the writes that wait, and takes the results of those that are over.
+    pub fn mind_disk(&mut self, io: &mut Io) {
+        while let Some(done) = self.chores.front().and_then(Task::take) {
+            self.chores.pop_front();
+            if self.stored(done) == Some(true) && std::mem::take(&mut self.disk_failed) {
+                tracing::info!("the disk takes writes again");
+            }
+        }
+        let written = self.changes().map(|changes| changes.poll(io));
+        let written = written.into_iter().fold(self.signer.save_keys(io), Result::and);
+        self.stored(written);
+        // All of these can be fetched again.
+        self.snapshots.poll(io).ok();
+    }
+
+    fn changes(&mut self) -> [&mut WriteBehind; 3] {
+        let Self { packets, trails, spilled, .. } = self;
+        [&mut trails.changes, &mut packets.changes, &mut spilled.changes]
+    }
+
     /// Whether an earlier run of this relay may have signed for this round. The disk may be an
     /// old copy, so its silence on the matter proves nothing.
     pub fn began_before_start(&self, round: Round) -> bool {
@@ -121,7 +154,7 @@ impl<M: Mixer + ?Sized> Node<M> {
     }
 
     /// The result of a write. One failure is logged, and no more until the disk has recovered.
-    pub fn stored<T>(&mut self, result: Result<T, impl std::fmt::Display>) -> Option<T> {
+    fn stored<T>(&mut self, result: Result<T, impl std::fmt::Display>) -> Option<T> {
         let failed = |error: &_| {
             if !std::mem::replace(&mut self.disk_failed, true) {
                 tracing::error!("refusing batches until the disk takes writes again: {error}");
@@ -134,24 +167,26 @@ impl<M: Mixer + ?Sized> Node<M> {
     pub fn tidy(&mut self, round: Round, io: &mut Io) {
         let (params, confirmed) =
             (self.follower.newest().settings(), self.follower.confirmed(io.now));
-        let disk = &mut *io.disk;
         // A wall clock that nobody has confirmed could be years ahead.
-        if self.follower.clock().is_locked() || !self.began_before_start(round - params.list_rounds)
-        {
-            let expired = (self.packets.expire(round - Schedule::HOLD_ROUNDS, disk))
-                .and(self.spilled.expire(round - Schedule::HOLD_ROUNDS, disk))
-                .and(self.trails.expire(confirmed.ago(params.list_rounds), disk))
-                .and(self.signer.ledger_mut().expire(confirmed.ago(params.keep_rounds), disk));
-            self.stored(expired);
+        let is_sure = self.follower.clock().is_locked()
+            || !self.began_before_start(round - params.list_rounds);
+        if is_sure {
+            self.packets.expire(round - Schedule::HOLD_ROUNDS);
+            self.spilled.expire(round - Schedule::HOLD_ROUNDS);
+            self.trails.expire(confirmed.ago(params.list_rounds));
         }
-        let flushed = self.signer.ledger_mut().flush(disk);
-        if self.stored(flushed).is_some()
-            && self.disk_failed
-            && snapshot::save(disk, ROOM.0, 1, &vec![0u8; ROOM.1]).is_ok()
-            && disk.remove(ROOM.0).is_ok()
-        {
-            tracing::info!("the disk takes writes again");
-            self.disk_failed = false;
+        self.snapshots.retry();
+        let is_behind = self.changes().map(WriteBehind::retry).contains(&true);
+        let (ledger, is_in_doubt) = (self.signer.ledger().clone(), self.disk_failed && !is_behind);
+        let kept = is_sure.then(|| confirmed.ago(params.keep_rounds));
+        let chore = move |disk: &mut dyn Disk| {
+            kept.map_or(Ok(()), |first| ledger.expire(first, disk)).and(ledger.flush(disk))?;
+            Ok(is_in_doubt
+                && snapshot::save(disk, ROOM.0, 1, &vec![0u8; ROOM.1]).is_ok()
+                && disk.remove(ROOM.0).is_ok())
+        };
+        if self.chores.len() < MOST_CHORES {
+            self.chores.push_back(io.spawn(Worker::Signer, 0, chore));
         }
     }
 
@@ -175,7 +210,7 @@ impl<'a, 'b> Cx<'a, 'b> {
     }
 
     pub fn page(&mut self, batch: &BatchId) -> Page {
-        self.node.signer.ledger_mut().page(batch, self.io.disk)
+        self.node.signer.ledger().page(batch, self.io.disk)
     }
 
     /// What the signer gave, or else the reason with which to refuse the batch.
@@ -188,8 +223,10 @@ impl<'a, 'b> Cx<'a, 'b> {
     }
 
     pub fn note(&mut self, record: Record) {
-        let noted = self.node.signer.ledger_mut().note(record, self.io.disk);
-        self.node.stored(noted);
+        let ledger = self.node.signer.ledger().clone();
+        self.node.stored(ledger.show(record.clone(), self.io.disk));
+        let chore = move |disk: &mut dyn Disk| ledger.append(&record, disk).map(|()| false);
+        self.node.chores.push_back(self.io.spawn(Worker::Signer, 0, chore));
     }
 
     pub fn send(&mut self, to: NodeId, message: &Message) {

@@ -137,7 +137,7 @@ impl Placement {
 
     /// Whether nothing more can arrive, so that the mix key may be erased.
     pub fn is_over(&self, round: Round) -> bool {
-        self.pipeline.sightings().next().is_none()
+        self.pipeline.is_empty()
             && self.admission.ends().is_some_and(|ends| round >= ends + Schedule::HOLD_ROUNDS)
     }
 
@@ -172,12 +172,8 @@ impl Placement {
         wait = wait.min(self.admission.poll(leave, cx));
         let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();
         let (closing, until) = self.admission.mind_entry(room, cx);
-        if let Some(Closing { input, packets, grants, seats }) = closing {
-            let batch = input.layer().batch;
-            match self.pipeline.start(input, &packets, grants, cx) {
-                Some(signed) => self.admission.seat(signed, seats, cx),
-                None => self.admission.post_closed(batch, cx),
-            }
+        if let Some(Closing { input, packets, grants }) = closing {
+            self.pipeline.start(input, packets, grants, cx);
         }
         self.pass_events(blame, cx);
         wait.min(until)
@@ -196,6 +192,9 @@ impl Placement {
             self.was_closed |= matches!(event, pipeline::Event::Lost(..));
             match event {
                 pipeline::Event::Caught(found) => self.proofs.take(None, found, &self.place, cx),
+                pipeline::Event::Entered(batch, receipt) => {
+                    self.admission.accept(batch, receipt.map(|one| *one), cx)
+                }
                 pipeline::Event::Verdict(batch, verdict) => {
                     self.admission.tell_phones(batch, Ending::Verdict(verdict), cx);
                 }

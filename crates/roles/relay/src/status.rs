@@ -5,10 +5,10 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Epoch, Evidence, MailboxId, NodeId, Reason, Round, Says, Standing};
 use serde::{Deserialize, Serialize};
 
+use crate::Relay;
 use crate::blame::Blame;
 use crate::placement::Placement;
 use crate::totals::Totals;
-use crate::{Mixer, Relay};
 
 /// A placed relay that has had no caller for this many rounds says so.
 const UNREACHED_ROUNDS: u64 = 10;
@@ -66,7 +66,7 @@ pub enum CascadeState {
     Closed,
 }
 
-impl<M: Mixer + 'static> Relay<M> {
+impl Relay {
     pub fn describe(&self) -> Status {
         let (node, now) = (&self.node, self.now);
         let (follower, totals) = (&node.follower, &node.totals);

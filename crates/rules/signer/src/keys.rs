@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_crypto::{MixKey, MixSecret, Secret};
-use lanternwire_machine::{Disk, Io};
+use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret};
+use lanternwire_machine::{Disk, Io, Task, Worker};
 use lanternwire_protocol::Epoch;
 use lanternwire_store::{Error, erasing, snapshot};
 
@@ -15,8 +15,13 @@ const VERSION: u16 = 1;
 
 pub struct MixKeys {
     keys: BTreeMap<Epoch, MixSecret>,
-    /// Keys were forgotten, and the file may still hold them, or be gone.
-    stale: bool,
+    /// Those that the file is known to hold.
+    synced: Vec<MixKey>,
+    /// Whether the file has yet to be written, and may hold a key that has been forgotten.
+    is_due: bool,
+    is_stale: bool,
+    /// Gives the keys that it has saved.
+    saving: Option<Task<Result<Vec<MixKey>, Error>>>,
 }
 
 impl MixKeys {
@@ -25,7 +30,9 @@ impl MixKeys {
         let stored: BTreeMap<Epoch, Secret> =
             snapshot::salvage(disk, FILE, VERSION)?.unwrap_or_default();
         let keys = stored.iter().map(|(epoch, key)| (*epoch, MixSecret::from_bytes(key.0)));
-        Ok(Self { keys: keys.collect(), stale: false })
+        let keys = BTreeMap::from_iter(keys);
+        let synced = keys.values().map(MixSecret::public).collect();
+        Ok(Self { keys, synced, is_due: false, is_stale: false, saving: None })
     }
 
     /// The secret of the key that a directory lists, unless it was lost.
@@ -33,47 +40,56 @@ impl MixKeys {
         self.keys.values().find(|secret| secret.public() == listed).cloned()
     }
 
-    /// The key to offer for `epoch`: its own, or else one that `serves`, or else a new one, synced.
+    /// The key to offer for `epoch`: its own, or else one that `serves`, or else a new one. `None`
+    /// until that has been saved.
     pub fn offer(
         &mut self,
         epoch: Epoch,
         serves: impl Fn(Epoch, MixKey) -> bool,
-        io: &mut Io,
-    ) -> Result<MixKey, Error> {
-        if self.stale {
-            self.save(io.disk)?;
-        }
+        rng: &mut Rng,
+    ) -> Option<MixKey> {
         let mut held = self.keys.iter().map(|(made, secret)| (*made, secret.public()));
-        if let Some((_, key)) = held.rfind(|(made, key)| *made == epoch || serves(*made, *key)) {
-            return Ok(key);
+        let key = held.rfind(|(made, key)| *made == epoch || serves(*made, *key));
+        if key.is_none() {
+            self.keys.insert(epoch, MixSecret::generate(rng));
+            self.is_due = true;
         }
-        let secret = MixSecret::generate(io.rng);
-        let public = secret.public();
-        self.keys.insert(epoch, secret);
-        self.save(io.disk).inspect_err(|_| drop(self.keys.remove(&epoch)))?;
-        Ok(public)
+        key.map(|(_, key)| key).filter(|key| self.synced.contains(key))
     }
 
-    /// Erases every key that `needed` turns down. If that fails, the next call tries again.
-    pub fn erase(
-        &mut self,
-        needed: impl Fn(Epoch, MixKey) -> bool,
-        disk: &mut dyn Disk,
-    ) -> Result<(), Error> {
+    /// Forgets every key that `needed` turns down. A save that has failed is due again.
+    pub fn erase(&mut self, needed: impl Fn(Epoch, MixKey) -> bool) {
         let before = self.keys.len();
         self.keys.retain(|made, secret| needed(*made, secret.public()));
-        self.stale |= self.keys.len() < before;
-        if self.stale { erasing(disk, FILE, |disk| self.save(disk)) } else { Ok(()) }
+        self.is_stale |= self.keys.len() < before;
+        self.is_due |= self.keys.len() < before || self.saving.is_none() && !self.is_saved();
     }
 
     pub fn count(&self) -> usize {
         self.keys.len()
     }
 
-    fn save(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
-        let keys = self.keys.iter().map(|(epoch, key)| (*epoch, Secret(*key.as_bytes())));
-        snapshot::save(disk, FILE, VERSION, &keys.collect::<BTreeMap<_, _>>())?;
-        self.stale = false;
+    /// Has the file brought up to date. Gives a failure, once.
+    pub fn save(&mut self, io: &mut Io) -> Result<(), Error> {
+        if let Some(saved) = self.saving.as_ref().and_then(Task::take) {
+            // A full disk may have cost it the file.
+            (self.saving, self.synced) = (None, Vec::new());
+            self.synced = saved?;
+            self.is_stale &= self.is_due;
+        }
+        if self.saving.is_none() && std::mem::take(&mut self.is_due) {
+            let keys = self.keys.iter().map(|(epoch, key)| (*epoch, Secret(*key.as_bytes())));
+            let (keys, is_stale) = (BTreeMap::from_iter(keys), self.is_stale);
+            let publics = self.keys.values().map(MixSecret::public).collect();
+            self.saving = Some(io.spawn(Worker::Signer, 0, move |disk| {
+                let save = |disk: &mut dyn Disk| snapshot::save(disk, FILE, VERSION, &keys);
+                if is_stale { erasing(disk, FILE, save) } else { save(disk) }.map(|()| publics)
+            }));
+        }
         Ok(())
+    }
+
+    fn is_saved(&self) -> bool {
+        !self.is_stale && self.keys.values().map(MixSecret::public).eq(self.synced.iter().copied())
     }
 }

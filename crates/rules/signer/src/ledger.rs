@@ -2,34 +2,46 @@
 //!
 //! Records are filed by their batch's round, in volumes of a fixed number of rounds. A volume is
 //! read when it is first needed, and only a few stay in memory.
+//!
+//! A worker writes the ledger while the machine reads it. The machine waits for the worker only to
+//! read a volume that is not in memory.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
+use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Disk, lock};
 use lanternwire_protocol::{
     BatchId, Evidence, Hop, Notice, Params, Receipt, Refusal, Return, Round, Signed, Word,
 };
-use lanternwire_store::{Error, Journal};
+use lanternwire_store::{Error, Journal, snapshot};
 
 const PREFIX: &str = "signed-";
 const VERSION: u16 = 1;
 const MAX_VOLUME_ROUNDS: u64 = 256;
 const MAX_OPEN: usize = 4;
 
+type Pages = BTreeMap<BatchId, Page>;
+
+/// Its clones are the same ledger.
+#[derive(Clone)]
 pub struct Ledger {
     span: u64,
-    on_disk: BTreeSet<u64>,
-    open: BTreeMap<u64, Volume>,
-    /// The sound records of the damaged volume that was last asked about. Nothing is signed by them.
-    salvaged: Option<(u64, BTreeMap<BatchId, Page>)>,
+    /// Locked for as long as a call to the disk takes, and before `volumes`.
+    journals: Arc<Mutex<BTreeMap<u64, Journal<Record>>>>,
+    /// Never locked during a call to the disk.
+    volumes: Arc<Mutex<Volumes>>,
 }
 
-struct Volume {
-    /// `None` until its file exists, so that a full disk doesn't lose what is only noted.
-    journal: Option<Journal<Record>>,
-    pages: BTreeMap<BatchId, Page>,
+#[derive(Default)]
+struct Volumes {
+    on_disk: BTreeSet<u64>,
+    /// One may be open before its file exists, so that a full disk doesn't lose what is only noted.
+    open: BTreeMap<u64, Pages>,
+    /// The sound records of the damaged volume that was last asked about. Nothing is signed by them.
+    salvaged: Option<(u64, Pages)>,
 }
 
 /// A statement that is on the disk. Only [`Ledger`]'s sync of that very statement makes one.
@@ -63,128 +75,163 @@ impl Ledger {
     ) -> Result<Self, Error> {
         // A draft is no volume: opening it would need room.
         let files = files.iter().filter(|file| file.ends_with(".log"));
-        let mut ledger = Self {
+        let on_disk = BTreeSet::from_iter(files.filter_map(|file| volume_of(file)));
+        let ledger = Self {
             span: params.list_rounds.min(MAX_VOLUME_ROUNDS),
-            on_disk: files.filter_map(|file| volume_of(file)).collect(),
-            open: BTreeMap::new(),
-            salvaged: None,
+            journals: Arc::default(),
+            volumes: Arc::new(Volumes { on_disk: on_disk.clone(), ..Volumes::default() }.into()),
         };
-        for number in ledger.on_disk.clone().into_iter().rev().take(2) {
-            ledger.volume(number, disk)?;
+        for number in on_disk.into_iter().rev().take(2) {
+            ledger.with_pages(number, disk, |_| ())?;
         }
         Ok(ledger)
     }
 
     /// For answering questions: a volume has whatever pages can be read of it.
-    pub fn page(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Page {
-        let number = batch.round.0 / self.span;
-        let is_salvaged = self.salvaged.as_ref().is_some_and(|(held, _)| *held == number);
-        if !is_salvaged || self.is_at_hand(batch) {
+    pub fn page(&self, batch: &BatchId, disk: &mut dyn Disk) -> Page {
+        let number = self.number(batch);
+        let salvaged = lock(&self.volumes).salvaged.as_ref().map(|(held, _)| *held);
+        if salvaged != Some(number) || self.is_at_hand(batch) {
             match self.read(batch, disk) {
                 Err(error) if error.is_damage() => {}
                 read => return read.unwrap_or_default(),
             }
-            let mut pages = BTreeMap::new();
+            let (mut pages, _no_writer) = (Pages::new(), lock(&self.journals));
             let visit = |_, record: Record| record.enter(&mut pages);
             let salvaged = Journal::salvage(disk, &name(number), VERSION, visit);
-            self.salvaged = salvaged.ok().map(|_| (number, pages));
+            lock(&self.volumes).salvaged = salvaged.ok().map(|_| (number, pages));
         }
-        let page = self.salvaged.as_ref().and_then(|(_, pages)| pages.get(batch));
-        page.cloned().unwrap_or_default()
+        let salvaged = &lock(&self.volumes).salvaged;
+        salvaged.as_ref().and_then(|(_, pages)| pages.get(batch)).cloned().unwrap_or_default()
     }
 
     /// For signing: a volume that can't be read now may hold a receipt, and open a moment later.
-    pub(crate) fn read(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Result<Page, Error> {
-        let number = batch.round.0 / self.span;
-        let exists = self.on_disk.contains(&number) || self.open.contains_key(&number);
-        let volume = exists.then(|| self.volume(number, disk)).transpose()?;
-        Ok(volume.and_then(|volume| volume.pages.get(batch).cloned()).unwrap_or_default())
+    pub(crate) fn read(&self, batch: &BatchId, disk: &mut dyn Disk) -> Result<Page, Error> {
+        let number = self.number(batch);
+        if !lock(&self.volumes).has(number) {
+            return Ok(Page::default());
+        }
+        self.with_pages(number, disk, |pages| pages.get(batch).cloned().unwrap_or_default())
     }
 
     /// Whether reading this batch's page costs no visit to the disk.
     pub fn is_at_hand(&self, batch: &BatchId) -> bool {
-        let number = batch.round.0 / self.span;
-        self.open.contains_key(&number) || !self.on_disk.contains(&number)
+        lock(&self.volumes).is_at_hand(self.number(batch))
     }
 
     /// Makes a record durable. Only then does it show on its page, from which it may be sent.
     pub(crate) fn commit<T: Clone>(
-        &mut self,
+        &self,
         kind: fn(Signed<T>) -> Record,
         statement: Signed<T>,
         disk: &mut dyn Disk,
     ) -> Result<Durable<T>, Error> {
         let record = kind(statement.clone());
-        let number = record.batch().round.0 / self.span;
-        let journal = self.journal(number, disk)?;
-        journal.append(disk, &record)?;
-        journal.sync(disk)?;
-        record.enter(&mut self.volume(number, disk)?.pages);
+        self.with_journal(self.number(&record.batch()), disk, |journal, disk| {
+            journal.append(disk, &record)?;
+            journal.sync(disk)
+        })?;
+        self.show(record, disk)?;
         Ok(Durable(statement))
     }
 
-    /// Notes a record that is safe to lose. It shows on its page even if the write fails, but never
-    /// in place of a receipt or a return.
-    pub fn note(&mut self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
-        let number = record.batch().round.0 / self.span;
-        let appended = self.journal(number, disk).and_then(|journal| journal.append(disk, &record));
-        record.enter(&mut self.volume(number, disk)?.pages);
-        appended.map(drop)
+    /// Puts a record that is safe to lose on its page, but never in place of a receipt or a return.
+    pub fn show(&self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
+        self.with_pages(self.number(&record.batch()), disk, |pages| record.enter(pages))
     }
 
-    /// Syncs what has only been noted.
-    pub fn flush(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
-        let mut journals = self.open.values_mut().filter_map(|volume| volume.journal.as_mut());
-        journals.try_for_each(|journal| journal.sync(disk))
+    /// Writes such a record, which the next [`Self::flush`] syncs.
+    pub fn append(&self, record: &Record, disk: &mut dyn Disk) -> Result<(), Error> {
+        let number = self.number(&record.batch());
+        self.with_journal(number, disk, |journal, disk| journal.append(disk, record).map(drop))
+    }
+
+    pub fn flush(&self, disk: &mut dyn Disk) -> Result<(), Error> {
+        lock(&self.journals).values_mut().try_for_each(|one| one.sync(disk))
     }
 
     /// The batches in memory that have a receipt and no return.
     pub fn unreturned(&self) -> Vec<BatchId> {
-        let pages = self.open.values().flat_map(|volume| &volume.pages);
+        let volumes = lock(&self.volumes);
+        let pages = volumes.open.values().flatten();
         let open = pages.filter(|(_, page)| page.receipt.is_some() && page.returned.is_none());
         open.map(|(batch, _)| *batch).collect()
     }
 
     /// Deletes the volumes that end before `round`, and forgets what was salvaged.
-    pub fn expire(&mut self, round: Round, disk: &mut dyn Disk) -> std::io::Result<()> {
+    pub fn expire(&self, round: Round, disk: &mut dyn Disk) -> Result<(), Error> {
+        let (first, mut journals) = (round.0 / self.span, lock(&self.journals));
+        journals.retain(|number, _| *number >= first);
+        let mut volumes = lock(&self.volumes);
         // What could not be read then may be readable now.
-        self.salvaged = None;
-        let first = round.0 / self.span;
-        self.open.retain(|number, _| *number >= first);
-        if self.on_disk.first().is_none_or(|oldest| *oldest >= first) {
+        volumes.salvaged = None;
+        volumes.open.retain(|number, _| *number >= first);
+        if volumes.on_disk.first().is_none_or(|oldest| *oldest >= first) {
             return Ok(());
         }
-        for file in disk.list()? {
+        drop(volumes);
+        for file in disk.list().map_err(|cause| Error::Disk { file: PREFIX.into(), cause })? {
             if volume_of(&file).is_some_and(|number| number < first) {
-                disk.remove(&file)?;
+                snapshot::remove(disk, &file)?;
             }
         }
-        self.on_disk.retain(|number| *number >= first);
+        lock(&self.volumes).on_disk.retain(|number| *number >= first);
         Ok(())
     }
 
-    fn volume(&mut self, number: u64, disk: &mut dyn Disk) -> Result<&mut Volume, Error> {
-        if !self.open.contains_key(&number) {
-            let mut pages = BTreeMap::new();
-            let visit = |_, record: Record| record.enter(&mut pages);
-            let exists = self.on_disk.contains(&number);
-            let journal = exists.then(|| Journal::open(disk, &name(number), VERSION, visit));
-            let journal = journal.transpose()?;
-            if self.open.len() >= MAX_OPEN {
-                self.open.pop_first();
-            }
-            self.open.insert(number, Volume { journal, pages });
-        }
-        Ok(self.open.get_mut(&number).expect("it was just opened"))
+    fn number(&self, batch: &BatchId) -> u64 {
+        batch.round.0 / self.span
     }
 
-    fn journal(&mut self, number: u64, disk: &mut dyn Disk) -> Result<&mut Journal<Record>, Error> {
-        if self.volume(number, disk)?.journal.is_none() {
-            let journal = Journal::open_unread(disk, &name(number), VERSION)?;
-            self.volume(number, disk)?.journal = Some(journal);
-            self.on_disk.insert(number);
+    fn with_pages<T>(
+        &self,
+        number: u64,
+        disk: &mut dyn Disk,
+        work: impl FnOnce(&mut Pages) -> T,
+    ) -> Result<T, Error> {
+        if let Some(mut volumes) = Some(lock(&self.volumes)).filter(|all| all.is_at_hand(number)) {
+            return Ok(work(volumes.keep(number, Pages::new())));
         }
-        Ok(self.volume(number, disk)?.journal.as_mut().expect("it was just opened"))
+        // Opening a journal syncs its tail, so all that is read here is durable.
+        let (mut journals, mut pages) = (lock(&self.journals), Pages::new());
+        journals.remove(&number);
+        Journal::open(disk, &name(number), VERSION, |_, record: Record| record.enter(&mut pages))?;
+        Ok(work(lock(&self.volumes).keep(number, pages)))
+    }
+
+    fn with_journal(
+        &self,
+        number: u64,
+        disk: &mut dyn Disk,
+        work: impl FnOnce(&mut Journal<Record>, &mut dyn Disk) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.with_pages(number, disk, |_| ())?;
+        let journals = &mut *lock(&self.journals);
+        journals.retain(|number, _| lock(&self.volumes).open.contains_key(number));
+        let journal = match journals.entry(number) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(free) => free.insert(Journal::open_unread(disk, &name(number), VERSION)?),
+        };
+        lock(&self.volumes).on_disk.insert(number);
+        work(journal, disk)
+    }
+}
+
+impl Volumes {
+    fn has(&self, number: u64) -> bool {
+        self.on_disk.contains(&number) || self.open.contains_key(&number)
+    }
+
+    fn is_at_hand(&self, number: u64) -> bool {
+        self.open.contains_key(&number) || !self.on_disk.contains(&number)
+    }
+
+    /// A volume's pages, which are those that were `read` unless it is open already.
+    fn keep(&mut self, number: u64, read: Pages) -> &mut Pages {
+        if !self.open.contains_key(&number) && self.open.len() >= MAX_OPEN {
+            self.open.pop_first();
+        }
+        self.open.entry(number).or_insert(read)
     }
 }
 

@@ -3,14 +3,14 @@
 //! # Why no honest relay is expelled
 //!
 //! Only [`lanternwire_evidence::judge`] expels, and only for one of three things in a relay's own
-//! receipts and returns. [`Signer::mix`] and [`Signer::seal`] alone sign those, and rule out each
+//! receipts and returns. [`StepSigner::mix`] and [`StepSigner::seal`] alone sign those, and rule out each
 //! of the three whatever the rest of the relay, its clock, its disk or any peer does:
 //!
 //! | Lie | Why it can't be signed |
 //! | --- | --- |
 //! | Omission | A receipt's input is hashed by a [`Pile`] from the very bytes that it peels, under the context and the key that the receipt names. The shuffle keeps all that peeled. The judge runs the same `peel`, and only on packets that open under one key |
 //! | Garbling | A return's `answers_in` is hashed by an [`AnswerSet`] from the very bytes that are sealed. The sealing follows the shuffle of the receipt that the return names, since one [`Pending`] holds both |
-//! | Fork | The boot id is drawn at [`Signer::open`], so only this value can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`], which no disk holds. So no later process signs a return that names the same receipt |
+//! | Fork | The boot id is drawn at [`Signer::open`], so only its one [`StepSigner`] can have signed under it. It remembers in memory each batch that it has signed a receipt for, and a return uses up that receipt's only [`Pending`], which no disk holds. So no later process signs a return that names the same receipt |
 //!
 //! Its other statements have other labels, and the judge reads none of them. A statement is signed
 //! as a 32-byte digest of its label, its signer and its body. The driver also holds the key, and
@@ -29,7 +29,7 @@
 //!
 //! # What survives a crash
 //!
-//! [`Signer::mix`] and [`Signer::seal`] give a receipt or a return only as a [`Durable`], which
+//! [`StepSigner::mix`] and [`StepSigner::seal`] give a receipt or a return only as a [`Durable`], which
 //! nothing but its own sync makes. Notices and refusals are safe to lose, and leave at once: a relay
 //! whose disk has failed must still refuse. So is a receipt or a return that another server has
 //! handed back after a lost disk, since that server holds it.
@@ -45,9 +45,11 @@ mod shuffle;
 #[cfg(test)]
 mod tests;
 
+use std::sync::{Arc, Mutex};
+
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng};
-use lanternwire_machine::{Bytes, Disk, Io};
+use lanternwire_machine::{Bytes, Disk, Io, Task, Worker, lock};
 use lanternwire_protocol::packet::{Layer, answer_len};
 use lanternwire_protocol::{
     BootId, Descriptor, Digest, Dispute, Drain, Endpoint, Epoch, Grant, Identity, MailboxId,
@@ -63,13 +65,21 @@ pub use pile::{Input, Opened, Pile};
 pub use shuffle::{Honest, Load, Mixed, Mixer, Wiring};
 
 /// Signs for one relay, from one start of its process to the next.
-pub struct Signer<M: ?Sized = Honest> {
+pub struct Signer {
     identity: Identity,
     boot: BootId,
     keys: MixKeys,
     ledger: Ledger,
+    steps: Arc<Mutex<StepSigner>>,
+}
+
+/// The part that signs receipts and returns. Only the jobs of [`Signer::spawn`] reach it, in turn.
+pub struct StepSigner {
+    identity: Identity,
+    boot: BootId,
+    ledger: Ledger,
     receipts: Once,
-    mixer: M,
+    mixer: Box<dyn Mixer>,
 }
 
 /// A mixed batch.
@@ -122,37 +132,98 @@ macro_rules! harmless {
 }
 harmless!(Notice, Refusal, Drain, Dispute, Setback, Grant, Placard);
 
-impl<M> Signer<M> {
+impl Signer {
     /// `files` are the disk's.
     pub fn open(
         identity: Identity,
         params: Params,
-        mixer: M,
+        mixer: Box<dyn Mixer>,
         files: &[String],
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
-        Ok(Self {
-            keys: MixKeys::open(io.disk)?,
-            ledger: Ledger::open(&params, files, io.disk)?,
-            boot: BootId::new(io.rng.random()),
-            receipts: Once::default(),
-            identity,
+        let (keys, ledger) = (MixKeys::open(io.disk)?, Ledger::open(&params, files, io.disk)?);
+        let (boot, receipts) = (BootId::new(io.rng.random()), Once::default());
+        let steps = StepSigner {
+            identity: identity.clone(),
+            boot,
+            ledger: ledger.clone(),
+            receipts,
             mixer,
-        })
+        };
+        Ok(Self { identity, boot, keys, ledger, steps: Arc::new(steps.into()) })
     }
-}
 
-impl<M: Mixer + ?Sized> Signer<M> {
+    /// Has the signer's worker do `work`, on about this many bytes.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        io: &mut Io,
+        work: impl FnOnce(&mut StepSigner, &mut dyn Disk) -> T + Send + 'static,
+    ) -> Task<T> {
+        let steps = self.steps.clone();
+        io.spawn(Worker::Signer, bytes, move |disk| work(&mut lock(&steps), disk))
+    }
+
     /// An empty pile for a layer, unless the key that it names was lost.
     pub fn pile(&self, layer: Layer) -> Option<Pile> {
         Some(Pile::new(layer, self.keys.secret(layer.mix_key)?))
     }
 
-    /// What [`Self::mix`] gave `add` for the batch of this receipt, while its mix key is held.
+    /// What [`StepSigner::mix`] gave `add` for the batch of this receipt, while its mix key is held.
     pub fn own_randomness(&self, own: &Receipt) -> Option<Rng> {
         Some(self.pile(Layer::of(own))?.own_randomness(own.input))
     }
 
+    pub fn sign<T: Harmless>(&self, body: T) -> Signed<T> {
+        Signed::new(body, &self.identity)
+    }
+
+    /// Offers a mix key for `epoch`, which is made unless one that is held `serves`. That is given
+    /// each key with the epoch for which it was made. `None` until [`Self::save_keys`] has synced it.
+    pub fn offer(
+        &mut self,
+        (network, epoch, issued): (Digest, Epoch, Round),
+        endpoint: Endpoint,
+        serves: impl Fn(Epoch, MixKey) -> bool,
+        rng: &mut Rng,
+    ) -> Option<Signed<Descriptor>> {
+        let mix_key = self.keys.offer(epoch, serves, rng)?;
+        Some(Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &self.identity))
+    }
+
+    /// Forgets every mix key that `needed` turns down. Call it once a round, since it also has a
+    /// save that failed tried again.
+    pub fn erase_keys(&mut self, needed: impl Fn(Epoch, MixKey) -> bool) {
+        self.keys.erase(needed)
+    }
+
+    /// Has new keys written and forgotten ones erased. Gives a failure, once.
+    pub fn save_keys(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+        self.keys.save(io)
+    }
+
+    pub fn holds(&self, mix_key: MixKey) -> bool {
+        self.keys.secret(mix_key).is_some()
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.keys.count()
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.identity.id()
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.boot
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+}
+
+impl StepSigner {
     /// Peels and shuffles a batch, and signs and syncs its receipt. `add` makes the relay's own
     /// packets from randomness that the same batch always gives, and that no other relay knows.
     ///
@@ -173,7 +244,7 @@ impl<M: Mixer + ?Sized> Signer<M> {
         let body = Receipt { batch, hop, boot, mix_key, mailboxes, input: taken, output: made };
         let (receipt, pending) = match self.ledger.read(&batch, disk)?.receipt {
             Some(earlier)
-                if earlier.check_from(self.id())
+                if earlier.check_from(self.identity.id())
                     == Ok(&Receipt { boot: earlier.body.boot, ..body }) =>
             {
                 (earlier, None)
@@ -212,63 +283,5 @@ impl<M: Mixer + ?Sized> Signer<M> {
         let returned = Signed::new(body, &self.identity);
         let returned = self.ledger.commit(Record::Return, returned, disk)?;
         Ok(Sealed { returned, answers, tree })
-    }
-
-    pub fn sign<T: Harmless>(&self, body: T) -> Signed<T> {
-        Signed::new(body, &self.identity)
-    }
-
-    /// Offers a mix key for `epoch`, which is made and synced unless one that is held `serves`.
-    /// That is given each key with the epoch for which it was made.
-    pub fn offer(
-        &mut self,
-        (network, epoch, issued): (Digest, Epoch, Round),
-        endpoint: Endpoint,
-        serves: impl Fn(Epoch, MixKey) -> bool,
-        io: &mut Io,
-    ) -> Result<Signed<Descriptor>, lanternwire_store::Error> {
-        let mix_key = self.keys.offer(epoch, serves, io)?;
-        Ok(Signed::new(Descriptor { network, epoch, issued, mix_key, endpoint }, &self.identity))
-    }
-
-    /// Erases every mix key that `needed` turns down. If that fails, the next call tries again.
-    pub fn erase_keys(
-        &mut self,
-        needed: impl Fn(Epoch, MixKey) -> bool,
-        disk: &mut dyn Disk,
-    ) -> Result<(), lanternwire_store::Error> {
-        self.keys.erase(needed, disk)
-    }
-
-    pub fn holds(&self, mix_key: MixKey) -> bool {
-        self.keys.secret(mix_key).is_some()
-    }
-
-    pub fn key_count(&self) -> usize {
-        self.keys.count()
-    }
-
-    pub fn id(&self) -> NodeId {
-        self.identity.id()
-    }
-
-    pub fn boot(&self) -> BootId {
-        self.boot
-    }
-
-    pub fn ledger(&self) -> &Ledger {
-        &self.ledger
-    }
-
-    pub fn ledger_mut(&mut self) -> &mut Ledger {
-        &mut self.ledger
-    }
-
-    pub fn mixer(&self) -> &M {
-        &self.mixer
-    }
-
-    pub fn mixer_mut(&mut self) -> &mut M {
-        &mut self.mixer
     }
 }

@@ -2,12 +2,17 @@
 //!
 //! Invariant: a packet's digest and what it peeled to come from the same bytes, and stay together.
 
+use std::sync::{Arc, Mutex};
+
 use lanternwire_crypto::merkle::{Commitment, Tree};
 use lanternwire_crypto::{MixSecret, Rng};
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Io, Worker, lock};
 use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
+
+/// Other cores peel runs of this many packets, which share the fixed costs of the key exchange.
+const RUN: usize = 512;
 
 /// Packets for one layer of one batch, in any order. They can be peeled while more arrive.
 pub struct Pile {
@@ -15,6 +20,8 @@ pub struct Pile {
     secret: MixSecret,
     opened: Vec<Opened>,
     sealed: Vec<(Digest, Bytes)>,
+    /// Runs with their digests. Each is peeled by whoever locks it first.
+    runs: Vec<(Vec<Digest>, Arc<Mutex<Pile>>)>,
 }
 
 /// A packet that has been through `peel`.
@@ -31,7 +38,7 @@ pub struct Input {
 
 impl Pile {
     pub(crate) fn new(layer: Layer, secret: MixSecret) -> Self {
-        Self { layer, secret, opened: Vec::new(), sealed: Vec::new() }
+        Self { layer, secret, opened: Vec::new(), sealed: Vec::new(), runs: Vec::new() }
     }
 
     pub fn layer(&self) -> &Layer {
@@ -56,16 +63,20 @@ impl Pile {
         digest
     }
 
-    /// How many have been added since the last [`Self::peel`].
-    pub fn unpeeled(&self) -> usize {
-        self.sealed.len()
+    /// Offers each whole run of unpeeled packets to another core. Nothing waits for those to begin.
+    pub fn share_out(&mut self, io: &mut Io) {
+        while let Some(rest) = self.sealed.len().checked_sub(RUN) {
+            let sealed = self.sealed.split_off(rest);
+            let digests = sealed.iter().map(|(digest, _)| *digest).collect();
+            let run = Self { sealed, ..Self::new(self.layer, self.secret.clone()) };
+            let run = Arc::new(Mutex::new(run));
+            let wanted = Arc::downgrade(&run);
+            io.spawn(Worker::Pool, 0, move |_| wanted.upgrade().map(|run| _ = lock(&run).peel()));
+            self.runs.push((digests, run));
+        }
     }
 
-    pub fn count(&self) -> usize {
-        self.opened.len() + self.sealed.len()
-    }
-
-    /// Peels those, and gives them. It is fastest with 64 or more.
+    /// Peels what has been added since the last call, and gives it. It is fastest with 64 or more.
     pub fn peel(&mut self) -> &[Opened] {
         let (sealed, first) = (std::mem::take(&mut self.sealed), self.opened.len());
         if !sealed.is_empty() {
@@ -75,19 +86,26 @@ impl Pile {
             let opened = sealed.iter().zip(results);
             self.opened.extend(opened.map(|(&(digest, _), peeled)| Opened { digest, peeled }));
         }
+        // The other cores work from the first run on.
+        while let Some((_, run)) = self.runs.pop() {
+            let run = &mut *lock(&run);
+            run.peel();
+            self.opened.append(&mut run.opened);
+        }
         &self.opened[first..]
     }
 
     /// Takes packets out again. No receipt will name them.
     pub fn retain(&mut self, mut wanted: impl FnMut(&Digest) -> bool) {
+        self.peel();
         self.opened.retain(|one| wanted(&one.digest));
-        self.sealed.retain(|(digest, _)| wanted(digest));
     }
 
     /// Peels nothing, so that a batch can be checked against its receipts before it costs more.
     pub fn close(self) -> Input {
         let opened = self.opened.iter().map(|one| one.digest);
         let mut digests: Vec<_> = opened.chain(self.sealed.iter().map(|one| one.0)).collect();
+        digests.extend(self.runs.iter().flat_map(|(run, _)| run));
         digests.sort_unstable();
         digests.dedup();
         Input { tree: Tree::new(digests), pile: self }
@@ -112,6 +130,11 @@ impl Input {
 
     pub fn tree(&self) -> &Tree {
         &self.tree
+    }
+
+    /// As [`Pile::share_out`].
+    pub fn share_out(&mut self, io: &mut Io) {
+        self.pile.share_out(io);
     }
 
     pub(crate) fn own_randomness(&self) -> Rng {

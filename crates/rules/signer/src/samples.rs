@@ -18,7 +18,7 @@ fn the_keys_and_the_ledger_of_version_one_still_open() {
     assert!(MixKeys::open(disk).unwrap().secret(listed).is_some());
 
     let files = disk.list().unwrap();
-    let mut ledger = Ledger::open(&Params::default(), &files, disk).unwrap();
+    let ledger = Ledger::open(&Params::default(), &files, disk).unwrap();
     let page =
         ledger.page(&BatchId { epoch: Epoch(2), round: Round(40), ..BatchId::default() }, disk);
     let receipt = page.receipt.unwrap();

@@ -8,7 +8,7 @@ use lanternwire_protocol::{BatchId, Digest, Hop, MailboxId, Params};
 
 /// The step that a relay's receipt and return vouch for. The provided methods are the protocol,
 /// and only the test harness's hostile relays have any others.
-pub trait Mixer {
+pub trait Mixer: Send {
     fn mix(&mut self, load: Load) -> Mixed {
         load.shuffle()
     }

@@ -12,9 +12,24 @@ fn open(disk: &mut dyn Disk, seed: u64) -> (Signer, Layer) {
     let (rng, actions) = (&mut Rng::seed_from_u64(seed), &mut Vec::new());
     let (files, identity) = (disk.list().unwrap(), Identity::from_seed([1; 32]));
     let io = &mut Io { now: Now::default(), disk, rng, actions };
-    let mut signer = Signer::open(identity, Params::default(), Honest, &files, io).unwrap();
-    let mix_key = signer.keys.offer(Epoch(0), |_, _| false, io).unwrap();
+    let mut signer =
+        Signer::open(identity, Params::default(), Box::new(Honest), &files, io).unwrap();
+    let mix_key = new_key(&mut signer, Epoch(0), io.rng, io.disk);
     (signer, Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 })
+}
+
+fn new_key(signer: &mut Signer, epoch: Epoch, rng: &mut Rng, disk: &mut dyn Disk) -> MixKey {
+    signer.keys.offer(epoch, |_, _| false, rng);
+    save_keys(signer, disk).unwrap();
+    signer.keys.offer(epoch, |_, _| false, rng).unwrap()
+}
+
+fn save_keys(signer: &mut Signer, disk: &mut dyn Disk) -> Result<(), lanternwire_store::Error> {
+    let (rng, actions) = (&mut Rng::seed_from_u64(0), &mut Vec::new());
+    let io = &mut Io { now: Now::default(), disk, rng, actions };
+    signer.save_keys(io)?;
+    io.finish_jobs();
+    signer.save_keys(io)
 }
 
 /// Mixes packets that don't peel, and adds one of its own.
@@ -26,7 +41,7 @@ fn mix(
 ) -> Result<Output, Unsigned> {
     let mut pile = signer.pile(layer).unwrap();
     packets.iter().for_each(|byte| _ = pile.add(vec![*byte; 100].into()));
-    signer.mix(
+    lock(&signer.steps).mix(
         (pile.close(), &Params::default()),
         |rng| vec![rng.random::<[u8; 32]>().into()],
         disk,
@@ -68,7 +83,12 @@ fn answers_of_another_number_or_length_are_not_sealed() {
         let disk = &mut MemoryDisk::new();
         let (mut signer, layer) = open(disk, 1);
         let pending = mix(&mut signer, layer, &[1], disk).unwrap().pending.unwrap();
-        let sealed = signer.seal(pending, &AnswerSet::blank(count, each), Default::default(), disk);
+        let sealed = lock(&signer.steps).seal(
+            pending,
+            &AnswerSet::blank(count, each),
+            Default::default(),
+            disk,
+        );
         assert_eq!(sealed.is_ok(), is_sealed);
     }
 }
@@ -123,8 +143,8 @@ fn a_restored_disk_leads_to_a_second_receipt_but_to_no_conviction() {
 
     let receipts = Box::new([first.receipt.clone(), second.receipt.clone()]);
     let blank = AnswerSet::blank(1, answer_len(&Params::default(), 1));
-    let returns = [(signer, first), (restored, second)].map(|(mut signer, mixed)| {
-        signer
+    let returns = [(signer, first), (restored, second)].map(|(signer, mixed)| {
+        lock(&signer.steps)
             .seal(mixed.pending.unwrap(), &blank, Default::default(), disk)
             .unwrap()
             .returned
@@ -146,7 +166,7 @@ fn lost_receipt(disk: &mut MemoryDisk) -> (Signer, Layer, Signed<Receipt>) {
 fn a_receipt_that_was_only_noted_is_synced_before_it_is_given_again() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, layer, receipt) = lost_receipt(disk);
-    signer.ledger_mut().note(Record::Receipt(receipt.clone()), disk).unwrap();
+    signer.ledger().show(Record::Receipt(receipt.clone()), disk).unwrap();
     let fails = |_: &str, change| match change {
         DiskChange::Sync => Err(std::io::Error::other("no")),
         _ => Ok(()),
@@ -161,7 +181,7 @@ fn a_noted_receipt_of_another_signer_is_not_given_as_the_relays_own() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, layer, receipt) = lost_receipt(disk);
     let foreign = Signed::new(receipt.body, &Identity::from_seed([2; 32]));
-    signer.ledger_mut().note(Record::Receipt(foreign), disk).unwrap();
+    signer.ledger().show(Record::Receipt(foreign), disk).unwrap();
     assert!(matches!(mix(&mut signer, layer, &[1], disk), Err(Unsigned::Already)));
 }
 
@@ -170,8 +190,8 @@ fn a_note_replaces_no_receipt() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, layer, receipt) = lost_receipt(disk);
     let signed = mix(&mut signer, layer, &[2], disk).unwrap().receipt.clone();
-    signer.ledger_mut().note(Record::Receipt(receipt), disk).unwrap();
-    assert_eq!(signer.ledger_mut().page(&layer.batch, disk).receipt, Some(signed));
+    signer.ledger().show(Record::Receipt(receipt), disk).unwrap();
+    assert_eq!(signer.ledger().page(&layer.batch, disk).receipt, Some(signed));
 }
 
 #[test]
@@ -180,23 +200,35 @@ fn damaged_mix_keys_are_drawn_afresh_and_the_ledger_is_kept() {
     let (mut signer, layer) = open(disk, 1);
     let signed = mix(&mut signer, layer, &[2], disk).unwrap().receipt.clone();
     disk.write("mix-keys", 20, b"damage").unwrap();
-    let (mut signer, next) = open(disk, 2);
+    let (signer, next) = open(disk, 2);
     assert_ne!(next.mix_key, layer.mix_key);
-    assert_eq!(signer.ledger_mut().page(&layer.batch, disk).receipt, Some(signed));
+    assert_eq!(signer.ledger().page(&layer.batch, disk).receipt, Some(signed));
 }
 
 #[test]
 fn a_used_mix_key_leaves_a_full_disk_and_the_others_return_with_room() {
     let disk = &mut MemoryDisk::new();
     let (mut signer, used) = open(disk, 1);
-    let (rng, actions) = (&mut Rng::seed_from_u64(2), &mut Vec::new());
-    let io = &mut Io { now: Now::default(), disk, rng, actions };
-    let next = signer.keys.offer(Epoch(1), |_, _| false, io).unwrap();
+    let next = new_key(&mut signer, Epoch(1), &mut Rng::seed_from_u64(2), disk);
     let stored = |disk: &mut MemoryDisk, key| MixKeys::open(disk).unwrap().secret(key).is_some();
     for is_full in [true, false] {
         disk.set_full(is_full);
-        assert_eq!(signer.keys.erase(|_, key| key == next, disk).is_err(), is_full);
+        signer.erase_keys(|_, key| key == next);
+        assert_eq!(save_keys(&mut signer, disk).is_err(), is_full);
         assert!(!stored(disk, used.mix_key));
     }
     assert!(stored(disk, next));
+}
+
+#[test]
+fn a_mix_key_is_offered_only_once_it_has_been_synced() {
+    let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(2));
+    let (mut signer, _) = open(disk, 1);
+    for is_full in [true, false] {
+        assert_eq!(signer.keys.offer(Epoch(1), |_, _| false, rng), None);
+        disk.set_full(is_full);
+        signer.erase_keys(|_, _| true);
+        assert_eq!(save_keys(&mut signer, disk).is_err(), is_full);
+    }
+    assert!(signer.keys.offer(Epoch(1), |_, _| false, rng).is_some());
 }

@@ -1,6 +1,5 @@
 //! When an entry opens a round, calls it off, and closes it into batches.
 
-use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::{Bytes, Duration};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -9,7 +8,6 @@ use lanternwire_protocol::{
 use lanternwire_signer::Input;
 
 use super::Admission;
-use super::entry::Seats;
 use crate::node::Cx;
 use crate::room::floor;
 use crate::signal::Body;
@@ -23,12 +21,11 @@ pub struct Closing {
     /// In the order of `input`.
     pub packets: Vec<Bytes>,
     pub grants: Vec<Signed<Grant>>,
-    pub seats: Seats,
 }
 
 impl Admission {
     /// Does an entry's work. `room` is what the links after it could take, if they can take any.
-    /// Gives one batch at most, so that it is on its way while the next is being synced.
+    /// Gives one batch at most.
     pub fn mind_entry(&mut self, room: Option<usize>, cx: &mut Cx) -> (Option<Closing>, Duration) {
         let starts = self.place.roster.starts;
         let Some(entry) = &mut self.entry else { return (None, Duration::MAX) };
@@ -120,21 +117,24 @@ impl Admission {
         let (is_granted, grants) =
             (self.granted_room(round).is_some(), self.grants.vouchers(round));
         let entry = self.entry.as_mut()?;
-        if let Some((input, packets, seats)) = entry.close_part(round, cx) {
-            return Some(Closing { input, packets, grants: grants?, seats });
+        if let Some((input, packets)) = entry.close_part(round, cx) {
+            return Some(Closing { input, packets, grants: grants? });
         }
         entry.next = round + 1;
         // Hop 2 disputes an entry that sends nothing in a round that was granted.
         let batch = self.place.batch(round);
         (is_granted && cx.page(&batch).receipt.is_none()).then_some(())?;
         let input = cx.node.signer.pile(self.place.layer(batch))?.close();
-        Some(Closing { input, packets: Vec::new(), grants: grants?, seats: Seats::default() })
+        Some(Closing { input, packets: Vec::new(), grants: grants? })
     }
 
-    /// Tells a batch's phones that the entry has signed for it.
-    pub fn seat(&mut self, (receipt, inputs): (Signed<Receipt>, Tree), seats: Seats, cx: &mut Cx) {
+    /// Takes the receipt of a batch that it has closed, or the news that there will be none.
+    pub fn accept(&mut self, batch: BatchId, receipt: Option<Signed<Receipt>>, cx: &mut Cx) {
+        if receipt.is_none() {
+            self.post_closed(batch, cx);
+        }
         if let Some(entry) = &mut self.entry {
-            entry.seat(receipt, inputs, seats, cx);
+            entry.accept(batch, receipt, cx);
         }
     }
 }

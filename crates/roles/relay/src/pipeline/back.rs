@@ -7,8 +7,9 @@ use lanternwire_protocol::{
     Answers, BatchId, Delivery, HOPS, MailboxId, Owed, Progress, Reason, Schedule, Signed, Step,
     codec,
 };
-use lanternwire_signer::{AnswerSet, Sealed};
+use lanternwire_signer::{AnswerSet, Pending, Sealed, Unsigned};
 
+use super::work::{Work, Working};
 use super::{Event, Pipeline};
 use crate::node::Cx;
 
@@ -16,6 +17,13 @@ use crate::node::Cx;
 pub struct Gathered {
     pub deliveries: Vec<Signed<Delivery>>,
     pub failed: Vec<MailboxId>,
+}
+
+/// The checked answers to a batch's output, and until they are sealed the right to do that.
+pub struct Returning {
+    answers: AnswerSet,
+    exit: Option<Gathered>,
+    pending: Option<Box<Pending>>,
 }
 
 impl Pipeline {
@@ -66,7 +74,7 @@ impl Pipeline {
             held.chain.take_listed_answers(answers.back, set.list().clone()).map(|_| set)
         });
         match taken {
-            Ok(set) => self.send_back(batch, &set, None, cx),
+            Ok(set) => self.turn_back(batch, set, None),
             // A list has been lost.
             Err(BadTrail::Gap) => {
                 cx.send(self.place.relay(sender), &Message::Produce(batch, Owed::Return))
@@ -75,64 +83,81 @@ impl Pipeline {
         }
     }
 
-    pub(super) fn send_back(
-        &mut self,
-        batch: BatchId,
-        answers: &AnswerSet,
-        exit: Option<Gathered>,
-        cx: &mut Cx,
-    ) {
-        if let Err(reason) = self.seal(batch, answers, exit, cx) {
-            self.refuse(batch, reason, cx);
-        }
-        self.examine_loops(batch, answers.bytes());
+    /// Puts a batch's answers in line for the worker.
+    pub(super) fn turn_back(&mut self, batch: BatchId, answers: AnswerSet, exit: Option<Gathered>) {
+        let pending = self.batches.get_mut(&batch).and_then(|held| held.pending.take());
+        let returning = Returning { answers, exit, pending: pending.map(Box::new) };
+        self.queue.insert(batch, Work::Seal(returning));
     }
 
-    fn seal(
+    /// Hands them to the worker, unless they have waited too long.
+    pub(super) fn seal(
         &mut self,
         batch: BatchId,
-        answers: &AnswerSet,
-        exit: Option<Gathered>,
+        mut it: Returning,
         cx: &mut Cx,
-    ) -> Result<(), Reason> {
-        let (place, hop) = (&self.place, self.place.hop);
-        let held = self.batches.get_mut(&batch).ok_or(Reason::Restarted)?;
+    ) -> Option<Working> {
+        let (hop, pending) = (self.place.hop, *it.pending.take()?);
+        let held = self.batches.get_mut(&batch)?;
         if cx.round >= Schedule::limit(batch.round, Step::return_of(hop)) {
             // The batch is lost, and the timer's notice says so.
-            held.is_unsaved = true;
+            (held.pending, held.is_unsaved) = (Some(pending), true);
             self.tracker.adopt(&held.chain, cx);
-            return Ok(());
+            self.examine_loops(batch, it.answers.bytes());
+            return None;
         }
-        let pending = held.pending.take().ok_or(Reason::Restarted)?;
-        let grounds = match (&exit, hop.next().and_then(|next| held.chain.returned(next))) {
+        let grounds = match (&it.exit, hop.next().and_then(|next| held.chain.returned(next))) {
             (Some(exit), _) => (Delivery::digest_all(&exit.deliveries), exit.failed.clone()),
-            (None, Some(next)) => (next.digest(), next.body.failed.clone()),
-            (None, None) => return Err(Reason::Invalid),
+            (None, next) => (next?.digest(), next?.body.failed.clone()),
         };
-        let sealed = cx.node.signer.seal(pending, answers, grounds, cx.io.disk);
-        let Sealed { returned, answers: sealed, tree } = cx.signed(sealed)?;
-        let (signed, list) = (returned.clone(), List::of_tree(&tree));
-        let pushed = match exit {
-            Some(exit) => {
-                held.chain.start_back(exit.deliveries, signed, answers.list().clone(), list)
-            }
-            None => held.chain.push_return(signed, list),
-        };
-        pushed.map_err(|_| Reason::Invalid)?;
+        let task = cx.node.signer.spawn(it.answers.bytes().len(), cx.io, |signer, disk| {
+            let sealed = signer.seal(pending, &it.answers, grounds, disk);
+            (it, sealed)
+        });
+        Some(Working::Sealing(task))
+    }
 
-        (held.returned, held.onward) = (Some((cx.round, None)), None);
-        // Whoever is shown the return may ask for the lists behind it.
-        held.save(cx);
+    /// Adds a synced return to its chain, and has the trail saved.
+    pub(super) fn take_sealed(
+        &mut self,
+        batch: BatchId,
+        (Returning { answers, exit, .. }, sealed): (Returning, Result<Sealed, Unsigned>),
+        cx: &mut Cx,
+    ) -> Result<(), Reason> {
+        let Some(held) = self.batches.get_mut(&batch) else { return Ok(()) };
+        let taken = cx.signed(sealed).and_then(|sealed| {
+            let (signed, list) = (sealed.returned.clone(), List::of_tree(&sealed.tree));
+            let pushed = match exit {
+                Some(exit) => {
+                    held.chain.start_back(exit.deliveries, signed, answers.list().clone(), list)
+                }
+                None => held.chain.push_return(signed, list),
+            };
+            pushed.map_err(|_| Reason::Invalid)?;
+            (held.returned, held.onward, held.sealed) =
+                (Some((cx.round, None)), None, Some(sealed));
+            held.save(cx);
+            Ok(())
+        });
+        self.examine_loops(batch, answers.bytes());
+        taken
+    }
+
+    /// Sends a return and its answers, once the trail has been saved or can't be.
+    pub(super) fn send_back(&mut self, batch: BatchId, cx: &mut Cx) {
+        let (place, Some(held)) = (&self.place, self.batches.get_mut(&batch)) else { return };
+        let sealed = held.sealed.take_if(|_| !cx.node.trails.is_saving(&batch));
+        let Some(Sealed { returned, answers, tree }) = sealed else { return };
         Self::publish(&mut self.tracker, place, &held.chain, cx);
         if let Some(previous) = place.previous() {
-            let message = codec::encode(&Message::Answers(held.chain.answers_from(hop, sealed)));
+            let answers = held.chain.answers_from(place.hop, answers);
+            let message = codec::encode(&Message::Answers(answers));
             held.returned = Some((cx.round, Some(message.clone())));
             held.note_sent(previous, Owed::Return, &message, cx);
             place.carry(previous, message, cx);
         } else {
-            self.events.push(Event::Answered(Box::new(Signed::clone(&returned)), tree, sealed));
+            self.events.push(Event::Answered(Box::new(Signed::clone(&returned)), tree, answers));
         }
         self.pace.ended(&batch);
-        Ok(())
     }
 }

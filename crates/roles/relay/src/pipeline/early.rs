@@ -11,9 +11,6 @@ use lanternwire_signer::{Input, Pile};
 use super::forward::is_current;
 use crate::node::{Cx, Place};
 
-/// Packets are peeled in runs of this many, which share the fixed costs of the key exchange.
-const RUN: usize = 512;
-
 /// A placement's one half-peeled batch.
 #[derive(Default)]
 pub struct Early {
@@ -55,11 +52,9 @@ impl Early {
             let first = std::mem::replace(&mut work.carry, whole.remainder().to_vec()).into();
             for packet in std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))) {
                 work.pile.add(packet);
-                if work.pile.unpeeled() == RUN {
-                    work.pile.peel();
-                }
                 cx.node.totals.peeled_early += 1;
             }
+            work.pile.share_out(cx.io);
         }
     }
 

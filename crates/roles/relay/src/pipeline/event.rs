@@ -2,7 +2,9 @@
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
-use lanternwire_protocol::{BatchId, Evidence, Hop, Reason, Refusal, Return, Signed, Verdict};
+use lanternwire_protocol::{
+    BatchId, Evidence, Hop, Reason, Receipt, Refusal, Return, Signed, Verdict,
+};
 
 pub enum Event {
     /// This relay's notice about its link with that hop now stands.
@@ -14,6 +16,8 @@ pub enum Event {
     Lost(BatchId, Loss),
     /// A lost batch's steps, and the notice or refusal that names its link.
     Verdict(BatchId, Verdict),
+    /// At the entry: a new batch's synced receipt, or `None` if it will have none.
+    Entered(BatchId, Option<Box<Signed<Receipt>>>),
     /// At the entry: a batch's answers, in the order of its packets.
     Answered(Box<Signed<Return>>, Tree, Bytes),
     /// A proof, or two receipts under two boot ids.

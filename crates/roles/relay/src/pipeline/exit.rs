@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use lanternwire_crypto::merkle::{Commitment, Tree};
-use lanternwire_evidence::{Chain, slices};
+use lanternwire_evidence::slices;
 use lanternwire_machine::{Bytes, Duration, NodeId};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Notice, Owed, Schedule, Signed, Slice, Step,
-    bulk, codec,
+    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Notice, Owed, Receipt, Schedule, Signed,
+    Slice, Step, bulk, codec,
 };
 use lanternwire_signer::{AnswerSet, Record};
 
@@ -49,41 +49,31 @@ impl Mailboxes {
         self.toll = SPARE_BYTES + 2 * load * packet_len(&place.roster.params, HOPS);
     }
 
-    /// Sends each mailbox its slice of a batch.
-    pub fn post(
-        &self,
-        place: &Place,
-        chain: &Chain,
-        output: &Tree,
-        packets: &[Vec<u8>],
-        cx: &mut Cx,
-    ) -> Vec<Parcel> {
-        let receipt = chain.receipt(Hop::EXIT).expect("the exit has signed");
-        let parcel = |(mailbox, run): (MailboxId, Range<usize>)| {
-            let path = output.path(run.clone());
-            let slice = Slice { receipt: receipt.clone(), mailbox, path, packets: Bytes::new() };
-            let message = bulk::encode(&Message::Slice(Box::new(slice)), &packets[run.clone()]);
-            // Exits start on different replicas. One that is down gets a different one each round.
-            let replica = match self.down.contains(&mailbox) {
-                true => chain.batch().round.0 as usize,
-                false => self.preferred.get(&mailbox).copied().unwrap_or(place.cascade.into()),
-            };
-            let parcel = Parcel {
-                mailbox,
-                message: Stored::Memory(message),
-                run,
-                replica,
-                retries: 0,
-                delivered: None,
-            };
-            parcel.send(place, chain.batch(), cx);
-            if self.down.contains(&mailbox) || self.detoured.contains(&mailbox) {
-                parcel.send_by_mate(place, chain.batch(), cx);
-            }
-            parcel
+    /// Sends a mailbox its slice of a batch.
+    pub fn post(&self, parcel: &mut Parcel, place: &Place, batch: &BatchId, cx: &mut Cx) {
+        let is_down = self.down.contains(&parcel.mailbox);
+        // Exits start on different replicas. One that is down gets a different one each round.
+        parcel.replica = match is_down {
+            true => batch.round.0 as usize,
+            false => self.preferred.get(&parcel.mailbox).copied().unwrap_or(place.cascade.into()),
         };
-        slices(output.leaves()).map(parcel).collect()
+        parcel.send(place, batch, cx);
+        if is_down || self.detoured.contains(&parcel.mailbox) {
+            parcel.send_by_mate(place, batch, cx);
+        }
     }
+}
+
+/// Cuts an exit's output into one slice for each mailbox.
+pub fn cut(receipt: &Signed<Receipt>, output: &Tree, packets: &[Vec<u8>]) -> Vec<Parcel> {
+    let parcel = |(mailbox, run): (MailboxId, Range<usize>)| {
+        let path = output.path(run.clone());
+        let slice = Slice { receipt: receipt.clone(), mailbox, path, packets: Bytes::new() };
+        let message = bulk::encode(&Message::Slice(Box::new(slice)), &packets[run.clone()]);
+        let message = Stored::Memory(message);
+        Parcel { mailbox, message, run, replica: 0, retries: 0, delivered: None }
+    };
+    slices(output.leaves()).map(parcel).collect()
 }
 
 impl Parcel {
@@ -262,7 +252,7 @@ impl Pipeline {
             cx.node.follower.tell_witnesses(&Message::Evidence(Evidence::Notice(notice)), cx.io);
         }
         let (answers, gathered) = (AnswerSet::join(&parts, len), Gathered { deliveries, failed });
-        self.send_back(batch, &answers, Some(gathered), cx);
+        self.turn_back(batch, answers, Some(gathered));
     }
 }
 

@@ -1,30 +1,76 @@
 //! The way out: check a batch, mix it, sign and sync the receipt, and only then send anything.
 
-use lanternwire_crypto::merkle::Tree;
 use lanternwire_evidence::{BadTrail, Chain, List};
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Disk};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Batch, BatchId, Evidence, Grant, Hop, Owed, Reason, Receipt, Round, Schedule, Signed, Step,
-    bulk, codec,
+    Batch, BatchId, Consensus, Evidence, Grant, Hop, KeyRing, Owed, Reason, Receipt, Round,
+    Schedule, Signed, Step, Trail, bulk, codec,
 };
-use lanternwire_signer::{Input, Output};
+use lanternwire_signer::{Input, Output, StepSigner, Unsigned};
 
-use super::Pipeline;
 use super::held::{HeldBatch, Stored};
 use super::loops::Loops;
-use crate::node::Cx;
+use super::work::{Work, Working};
+use super::{Event, Pipeline, exit, noise};
+use crate::node::{Cx, Place};
 use crate::room::{most_room, most_taken};
 
 /// A checked batch, and what came with it.
-struct Arrival {
+pub struct Arrival {
     /// The earlier hops' receipts. Empty at the entry.
     chain: Chain,
     input: Input,
     grants: Vec<Signed<Grant>>,
     /// The packets as they came. The output is a little shorter, and takes their memory.
     spent: Bytes,
+}
+
+/// A batch whose receipt is synced, with its output encoded. `None` if that doesn't fit its chain.
+pub type Departure = Option<HeldBatch>;
+
+impl Arrival {
+    /// The packets that the entry signs for.
+    pub fn entered(&self) -> usize {
+        self.chain.packets(0).unwrap_or(self.input.tree().leaves()).len()
+    }
+
+    /// The worker's part.
+    fn mix(
+        self,
+        (place, ring, news): (&Place, &KeyRing, Option<&Consensus>),
+        signer: &mut StepSigner,
+        disk: &mut dyn Disk,
+    ) -> Result<Departure, Unsigned> {
+        let Self { mut chain, input, grants, spent } = self;
+        let (batch, mut loops) = (*chain.batch(), Loops::default());
+        let add = |rng: &mut _| {
+            let mut added;
+            (loops, added) = Loops::derive(place, batch, ring, rng);
+            added.extend(noise::derive(place, batch, (ring, news), rng));
+            added
+        };
+        let Output { receipt, input, output, packets, pending } =
+            signer.mix((input, &place.roster.params), add, disk)?;
+        let pushed = match place.hop {
+            Hop::ENTRY => {
+                chain.start(receipt.clone(), List::of_tree(&input), List::of_tree(&output))
+            }
+            _ => chain.push_receipt(receipt.clone(), List::of_tree(&output)),
+        };
+        Ok(pushed.ok().map(|_| {
+            let mut held = HeldBatch::new(chain, pending, loops);
+            if place.hop == Hop::EXIT {
+                held.parcels = exit::cut(&receipt, &output, &packets);
+            } else {
+                let head = Batch { grants, ..held.chain.batch_from(place.hop, Bytes::new()) };
+                let onward = bulk::encode_over(spent, &Message::Batch(head), &packets);
+                held.onward = Some(Stored::Memory(onward));
+            }
+            held
+        }))
+    }
 }
 
 impl Pipeline {
@@ -38,6 +84,9 @@ impl Pipeline {
         if let Some(held) = self.batches.get(&id) {
             let fork = batch.receipts.iter().try_for_each(|one| held.chain.compare_receipt(one));
             return self.report(fork, cx);
+        } else if self.is_working_on(&id) {
+            let steps = Trail { batch: id, receipts: batch.receipts, ..Trail::default() };
+            return self.take_steps(from, (steps, false), cx);
         }
         let page = cx.page(&id);
         // Only a batch that a restart interrupted is mixed twice.
@@ -70,9 +119,7 @@ impl Pipeline {
         // An exit's slices each need memory of their own.
         let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
         let arrival = Arrival { chain, input, grants: grants.unwrap_or_default(), spent };
-        if let Err(reason) = self.pass_on(arrival, cx) {
-            self.refuse(id, reason, cx);
-        }
+        self.enqueue(arrival, cx);
     }
 
     /// Checks a batch against its receipts. There is no input if the mix key is lost.
@@ -117,8 +164,9 @@ impl Pipeline {
     /// against each other.
     fn excess(&self, new: &Chain) -> Option<Reason> {
         let params = &self.place.roster.params;
-        let of_round = self.batches.iter().filter(|(other, _)| other.round == new.batch().round);
-        let earlier: usize = of_round.map(|(_, held)| held.entered()).sum();
+        let all = self.batches.iter().map(|(batch, held)| (*batch, held.entered()));
+        let of_round = all.chain(self.unmixed()).filter(|(it, _)| it.round == new.batch().round);
+        let earlier: usize = of_round.map(|(_, entered)| entered).sum();
         let packets = earlier + new.packets(0).map_or(0, <[_]>::len);
         (packets > most_taken(most_room(params), params)).then_some(Reason::TooLarge)
     }
@@ -127,86 +175,94 @@ impl Pipeline {
         cx.round < Schedule::limit(round, Step::receipt_of(self.place.hop))
     }
 
-    /// At the entry: syncs a batch's packets, since no earlier hop has a copy, then signs for them
-    /// and sends them on. Gives the receipt and the tree of its input, or refuses the batch.
+    /// At the entry: has a new batch's packets synced, since no earlier hop has a copy, and then mixed.
+    /// An [`Event::Entered`] follows.
     pub fn start(
         &mut self,
         input: Input,
-        packets: &[Bytes],
+        packets: Vec<Bytes>,
         grants: Vec<Signed<Grant>>,
         cx: &mut Cx,
-    ) -> Option<(Signed<Receipt>, Tree)> {
+    ) {
         let batch = input.layer().batch;
-        let objection = self.objection(batch, cx).or_else(|| {
-            let parts = (!packets.is_empty()).then(|| packets.iter().map(|one| &one[..]))?;
-            let saved = cx.node.packets.save(&batch, parts, cx.io.disk);
-            cx.node.stored(saved).is_none().then_some(Reason::DiskFull)
+        match self.objection(batch, cx) {
+            _ if self.holds(&batch) => return,
+            Some(reason) => return self.give_up(batch, Some(reason), cx),
+            None if packets.is_empty() => {}
+            None => cx.node.packets.save(&batch, packets),
+        }
+        self.enter(input, grants, cx);
+    }
+
+    fn enter(&mut self, input: Input, grants: Vec<Signed<Grant>>, cx: &mut Cx) {
+        let batch = input.layer().batch;
+        match Chain::new(&self.place.roster, batch) {
+            Ok(chain) => self.enqueue(Arrival { chain, input, grants, spent: Bytes::new() }, cx),
+            Err(_) => self.give_up(batch, Some(Reason::Invalid), cx),
+        }
+    }
+
+    fn enqueue(&mut self, mut arrival: Arrival, cx: &mut Cx) {
+        arrival.input.share_out(cx.io);
+        self.queue.insert(*arrival.chain.batch(), Work::Mix(Box::new(arrival)));
+        self.mind_work(cx);
+    }
+
+    /// Hands a batch to the worker, unless it has waited too long or its packets are not safe.
+    pub(super) fn mix(&mut self, arrival: Arrival, cx: &mut Cx) -> Option<Working> {
+        let (batch, entered, place) =
+            (*arrival.chain.batch(), arrival.entered(), self.place.clone());
+        let is_safe = cx.node.packets.is_durable(&batch);
+        if !is_safe || !self.is_in_time(batch.round, cx) {
+            self.give_up(batch, (!is_safe).then_some(Reason::DiskFull), cx);
+            return None;
+        }
+        let each = packet_len(&place.roster.params, place.hop.index());
+        let bytes = each * arrival.input.tree().leaves().len();
+        let follower = &mut cx.node.follower;
+        let (ring, news) = (follower.keys().clone(), follower.news(cx.io.now).cloned());
+        let task = cx.node.signer.spawn(bytes, cx.io, move |signer, disk| {
+            arrival.mix((&place, &ring, news.as_ref()), signer, disk)
         });
-        let started = objection.map_or_else(|| self.enter(input, grants, cx), Err);
-        started.map_err(|reason| self.refuse(batch, reason, cx)).ok()
+        Some(Working::Mixing(task, entered))
     }
 
-    fn enter(
-        &mut self,
-        input: Input,
-        grants: Vec<Signed<Grant>>,
-        cx: &mut Cx,
-    ) -> Result<(Signed<Receipt>, Tree), Reason> {
-        let chain =
-            Chain::new(&self.place.roster, input.layer().batch).map_err(|_| Reason::Invalid)?;
-        self.pass_on(Arrival { chain, input, grants, spent: Bytes::new() }, cx)
+    /// Leaves a step unsigned. With no reason to refuse it, the timer's notice says that it is missing.
+    pub(super) fn give_up(&mut self, batch: BatchId, reason: Option<Reason>, cx: &mut Cx) {
+        reason.into_iter().for_each(|reason| self.refuse(batch, reason, cx));
+        if self.place.hop == Hop::ENTRY && cx.page(&batch).receipt.is_none() {
+            self.events.push(Event::Entered(batch, None));
+        }
     }
 
-    /// Mixes a batch, makes its receipt durable, and sends both on.
-    fn pass_on(
+    /// Sends on a batch that the worker has mixed, and its receipt.
+    pub(super) fn pass_on(
         &mut self,
-        arrival: Arrival,
+        batch: BatchId,
+        mixed: Result<Departure, Unsigned>,
         cx: &mut Cx,
-    ) -> Result<(Signed<Receipt>, Tree), Reason> {
-        let Arrival { mut chain, input, grants, spent } = arrival;
-        let (place, batch, hop) = (&self.place, *chain.batch(), self.place.hop);
-        let (node, mut loops) = (&mut *cx.node, Loops::default());
-        let news = node.follower.news(cx.io.now).cloned();
-        let add = |rng: &mut _| {
-            let ring = node.follower.keys();
-            let mut added;
-            (loops, added) = Loops::derive(place, batch, ring, rng);
-            added.extend(super::noise::derive(place, batch, (ring, news.as_ref()), rng));
-            added
-        };
-        let mixed = node.signer.mix((input, &place.roster.params), add, cx.io.disk);
-        let Output { receipt, input, output: tree, packets, pending } = cx.signed(mixed)?;
-        let pushed = match hop {
-            Hop::ENTRY => chain.start(receipt.clone(), List::of_tree(&input), List::of_tree(&tree)),
-            _ => chain.push_receipt(receipt.clone(), List::of_tree(&tree)),
-        };
-        pushed.map_err(|_| Reason::Invalid)?;
-        Self::publish(&mut self.tracker, place, &chain, cx);
-
-        let can_seal = pending.is_some();
-        let mut held = HeldBatch::new(chain, pending, loops);
+    ) -> Result<(), Reason> {
+        let (place, hop) = (&self.place, self.place.hop);
+        let mut held = cx.signed(mixed)?.ok_or(Reason::Invalid)?;
+        Self::publish(&mut self.tracker, place, &held.chain, cx);
         if let Some(previous) = place.previous() {
             let progress = Message::Progress(held.chain.progress_from(hop));
             place.carry(previous, codec::encode(&progress), cx);
-        }
-        if let Some(next) = place.next() {
-            let onward = Batch { grants, ..held.chain.batch_from(hop, Bytes::new()) };
-            let onward = bulk::encode_over(spent, &Message::Batch(onward), &packets);
-            held.note_sent(next, Owed::Batch, &onward, cx);
-            place.carry(next, onward.clone(), cx);
-            held.onward = Some(Stored::Memory(onward));
         } else {
-            held.parcels = self.mailboxes.post(place, &held.chain, &tree, &packets, cx);
+            self.events.push(Event::Entered(batch, held.chain.receipt(hop).cloned().map(Box::new)));
         }
+        if let Some((next, Stored::Memory(onward))) = place.next().zip(held.onward.clone()) {
+            held.note_sent(next, Owed::Batch, &onward, cx);
+            place.carry(next, onward, cx);
+        }
+        held.parcels.iter_mut().for_each(|parcel| self.mailboxes.post(parcel, place, &batch, cx));
         let totals = cx.node.totals.at(hop);
-        *totals.packets += input.leaves().len() as u64;
+        *totals.packets += held.chain.packets(hop.index()).map_or(0, <[_]>::len) as u64;
         *totals.batches += 1;
         self.pace.sent(batch, held.entered(), &mut cx.node.room, cx.io.now.awake);
+        let can_seal = held.pending.is_some();
         self.batches.insert(batch, held);
-        if !can_seal {
-            self.refuse(batch, Reason::Restarted, cx);
-        }
-        Ok((Signed::clone(&receipt), input))
+        can_seal.then_some(()).ok_or(Reason::Restarted)
     }
 
     /// After a start, takes up a batch that the ledger shows as taken and not returned. The ledger
@@ -231,7 +287,8 @@ impl Pipeline {
         let mut pile = cx.node.signer.pile(self.place.layer(batch))?;
         stored.chunks(len).for_each(|packet| _ = pile.add(stored.slice_ref(packet)));
         // The second hop has the round's grants from their signers.
-        self.enter(pile.close(), Vec::new(), cx).ok().map(drop)
+        let (input, signed) = (pile.close(), cx.page(&batch).receipt?.body.input);
+        (input.tree().commitment() == signed).then(|| self.enter(input, Vec::new(), cx))
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Awake, Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::{BatchId, Delivery, MailboxId, Owed, Round, Schedule, Signed, bulk};
-use lanternwire_signer::{AnswerSet, Pending};
+use lanternwire_signer::{AnswerSet, Pending, Sealed};
 
 use super::loops::Loops;
 use crate::node::Cx;
@@ -34,6 +34,8 @@ pub struct HeldBatch {
     pub passed: BTreeMap<MailboxId, bool>,
     /// The round of its return, and the encoded answers for the previous relay.
     pub returned: Option<(Round, Option<Bytes>)>,
+    /// Its return, until the trail is saved. Whoever is shown that may ask for the lists behind it.
+    pub sealed: Option<Sealed>,
     /// The answers of a lost batch may still come.
     pub is_lost: bool,
     pub is_unsaved: bool,
@@ -80,6 +82,7 @@ impl HeldBatch {
             has_looked_again: false,
             passed: BTreeMap::new(),
             returned: None,
+            sealed: None,
             is_lost: false,
             is_unsaved: false,
             resent: BTreeMap::new(),
@@ -100,15 +103,14 @@ impl HeldBatch {
             Some((returned, _)) => *returned + RETURNED_ROUNDS,
             None => Schedule::last_held(self.chain.batch().round),
         };
-        now <= until || self.is_unsaved
+        now <= until || self.is_unsaved || self.sealed.is_some()
     }
 
-    /// Writes the trail, and syncs it.
+    /// Has the trail written.
     pub fn save(&mut self, cx: &mut Cx) {
-        let saved = cx.node.trails.save_trail(self.chain.trail(), cx.io.disk);
-        cx.node.stored(saved);
+        cx.node.trails.save_trail(self.chain.trail());
         if self.returned.is_some() {
-            cx.node.packets.remove(self.chain.batch(), cx.io.disk);
+            cx.node.packets.remove(self.chain.batch());
         }
         self.is_unsaved = false;
     }
@@ -142,7 +144,7 @@ impl Stored {
         match self {
             Self::Memory(bytes) => Some(bytes.clone()),
             Self::Spilled(offset, len) => {
-                cx.node.spilled.load_part(batch, *offset, *len, cx.io.disk).map(Bytes::from)
+                cx.node.spilled.load_part(batch, (*offset, *len), cx.io.disk).map(Bytes::from)
             }
         }
     }

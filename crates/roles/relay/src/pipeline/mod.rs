@@ -16,6 +16,7 @@ mod resend;
 mod spill;
 mod tracked;
 mod tracker;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,7 @@ pub use self::loops::Loops;
 use self::pace::Pace;
 use self::tracked::Tracked;
 use self::tracker::Tracker;
+use self::work::{Work, Working};
 use crate::node::{Cx, Place};
 
 pub struct Pipeline {
@@ -42,6 +44,8 @@ pub struct Pipeline {
     tracker: Tracker,
     /// The batches that this hop has signed for.
     batches: BTreeMap<BatchId, HeldBatch>,
+    queue: BTreeMap<BatchId, Work>,
+    working: Option<(BatchId, Working)>,
     early: Early,
     mailboxes: Mailboxes,
     pace: Pace,
@@ -67,6 +71,8 @@ impl Pipeline {
         Self {
             tracker: Tracker::new(place.clone()),
             batches: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            working: None,
             early: Early::default(),
             mailboxes,
             pace: Pace::default(),
@@ -159,17 +165,18 @@ impl Pipeline {
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Duration {
+        self.mind_work(cx);
+        Vec::from_iter(self.batches.keys().copied())
+            .into_iter()
+            .for_each(|it| self.send_back(it, cx));
         let (wanted, mut wait) = self.tracker.poll(cx);
         wanted.into_iter().for_each(|(batch, step)| self.ask(batch, step, cx));
         for batch in Vec::from_iter(self.batches.keys().copied()) {
             wait = wait.min(self.mind_parcels(batch, cx));
             self.mind_loss(batch, cx);
         }
-        // Each of these is synced, so there is one a call.
-        if let Some(held) = self.batches.values_mut().find(|held| held.is_unsaved) {
-            held.save(cx);
-            wait = Duration::ZERO;
-        }
+        self.mind_work(cx);
+        self.batches.values_mut().filter(|held| held.is_unsaved).for_each(|held| held.save(cx));
         let is_owed = |batch: &BatchId| self.tracker.get(batch).is_some_and(Tracked::is_open);
         self.batches.retain(|batch, held| held.is_held(cx.round) || is_owed(batch));
         spill::make_room(self.batches.values_mut(), cx);
@@ -178,8 +185,10 @@ impl Pipeline {
 
     /// Asks the neighbour for what this relay needs to sign a step.
     fn ask(&mut self, batch: BatchId, step: Step, cx: &mut Cx) {
-        let can_seal = self.batches.get(&batch).is_some_and(|held| held.pending.is_some());
+        let held = self.batches.get(&batch);
+        let can_seal = held.is_some_and(|held| held.pending.is_some());
         let (from, owed) = match step.is_receipt() {
+            _ if self.is_working_on(&batch) || held.is_some_and(|it| it.sealed.is_some()) => return,
             true => (self.place.previous(), Owed::Batch),
             false if can_seal => (self.place.next(), Owed::Return),
             // The right to seal a batch's answers ends with the process that mixed it.
@@ -211,6 +220,15 @@ impl Pipeline {
             self.pace.ended(&batch);
             self.examine_loops(batch, &[]);
         }
+    }
+
+    /// Whether a batch has come to this hop, and is in memory.
+    pub fn holds(&self, batch: &BatchId) -> bool {
+        self.batches.contains_key(batch) || self.is_working_on(batch)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty() && self.unmixed().next().is_none()
     }
 
     /// The checked trail of a batch that is in memory.
@@ -260,7 +278,8 @@ impl Pipeline {
     /// for as long as it is held.
     pub fn is_idle(&self) -> bool {
         let is_done = |held: &HeldBatch| !held.is_unsaved && held.parcels.is_empty();
-        !self.tracker.all().any(Tracked::is_open) && self.batches.values().all(is_done)
+        let has_work = self.working.is_some() || !self.queue.is_empty();
+        !has_work && !self.tracker.all().any(Tracked::is_open) && self.batches.values().all(is_done)
     }
 
     pub fn mailboxes_down(&self) -> Vec<MailboxId> {
@@ -274,7 +293,8 @@ impl Pipeline {
         // Empty batches don't count, so that an honest entry can always send one.
         let is_laden = |held: &HeldBatch| held.is_waiting() && held.entered() > 0;
         let out = self.batches.iter().filter(|(_, held)| is_laden(held));
-        let rounds = BTreeSet::from_iter(out.map(|(batch, _)| batch.round)).len();
+        let unmixed = self.unmixed().filter(|(_, packets)| *packets > 0).map(|(it, _)| it.round);
+        let rounds = BTreeSet::from_iter(out.map(|(batch, _)| batch.round).chain(unmixed)).len();
         let is_held_up = self.pace.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS)
             || rounds >= params.max_in_flight.into();
         (!is_held_up).then(|| self.pace.offered(cx.node.room.packets(params), params, now))

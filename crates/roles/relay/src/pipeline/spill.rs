@@ -8,12 +8,12 @@ use crate::node::Cx;
 /// The most that a placement keeps in memory for batches that it has stopped waiting for.
 const MEMORY_BYTES: usize = 8 << 20;
 
-/// Writes at most one file a call, since each is synced.
+/// Has at most one file written a call.
 pub fn make_room<'a>(batches: impl Iterator<Item = &'a mut HeldBatch>, cx: &mut Cx) {
     let size = |held: &HeldBatch| packets(held).map(<[u8]>::len).sum::<usize>();
     let idle = Vec::from_iter(batches.filter(|held| !held.is_waiting()));
     if !cx.node.disk_failed && idle.iter().map(|held| size(held)).sum::<usize>() > MEMORY_BYTES {
-        idle.into_iter().max_by_key(|held| size(held)).and_then(|held| spill(held, cx));
+        idle.into_iter().max_by_key(|held| size(held)).into_iter().for_each(|held| spill(held, cx));
     }
 }
 
@@ -21,15 +21,15 @@ fn packets(held: &HeldBatch) -> impl Iterator<Item = &[u8]> {
     held.onward.iter().chain(held.parcels.iter().map(|one| &one.message)).map(Stored::in_memory)
 }
 
-fn spill(held: &mut HeldBatch, cx: &mut Cx) -> Option<()> {
-    let saved = cx.node.spilled.save(held.chain.batch(), packets(held), cx.io.disk);
-    cx.node.stored(saved)?;
-    let mut offset = 0;
+fn spill(held: &mut HeldBatch, cx: &mut Cx) {
+    let (mut offset, mut parts) = (0, Vec::new());
     let slices = held.parcels.iter_mut().map(|one| &mut one.message);
     for stored in held.onward.iter_mut().chain(slices) {
         let len = stored.in_memory().len();
-        *stored = Stored::Spilled(offset, len);
+        if let Stored::Memory(bytes) = std::mem::replace(stored, Stored::Spilled(offset, len)) {
+            parts.push(bytes);
+        }
         offset += len as u64;
     }
-    Some(())
+    cx.node.spilled.save(held.chain.batch(), parts);
 }

@@ -66,8 +66,9 @@ impl Lookup {
         {
             chain.merge(held).ok()?;
         }
-        let saved = cx.node.trails.save_trail(chain.trail(), cx.io.disk);
-        cx.node.stored(saved);
+        if !cx.node.disk_failed {
+            cx.node.trails.save_trail(chain.trail());
+        }
         let page = cx.page(&batch);
         if chain.returned(place.hop).is_none() {
             for proof in Loops::recall(&place, &receipt.body, cx).examine(&chain, &[]) {

@@ -39,7 +39,7 @@ pub fn serve(placements: &mut Placements, from: NodeId, batch: &BatchId, owed: O
         return produce_step(&place, (from, batch), (step, steps), cx);
     }
     if let Some(placement) = &mut placement {
-        if placement.pipeline.chain(batch).is_some() {
+        if placement.pipeline.holds(batch) {
             return placement.pipeline.resend(from, *batch, owed, cx);
         } else if !witness && place.hop == Hop::ENTRY && cx.page(batch).receipt.is_none() {
             return placement.admission.retract(*batch, cx);

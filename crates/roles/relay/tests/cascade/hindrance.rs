@@ -162,9 +162,7 @@ fn a_relay_that_dies_with_the_answers_is_named_in_ten_rounds_though_every_disk_i
     }
 }
 
-/// It answers no ping for rounds on end, so the seats can't tell it from one that is down.
 #[test]
-#[should_panic(expected = "it is charged with [Some(Absence)]")]
 fn a_relay_whose_disk_takes_two_rounds_to_sync_for_a_while_has_no_lapse() {
     let mut rig = Rig::with(1, params(), 6, 12);
     rig.world.slow_disk(rig.at(2), ROUND * 2);

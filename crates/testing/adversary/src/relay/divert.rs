@@ -16,8 +16,9 @@ impl HostileRelay {
     /// Shows the witnesses a refusal of a batch that will never be, once this round is theirs too.
     pub(super) fn refuse_nothing(&mut self, round: Round, io: &Io) -> Option<()> {
         let (batch, hop) = self.own_batch(round).filter(|_| self.does(Divert))?;
-        let (cheat, batch) = (self.relay.mixer_mut(), BatchId { part: NO_SUCH_PART, ..batch });
+        let (mut cheat, batch) = (self.cheat(), BatchId { part: NO_SUCH_PART, ..batch });
         cheat.is_active(round).then(|| cheat.offend(round, 0))?;
+        drop(cheat);
         let refusal = Signed::new(Refusal { batch, hop, reason: Reason::Busy }, &self.identity);
         let bytes = codec::encode(&Message::Evidence(Evidence::Refusal(refusal)));
         let roster = self.relay.follower().newest();
@@ -33,7 +34,7 @@ impl HostileRelay {
         round: Round,
         io: &mut Io,
     ) -> Option<()> {
-        let (cheat, follower) = (self.relay.mixer(), self.relay.follower());
+        let (cheat, follower) = (self.cheat(), self.relay.follower());
         let (batch, Hop::ENTRY) = self.own_batch(round).filter(|_| self.does(Divert))? else {
             return None;
         };

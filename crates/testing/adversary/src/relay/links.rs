@@ -1,7 +1,7 @@
 //! Cheating on the links: what a hostile relay ignores, keeps back, delays and adds.
 
 use lanternwire_evidence::accused;
-use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId};
+use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId, lock};
 use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
@@ -53,13 +53,14 @@ impl HostileRelay {
             }
             Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
                 Ok(Request::Submit { batch, packet }) => {
-                    let cheat = self.relay.mixer_mut();
+                    let mut cheat = lock(&self.cheat);
                     if cheat.plan.behaviour == TargetSource
                         && !cheat.plan.witnesses.contains(origin)
                         && cheat.picks(&origin.0.to_le_bytes())
                     {
                         cheat.marked.insert(packet_digest(0, &packet));
                     }
+                    drop(cheat);
                     let is_own = self.place(&batch).is_some_and(|(hop, _)| hop == Hop::ENTRY);
                     !(self.does(DropNoAck) && is_own && self.pick(&batch.first(), 0))
                 }
@@ -105,10 +106,9 @@ impl HostileRelay {
                 true
             }
             Message::Progress(_) => {
-                let dropped =
-                    self.does(DropThenNotice) && self.relay.mixer().harmed_in == Some(batch);
+                let dropped = self.does(DropThenNotice) && self.cheat().harmed_in == Some(batch);
                 if dropped || self.does(FalseNotice) && self.pick_anew(&batch) {
-                    self.relay.mixer_mut().harmed_in = None;
+                    self.cheat().harmed_in = None;
                     self.file(batch, io);
                 }
                 true
@@ -125,7 +125,7 @@ impl HostileRelay {
             Message::Evidence(Evidence::Refusal(one)) => one.body.batch,
             _ => return,
         };
-        self.relay.mixer_mut().stalled.insert(batch);
+        self.cheat().stalled.insert(batch);
     }
 
     /// Passes an action of the honest relay on, or doesn't.
@@ -178,7 +178,7 @@ impl HostileRelay {
             self.hold(out, wait, io);
             return false;
         }
-        match (self.relay.mixer().plan.behaviour, message) {
+        match (self.plan.behaviour, message) {
             (Withhold, Message::Progress(one)) if acknowledges(&one) => true,
             (Withhold, Message::Steps(one)) if one.newest() == Some(Step::receipt_of(out.hop)) => {
                 true
@@ -207,7 +207,7 @@ impl HostileRelay {
                 true
             }
             (FalseNotice | DropThenNotice, Message::Progress(_)) if out.hop == Hop::EXIT => {
-                let dropped = self.relay.mixer_mut().harmed_in.take().is_some();
+                let dropped = self.cheat().harmed_in.take().is_some();
                 if dropped || self.does(FalseNotice) && self.pick_anew(&batch) {
                     self.file(batch, io);
                 }
@@ -238,9 +238,9 @@ impl HostileRelay {
         let next = Step::receipt_of(out.hop).next().expect("a return follows");
         let limit = Schedule::limit(out.batch.round, next);
         let deadlines = [params.round(), params.rounds(2), follower.clock().until(limit, io.now)];
-        let rng = &mut self.relay.mixer_mut().rng;
-        let (deadline, margin) = (deadlines[rng.random_range(0..3)], params.round() / MARGIN);
-        let wait = if rng.random() { deadline + margin } else { deadline.saturating_sub(margin) };
+        let deadline = deadlines[self.cheat().rng.random_range(0..3)];
+        let (is_after, margin): (bool, _) = (self.cheat().rng.random(), params.round() / MARGIN);
+        let wait = if is_after { deadline + margin } else { deadline.saturating_sub(margin) };
         self.hold(out, wait, io);
         false
     }
@@ -288,12 +288,12 @@ impl HostileRelay {
     }
 
     pub(super) fn is_honest(&self, relay: NodeId) -> bool {
-        relay != self.identity.id() && !self.relay.mixer().plan.colluders.contains(&relay)
+        relay != self.identity.id() && !self.plan.colluders.contains(&relay)
     }
 
     fn hide_lists(&mut self, mut message: Message, out: &Outgoing, io: &mut Io) -> bool {
         match &mut message {
-            _ if self.relay.mixer().plan.colluders.contains(&out.to) => return true,
+            _ if self.plan.colluders.contains(&out.to) => return true,
             Message::Batch(one) => one.lists.clear(),
             Message::Progress(one) => one.receipts.iter_mut().for_each(|(_, list)| list.clear()),
             Message::Answers(one) => one.back.lists.clear(),
@@ -368,7 +368,7 @@ impl HostileRelay {
 
     /// Whether it cheats on this batch. The first time, that counts as an offence.
     pub(super) fn pick(&mut self, batch: &BatchId, harmed: usize) -> bool {
-        let cheat = self.relay.mixer_mut();
+        let mut cheat = lock(&self.cheat);
         if cheat.picks_batch(batch) && self.picked.insert(*batch) {
             cheat.offend(batch.round, harmed);
         }
@@ -380,7 +380,7 @@ impl HostileRelay {
     }
 
     pub(super) fn does(&self, behaviour: Behaviour) -> bool {
-        self.relay.mixer().plan.behaviour == behaviour
+        self.plan.behaviour == behaviour
     }
 
     fn is_silent_on(&self, batch: &BatchId) -> bool {
@@ -392,7 +392,7 @@ impl HostileRelay {
     }
 
     fn is_mute(&self, batch: &BatchId) -> bool {
-        let started = batch.round >= self.relay.mixer().plan.rounds.start;
+        let started = batch.round >= self.plan.rounds.start;
         self.is_silent_on(batch)
             || started && [Stonewall, Accomplice, HideLists].into_iter().any(|one| self.does(one))
     }

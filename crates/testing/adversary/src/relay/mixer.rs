@@ -1,8 +1,9 @@
 //! Cheating in the mixing step: the lies that a receipt or a return then vouches for.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex};
 
-use lanternwire_machine::Rng;
+use lanternwire_machine::{Rng, lock};
 use lanternwire_protocol::{BatchId, Digest, Hop, Round, codec};
 use lanternwire_relay::{Load, Mixed, Mixer, Wiring};
 use rand::{Rng as _, SeedableRng};
@@ -84,6 +85,18 @@ impl Cheat {
             self.harmed_in = Some(*batch);
         }
         victims
+    }
+}
+
+pub struct SharedCheat(pub Arc<Mutex<Cheat>>);
+
+impl Mixer for SharedCheat {
+    fn mix(&mut self, load: Load) -> Mixed {
+        lock(&self.0).mix(load)
+    }
+
+    fn unmix(&mut self, batch: &BatchId, wiring: &Wiring, answers: &[u8]) -> Vec<u8> {
+        lock(&self.0).unmix(batch, wiring, answers)
     }
 }
 

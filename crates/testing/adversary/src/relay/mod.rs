@@ -17,19 +17,23 @@ mod starve;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady};
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady, lock};
 use lanternwire_protocol::wire::{Message, Pong};
 use lanternwire_protocol::{
     BatchId, Bulletin, Epoch, Hop, Identity, Listing, Receipt, Round, Signed, bulk, codec,
 };
 use lanternwire_relay::{Config, Error, Relay};
-use mixer::Cheat;
 pub use mixer::Score;
+use mixer::{Cheat, SharedCheat};
 pub use plan::{Behaviour, Plan};
 
 pub struct HostileRelay {
-    relay: Relay<Cheat>,
+    relay: Relay,
+    /// Its worker mixes with this, which has a copy of the plan.
+    cheat: Arc<Mutex<Cheat>>,
+    plan: Plan,
     identity: Identity,
     /// The batches that it has picked to cheat on as a whole.
     picked: BTreeSet<BatchId>,
@@ -58,9 +62,12 @@ pub struct HostileRelay {
 
 impl HostileRelay {
     pub fn open(config: Config, plan: Plan, io: &mut Io) -> Result<Self, Error> {
-        let (identity, cheat) = (config.identity.clone(), Cheat::new(plan, io.rng));
+        let (identity, cheat) = (config.identity.clone(), Cheat::new(plan.clone(), io.rng));
+        let cheat = Arc::new(Mutex::new(cheat));
         Ok(Self {
-            relay: Relay::with_mixer(config, cheat, io)?,
+            relay: Relay::with_mixer(config, SharedCheat(cheat.clone()), io)?,
+            cheat,
+            plan,
             identity,
             picked: BTreeSet::new(),
             receipts: BTreeMap::new(),
@@ -79,12 +86,14 @@ impl HostileRelay {
 
     /// Changes when it cheats, for a caller that learns its schedule after the start.
     pub fn set_rounds(&mut self, rounds: Range<Round>) {
-        self.relay.mixer_mut().plan.rounds = rounds;
+        self.cheat().plan.rounds = rounds.clone();
+        self.plan.rounds = rounds;
     }
 
     /// Changes its orders, for a caller that waits to see where it is placed.
     pub fn set_plan(&mut self, plan: Plan) {
-        self.relay.mixer_mut().plan = plan;
+        self.cheat().plan = plan.clone();
+        self.plan = plan;
     }
 
     pub fn set_part_packets(&mut self, packets: usize) {
@@ -100,21 +109,26 @@ impl HostileRelay {
     }
 
     pub fn score(&self) -> Score {
-        self.relay.mixer().score
+        self.cheat().score
+    }
+
+    /// It must be let go before the next call.
+    fn cheat(&self) -> MutexGuard<'_, Cheat> {
+        lock(&self.cheat)
     }
 
     fn obstructs(&self) -> bool {
-        self.relay.mixer().plan.behaviour.obstructs()
+        self.plan.behaviour.obstructs()
     }
 
     /// Runs the honest relay, and filters what it does.
-    fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Relay<Cheat>, &mut Io) -> T) -> T {
-        if self.relay.mixer().plan.is_dormant() {
+    fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Relay, &mut Io) -> T) -> T {
+        if self.plan.is_dormant() {
             return work(&mut self.relay, io);
         }
         let (behind, last) = &mut self.stalled;
         let passed = io.now.awake - std::mem::replace(last, io.now.awake);
-        let behaviour = self.relay.mixer().plan.behaviour;
+        let behaviour = self.plan.behaviour;
         if matches!(
             behaviour,
             Behaviour::LateForward | Behaviour::Dawdle | Behaviour::GrantAndStall
@@ -140,8 +154,7 @@ impl HostileRelay {
 impl HostileRelay {
     /// An entry that takes no proof against its own side doesn't let the witnesses' listing close it either.
     fn overlook_listing(&self, input: &mut Input) {
-        let (Input::Peer { bytes, .. }, false) = (input, self.relay.mixer().plan.is_dormant())
-        else {
+        let (Input::Peer { bytes, .. }, false) = (input, self.plan.is_dormant()) else {
             return;
         };
         let Ok(mut message) = bulk::decode(bytes) else { return };
@@ -171,7 +184,7 @@ impl Machine for HostileRelay {
         {
             *bytes = sifted;
         }
-        if self.relay.mixer().plan.is_dormant() || self.hears(&input, io) {
+        if self.plan.is_dormant() || self.hears(&input, io) {
             self.run(io, |relay, io| relay.handle(input, io));
         }
     }

@@ -1,7 +1,7 @@
 //! Obstruction: keeping sources from being heard, without signing a lie.
 
 use lanternwire_directory::{Conduct, Rest};
-use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId};
+use lanternwire_machine::{Action, Bytes, Input, Io, NodeId, Origin, RequestId, lock};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Shown};
 use lanternwire_protocol::{
@@ -27,7 +27,7 @@ impl HostileRelay {
             self.lapses.values().all(|last| *last + 2 * Rest::SHORT_ROUNDS < batch.round);
         let may_drain = self.lapses.contains_key(&batch.epoch)
             || is_unwatched && (self.lapses.len() as u64) < Conduct::ALLOWANCE;
-        match self.relay.mixer().plan.behaviour {
+        match self.plan.behaviour {
             Obstruct if may_drain => Some(DrainAndStay),
             Obstruct | Backdate | FeignSetback => Some(Deaf),
             Strip => Some(FailSlice),
@@ -36,7 +36,7 @@ impl HostileRelay {
     }
 
     fn spares(&self, caller: &Origin) -> bool {
-        self.relay.mixer().plan.witnesses.contains(caller)
+        self.plan.witnesses.contains(caller)
     }
 
     /// Whether an input is kept from the honest relay.
@@ -88,7 +88,7 @@ impl HostileRelay {
                     self.reword(&mut ping, io);
                     *bytes = codec::encode(&Message::Ping(ping));
                 }
-                Message::Dispute(one) if self.relay.mixer().is_active(one.body.batch.round) => {
+                Message::Dispute(one) if self.cheat().is_active(one.body.batch.round) => {
                     return None;
                 }
                 message => {
@@ -136,9 +136,9 @@ impl HostileRelay {
     fn keeps_back(&mut self, message: &Message) -> bool {
         let Some((batch, body)) = subject(message).zip(signal(message)) else { return false };
         match (self.tactic_for(&batch), body) {
-            (Some(DrainAndStay), Body::Grant(_)) => self.relay.mixer().picks_batch(&batch),
+            (Some(DrainAndStay), Body::Grant(_)) => self.cheat().picks_batch(&batch),
             (Some(DrainAndStay), Body::Placard(one) | Body::Terms(one, _)) => {
-                one.body.says != Says::Closed && self.relay.mixer().picks_batch(&batch)
+                one.body.says != Says::Closed && self.cheat().picks_batch(&batch)
             }
             (_, Body::Responses(all)) => {
                 let Some(Response::Answered(one)) = first(&all) else { return false };
@@ -193,7 +193,7 @@ impl HostileRelay {
         let (batch, roster) = (slice.receipt.body.batch, self.relay.follower().newest());
         let (to_witness, tactic) = (roster.is_witness(to), self.tactic_for(&batch));
         let packets = slice.packets.len() / packet_len(&roster.params, HOPS);
-        let keeps = Some(slice.mailbox) == self.relay.mixer().plan.newsroom
+        let keeps = Some(slice.mailbox) == self.plan.newsroom
             && (tactic == Some(RefuseSlice) || tactic == Some(FailSlice) && !to_witness);
         if !(keeps && self.pick(&batch, packets)) {
             return Some(bytes.clone());
@@ -204,7 +204,7 @@ impl HostileRelay {
     }
 
     fn bars_phone(&mut self, caller: (RequestId, Origin), bytes: &Bytes, io: &mut Io) -> bool {
-        let (tactic, request) = (self.relay.mixer().plan.behaviour, caller.0);
+        let (tactic, request) = (self.plan.behaviour, caller.0);
         if let Ok(Request::Hello { round, .. }) = codec::decode(bytes)
             && self.turn_away(caller, round, io).is_some()
         {
@@ -238,7 +238,7 @@ impl HostileRelay {
             one.returned.body.failed.clear();
         }
         let round_ms = self.relay.follower().network().round_ms();
-        let error_ms = match self.relay.mixer().plan.behaviour {
+        let error_ms = match self.plan.behaviour {
             LieAboutTime | Obstruct => LIE_MS as i64,
             ShiftTime => round_ms as i64,
             ReplayTime => -((REPLAY_ROUNDS * round_ms) as i64),
@@ -274,7 +274,7 @@ impl HostileRelay {
     /// Whether it cheats on this request, which then counts as an offence.
     fn pick_request(&mut self, request: RequestId, harmed: usize, io: &Io) -> bool {
         let round = self.relay.follower().round(io.now);
-        let cheat = self.relay.mixer_mut();
+        let mut cheat = lock(&self.cheat);
         let picks = cheat.is_active(round) && cheat.picks(&request.0.to_le_bytes());
         if picks {
             cheat.offend(round, harmed);

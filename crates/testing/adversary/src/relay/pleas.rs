@@ -13,8 +13,7 @@ const BACKDATE_ROUNDS: u64 = 4;
 impl HostileRelay {
     pub(super) fn reword(&mut self, ping: &mut Ping, io: &Io) -> Option<()> {
         let follower = self.relay.follower();
-        let round =
-            Some(follower.round(io.now)).filter(|round| self.relay.mixer().is_active(*round))?;
+        let round = Some(follower.round(io.now)).filter(|round| self.cheat().is_active(*round))?;
         ping.pleas = Pleas::default();
         if self.does(Backdate) {
             let by = follower.network().rounds(BACKDATE_ROUNDS).as_micros();

@@ -40,7 +40,7 @@ impl HostileRelay {
         if !is_cargo {
             let takes_back =
                 matches!(signal(message), Some(Body::Grant(one)) if one.body.room == 0);
-            return takes_back && self.relay.mixer().is_active(batch.round);
+            return takes_back && self.cheat().is_active(batch.round);
         }
         if self.does(NoticeAndStall) {
             if self.pick_anew(&batch) {

@@ -23,7 +23,7 @@ const NOBODY: Ticket = Ticket::MAX;
 
 impl HostileRelay {
     fn starves(&mut self, batch: &BatchId) -> bool {
-        matches!(self.relay.mixer().plan.behaviour, Unposted | Hoard | Skim | Stutter | Idle)
+        matches!(self.plan.behaviour, Unposted | Hoard | Skim | Stutter | Idle)
             && self.place(batch).is_some_and(|(hop, _)| hop == Hop::ENTRY)
             && self.pick(&batch.first(), 0)
     }

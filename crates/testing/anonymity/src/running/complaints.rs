@@ -46,13 +46,13 @@ fn run(effort: Effort, hostile: usize) -> Score {
         net.with(witness, |server, _| server.intruder = Some(Box::new(intruder)));
     }
     let round = net.round();
-    net.relays.borrow_mut().meddle = Some(Box::new(move |load| {
+    net.relays().meddle = Some(Box::new(move |load| {
         if (load.hop, load.batch.round) == (Hop::EXIT, round) {
             load.peeled.fill(None);
         }
     }));
     net.run(ROUNDS);
-    let (relays, opened) = (net.relays.borrow(), opened.borrow());
+    let (relays, opened) = (net.relays(), opened.borrow());
     Score::of(relays.hops[&round][HONEST].inputs.iter().map(|input| opened.contains(input)))
 }
 

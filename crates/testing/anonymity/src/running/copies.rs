@@ -43,10 +43,10 @@ fn run(effort: Effort, trick: Trick, lax: bool) -> (Score, f64) {
     let mut net = Net::start(&Setup { phones: PHONES, ..Setup::default() }, effort.seed);
     let rounds = effort.share(if lax { 200 } else { 1000 }) as u64;
     let mut meddling = Meddling { trick, lax, target: Digest::default(), copy: None, peeled: None };
-    net.relays.borrow_mut().meddle = Some(Box::new(move |load| meddling.meddle(load)));
+    net.relays().meddle = Some(Box::new(move |load| meddling.meddle(load)));
     let first = net.round();
     net.run(rounds + 2);
-    let hops = &net.relays.borrow().hops;
+    let hops = &net.relays().hops;
     let right = |round: Round| {
         let (before, honest) = (&hops[&round][HONEST - 1], &hops[&round][HONEST]);
         let truth = honest.pairing[&before.pairing[&before.inputs[0]]];

@@ -3,8 +3,8 @@
 //! Its first epoch never ends and all evidence and listings are lost, so a hostile relay may cheat for as
 //! long as an experiment needs. On a real network it would be expelled.
 
-use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
@@ -61,17 +61,20 @@ pub struct Net {
     pub replicas: Vec<Handle<Server>>,
     pub desk: Handle<Desk>,
     shown: Tips,
-    pub relays: Rc<RefCell<Shared>>,
+    relays: Arc<Mutex<Shared>>,
 }
 
 impl Net {
+    pub fn relays(&self) -> MutexGuard<'_, Shared> {
+        lanternwire_machine::lock(&self.relays)
+    }
+
     /// Runs until every phone has sent cover for a while, and stops as a round begins.
     pub fn start(setup: &Setup, seed: u64) -> Self {
         let relays = setup.cascades * HOPS;
         let mut spec = Spec::named(setup.params, setup.authorities, relays, setup.newsrooms);
         spec.newsrooms.iter_mut().for_each(|one| one.replicas.truncate(setup.replicas));
-        let ((mut world, coalition), relays) =
-            (found(spec, seed), Rc::<RefCell<Shared>>::default());
+        let ((mut world, coalition), relays) = (found(spec, seed), Arc::<Mutex<Shared>>::default());
         let witnesses = add_seats(&mut world, &coalition);
         let (replicas, desk, shown) = add_newsrooms(&mut world, &coalition).swap_remove(0);
         for n in 0..coalition.relays.len() {

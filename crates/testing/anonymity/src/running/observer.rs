@@ -159,12 +159,12 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
     let mut late_tips = 0;
     while samples.len() < trials_for(scored) {
         let (first, began) = (net.round(), net.world.elapsed());
-        net.relays.borrow_mut().meddle = damage.map(|what| dropper(what, first, newsroom) as _);
+        net.relays().meddle = damage.map(|what| dropper(what, first, newsroom) as _);
         phones.shuffle(net.world.rng());
         phones.iter().step_by(2).for_each(|phone| net.write(*phone, packets));
         net.run(slots * SLOT_ROUNDS);
         let (mut window, mut told) = (Vec::new(), Vec::new());
-        let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays.borrow_mut().hops));
+        let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays().hops));
         for (index, &phone) in phones.iter().enumerate() {
             let sent = net.with(phone, |phone, _| {
                 phone.forget();

@@ -1,9 +1,9 @@
 //! The shipped relay's mixing step, recorded, and meddled with as an experiment says.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
+use lanternwire_machine::lock;
 use lanternwire_protocol::packet::{AnswerKey, packet_digest};
 use lanternwire_protocol::{BatchId, Digest, HOPS, Hop, MailboxId, Round};
 use lanternwire_relay::{Load, Mixed, Mixer, Wiring};
@@ -18,7 +18,7 @@ pub struct Shared {
     pub hops: BTreeMap<Round, [Passage; HOPS]>,
 }
 
-type Meddler = Box<dyn FnMut(&mut Load)>;
+type Meddler = Box<dyn FnMut(&mut Load) + Send>;
 
 /// One batch's way through one hop.
 #[derive(Clone, Default)]
@@ -48,20 +48,20 @@ impl Glimpse {
 }
 
 pub struct Spy {
-    shared: Rc<RefCell<Shared>>,
+    shared: Arc<Mutex<Shared>>,
     /// For each batch whose answers it will seal with no list: each input's key, and the mailbox that fails.
     keys: BTreeMap<BatchId, (Vec<Option<AnswerKey>>, MailboxId)>,
 }
 
 impl Spy {
-    pub fn new(shared: Rc<RefCell<Shared>>) -> Self {
+    pub fn new(shared: Arc<Mutex<Shared>>) -> Self {
         Self { shared, keys: BTreeMap::new() }
     }
 }
 
 impl Mixer for Spy {
     fn mix(&mut self, mut load: Load) -> Mixed {
-        let shared = &mut *self.shared.borrow_mut();
+        let shared = &mut *lock(&self.shared);
         if let Some(meddle) = &mut shared.meddle {
             meddle(&mut load);
         }

@@ -55,7 +55,7 @@ fn run(effort: Effort, honest: Option<usize>) -> Score {
         matches!(bulk::decode(passing.bytes), Ok(Message::Slice(slice))
             if (slice.receipt.body.batch.round, slice.mailbox) == (round, newsroom))
     });
-    net.relays.borrow_mut().unlisted =
+    net.relays().unlisted =
         Hop::all().filter(|hop| Some(hop.index()) != honest).map(|hop| (hop, newsroom)).collect();
     let coalition = net.coalition.clone();
     net.show_phones(&net.phones.clone(), move |response| {
@@ -68,7 +68,7 @@ fn run(effort: Effort, honest: Option<usize>) -> Score {
     net.run(ROUNDS);
 
     let phones = net.phones.clone();
-    let hops = std::mem::take(&mut net.relays.borrow_mut().hops);
+    let hops = std::mem::take(&mut net.relays().hops);
     let trial = |phone| {
         let sent = net.with(phone, |phone: &mut Phone, _| phone.sent.clone());
         let truth = sent.into_iter().find(|one| one.round == round).expect("each phone took part");

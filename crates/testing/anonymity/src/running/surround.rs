@@ -35,7 +35,7 @@ fn run(seed: u64, rounds: usize, (honest, relay_loops): (usize, u16)) -> Score {
     let mut setup = Setup { newsrooms: 40, ..Setup::default() };
     (setup.params.witness_loops, setup.params.relay_loops) = (0, relay_loops);
     let mut net = Net::start(&setup, seed);
-    net.relays.borrow_mut().meddle = Some(Box::new(move |load| {
+    net.relays().meddle = Some(Box::new(move |load| {
         if !(1..=honest).contains(&load.hop.index()) {
             load.added.clear();
         }
@@ -43,7 +43,7 @@ fn run(seed: u64, rounds: usize, (honest, relay_loops): (usize, u16)) -> Score {
     let first = net.round();
     net.run(rounds as u64 + 1);
     let sent = net.with(net.phones[0], |phone, _| phone.sent.clone());
-    let hops = std::mem::take(&mut net.relays.borrow_mut().hops);
+    let hops = std::mem::take(&mut net.relays().hops);
     Score::of(sent.iter().filter(|one| one.round >= first).map(|truth| {
         // The mailbox with the most packets is the likeliest.
         let outputs = &hops[&truth.round][Hop::EXIT.index()].outputs;

@@ -1,8 +1,10 @@
-//! Times each batch's cargo from the call in which one server hands it to its driver until the
+//! Times each batch's cargo from the call in which one server begins the work of sending it until the
 //! next server is given it. That covers computing, syncs, pauses and both lines, and no time for
 //! which a machine merely chose to wait. Nothing that a relay says about itself is read.
 
-use lanternwire_machine::{Action, Bytes, Duration, Input, Io, Machine, NodeId};
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternwire_machine::{Action, Bytes, Duration, Input, Io, Machine, NodeId, Worker};
 use lanternwire_protocol::bulk;
 use lanternwire_protocol::wire::Message;
 
@@ -13,13 +15,16 @@ pub struct Crossings<M> {
     machine: M,
     node: Node,
     stage: Stage,
-    /// When it was given the first input since its last poll.
+    /// When it was given the first input since its last poll. A turn that takes a job's result goes
+    /// on with the turn that made the job.
     turn_ms: Option<u64>,
+    /// That time for each job that is under way.
+    jobs: BTreeMap<Worker, VecDeque<u64>>,
 }
 
 impl<M> Crossings<M> {
     pub fn new(machine: M, node: Node, stage: Stage) -> Self {
-        Self { machine, node, stage, turn_ms: None }
+        Self { machine, node, stage, turn_ms: None, jobs: BTreeMap::new() }
     }
 
     fn note(&self, ends: [Option<Node>; 2], bytes: &Bytes, seen: Crossing) {
@@ -38,6 +43,8 @@ impl<M> Crossings<M> {
             if let Action::Send { to, bytes } = action {
                 let ends = [Some(self.node), self.node_of(*to)];
                 self.note(ends, bytes, Crossing { handed_ms, taken_ms: None });
+            } else if let Action::Job(job) = action {
+                self.jobs.entry(job.worker).or_default().extend(handed_ms);
             }
         }
         done
@@ -77,6 +84,9 @@ impl<M: Machine> Machine for Crossings<M> {
             let taken_ms = Some(millis(io.now.wall));
             let ends = [self.node_of(*from), Some(self.node)];
             self.note(ends, bytes, Crossing { handed_ms: None, taken_ms });
+        } else if let Input::Done(worker) = &input {
+            let began = self.jobs.get_mut(worker).and_then(VecDeque::pop_front);
+            self.turn_ms = self.turn_ms.into_iter().chain(began).min();
         }
         self.watch(io, |machine, io| machine.handle(input, io));
     }

@@ -3,13 +3,17 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::{Answered, Decline, Response};
-use lanternwire_protocol::{Acceptance, Digest, Receipt, Return, Round, Schedule, Signed, Verdict};
+use lanternwire_protocol::{
+    Acceptance, BatchId, Digest, Receipt, Return, Round, Schedule, Signed, Verdict,
+};
 
 use super::responses::{Waiter, tell};
 use crate::node::Cx;
 
 pub struct Audience {
-    receipt: Signed<Receipt>,
+    batch: BatchId,
+    /// `None` until it has been synced.
+    receipt: Option<Signed<Receipt>>,
     inputs: Tree,
     /// Open requests, each with its packet's place in the batch.
     waiting: Vec<(Waiter, usize)>,
@@ -25,15 +29,15 @@ pub enum Ending {
 }
 
 impl Audience {
-    pub fn new(receipt: Signed<Receipt>, inputs: Tree) -> Self {
-        Self {
-            receipt,
-            inputs,
-            waiting: Vec::new(),
-            standing: Vec::new(),
-            ending: None,
-            ended: None,
-        }
+    pub fn new(batch: BatchId, inputs: Tree, waiting: Vec<(Waiter, usize)>) -> Self {
+        let (receipt, standing, ending, ended) = Default::default();
+        Self { batch, receipt, inputs, waiting, standing, ending, ended }
+    }
+
+    pub fn accept(&mut self, receipt: Signed<Receipt>, cx: &mut Cx) {
+        self.receipt = Some(receipt);
+        let waiting = std::mem::take(&mut self.waiting);
+        self.join(waiting, Vec::new(), cx);
     }
 
     pub fn place_of(&self, packet: &Digest) -> Option<usize> {
@@ -42,17 +46,19 @@ impl Audience {
 
     /// Whether a phone may still ask for what it holds.
     pub fn is_held(&self, now: Round) -> bool {
-        let round = self.receipt.body.batch.round;
+        let round = self.batch.round;
         let collected = round + u64::from(Schedule::OVERDUE_FROM / 100);
         now <= self.ended.map_or(Schedule::last_held(round), |ended| collected.max(ended + 1))
     }
 
     pub fn join(&mut self, mut waiters: Vec<(Waiter, usize)>, standing: Vec<Waiter>, cx: &mut Cx) {
-        waiters.sort_by_key(|(_, at)| *at);
-        let paths = waiters.iter().map(|&(waiter, at)| (waiter, self.inputs.path(at..at + 1)));
-        let accepted =
-            |path| Response::Accepted(Box::new(Acceptance { receipt: self.receipt.clone(), path }));
-        tell(self.receipt.body.batch, paths, (accepted, false), cx);
+        if let Some(receipt) = &self.receipt {
+            waiters.sort_by_key(|(_, at)| *at);
+            let paths = waiters.iter().map(|&(waiter, at)| (waiter, self.inputs.path(at..at + 1)));
+            let accepted =
+                |path| Response::Accepted(Box::new(Acceptance { receipt: receipt.clone(), path }));
+            tell(self.batch, paths, (accepted, false), cx);
+        }
         self.waiting.extend(waiters);
         self.standing.extend(standing);
         self.serve(cx);
@@ -65,7 +71,7 @@ impl Audience {
 
     fn serve(&mut self, cx: &mut Cx) {
         let Some(ending) = &self.ending else { return };
-        let (batch, waiting) = (self.receipt.body.batch, std::mem::take(&mut self.waiting));
+        let (batch, waiting) = (self.batch, std::mem::take(&mut self.waiting));
         let standing = std::mem::take(&mut self.standing).into_iter().map(|waiter| (waiter, ()));
         match ending {
             Ending::Verdict(verdict) => {

@@ -132,9 +132,12 @@ mod tests {
         let io = &mut Io { now: Now::default(), disk: &mut MemoryDisk::new(), rng, actions };
         let identity = Identity::from_seed([1; 32]);
         let waiter = Waiter { door: identity.id(), ticket: 0 };
-        let mut signer = Signer::open(identity, Params::default(), Honest, &[], io).unwrap();
+        let mut signer =
+            Signer::open(identity, Params::default(), Box::new(Honest), &[], io).unwrap();
         let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };
-        let offered = signer.offer(Default::default(), endpoint, |_, _| false, io);
+        signer.offer(Default::default(), endpoint.clone(), |_, _| false, io.rng);
+        (0..2).for_each(|_| signer.save_keys(io).map(|()| io.finish_jobs()).unwrap());
+        let offered = signer.offer(Default::default(), endpoint, |_, _| false, io.rng);
         let mix_key = offered.unwrap().body.mix_key;
         let layer = Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 };
         let mut intake = Intake::new(3, (0..2).map(|_| signer.pile(layer).unwrap()).collect());

@@ -10,7 +10,6 @@ mod shares;
 
 use std::collections::BTreeMap;
 
-use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Response};
@@ -37,10 +36,6 @@ pub struct Entry {
     next_step: Steady,
     has_work: bool,
 }
-
-/// A batch's open requests, each with its packet's place.
-#[derive(Default)]
-pub struct Seats(Vec<(Waiter, usize)>);
 
 struct Offered {
     open: Signed<Placard>,
@@ -182,7 +177,7 @@ impl Entry {
     }
 
     /// The next part of a round with its packets, or `None` if it has no more.
-    pub fn close_part(&mut self, round: Round, cx: &mut Cx) -> Option<(Input, Vec<Bytes>, Seats)> {
+    pub fn close_part(&mut self, round: Round, cx: &mut Cx) -> Option<(Input, Vec<Bytes>)> {
         let (offered, mut news) = (self.offered.get_mut(&round)?, News::default());
         let closed = offered.intake.as_mut()?.close_part(&mut news);
         offered.intake.take_if(|intake| intake.next_part().is_none());
@@ -190,23 +185,19 @@ impl Entry {
         let (kept, input) = closed?;
         let packets = kept.iter().map(|one| one.packet.clone()).collect();
         let seats = |(at, kept): (usize, Kept)| kept.waiters.into_iter().map(move |one| (one, at));
-        Some((input, packets, Seats(kept.into_iter().enumerate().flat_map(seats).collect())))
+        let (batch, waiting) = (input.layer().batch, kept.into_iter().enumerate().flat_map(seats));
+        self.audiences.insert(batch, Audience::new(batch, input.tree().clone(), waiting.collect()));
+        Some((input, packets))
     }
 
-    /// Tells a batch's phones, each with its packet's place, that the entry has signed for it.
-    pub fn seat(
-        &mut self,
-        receipt: Signed<Receipt>,
-        inputs: Tree,
-        Seats(waiting): Seats,
-        cx: &mut Cx,
-    ) {
-        let audience = self.audiences.entry(receipt.body.batch);
-        audience.insert_entry(Audience::new(receipt, inputs)).into_mut().join(
-            waiting,
-            Vec::new(),
-            cx,
-        );
+    /// Tells a batch's phones that the entry has signed for it. If it has not, their doors do.
+    pub fn accept(&mut self, batch: BatchId, receipt: Option<Signed<Receipt>>, cx: &mut Cx) {
+        match receipt {
+            Some(receipt) => {
+                _ = self.audiences.entry(batch).and_modify(|one| one.accept(receipt, cx))
+            }
+            None => _ = self.audiences.remove(&batch),
+        }
     }
 
     /// Tells them how it has ended.
