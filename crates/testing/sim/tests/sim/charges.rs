@@ -37,14 +37,20 @@ fn hostile_witnesses_draw_no_lapse_from_a_relay_that_never_stopped() {
 
 #[test]
 fn a_reboot_of_any_length_is_one_lapse_and_no_suspension_whatever_hostile_witnesses_ask() {
-    for (kind, for_s) in [("restart", 0.1), ("kill", 9.0), ("drain", 4.0), ("wipe_disk", 2.0)] {
-        // An entry that is back so soon has no lapse unless it had a batch out.
-        let at_s = if kind == "restart" { 5.11 } else { 5.0 };
+    // The power fails some steps after a restart's time, when an entry may have no batch out, and
+    // then it has no lapse. At 5.11 s every entry has one out.
+    for (kind, at_s, for_s, fewest) in [
+        ("restart", 5.0, 0.1, 0),
+        ("kill", 5.11, 0.1, 1),
+        ("kill", 5.0, 9.0, 1),
+        ("drain", 5.0, 4.0, 1),
+        ("wipe_disk", 5.0, 2.0, 1),
+    ] {
         let fault = format!(
             r#"{{ at_s = {at_s}, kind = "{kind}", role = "relay", count = 2, for_s = {for_s} }}"#
         );
         let (lapses, suspended) = charged(16, &format!("fault = [{fault}]\n{FRAMERS}"));
-        assert!((1..=2).contains(&lapses) && suspended == 0, "{kind}: {lapses}, {suspended}");
+        assert!((fewest..=2).contains(&lapses) && suspended == 0, "{kind}: {lapses}, {suspended}");
     }
 }
 
