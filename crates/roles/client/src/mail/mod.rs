@@ -73,6 +73,11 @@ impl<'a> Context<'a> {
         &self.view.network.genesis().params
     }
 
+    /// Whether a newsroom has left the network for good.
+    fn is_gone(&self, mailbox: MailboxId) -> bool {
+        self.view.newest().closure(mailbox).is_some() && !self.view.newest().is_in_service(mailbox)
+    }
+
     /// Whether any packet, cover or not, may go to this mailbox now.
     pub fn reaches(&self, mailbox: MailboxId) -> bool {
         self.view.reachable().contains(&mailbox) && !self.avoided.contains(&mailbox)
@@ -197,7 +202,11 @@ impl Mail {
                 thread.unread.insert(ANNOUNCEMENT, Unread::new(heading, ""));
             }
             for (&number, tip) in &mut thread.unread {
-                tip.follow(MessageId { phone: cx.phone, thread: id, number }, desk, outbox, cx);
+                let id = MessageId { phone: cx.phone, thread: id, number };
+                tip.follow(id, desk, outbox, cx);
+                if cx.is_gone(mailbox) {
+                    tip.give_up(true, id, outbox, cx);
+                }
             }
             if let Some(desk) = desk.filter(|_| cx.view.is_current()) {
                 thread.meet(desk, Era::of(cx.view.params(), cx.round), cx.round);

@@ -130,7 +130,9 @@ impl Mail {
             let (mailbox, others) =
                 (thread.conversation.mailbox(), pending - thread.reads.pending.len());
             thread.reads.pending.retain(|(label, _)| outbox.follow_read(*label));
-            if cx.view.is_current() && !self.hold_reads {
+            if cx.is_gone(mailbox) {
+                thread.reads.look = Look { is_complete: true, ..Look::default() };
+            } else if cx.view.is_current() && !self.hold_reads {
                 thread.read(self.allowances.entry(mailbox).or_default(), others, outbox, cx);
             }
             pending = others + thread.reads.pending.len();
@@ -245,7 +247,6 @@ impl Thread {
                 allowance.spend(params, now);
             }
         }
-        if std::env::var("DBG").is_ok() { eprintln!("DBG {now:?} {look:?} {:?} ahead {} {:?} {:?}", Vec::from_iter(pending.iter().map(|p| (p.1.side,p.1.filed.index))), outbox.ahead_of_read(mailbox), self.conversation.reader.wants().first(), self.conversation.reader.table()); }
         look.is_rationed = allowance.is_low(params, now);
         look.occasion.take_if(|_| is_done || !goes_on);
     }

@@ -189,9 +189,15 @@ impl Unread {
         self.is_due = is_due && (self.text.is_some() || !self.tip.bytes.is_empty());
     }
 
-    fn give_up(&mut self, has_expired: bool, id: MessageId, outbox: &mut Outbox, cx: &mut Context) {
+    pub fn give_up(
+        &mut self,
+        has_expired: bool,
+        id: MessageId,
+        outbox: &mut Outbox,
+        cx: &mut Context,
+    ) {
         self.withdraw(outbox);
-        (self.text, self.tip.bytes, self.stub) = (None, Vec::new(), None);
+        (self.text, self.tip.bytes, self.stub, self.is_due) = Default::default();
         let state = match self.state {
             State::Queued | State::Accepted if !self.is_opened => State::Failed,
             State::Stored if has_expired => State::Expired,

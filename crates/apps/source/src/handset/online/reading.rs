@@ -69,6 +69,9 @@ fn five_long_replies_all_arrive_though_the_vault_holds_only_three() {
     for _ in 0..1500 {
         rig.run(1);
         rig.agree();
+        if !rig.phone().phones.is_busy(ME) {
+            rig.with(|phone, _| phone.check_now());
+        }
         for thread in (0..5).map(ThreadId).filter(|_| rig.phone().full).collect::<Vec<_>>() {
             rig.with(|phone, _| phone.mark_seen(thread, 1).and(phone.clear(thread))).unwrap();
         }

@@ -85,6 +85,12 @@ fn their_unread_tips_are_sealed_again_under_their_old_ids() {
         let read =
             |rig: &Rig| states(rig.phone()).iter().filter(|it| it.1 == Progress::Read).count();
         rig.until(60, "their receipts count", |rig| read(rig) == 1 + unread);
+        rig.lock();
+        (0..unread).for_each(|tip| rig.answer(tip, "New"));
+        rig.unlock();
+        rig.with(|phone, _| phone.check_now());
+        let new = |rig: &Rig| states(rig.phone()).iter().filter(|it| it.0 == "New").count();
+        rig.until(60, "and so do replies", |rig| new(rig) == unread);
         // Only the old desk's key opens what is left of the cleared one.
         assert_eq!(rig.thread(1).messages[0].has_miscarried(), release > 1);
     }

@@ -2,7 +2,8 @@
 
 use lanternwire_machine::{Origin, RequestId};
 use lanternwire_protocol::{
-    Address, Admission, Change, Identity, NodeId, Replica, Signed, Succession,
+    Address, Admission, Change, Identity, NodeId, Replica, Signed, Succession, Withdrawal,
+    Withdrawn,
 };
 use lanternwire_rig::add_later_desk;
 use lanternwire_store::MemoryDisk;
@@ -10,6 +11,13 @@ use lanternwire_store::MemoryDisk;
 use super::*;
 
 impl Rig {
+    fn hand_in(&mut self, change: Change) {
+        let bytes = codec::encode(&Request::Change(Box::new(change)));
+        let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
+        let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
+        self.world.with(self.witness, |witness, io| witness.handle(input, io));
+    }
+
     /// Has a directory list a new root key, and starts its replica and its desk.
     fn admit(&mut self, mailbox: MailboxId, replaces: Option<NodeId>) -> NodeId {
         self.admit_on(None, mailbox, replaces).0
@@ -37,10 +45,8 @@ impl Rig {
                 Change::Succession(vec![Signed::new(Succession { admission, replaces }, seat)])
             }
         };
-        let bytes = codec::encode(&Request::Change(Box::new(change)));
-        let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
-        let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
-        self.world.with(self.witness, |witness, io| witness.handle(input, io));
+        let network = &network.clone();
+        self.hand_in(change);
         let new = add_replica(&mut self.world, network, &replica, Mailbox::open);
         if let Some(disk) = disk {
             self.world.kill(new);
@@ -100,4 +106,26 @@ fn a_new_roots_replica_refuses_the_disk_of_an_old_one_and_takes_tips_once_it_is_
     rig.run(90);
     assert!(rig.phone().phones.card(NEWSROOM).is_ok(), "the new desk's card is not published");
     rig.deliver("tip");
+}
+
+#[test]
+fn a_conversation_whose_newsroom_has_left_the_network_waits_for_nothing() {
+    let mut rig = Rig::new(Params { epoch_rounds: 30, ..params() });
+    rig.deliver("tip");
+    rig.stop();
+    rig.set_offline(true);
+    rig.start();
+    rig.send("too late");
+    rig.stop();
+    let (network, root) = (rig.coalition.network.id(), &rig.coalition.newsrooms[0].root);
+    let withdrawal = Withdrawal { network, of: Withdrawn::Newsroom(root.id()) };
+    rig.hand_in(Change::Withdrawal(vec![Signed::new(withdrawal, root)]));
+    rig.run(7 * ERA);
+    rig.set_offline(false);
+    rig.start();
+    rig.run(20);
+    rig.look();
+    let ends = [0, 1].map(|n| rig.thread(n)).map(|it| (it.busy, it.looked, it.messages[0].state));
+    assert_eq!(ends, [(false, true, Progress::Expired), (false, true, Progress::Failed)]);
+    assert!(rig.thread(1).messages[0].text == "too late");
 }

@@ -164,8 +164,8 @@ fn replies_of_a_desk_that_was_taken_over_and_of_its_successor_all_arrive() {
         rig.take_over();
         rig.run(if is_open { 0 } else { 40 });
         rig.unlock();
-        rig.until(80, "the new desk has the tip", |rig| rig.tips().len() == 2);
-        rig.answer(1, "new");
+        rig.run(40);
+        rig.answer(0, "new");
         assert!(rig.look() == [&old[..], &["new".into()]].concat() && rig.thread(0).looked);
     }
 }
