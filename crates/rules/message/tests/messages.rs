@@ -87,7 +87,7 @@ fn letter(read: MessageId) -> Letter {
 #[test]
 fn tips_of_every_length_come_whole_out_of_their_cells_and_one_too_long_is_refused() {
     let mut pair = pair();
-    for (len, count) in [(1, 2), (900, 2), (1051, 2), (1052, 3), (MAX_TEXT, 59)] {
+    for (len, count) in [(1, 2), (900, 2), (1043, 2), (1044, 3), (MAX_TEXT, 59)] {
         let tip = pair.write(&"x".repeat(len)).unwrap();
         assert_eq!((tip.pieces().len(), SealedTip::pieces_for(len)), (count, count));
         let mut cells = Vec::from_iter(tip.pieces().iter().map(|piece| pair.cell(piece)));
