@@ -55,28 +55,66 @@ def require_signed(statement: Value, *signers: bytes) -> None:
     require(valid, f"a {statement.label} has a false signature")
 
 
+def quorum(seats: int) -> int:
+    return (seats + (seats - 1) // 3) // 2 + 1
+
+
 class Network:
     def __init__(self, file: bytes) -> None:
         self.genesis = decode(GENESIS, file).genesis
         self.id = hashed("lanternwire/1/genesis", self.genesis.raw)
         self.liars = (len(self.genesis.seats) - 1) // 3
-        self.quorum = (len(self.genesis.seats) + self.liars) // 2 + 1
 
     def rounds_at(self, seconds: float) -> float:
         """The time in rounds, given seconds since 1970."""
         return float((1000 * seconds - self.genesis.start_ms) / self.genesis.params.round_ms)
 
+    def roots(self, directory: Value) -> list[dict[bytes, int]]:
+        """For each of its charters from the genesis on: each root, and its keys' least serial."""
+        genesis = self.genesis
+        chain = [{seat.signer: seat.serial for seat in genesis.seats}]
+        key = len(genesis.beacon).to_bytes(4, "little") + genesis.beacon + bytes(4)
+        fields = [bytes(4), self.id, len(genesis.seats).to_bytes(4, "little")]
+        fields += [root + serial.to_bytes(4, "little") for root, serial in chain[0].items()]
+        fields += [genesis.params.raw, hashed("lanternwire/1/beacon-key", key), b"\x01"]
+        last = b"".join(fields) + (730 * 86_400_000 // genesis.params.round_ms).to_bytes(
+            8, "little"
+        )
+        for link in directory.charters if directory.params.rules > 4 else []:
+            previous, digest = (
+                hashed("lanternwire/1/charter", raw) for raw in (last, link.charter.raw)
+            )
+            require(link.charter.previous == previous, "the charters are no chain")
+            chain.append({seat.root: seat.serial for seat in link.charter.seats})
+            signers = {
+                one.root for one in link.signatures if is_signed(one.root, one.signature, digest)
+            }
+            for roots in chain[-2:]:
+                require(len(signers & set(roots)) >= quorum(len(roots)), "a charter lacks a quorum")
+            last = link.charter.raw
+        return chain
+
     def check(self, certified: Value) -> Value:
-        """Gives the directory. No seat changes hands in the lab, so this allows none to."""
-        directory, seats = certified.directory, self.genesis.seats
-        require(directory.network == self.id and directory.seats == seats, "another network")
+        """Gives the directory."""
+        directory, chain = certified.directory, self.roots(certified.directory)
+        require(directory.network == self.id, "another network")
+        former = directory.former if directory.params.rules > 4 else []
+        require(not former or len(chain) > 1, "former seats without a charter")
+        for listed, roots in zip(
+            filter(None, [directory.seats, former]), chain[::-1], strict=False
+        ):
+            require([seat.signer for seat in listed] == list(roots), "a seat is not in the charter")
+            for seat in listed:
+                require_signed(seat, seat.signer)
+                require(seat.serial >= roots[seat.signer], "a retired key is listed")
+        seats = former or directory.seats
         digest = directory_digest(directory)
         signers = {
             one.seat
             for one in certified.signatures
             if one.seat < len(seats) and is_signed(seats[one.seat].authority, one.signature, digest)
         }
-        require(len(signers) >= self.quorum, "a directory lacks a quorum")
+        require(len(signers) >= quorum(len(seats)), "a directory lacks a quorum")
         return directory
 
 
@@ -167,9 +205,12 @@ class Batch:
 
     def replicas(self, mailbox: int) -> list[bytes]:
         seats, newsrooms = self.directory.seats, self.directory.newsrooms
-        if mailbox < len(seats):
-            return [seats[mailbox].witness]
-        return [replica.id for replica in newsrooms[mailbox - len(seats)].replicas]
+        in_order = [0] * len(seats) + [1] * len(newsrooms)
+        holders = self.directory.holders if self.directory.params.rules > 4 else in_order
+        at = holders[:mailbox].count(holders[mailbox])
+        if holders[mailbox] == 0:
+            return [seats[at].witness]
+        return [replica.id for replica in newsrooms[at].replicas] if holders[mailbox] == 1 else []
 
     def verdict(self, verdict: tuple[str, Any]) -> Fate | None:
         """What a batch's verdict says of every packet in it, if anything."""

@@ -174,15 +174,28 @@ THIRD_DIRECTORY = extended(
 FOURTH_DIRECTORY = extended(
     THIRD_DIRECTORY, lambda one: one.params.rules, 4, outgoing=choice(Nobody=None, Seat=SEAT)
 )
-FIFTH_DIRECTORY = extended(
-    FOURTH_DIRECTORY,
-    lambda one: one.params.rules,
-    5,
-    holders=many(U8),
-    closures=many(record(mailbox=U16, name=blob, ends=U64)),
+SIGNED_CHARTER = record(
+    charter=record(
+        serial=U32,
+        previous=DIGEST,
+        seats=many(record(root=KEY, serial=U32)),
+        params=PARAMS,
+        beacon=DIGEST,
+        version=U8,
+        expires=U64,
+    ),
+    signatures=many(record(root=KEY, signature=fixed(64))),
 )
 CERTIFIED = record(
-    directory=FIFTH_DIRECTORY,
+    directory=extended(
+        FOURTH_DIRECTORY,
+        lambda one: one.params.rules,
+        5,
+        holders=many(U8),
+        closures=many(record(mailbox=U16, name=blob, ends=U64)),
+        charters=many(SIGNED_CHARTER),
+        former=many(SEAT),
+    ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
 MAILBOX_KEY = signed(
@@ -321,6 +334,7 @@ RESPONSE = choice(
     ),
     Time=record(status=STATUS, bulletins=BULLETINS),
     CaughtUp=many(KEY),
+    Versions=many(record(server=KEY, version=U8)),
 )
 
 # The start of a document: all that comes before its reports.

@@ -155,7 +155,7 @@ def build(batch: bytes, directory: Value, cascade: int, key: Value) -> tuple[Loo
     room = max(directory.params.room_in, 1218)
     packet = struct.pack(">H", key.mailbox) + layer.wrap(bytes(room))
     loop = Loop(batch, key.mailbox, [packet_digest(HOPS, packet)], [layer.answer_key])
-    mailboxes = len(directory.seats) + len(directory.newsrooms)
+    mailboxes = len(directory.holders)
     for hop, relay in reversed(list(enumerate(directory.cascades[cascade]))):
         secret = bound_secret(os.urandom(16), loop.digests[0])
         layer = relay_layer(batch, hop, mailboxes, relay.mix_key, secret)

@@ -23,7 +23,7 @@ def bulletin(key, round=ROUND, closed=b"\x02\x02", parts=3):
 def believed(*shown):
     seats = [SimpleNamespace(body=SimpleNamespace(witness=bulletin(key).signer)) for key in SEATS]
     phone: Any = SimpleNamespace(
-        genesis=SimpleNamespace(liars=1),
+        liars=1,
         newest=SimpleNamespace(seats=seats),
         held=True,
     )

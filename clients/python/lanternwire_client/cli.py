@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from .codec import VERSION, Invalid, encode, require
-from .documents import read_genesis
+from .documents import read_checkpoint, read_genesis
 from .files import ThreadFile
 from .network import Network
 from .phone import Phone, Thread, find_mailbox
@@ -137,7 +137,11 @@ def open_network(file: Path) -> Network:
     with suppress(ValueError):
         data = base64.b64decode(b"".join(data.split()), validate=True)
     try:
-        return Network(read_genesis(data))
+        network = Network(read_genesis(data))
+        if checkpoint := read_checkpoint(data):
+            checkpoint.verified(network.genesis)
+            network.held = [checkpoint]
+        return network
     except Invalid as error:
         raise Invalid(f"{file} is not a valid genesis: {error}") from None
 

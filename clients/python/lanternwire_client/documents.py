@@ -1,45 +1,43 @@
 """The genesis, directories and keys, each checked on the genesis alone (docs/spec/documents.md)."""
 
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from functools import cached_property
 from typing import Annotated
 
-from .codec import U8, U16, U32, U64, Bytes32, Signature, decode_file, digest, encode, require
+from .charters import (
+    FIRST_VERSION,
+    GRACE_MS,
+    LEAN_DELTAS,
+    LIFE_MS,
+    NEWEST_VERSION,
+    Charter,
+    Params,
+    SignedCharter,
+    quorum,
+)
+from .codec import (
+    U8,
+    U16,
+    U32,
+    U64,
+    Bytes32,
+    Invalid,
+    Signature,
+    decode_file,
+    digest,
+    encode,
+    require,
+)
 from .packet import FOURTH, HOPS, RULES, SECOND, THIRD, BatchId, Layer
 from .signed import Signed, verifies
 
 MAX_RELAYS = 5000
 
 
-@dataclass(frozen=True)
-class Params:
-    rules: U8
-    round_ms: U64
-    epoch_rounds: U64
-    lead_rounds: U64
-    slot_rounds: U64
-    lanes: U16
-    room_in: U16
-    room_out: U16
-    max_batch: U32
-    max_in_flight: U8
-    relay_loops: U16
-    witness_loops: U16
-    key_rounds: U64
-    list_rounds: U64
-    keep_rounds: U64
-    least_line: U64 = field(
-        default=31_250_000, metadata={"present": lambda one: one.rules > SECOND}
-    )
-    stored_thousandths: U16 = field(
-        default=1000, metadata={"present": lambda one: one.rules > FOURTH}
-    )
-
-    @property
-    def payload_size(self) -> int:
-        """An earlier release's genesis may state too little room for a cell."""
-        return max(self.room_in, 1218)
+class Unusable(Invalid):
+    """A directory that may be the true one, and that this client can't take."""
 
 
 @dataclass(frozen=True)
@@ -85,18 +83,29 @@ class Genesis:
     def id(self) -> bytes:
         return digest("genesis", encode(self))
 
-    @property
-    def liars(self) -> int:
-        return (len(self.seats) - 1) // 3
+    @cached_property
+    def charter(self) -> Charter:
+        seats = [(seat.signer, seat.body.serial) for seat in self.seats]
+        beacon = digest("beacon-key", encode(self.beacon, bytes) + encode(0, U32))
+        expires = LIFE_MS // self.params.round_ms
+        return Charter(0, self.id, seats, self.params, beacon, FIRST_VERSION, expires)
 
-    @property
-    def quorum(self) -> int:
-        return (len(self.seats) + self.liars) // 2 + 1
+
+def _genesis_file(data: bytes) -> tuple[Genesis, list[bytes], "Certified | None"]:
+    with suppress(Invalid):
+        genesis, signatures = decode_file(data, tuple[Genesis, list[Signature]])
+        return genesis, signatures, None
+    genesis, signatures, checkpoint = decode_file(data, tuple[Genesis, list[Signature], Certified])
+    return genesis, signatures, checkpoint
+
+
+def read_checkpoint(data: bytes) -> "Certified | None":
+    """The directory that follows a genesis in its file, which is yet to be verified."""
+    return _genesis_file(data)[2]
 
 
 def read_genesis(data: bytes) -> Genesis:
-    signed: tuple[Genesis, list[bytes]] = decode_file(data, tuple[Genesis, list[Signature]])
-    genesis, signatures = signed
+    genesis, signatures, _ = _genesis_file(data)
     require(0 < len(genesis.seats) == len(signatures), "the genesis needs each seat's signature")
     keys = []
     for seat, signature in zip(genesis.seats, signatures, strict=True):
@@ -159,15 +168,31 @@ class Directory:
     closures: list[Closure] = field(
         default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
     )
+    charters: list[SignedCharter] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
+    )
+    former: list[Signed[Seat]] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
+    )
 
     def is_closed(self, mailbox: int) -> bool:
         return any(one.mailbox == mailbox for one in self.closures)
 
     @property
+    def version(self) -> int:
+        return self.charters[-1].charter.version if self.charters else FIRST_VERSION
+
+    def has_lapsed(self, genesis: Genesis, now_ms: float) -> bool:
+        expires = (self.charters[-1].charter if self.charters else genesis.charter).expires
+        return now_ms >= genesis.start_ms + expires * genesis.params.round_ms + GRACE_MS
+
+    @property
     def signers(self) -> list[Signed[Seat]]:
         """The seats as they were when this directory was agreed, whose keys certify it."""
         old = self.outgoing
-        return [old if old and old.signer == seat.signer else seat for seat in self.seats]
+        return [
+            old if old and old.signer == seat.signer else seat for seat in self.former or self.seats
+        ]
 
     @property
     def term_seed(self) -> bytes:
@@ -218,17 +243,44 @@ class Directory:
         relays, mailboxes = self.cascades[batch.cascade], len(self.holders)
         return [Layer(batch, hop, relay.mix_key, mailboxes) for hop, relay in enumerate(relays)]
 
+    def _charters_since(self, held: "Directory") -> int:
+        """How many charters it has beyond those of `held`, or -1 if it lacks any of them."""
+        ours, theirs = ([one.charter for one in each.charters] for each in (self, held))
+        return len(ours) - len(theirs) if ours[: len(theirs)] == theirs else -1
+
+    def _leads(self, others: list[Signed[Seat]]) -> list[int]:
+        """For each root in both, by how much its signer's serial is ahead here."""
+        serials = {seat.signer: seat.body.serial for seat in others}
+        return [
+            own.body.serial - serials[own.signer] for own in self.signers if own.signer in serials
+        ]
+
     def discredits(self, held: "Directory") -> bool:
         """Whether it shows that retired keys forged `held`, whatever epoch that claims."""
-        pairs = zip(self.signers, held.signers, strict=True)
-        serials = [(ours.body.serial, theirs.body.serial) for ours, theirs in pairs]
-        lead = sum((ours > theirs) - (ours < theirs) for ours, theirs in serials)
-        return lead > 0 and not self.supersedes(held)
+        lead = sum((lead > 0) - (lead < 0) for lead in self._leads(held.signers))
+        return (self._charters_since(held), lead) > (0, 0) and not self.supersedes(held)
 
     def supersedes(self, held: "Directory") -> bool:
-        seats = zip(self.signers, held.seats, strict=True)
         later = self.epoch > held.epoch and self.params.rules >= held.params.rules
-        return later and all(a.body.serial >= b.body.serial for a, b in seats)
+        follows = self._charters_since(held) >= bool(self.former)
+        return later and follows and all(lead >= 0 for lead in self._leads(held.seats))
+
+    def check_seats(self, genesis: Genesis) -> None:
+        chain = [genesis.charter]
+        for signed in self.charters:
+            chain.append(signed.after(chain[-1]))
+        require([one.signer for one in self.seats] == chain[-1].roots, "a seat is not its root's")
+        if self.former:
+            before = [charter.roots for charter in chain[-2:-1]]
+            require([[one.signer for one in self.former]] == before, "the former seats are false")
+        listed = self.seats + self.former
+        if old := self.outgoing:
+            serials = [new.body.serial for new in self.seats if new.signer == old.signer]
+            require(serials > [old.body.serial], "the outgoing seat has not been replaced")
+            listed.append(old)
+        for seat in listed:
+            is_retired = any(one.retires(seat.signer, seat.body.serial) for one in chain[-2:])
+            require(not is_retired and seat.authentic, "a seat is not its root's")
 
 
 @dataclass(frozen=True)
@@ -237,31 +289,22 @@ class Certified:
     signatures: list[tuple[U8, Signature]]
 
     def verified(self, genesis: Genesis) -> Directory:
-        directory, count = self.directory, len(genesis.seats)
+        directory, count = self.directory, len(self.directory.signers)
         require(directory.network == genesis.id, "the directory is another network's")
+        directory.check_seats(genesis)
+        if directory.version > NEWEST_VERSION:
+            raise Unusable("the network has switched to a later version; upgrade this client")
         require(directory.params.rules > SECOND or not directory.unplaced, "a list is unsigned")
-        require(len(directory.seats) == count, "the directory has the wrong number of seats")
         issued = [len(directory.mailboxes(kind)) for kind in (Holder.SEAT, Holder.NEWSROOM)]
-        require(issued == [count, len(directory.newsrooms)], "the mailbox ids don't fit the lists")
-        pairs = list(zip(directory.seats, genesis.seats, strict=True))
-        if old := directory.outgoing:
-            replaced = [
-                (old, first)
-                for new, first in pairs
-                if old.signer == first.signer and old.body.serial < new.body.serial
-            ]
-            require(bool(replaced), "the outgoing seat has not been replaced")
-            pairs += replaced
-        for seat, first in pairs:
-            renewed = seat.signer == first.signer and seat.body.serial > first.body.serial
-            require(seat == first or (renewed and seat.authentic), "a seat is not its root's")
+        listed = [len(directory.seats), len(directory.newsrooms)]
+        require(issued == listed, "the mailbox ids don't fit the lists")
         keys = [seat.body.authority for seat in directory.signers]
         signers = {
             keys[seat]
             for seat, signature in self.signatures[:count]
             if seat < count and verifies(keys[seat], signature, directory.digest)
         }
-        require(len(signers) >= genesis.quorum, "too few authorities signed the directory")
+        require(len(signers) >= quorum(count), "too few authorities signed the directory")
         require(directory.params.rules in RULES, "it follows later rules; upgrade this client")
         return directory
 
@@ -311,7 +354,9 @@ class Delta:
                     unplaced.append(one)
             require(len(relays) + len(unplaced) <= MAX_RELAYS, "a delta lists too many relays")
         require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
-        rest = self.rest.directory
+        rest = replace(self.rest.directory, charters=base.charters + self.rest.directory.charters)
+        if rest.version >= LEAN_DELTAS and not rest.stated_holders:
+            rest = replace(rest, stated_holders=base.holders)
         has_none = rest.params.rules > FOURTH and Holder.NEWSROOM not in rest.holders
         new = replace(
             rest,

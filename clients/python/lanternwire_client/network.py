@@ -8,9 +8,10 @@ from random import SystemRandom
 
 from . import wire
 from .channel import OtherRelease
+from .charters import Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
-from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing
+from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing, Unusable
 from .placards import Bulletin, Bulletins
 from .signed import Signed
 
@@ -32,7 +33,7 @@ def since_boot() -> float:
 
 class Network:
     def __init__(self, genesis: Genesis) -> None:
-        self.genesis, self.params = genesis, genesis.params
+        self.genesis = genesis
         self.round_seconds = genesis.params.round_ms / 1000
         self.held: list[Certified] = []
         self.ring = KeyRing()
@@ -68,6 +69,14 @@ class Network:
     def newest(self) -> Directory:
         return self.held[-1].directory
 
+    @property
+    def params(self) -> Params:
+        return (self.newest if self.held else self.genesis).params
+
+    @property
+    def liars(self) -> int:
+        return liars(len((self.newest if self.held else self.genesis).seats))
+
     def running(self, round: int) -> Certified | None:
         return next((each for each in self.held[::-1] if each.directory.starts <= round), None)
 
@@ -92,11 +101,11 @@ class Network:
     def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
         """The first bulletins, if they are of enough seats to include an honest one."""
         first, seats = (
-            shown[: self.genesis.liars + 1],
+            shown[: self.liars + 1],
             (self.newest if self.held else self.genesis).seats,
         )
         signers = {one.signer for one in first if one.authentic}
-        if len(signers & {seat.body.witness for seat in seats}) <= self.genesis.liars:
+        if len(signers & {seat.body.witness for seat in seats}) <= self.liars:
             return None
         return Bulletins([one.body for one in first])
 
@@ -147,7 +156,7 @@ class Network:
         return random.sample(relays, min(count, len(relays)))
 
     def _sources(self) -> list[Endpoint]:
-        return self._relays(4) + self._witnesses()[: self.genesis.liars + 1]
+        return self._relays(4) + self._witnesses()[: self.liars + 1]
 
     def _surveyed_servers(self) -> list[Endpoint]:
         has_clock, relays = self._offset is not None, self._relays(7)
@@ -158,7 +167,7 @@ class Network:
         if not self._asked_witnesses:
             return relays
         asks_all = self._failures > bool(relays) and not has_clock
-        return self._witnesses()[: None if asks_all else 2 * self.genesis.liars + 1]
+        return self._witnesses()[: None if asks_all else 2 * self.liars + 1]
 
     async def _survey(self) -> None:
         async def read_clock(server: Endpoint) -> None:
@@ -174,7 +183,7 @@ class Network:
         rest = random.uniform(1, 2) * (2 << min(self._idle, 6))
         self._rested, self._idle = survey.began + rest, self._idle + 1
         await asyncio.gather(*map(read_clock, self._surveyed_servers()))
-        witnesses = self.genesis.liars + 1 if self._asked_witnesses else None
+        witnesses = self.liars + 1 if self._asked_witnesses else None
         if (offset := survey.believed(self._offset, witnesses, self._failures)) is None:
             self._wants_time, self._failures = True, self._failures + 1
             return
@@ -186,11 +195,16 @@ class Network:
 
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)
+        refusals: list[Unusable] = []
         for server in self._sources():
             update = await self._ask(object, server, request)
-            with suppress(Invalid):
+            try:
                 if isinstance(update, Certified | Delta) and self.take(update):
                     return True
+            except Invalid as refusal:
+                refusals += [refusal] if isinstance(refusal, Unusable) else []
+        if len(refusals) > self.liars:
+            raise refusals[0]
         return False
 
     async def _fetch_rivals(self) -> None:
@@ -208,7 +222,7 @@ class Network:
         if (
             isinstance(update, Certified)
             and self.held
-            and update.verified(self.genesis).discredits(self.newest)
+            and self._checked(update).discredits(self.newest)
         ):
             self.held = []
         held = {each.directory.epoch: each.directory for each in self.held}
@@ -218,13 +232,19 @@ class Network:
         if isinstance(update, Delta):
             require(update.base in held, "the delta is from a directory that isn't held")
             update = update.applied(held[update.base])
-        new = update.verified(self.genesis)
+        new = self._checked(update)
         require(not held or epoch > min(held), "the directory is older than those held")
         for old in held.values():
             require(new.supersedes(old) or old.supersedes(new), "the directory undoes a change")
         self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
         self.ring.disown(self.newest)
         return True
+
+    def _checked(self, certified: Certified) -> Directory:
+        directory = certified.verified(self.genesis)
+        if directory.has_lapsed(self.genesis, 1000 * time.time()):
+            raise Unusable("by this device's date the servers' keys have expired; check the date")
+        return directory
 
     def _has_keys(self) -> bool:
         round, directory = int(self.now()), self.newest

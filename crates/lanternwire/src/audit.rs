@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_directory::{Archive, Document, Ledger, audit};
 use lanternwire_evidence::{Conviction, Lie};
-use lanternwire_founding::Beacon;
 use lanternwire_machine::Disk;
 use lanternwire_node::{Home, files};
 use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules};
@@ -50,6 +49,8 @@ struct Audited {
     expulsions: Vec<(Epoch, Conviction)>,
     /// The documents, from the first on, that were made under the released rules.
     released: u64,
+    /// The epoch that brought in each charter, and what that changed.
+    charters: Vec<(Epoch, Vec<String>)>,
 }
 
 impl Args {
@@ -59,8 +60,12 @@ impl Args {
                 println!("{}", json!({ "holds": false, "error": format!("{error:#}") }));
             }
         })?;
-        let mut audited =
-            Audited { ledger: Ledger::founding(&network), expulsions: Vec::new(), released: 0 };
+        let mut audited = Audited {
+            ledger: Ledger::founding(&network),
+            expulsions: Vec::new(),
+            released: 0,
+            charters: Vec::new(),
+        };
         let outcome = self.source(&network).and_then(|source| self.audit(&source, &mut audited));
         match (&outcome, self.json) {
             (_, true) => println!("{}", audited.json(outcome.as_ref().err())),
@@ -80,7 +85,6 @@ impl Args {
 
     fn audit(&self, source: &Source, audited: &mut Audited) -> Result<()> {
         let network = audited.ledger.network().clone();
-        let beacon = Beacon::of(&network)?;
         let mut copy = self.save.as_ref().map(FileDisk::open).transpose()?;
         let at_once = std::thread::available_parallelism().map_or(1, usize::from).min(16);
         let mut shown = Instant::now();
@@ -89,14 +93,16 @@ impl Args {
             let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
             let documents = in_parallel(&epochs, |epoch| source.read(&network, *epoch));
             let documents = documents.into_iter().collect::<Result<_>>()?;
-            let (passed, outcome) = check(&audited.ledger, &beacon, documents);
+            let (passed, outcome) = check(&audited.ledger, documents);
             for (document, convictions) in passed {
                 copy.iter_mut().try_for_each(|copy| keep(copy, &document))?;
                 audited
                     .expulsions
                     .extend(convictions.into_iter().map(|one| (document.epoch(), one)));
                 audited.released += u64::from(document.directory().params.rules == Rules::FIRST);
+                let last = audited.ledger.roster().clone();
                 audited.ledger.append(document)?;
+                audited.note_charter(&last);
                 source.agrees_with(audited.ledger.roster())?;
             }
             outcome?;
@@ -151,7 +157,7 @@ type Passed = (Arc<Document>, Vec<Conviction>);
 /// Follows the certificates in order, then rebuilds the documents side by side. A failed rebuild
 /// is reported ahead of a failed certificate, because it says what was changed. It gives those
 /// before the first failure.
-fn check(ledger: &Ledger, beacon: &Beacon, documents: Vec<Read>) -> (Vec<Passed>, Result<()>) {
+fn check(ledger: &Ledger, documents: Vec<Read>) -> (Vec<Passed>, Result<()>) {
     let fails = |epoch: Epoch, place: &str| format!("the document of epoch {epoch} {place} FAILS");
     let (mut head, mut steps, mut broken) = (ledger.clone(), Vec::new(), Ok(()));
     for Read { place, document } in documents {
@@ -167,7 +173,7 @@ fn check(ledger: &Ledger, beacon: &Beacon, documents: Vec<Read>) -> (Vec<Passed>
     }
     let rebuilt = in_parallel(&steps, |(before, document, place)| {
         let convictions =
-            audit(before, beacon, document).with_context(|| fails(before.next_epoch(), place))?;
+            audit(before, document).with_context(|| fails(before.next_epoch(), place))?;
         Ok((document.clone(), convictions))
     });
     let mut passed = Vec::new();
@@ -236,7 +242,20 @@ impl Source {
 }
 
 impl Audited {
+    fn note_charter(&mut self, last: &Roster) {
+        let (network, new) = (self.ledger.network(), self.ledger.roster());
+        if new.charter() != last.charter() {
+            let seats = last.seats.iter().chain(&new.seats);
+            let changes =
+                crate::coalition::differences(network, (last.charter(), new.charter()), seats);
+            self.charters.push((new.epoch, changes));
+        }
+    }
+
     fn print(&self) {
+        for (serial, (epoch, changes)) in (1..).zip(&self.charters) {
+            println!("Epoch {epoch} brings in charter {serial}.\n  {}", changes.join("\n  "));
+        }
         for (epoch, conviction) in &self.expulsions {
             let (relay, hop, batch) =
                 (conviction.relay().short(), conviction.hop(), conviction.batch());
@@ -261,12 +280,16 @@ impl Audited {
         let expulsions = self.expulsions.iter().map(|(epoch, one)| {
             json!({ "epoch": epoch, "relay": one.relay(), "deed": deed(one), "batch": one.batch() })
         });
+        let charters = self.charters.iter();
+        let charters =
+            charters.map(|(epoch, changes)| json!({ "epoch": epoch, "changes": changes }));
         json!({
             "holds": error.is_none(),
             "error": error.map(|error| format!("{error:#}")),
             "epoch": self.ledger.epoch(),
             "digest": self.ledger.roster().digest(),
             "rules": self.ledger.roster().params.rules,
+            "charters": Vec::from_iter(charters),
             "expulsions": expulsions.collect::<Vec<_>>(),
         })
     }
@@ -354,8 +377,12 @@ mod tests {
         let args = <Args as clap::Args>::augment_args(clap::Command::new("audit"));
         let args = args.get_matches_from(["audit", "--genesis", "unread"]);
         let args: Args = clap::FromArgMatches::from_arg_matches(&args).unwrap();
-        let mut audited =
-            Audited { ledger: Ledger::founding(&network()), expulsions: Vec::new(), released: 0 };
+        let mut audited = Audited {
+            ledger: Ledger::founding(&network()),
+            expulsions: Vec::new(),
+            released: 0,
+            charters: Vec::new(),
+        };
         args.audit(&Source::Witnesses(witnesses), &mut audited).map_err(|why| format!("{why:#}"))
     }
 

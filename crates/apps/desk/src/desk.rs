@@ -11,7 +11,7 @@ use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{
-    Epoch, MailboxId, Network, Newsroom, NodeId, Roster, Round, SignedGenesis,
+    Digest, Epoch, MailboxId, Network, Newsroom, Roster, Round, SeatKeys, SignedGenesis,
 };
 use rand::Rng as _;
 
@@ -99,9 +99,11 @@ pub(crate) struct LaterSettings {
     listed_in: Later<Epoch>,
     team: Later<Team>,
     /// The serials of the keys that signed that directory.
-    signers: Later<Vec<(NodeId, u32)>>,
+    signers: Later<Vec<SeatKeys>>,
     /// When the mailbox ends, if the newsroom has closed.
     pub(crate) closes: Later<Option<Round>>,
+    /// The charter of the directory that `newsroom` is from.
+    charter: Later<Option<Digest>>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -253,9 +255,9 @@ impl Desk {
     /// Turns to the replicas that the newest directory lists, if one has moved. A witness may be behind,
     /// and retired keys can claim any epoch, so later keys count for more than a later epoch.
     pub fn follow(&mut self, newest: &Roster, io: &mut Io) -> Result<(), Error> {
-        let LaterSettings { listed_in: Later(epoch), signers: Later(signers), .. } =
+        let LaterSettings { listed_in: Later(epoch), signers: Later(signers), charter, .. } =
             &self.settings.later.0;
-        let keys = newest.compare_keys(signers);
+        let keys = newest.compare_keys(charter.0, signers);
         let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge();
         let is_undated = signers.is_empty() && newest.epoch > Epoch(0);
         let closes = newest.closure(self.settings.mailbox).map(|one| one.ends);
@@ -275,6 +277,7 @@ impl Desk {
         if has_moved || is_undated || keys.is_gt() {
             let later = &mut self.settings.later.0;
             (later.listed_in.0, later.signers.0) = (newest.epoch, newest.key_serials());
+            later.charter.0 = newest.last_charter();
             self.unsaved.settings = true;
         }
         Ok(())

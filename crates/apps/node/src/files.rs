@@ -12,7 +12,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use borsh::BorshDeserialize;
 use lanternwire_crypto::{Identity, NodeId};
 use lanternwire_protocol::codec::DecodeError;
-use lanternwire_protocol::{Network, SignedGenesis, codec};
+use lanternwire_protocol::{GenesisFile, Network, codec};
 use lanternwire_store::Folder;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
@@ -182,13 +182,13 @@ pub fn decode_value<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError>
 }
 
 pub fn read_genesis(path: &Path) -> Result<Network, FileError> {
-    read_value::<SignedGenesis>(path, "a valid genesis")?.verify().map_err(|cause| {
+    read_value::<GenesisFile>(path, "a valid genesis")?.verify().map_err(|cause| {
         FileError::new(path, format!("this is not a valid genesis: {cause}; {FRESH_COPY}"))
     })
 }
 
 pub fn write_genesis(path: &Path, network: &Network) -> Result<(), FileError> {
-    write(path, &codec::encode(network.signed()))
+    write(path, &codec::encode(&network.file()))
 }
 
 /// The public half is there as a check, so that a damaged file never makes a new identity.

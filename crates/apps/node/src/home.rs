@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use lanternwire_crypto::Identity;
-use lanternwire_protocol::{Address, Endpoint, Network};
+use lanternwire_protocol::{Address, Endpoint, Network, Version};
 use lanternwire_store::{FileDisk, Folder};
 
 use crate::Options;
@@ -50,6 +50,8 @@ pub struct Settings {
     pub max_mbit_per_second: Option<NonZeroU32>,
     /// A relay that has sent a day's part of this drains until the next day.
     pub max_gb_per_month: Option<NonZeroU32>,
+    /// The newest version of the protocol to offer, while an upgrade may still be undone.
+    pub max_protocol: Option<Version>,
 }
 
 impl Settings {
@@ -64,6 +66,7 @@ impl Settings {
             metrics: None,
             max_mbit_per_second: None,
             max_gb_per_month: None,
+            max_protocol: None,
         }
     }
 
@@ -126,6 +129,8 @@ impl Home {
     pub const GENESIS: &str = "genesis.bin";
     /// An authority's share of the threshold key, in the protocol's encoding.
     pub const BEACON: &str = "beacon.key";
+    /// The online keys that an authority had before, likewise.
+    pub const EARLIER: &str = "earlier.key";
     pub const DATA: &str = FileDisk::DATA;
 
     /// Makes a home in a folder that holds no other identity. The settings are written last, so
@@ -177,9 +182,10 @@ impl Home {
         }
         let settings: Settings = files::read_toml(&settings_path)?;
         settings.check().map_err(|problem| FileError::new(&settings_path, problem))?;
+        let speaks = settings.max_protocol.unwrap_or(Version::NEWEST);
         Ok(Self {
             settings,
-            network: files::read_genesis(&path.join(Self::GENESIS))?,
+            network: files::read_genesis(&path.join(Self::GENESIS))?.speaking(speaks),
             identity: files::read_identity(&path.join(Self::IDENTITY))?,
             path: path.into(),
         })

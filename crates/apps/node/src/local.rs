@@ -62,7 +62,8 @@ fn write_homes(
     {
         let settings = Settings::new(Role::Authority, socket(seat.body.authority_address.port));
         let authority = home(format!("authority-{n}"), settings, &keys.authority)?;
-        files::write_secret(&authority.path.join(Home::BEACON), &codec::encode(&keys.beacon))?;
+        let share = keys.beacon.as_ref().expect("a founder has a share");
+        files::write_secret(&authority.path.join(Home::BEACON), &codec::encode(share))?;
         let settings = Settings {
             listen_public: Some(socket(seat.body.witness_address.public_port)),
             page: Some(socket(port())),

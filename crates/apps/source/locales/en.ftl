@@ -191,6 +191,7 @@ said-portal = This network answers in the servers' place, as a Wi-Fi sign-in pag
 said-silent = Connections open, but nothing answers. Lanternwire may have an outage, or a proxy or a Wi-Fi sign-in page may be in the way.
 said-outage = Lanternwire has an outage: its servers can be reached, but they are not carrying messages. Nothing is wrong with this device.
 said-outdated = Lanternwire's servers run a newer version than this one. Upgrade this program, from where you first got it. It keeps your messages.
+said-keys-expired = By this device's date, the servers' keys have expired, so nothing is sent. Check the date. If it is right, try another network.
 said-servers-outdated = Lanternwire's servers run an older version than this one, and the coalition has yet to upgrade them. Nothing is wrong with this device.
 said-no-proxy = The proxy can't be reached, and nothing is sent without it. Check that it is running, its address, and whether it is a SOCKS5 or an HTTP proxy.
 said-proxy-login = The proxy wants another user name or password. Give them in its address, as in { $a }.

@@ -193,6 +193,7 @@ said-portal = Esta red responde en lugar de los servidores, como hace una págin
 said-silent = Las conexiones se abren, pero nada responde. Puede que Lanternwire esté caído o que se interponga un proxy o una página de acceso wifi.
 said-outage = Lanternwire está caído: se llega a sus servidores, pero no transportan mensajes. A este dispositivo no le pasa nada.
 said-outdated = Los servidores de Lanternwire usan una versión más nueva. Actualiza este programa desde donde lo obtuviste. Tus mensajes se conservan.
+said-keys-expired = Según la fecha de este dispositivo, las claves de los servidores han caducado, así que no se envía nada. Comprueba la fecha. Si es correcta, prueba otra red.
 said-servers-outdated = Los servidores de Lanternwire usan una versión más antigua y la coalición aún no los ha actualizado. A este dispositivo no le pasa nada.
 said-no-proxy = No se llega al proxy y sin él no se envía nada. Comprueba que esté en marcha, su dirección y si es SOCKS5 o HTTP.
 said-proxy-login = El proxy pide otro usuario o contraseña. Indícalos en su dirección, como en { $a }.

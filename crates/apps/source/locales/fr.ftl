@@ -193,6 +193,7 @@ said-portal = Ce réseau répond à la place des serveurs, comme un portail Wi-F
 said-silent = Les connexions s’ouvrent, mais rien ne répond. Lanternwire est peut-être en panne, ou un proxy ou un portail Wi-Fi fait obstacle.
 said-outage = Lanternwire est en panne : ses serveurs sont joignables, mais ne transmettent pas de messages. Cet appareil n’est pas en cause.
 said-outdated = Les serveurs de Lanternwire utilisent une version plus récente. Mettez ce programme à jour là où vous l’avez obtenu. Vos messages sont conservés.
+said-keys-expired = D’après la date de cet appareil, les clés des serveurs ont expiré, donc rien n’est envoyé. Vérifiez la date. Si elle est juste, essayez un autre réseau.
 said-servers-outdated = Les serveurs de Lanternwire utilisent une version plus ancienne, que la coalition doit encore mettre à jour. Cet appareil n’est pas en cause.
 said-no-proxy = Le proxy est injoignable et rien n’est envoyé sans lui. Vérifiez qu’il fonctionne, son adresse, et s’il est de type SOCKS5 ou HTTP.
 said-proxy-login = Le proxy demande un autre nom d’utilisateur ou mot de passe. Indiquez-les dans son adresse, comme dans { $a }.

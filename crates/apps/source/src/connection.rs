@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lanternwire_client::Unusable;
 use lanternwire_node::{Failure, Reach, Regained};
 
 /// How long a phone that has just started waits for its first answer before it blames anything.
@@ -40,6 +41,8 @@ pub enum Connection {
     Outdated,
     /// The servers run an older release.
     ServersOutdated,
+    /// By this device's date, the keys that sign the servers' list have expired.
+    Expired,
 }
 
 /// What a [`Connection`] is judged from, besides the driver's [`Reach`].
@@ -89,6 +92,15 @@ impl Connection {
         }
     }
 
+    /// A refused directory explains a phone that doesn't work. One liar can show it to any other.
+    pub(crate) fn given(self, refuses: Option<Unusable>) -> Self {
+        match (self, refuses) {
+            (Self::Starting | Self::Outage, Some(Unusable::Version)) => Self::Outdated,
+            (Self::Starting | Self::Outage, Some(Unusable::Expired)) => Self::Expired,
+            _ => self,
+        }
+    }
+
     /// What is wrong and what to do, or `None` if nothing is.
     pub fn trouble(self) -> Option<&'static str> {
         Some(match self {
@@ -121,6 +133,10 @@ impl Connection {
             Self::ServersOutdated => {
                 "Lanternwire's servers run an older version than this one, and the coalition has yet \
                  to upgrade them. Nothing is wrong with this device."
+            }
+            Self::Expired => {
+                "By this device's date, the servers' keys have expired, so nothing is sent. Check \
+                 the date. If it is right, try another network."
             }
             Self::NoProxy => {
                 "The proxy can't be reached, and nothing is sent without it. Check that it is \

@@ -13,7 +13,7 @@ use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
 use lanternwire_message::Conversation;
 use lanternwire_node::{Handle, Node, Options, Running, files};
-use lanternwire_protocol::{MailboxId, Network, SignedGenesis};
+use lanternwire_protocol::{GenesisFile, MailboxId, Network};
 use lanternwire_store::FileDisk;
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -225,7 +225,7 @@ impl Source {
     /// For a caller that has locked the folder itself.
     pub fn open_on(mut disk: FileDisk, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
         let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
-        let signed: SignedGenesis = files::decode_value(genesis).map_err(|cause| bad(&cause))?;
+        let signed: GenesisFile = files::decode_value(genesis).map_err(|cause| bad(&cause))?;
         let network = signed.verify().map_err(|cause| bad(&cause))?;
         let (offline, proxy) = (matches!(route, Route::Offline), route.settle(&mut disk)?);
         let options = Options { offline, proxy, small_segments: true, ..Options::new(&network) };

@@ -1,6 +1,7 @@
 //! Keys by role, HPKE layers and Merkle trees. Nothing here knows about rounds or relays.
 
 pub mod aead;
+mod convert;
 mod digest;
 mod hex32;
 pub mod hpke;

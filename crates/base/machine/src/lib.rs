@@ -26,7 +26,7 @@ pub use job::{Finished, Job, Task, Worker};
 pub use lanternwire_crypto::{NodeId, Rng};
 pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
-pub use release::{Mismatch, RELEASE};
+pub use release::{FRAMING, Mismatch, RELEASE};
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
 pub use timers::Timers;

@@ -1,5 +1,4 @@
-//! Which release this is. Each has its own wire and stored format, so that whoever meets another's
-//! can tell which of the two must upgrade.
+//! Which release this is, and which framing its connections have.
 
 /// The `N` of version `0.N.x`. It is taken from there, so that no release can forget to raise it.
 pub const RELEASE: u8 = {
@@ -10,7 +9,11 @@ pub const RELEASE: u8 = {
     }
 };
 
-/// The other end of a connection is of another release.
+/// The release that last changed how connections are opened and framed. Only ends with the same one
+/// talk, so raising it stops the network. Other changes wait for a version that a charter switches on.
+pub const FRAMING: u8 = 5;
+
+/// The other end of a connection has another framing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
     #[error(
@@ -23,6 +26,6 @@ pub enum Mismatch {
 
 impl Mismatch {
     pub fn with(theirs: u8) -> Option<Self> {
-        (theirs != RELEASE).then_some(if theirs < RELEASE { Self::Older } else { Self::Newer })
+        (theirs != FRAMING).then_some(if theirs < FRAMING { Self::Older } else { Self::Newer })
     }
 }

@@ -22,9 +22,10 @@ pub use journal::{Journal, Position};
 pub use memory_disk::MemoryDisk;
 pub use write_behind::{Overlay, WriteBehind};
 
-/// Every file names the release that wrote it. So an earlier one asks for an upgrade, even if what
-/// has changed lies under encryption, or its caller's version was not raised.
-const FORMAT: u16 = lanternwire_machine::RELEASE as u16;
+/// Every file names its format, by the release that brought that in. So an earlier one asks for an
+/// upgrade, even if what has changed lies under encryption, or its caller's version was not raised.
+/// A later format must wait for its version to be switched on, or an upgrade could not be undone.
+pub const FORMAT: u16 = 5;
 
 /// Why stored state could not be read or written.
 #[derive(Debug, thiserror::Error)]

@@ -4,12 +4,13 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use lanternwire_crypto::Secret;
 use lanternwire_directory::Authority;
 use lanternwire_founding::{BeaconShare, Petition};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
-use lanternwire_protocol::{Address, Endpoint, Identity, Network, Seat, Signed, codec};
+use lanternwire_protocol::{Address, Endpoint, Identity, Network, Roster, Seat, Signed, codec};
 
-use super::{read_value, rng};
+use super::{Genesis, name, read_value, rng};
 
 /// `root.key`, `beacon.key`, the genesis, and the newest seat with its online keys.
 pub struct Keys<'a>(pub &'a Path);
@@ -46,6 +47,30 @@ pub struct StandIn {
     out: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct NewSeat {
+    #[command(flatten)]
+    genesis: Genesis,
+    /// The private folder to make. Keep it offline, and back it up
+    #[arg(long, value_name = "DIR")]
+    keys: PathBuf,
+    /// This authority's name
+    #[arg(long, value_parser = name)]
+    name: String,
+    /// Where other authorities and witnesses reach the authority
+    #[arg(long, value_name = "HOST:PORT")]
+    authority: Address,
+    /// Where servers reach its witness
+    #[arg(long, value_name = "HOST:PORT")]
+    witness: Address,
+    /// The port at which the public reaches its witness
+    #[arg(long, value_name = "PORT")]
+    public_port: u16,
+    /// Where to make the folders `authority` and `witness`, and `seat.petition`
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
 impl Keys<'_> {
     const SEAT: &'static str = "seat.bin";
 
@@ -78,6 +103,14 @@ impl Keys<'_> {
 
     fn online(&self, serial: u32) -> Result<[Identity; 2]> {
         Ok([self.key(&format!("authority-{serial}"))?, self.key(&format!("witness-{serial}"))?])
+    }
+
+    /// Every key that this seat's authority has had, the newest last.
+    pub fn authority_keys(&self) -> Result<Vec<Identity>> {
+        let newest: Seat = read_value(&self.0.join(Self::SEAT), "a seat")?;
+        let paths =
+            (0..=newest.serial).map(|serial| self.0.join(format!("authority-{serial}.key")));
+        paths.filter(|path| path.exists()).map(|path| Ok(files::read_identity(&path)?)).collect()
     }
 
     /// Makes a seat with online keys of its own, and remembers it as the newest.
@@ -140,15 +173,48 @@ impl Keys<'_> {
         key: &Identity,
     ) -> Result<()> {
         Home::lay_out(folder, &Settings::new(Role::Authority, listen), network, key)?;
-        if network.is_none() {
-            return Ok(());
+        let Some(network) = network else { return Ok(()) };
+        let earlier = self.authority_keys()?.into_iter().take_while(|one| one.id() != key.id());
+        let earlier = Vec::from_iter(earlier.map(|one| Secret(*one.seed())));
+        if !earlier.is_empty() {
+            files::write_secret(&folder.join(Home::EARLIER), &codec::encode(&earlier))?;
         }
-        write_share(folder, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)
+        if Roster::founding(network).charter().has_root(self.root()?.id()) {
+            write_share(folder, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)?;
+        }
+        Ok(())
     }
 
-    fn genesis(&self) -> Result<Network> {
+    pub fn genesis(&self) -> Result<Network> {
         files::read_genesis(&self.0.join(Home::GENESIS))
             .context("run `coalition finish` with this folder first")
+    }
+}
+
+impl NewSeat {
+    pub fn run(self) -> Result<()> {
+        let (keys, network) = (Keys(&self.keys), self.genesis.read()?);
+        for (folder, made) in [(&self.keys, Keys::SEAT), (&self.out, "authority")] {
+            ensure!(
+                !folder.join(made).exists(),
+                "{} is in use; choose a new folder",
+                folder.display()
+            );
+        }
+        let root = keys.first_root()?;
+        let witness = Endpoint { peers: self.witness, public_port: self.public_port };
+        let seat = keys.seat(0, self.name, self.authority, witness)?;
+        files::write_genesis(&self.keys.join(Home::GENESIS), &network)?;
+        keys.write_homes(&self.out, Some(&network), &seat)?;
+        let petition = self.out.join("seat.petition");
+        files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
+        println!("Your root key is {}. Read it to the other seats.", root.id());
+        println!("Start both servers from {} now. They wait for their seat.", self.out.display());
+        println!(
+            "Next, by anyone: `lanternwire coalition amend --add-seat {}`.",
+            petition.display()
+        );
+        Ok(())
     }
 }
 
@@ -183,9 +249,12 @@ impl Rekey {
         let keys = Keys(&self.keys);
         let root = keys.root()?;
         let network = keys.genesis()?;
+        let known = network.known();
         ensure!(
-            network.genesis().seats.len() > network.genesis().thresholds().quorum,
-            "the others must make a quorum while a seat changes, so it takes at least 3 authorities"
+            known.seats.len() > known.thresholds().quorum || !known.charter().has_root(root.id()),
+            "the others must make a quorum while a seat changes, so it takes at least 3 authorities. \
+             If seats have been added, put the genesis.bin of `coalition export` in {}",
+            self.keys.display()
         );
         ensure!(
             !self.out.join("authority").exists(),

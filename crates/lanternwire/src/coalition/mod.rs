@@ -2,6 +2,7 @@
 //! `docs/coalition.md` walks through every step.
 
 mod asking;
+mod charters;
 mod founding;
 mod keys;
 mod meeting;
@@ -23,6 +24,7 @@ use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
 pub use asking::Canvass;
+pub use charters::differences;
 pub use meeting::{attend, is_awaited};
 pub use witnesses::{Handed, Witnesses, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};
@@ -88,11 +90,32 @@ pub enum Command {
     Newsroom(petitions::Newsroom),
     /// As an authority: sign invitations and petitions
     Endorse {
-        #[command(flatten)]
-        sponsor: Sponsor,
+        /// The authority's folder
+        #[arg(
+            long,
+            env = "LANTERNWIRE_HOME",
+            value_name = "DIR",
+            required_unless_present = "keys"
+        )]
+        home: Option<PathBuf>,
+        /// For a charter: the seat's private folder, on its offline computer
+        #[arg(long, value_name = "DIR")]
+        keys: Option<PathBuf>,
         /// Each is signed in place. Read it with `show` first
         #[arg(required = true)]
         files: Vec<PathBuf>,
+    },
+    /// Propose the next charter: other seats, parameters or version, or just a later end
+    Amend(charters::Amend),
+    /// As a new authority of a running network: make its keys, its servers' folders and its petition
+    NewSeat(keys::NewSeat),
+    /// Write the genesis with the newest charter and directory, for apps and new servers to start from
+    Export {
+        #[command(flatten)]
+        genesis: Genesis,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
     },
     /// Replace an authority's and its witness's keys or addresses, with its offline root key
     Rekey(keys::Rekey),
@@ -118,6 +141,9 @@ pub enum Command {
         /// A replica that stays listed and is gone for good, with any mail that only it held
         #[arg(long, value_name = "HOST:PORT")]
         lost: Vec<Address>,
+        /// Switch a version on though some servers don't speak it. They stop until they are upgraded
+        #[arg(long)]
+        leave_behind: bool,
     },
     /// Describe an invitation or a petition or, without a file, the coalition as it stands
     Show {
@@ -168,16 +194,26 @@ impl Command {
             Self::Finish { founder, out } => founder.finish(out.as_deref()),
             Self::Invite { sponsor, operator, days, out } => sponsor.invite(operator, days, &out),
             Self::Newsroom(newsroom) => newsroom.run(),
-            Self::Endorse { sponsor, files } => sponsor.endorse(&files),
+            Self::Endorse { keys: Some(keys), files, .. } => {
+                files.iter().try_for_each(|file| charters::endorse(&keys::Keys(&keys), file))
+            }
+            Self::Endorse { home, files, .. } => {
+                Sponsor { home: home.expect("it is required without keys") }.endorse(&files)
+            }
+            Self::Amend(amend) => amend.run(),
+            Self::NewSeat(seat) => seat.run(),
+            Self::Export { genesis, out } => charters::export(&genesis.read()?, &out),
             Self::Rekey(rekey) => rekey.run(),
             Self::StandIn(stand_in) => stand_in.run(),
             Self::Withdraw(withdraw) => withdraw.run(),
             Self::Retire(retire) => retire.run(),
             Self::Close(close) => close.run(),
             Self::RelaysLost(sponsor) => sponsor.give_up_on_relays(),
-            Self::Submit { files, genesis, wait, lost } => {
+            Self::Submit { files, genesis, wait, lost, leave_behind } => {
                 let network = genesis.read()?;
-                files.iter().try_for_each(|file| petitions::submit(&network, file, wait, &lost))
+                files.iter().try_for_each(|file| {
+                    petitions::submit(&network, file, wait, &lost, leave_behind)
+                })
             }
             Self::Show { file: Some(file), genesis } => petitions::show(&genesis.read()?, &file),
             Self::Show { file: None, genesis } => witnesses::show(&genesis.read()?),

@@ -14,10 +14,10 @@ use lanternwire_protocol::{
 
 use super::keys::Keys;
 use super::replicas::{self, Place};
-use super::withdrawals;
 use super::witnesses::Witnesses;
 use super::{
-    Genesis, Handed, Sponsor, make_folder, name, now_ms, quoted, read_value, rng, witnesses,
+    Genesis, Handed, Sponsor, charters, make_folder, name, now_ms, quoted, read_value, rng,
+    withdrawals, witnesses,
 };
 
 const DAY_MS: u64 = 86_400_000;
@@ -180,6 +180,11 @@ impl Sponsor {
         let Home { network, identity, .. } = self.open()?;
         for path in paths {
             let mut petition = read(path)?;
+            ensure!(
+                !matches!(petition, Petition::Charter(_)),
+                "{} is a charter; sign it on the offline computer, with --keys",
+                path.display()
+            );
             petition.endorse(&identity);
             let told = describe(&network, &petition).with_context(|| path.display().to_string())?;
             // An invitation stays private, so it is replaced by a file of the same kind.
@@ -220,9 +225,18 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn submit(network: &Network, path: &Path, wait: bool, lost: &[Address]) -> Result<()> {
+pub fn submit(
+    network: &Network,
+    path: &Path,
+    wait: bool,
+    lost: &[Address],
+    leave_behind: bool,
+) -> Result<()> {
     let petition = read(path)?;
     describe(network, &petition)?;
+    if let Petition::Charter(motion) = &petition {
+        charters::check_ready(network, motion, leave_behind)?;
+    }
     let hand_in = |is_first: bool| {
         let change = match &petition {
             Petition::Relay(_) => {
@@ -233,6 +247,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, lost: &[Address]) -> R
                 Change::Newsroom(sponsors.clone())
             }
             Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
+            Petition::Charter(motion) => Change::Charter(Box::new(motion.amendment()?)),
             Petition::Seat(seat) => Change::Seat(seat.clone()),
             Petition::Withdrawal { signed, invitations, .. } => {
                 Change::Withdrawal { signed: signed.clone(), invitations: invitations.clone() }
@@ -240,9 +255,10 @@ pub fn submit(network: &Network, path: &Path, wait: bool, lost: &[Address]) -> R
         };
         witnesses::submit(network, &change).with_context(|| path.display().to_string())
     };
+    let next = if matches!(petition, Petition::Charter(_)) { "draw" } else { "document" };
     let mut handed = hand_in(true)?;
     if wait && handed != Handed::Applied {
-        eprintln!("The witnesses have it. Waiting for the next document...");
+        eprintln!("The witnesses have it. Waiting for the next {next}...");
     }
     while wait && handed != Handed::Applied {
         std::thread::sleep(network.rounds(3));
@@ -251,7 +267,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, lost: &[Address]) -> R
     match handed {
         Handed::Applied => println!("It has taken effect."),
         Handed::Waiting => {
-            println!("The witnesses have it. It takes effect with the next document.")
+            println!("The witnesses have it. It takes effect with the next {next}.")
         }
         Handed::Contested => bail!(
             "some witnesses hold another change to it, and the next document applies one of the \
@@ -287,7 +303,7 @@ fn check_move(
     }
 }
 
-fn read(path: &Path) -> Result<Petition> {
+pub(super) fn read(path: &Path) -> Result<Petition> {
     let petition: Petition = read_value(path, "an invitation or a petition")?;
     ensure!(petition.is_intact(), "{} is damaged; ask for a fresh copy", path.display());
     Ok(petition)
@@ -299,17 +315,18 @@ fn round_at(network: &Network, ms: u64) -> Round {
 
 /// What it asks for, and what to do with it next.
 pub(super) fn describe(network: &Network, petition: &Petition) -> Result<String> {
+    let seats = network.known().thresholds();
     let wanted = match petition {
         Petition::Withdrawal { signed, .. } if withdrawals::is_own(signed) => 0,
-        Petition::Succession { .. } | Petition::Withdrawal { .. } => {
-            network.genesis().thresholds().quorum
-        }
-        _ => network.genesis().thresholds().some_honest,
+        Petition::Succession { .. } | Petition::Withdrawal { .. } => seats.quorum,
+        _ => seats.some_honest,
     };
     let next = |signed: usize, then: &str| match wanted.saturating_sub(signed) {
         0 if wanted == 0 => format!("It is signed by its own key. Next: {then}."),
         0 => {
-            format!("It has enough signatures, unless a signer's keys were replaced. Next: {then}.")
+            format!(
+                "It has enough signatures, unless the seats or their keys have changed. Next: {then}."
+            )
         }
         1 => "Next: 1 more authority runs `lanternwire coalition endorse` on it.".to_owned(),
         more => format!("Next: {more} more authorities run `lanternwire coalition endorse` on it."),
@@ -357,10 +374,17 @@ pub(super) fn describe(network: &Network, petition: &Petition) -> Result<String>
             let text = format!("{}\n{next}", withdrawals::words(network, withdrawal));
             (withdrawal.network == network.id(), text)
         }
+        Petition::Charter(motion) => return charters::describe(network, motion),
         Petition::Seat(seat) => {
             let (name, serial) = (quoted(&seat.body.name), seat.body.serial);
-            let text = format!("new keys, number {serial}, for the authority {name}.");
-            (network.genesis().seats.iter().any(|one| one.signer == seat.signer), text)
+            let root = seat.signer;
+            // It names no network, and only the newest charter says whose root that is.
+            (
+                true,
+                format!(
+                    "keys number {serial} for the authority {name},\nwith the root key {root}."
+                ),
+            )
         }
     };
     ensure!(ours, "it was made for another network than {}", quoted(network.name()));

@@ -1,7 +1,7 @@
 //! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,10 +11,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_directory::{BadChange, Document, Ledger};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
-use lanternwire_protocol::{Address, Change, Epoch, Network, NodeId, Roster, Standing, codec};
+use lanternwire_protocol::{
+    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Standing, Version,
+    codec,
+};
 
 use super::asking::{self, Canvass};
-use super::quoted;
+use super::{charters, quoted};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -32,7 +35,7 @@ pub struct Witnesses {
 impl Witnesses {
     /// Asks those in the genesis, and then any that have moved since.
     pub fn find(network: &Network) -> Result<Self> {
-        let mut newest = Roster::founding(network);
+        let mut newest = network.known();
         let (mut asked, mut answered, mut failures) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut canvass = Canvass::new(network, TIMEOUT);
         loop {
@@ -133,6 +136,19 @@ impl Witnesses {
         (has || rings.len() >= self.newest.thresholds().some_honest).then_some(has)
     }
 
+    /// What each running server speaks, by the middle one of the witnesses' words.
+    pub fn versions(&self, network: &Network) -> BTreeMap<NodeId, Version> {
+        let mut told = BTreeMap::<_, Vec<_>>::new();
+        for answer in self.ask_all(network, &Request::Versions) {
+            let Response::Versions(servers) = answer else { continue };
+            for (server, version) in BTreeMap::from_iter(servers) {
+                told.entry(server).or_default().push(version);
+            }
+        }
+        told.values_mut().for_each(|words| words.sort());
+        told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
+    }
+
     /// The answers of the present witnesses, one for each seat at most.
     fn ask_all(&self, network: &Network, request: &Request) -> Vec<Response> {
         let seats = self.newest.seats.iter().map(|seat| seat.body.witness_address.public());
@@ -205,6 +221,18 @@ pub fn show(network: &Network) -> Result<()> {
         roster.starts,
         roster.cascades.len()
     );
+    let Charter { serial, version, expires, .. } = *roster.charter();
+    let expiry = charters::date(network, expires);
+    println!("Charter {serial}, until {expiry}, with version {version} of the protocol");
+    if version < Version::NEWEST {
+        let behind =
+            charters::behind(ledger.latest(), &witnesses.versions(network), Version::NEWEST);
+        println!(
+            "Running servers that don't speak version {} yet: {}",
+            Version::NEWEST,
+            behind.len()
+        );
+    }
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
     for seat in roster.seats.iter().map(|seat| &seat.body) {
         let public = seat.witness_address.public();
@@ -248,7 +276,11 @@ fn why_none_answers(failures: Vec<anyhow::Error>) -> anyhow::Error {
             .is_some_and(|one| one.kind() == ErrorKind::UnexpectedEof)
     };
     let mismatch = failures.iter().find_map(mismatch_in).map(|mismatch| anyhow!(mismatch));
-    match mismatch.or_else(|| failures.into_iter().find(has_hung_up)) {
+    let has_switched =
+        |why: &anyhow::Error| matches!(why.downcast_ref(), Some(BadDirectory::Version(_)));
+    match mismatch
+        .or_else(|| failures.into_iter().find(|why| has_switched(why) || has_hung_up(why)))
+    {
         Some(why) => why.context("no witness can be asked"),
         None => anyhow!("no witness answers; check the network, and that they are running"),
     }

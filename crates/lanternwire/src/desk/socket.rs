@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use lanternwire_desk::Service;
-use lanternwire_machine::{Mismatch, RELEASE};
+use lanternwire_machine::RELEASE;
 use lanternwire_protocol::codec;
 use lanternwire_store::Folder;
 
@@ -115,11 +115,11 @@ fn answer(mut client: &UnixStream, turn: &Mutex<(Arc<Service>, String)>) -> Resu
     client.set_write_timeout(Some(Duration::from_secs(30)))?;
     let mut from = BufReader::new(client).take(MAX_JOB);
     let [_, release] = <[u8; 2]>::deserialize_reader(&mut from)?;
-    let result = match Mismatch::with(release) {
-        Some(_) => {
+    let result = match release == RELEASE {
+        false => {
             Err(format!("the running desk is version 0.{RELEASE}; restart it with this program"))
         }
-        None => {
+        true => {
             let job = Job::deserialize_reader(&mut from)?;
             let is_wanted = || {
                 let gone =

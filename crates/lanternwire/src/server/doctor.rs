@@ -95,7 +95,7 @@ fn key(home: &Home) -> Found {
     let private = path.metadata()?.permissions().mode() & 0o077 == 0;
     ensure!(private, "other users can read it; run `chmod 600 {}`", path.display());
     if home.settings.role == Role::Authority {
-        super::run::share(home)?;
+        super::run::authority(home)?;
     }
     Ok((Grade::Ok, format!("{} {}, private to its owner", home.settings.role, home.identity.id())))
 }

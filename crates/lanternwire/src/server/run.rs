@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use lanternwire_crypto::{Identity, Secret};
+use lanternwire_directory::Ledger;
 use lanternwire_follower::Follower;
-use lanternwire_founding::BeaconShare;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_mailbox::{Mailbox, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
@@ -48,7 +49,7 @@ pub fn run(home: &Home) -> Result<()> {
             serve(home, |io| Mailbox::open(config, io).map(unplaced), |one| tend_replica(one, home))
         }
         Role::Authority => {
-            let config = lanternwire_directory::Config { network, identity, beacon: share(home)? };
+            let config = authority(home)?;
             serve(home, |io| lanternwire_directory::Authority::open(config, io), stop_on_signal)
         }
         Role::Witness => {
@@ -65,10 +66,26 @@ pub fn found(home: &Path) -> Result<()> {
     crate::coalition::attend(home)
 }
 
-pub(super) fn share(home: &Home) -> Result<BeaconShare> {
-    let path = home.path.join(Home::BEACON);
-    codec::decode(&files::read(&path)?)
-        .with_context(|| format!("{}: restore it from your backup", path.display()))
+pub(super) fn authority(home: &Home) -> Result<lanternwire_directory::Config> {
+    fn read<T: borsh::BorshDeserialize>(home: &Home, name: &str) -> Result<Option<T>> {
+        let path = home.path.join(name);
+        let advice = || format!("{}: restore it from your backup", path.display());
+        path.exists().then(|| codec::decode(&files::read(&path)?).with_context(advice)).transpose()
+    }
+    let earlier: Vec<Secret> = read(home, Home::EARLIER)?.unwrap_or_default();
+    let is_founder = Ledger::founding(&home.network).seat_of(home.identity.id()).is_some();
+    let beacon = read(home, Home::BEACON)?;
+    ensure!(
+        beacon.is_some() || !is_founder,
+        "{} is missing; restore it from your backup",
+        home.path.join(Home::BEACON).display()
+    );
+    Ok(lanternwire_directory::Config {
+        network: home.network.clone(),
+        identity: home.identity.clone(),
+        beacon,
+        earlier: earlier.iter().map(|seed| Identity::from_seed(seed.0)).collect(),
+    })
 }
 
 /// `tend` starts whatever the role needs beside its node.

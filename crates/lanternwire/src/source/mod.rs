@@ -237,7 +237,7 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
     };
     ensure_new()?;
     proxy_of(folder(home)?)?;
-    let (own, signed) = (files::claim_folder(home)?, codec::encode(network.signed()));
+    let (own, signed) = (files::claim_folder(home)?, codec::encode(&network.file()));
     let mut disk = FileDisk::lock(own.clone())?;
     // Another `init` may have come and gone before this one had the lock.
     ensure_new()?;

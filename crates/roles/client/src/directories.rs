@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Epoch, MailboxId, Network, Roster, Round};
+use lanternwire_protocol::{BadDirectory, Certified, Epoch, MailboxId, Network, Roster, Round};
 use lanternwire_store::snapshot;
 
 use crate::PhoneId;
@@ -30,6 +30,17 @@ pub struct Directories {
     known: Vec<Epoch>,
     /// Those taken since the host last looked.
     pub taken: Vec<Roster>,
+    /// Why a sound directory has been refused, since the last was taken.
+    pub refused: Option<Unusable>,
+}
+
+/// Why a phone can't take the network's directories. It keeps all that it has to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unusable {
+    /// The network has switched to a version that this program doesn't speak.
+    Version,
+    /// By this device's date, their charter has expired.
+    Expired,
 }
 
 impl Directories {
@@ -42,11 +53,13 @@ impl Directories {
         let mut taken: Vec<_> =
             stored.into_iter().filter_map(|one| one.verify(network).ok()).collect();
         let first = [&[Roster::founding(network)], &taken[..]].concat();
-        if taken.is_empty() {
+        if let Some(shipped) = network.checkpoint_after(&first[first.len() - 1]) {
+            taken = vec![shipped.clone()];
+        } else if taken.is_empty() {
             taken.push(first[0].clone());
         }
         let held = taken.iter().map(|roster| (roster.epoch, roster.clone())).collect();
-        Ok(Self { held, first, phones: phones as usize, known: Vec::new(), taken })
+        Ok(Self { held, first, phones: phones as usize, known: Vec::new(), taken, refused: None })
     }
 
     /// Oldest first.
@@ -95,7 +108,7 @@ impl Directories {
         response: Response,
         phone: Option<PhoneId>,
         network: &Network,
-        disk: &mut dyn Disk,
+        io: &mut Io,
     ) -> Option<Epoch> {
         let (epoch, certified) = match response {
             Response::Directory(whole) => (whole.directory.epoch, *whole),
@@ -109,7 +122,7 @@ impl Directories {
             _ => return None,
         };
         if certified.directory.has_newer_keys(self.newest())
-            && let Ok(new) = certified.clone().verify(network)
+            && let Some(new) = self.check(certified.clone(), network, io.now)
             && new.discredits(self.newest())
         {
             self.first.truncate(1);
@@ -117,7 +130,7 @@ impl Directories {
             self.known.clear();
         }
         if !self.held.contains_key(&epoch) {
-            self.insert(certified, network, disk)?;
+            self.insert(certified, network, io)?;
         }
         if let Some(known) = phone.and_then(|phone| self.known.get_mut(phone.0 as usize)) {
             *known = epoch.max(*known);
@@ -125,22 +138,32 @@ impl Directories {
         Some(epoch)
     }
 
+    fn check(&mut self, new: Certified, network: &Network, now: Now) -> Option<Roster> {
+        self.refused = Some(match new.verify(network) {
+            Ok(new) if new.has_lapsed(network, now.wall.0) => Unusable::Expired,
+            Err(BadDirectory::Version(_)) => Unusable::Version,
+            checked => return checked.ok(),
+        });
+        None
+    }
+
     /// One may fill a gap. Otherwise a door could hide the running directory behind the next.
-    fn insert(&mut self, new: Certified, network: &Network, disk: &mut dyn Disk) -> Option<()> {
-        let (_, before) = self.held.range(..new.directory.epoch).next_back()?;
-        let new = new.verify(network).ok()?;
+    fn insert(&mut self, new: Certified, network: &Network, io: &mut Io) -> Option<()> {
+        let before = &self.held.range(..new.directory.epoch).next_back()?.1.clone();
+        let new = self.check(new, network, io.now)?;
         let after = self.held.range(new.epoch..).next();
         if !new.supersedes(before) || after.is_some_and(|(_, after)| !after.supersedes(&new)) {
             return None;
         }
         self.held.insert(new.epoch, new.clone());
         self.taken.push(new);
+        self.refused = None;
         if self.held.len() > if self.phones > 1 { HELD_BY_CROWD } else { HELD } {
             self.held.pop_first();
         }
         let stored = self.all().skip(self.held.len().saturating_sub(HELD)).map(Roster::certified);
         // On a full disk the phone goes on, and catches up again after its next start.
-        let _ = snapshot::save(disk, FILE, VERSION, &stored.collect::<Vec<_>>());
+        let _ = snapshot::save(io.disk, FILE, VERSION, &stored.collect::<Vec<_>>());
         Some(())
     }
 }

@@ -319,7 +319,7 @@ impl View {
         io: &mut Io,
     ) -> bool {
         let before = self.newest().digest();
-        let held = self.directories.take(response, phone, &self.network, io.disk);
+        let held = self.directories.take(response, phone, &self.network, io);
         if self.newest().digest() != before {
             self.keys.disown_cards(self.directories.newest());
             self.confirmed = Confirmed::by_directory(self.newest());

@@ -5,7 +5,6 @@ use std::collections::HashSet;
 
 use lanternwire_crypto::with_unsound_ids;
 use lanternwire_evidence::{BadClaim, Conviction, judge};
-use lanternwire_founding::Beacon;
 use lanternwire_protocol::{BadDirectory, NodeId, Rules};
 
 use crate::{BadBasis, BadDocument, Document, Ledger, build};
@@ -29,11 +28,7 @@ pub enum Fault {
 
 /// Checks all that `document` says, as the one after `ledger`, except for its certificate, which
 /// [`Ledger::append`] checks. Returns the convictions behind its expulsions.
-pub fn audit(
-    ledger: &Ledger,
-    beacon: &Beacon,
-    document: &Document,
-) -> Result<Vec<Conviction>, Fault> {
+pub fn audit(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fault> {
     let (got, want) = (document.epoch(), ledger.next_epoch());
     if got != want {
         return Err(BadDocument::Epoch { got, want }.into());
@@ -46,15 +41,11 @@ pub fn audit(
     if rules < ledger.roster().params.rules {
         return Err(BadDocument::Superseded.into());
     }
-    let rebuild = || rebuild(&ledger.under(rules), beacon, document);
+    let rebuild = || rebuild(&ledger.under(rules), document);
     if rules == Rules::FIRST { with_unsound_ids(rebuild) } else { rebuild() }
 }
 
-fn rebuild(
-    ledger: &Ledger,
-    beacon: &Beacon,
-    document: &Document,
-) -> Result<Vec<Conviction>, Fault> {
+fn rebuild(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fault> {
     let convictions = convictions(ledger, document)?;
     let record = &document.record;
     let checked = record.basis.clone().check(
@@ -62,7 +53,7 @@ fn rebuild(
         ledger.roster().thresholds().quorum,
         &mut HashSet::new(),
     )?;
-    if !beacon.verify(document.epoch(), &record.beacon) {
+    if !ledger.beacon().is_ok_and(|key| key.verify(document.epoch(), &record.beacon)) {
         return Err(Fault::Seed);
     }
     match difference(&build(ledger, &checked, record.beacon), document) {
@@ -100,8 +91,9 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
         (ours.unplaced == theirs.unplaced, "the unplaced relays differ"),
         (ours.starts == theirs.starts, "the starting round differs"),
         (built.record.term == given.record.term, "the draw or the repairs differ"),
+        (ours.charters == theirs.charters, "the charters differ"),
         (
-            (&ours.seats, &ours.outgoing) == (&theirs.seats, &theirs.outgoing),
+            ours.seats == theirs.seats && ours.signers().eq(theirs.signers()),
             "the authorities' seats differ",
         ),
         (

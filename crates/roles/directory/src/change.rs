@@ -8,8 +8,8 @@
 use std::collections::BTreeSet;
 
 use lanternwire_protocol::{
-    Admission, Change, Digest, Invitation, MAX_MAILBOXES, MAX_RELAYS, Newsroom, NodeId, Seat,
-    Signed, Standing, Statement, Succession, Withdrawal, Withdrawn, codec, fold,
+    Admission, BadCharter, Change, Digest, Invitation, MAX_MAILBOXES, MAX_RELAYS, Newsroom, NodeId,
+    Seat, Signed, Standing, Statement, Succession, Withdrawal, Withdrawn, codec, fold,
 };
 
 use crate::Ledger;
@@ -43,6 +43,8 @@ pub enum BadChange {
     NoNewsroom,
     #[error("that newsroom has closed; to come back, it needs a new root key")]
     Closed,
+    #[error("its root key holds no seat here; a new seat comes by `coalition amend --add-seat`")]
+    NoSeat,
     #[error("another relay has just used the invitation; ask for a new one")]
     Taken,
     #[error("another change to it is waiting for the next document; hand this one in after that")]
@@ -53,6 +55,10 @@ pub enum BadChange {
     Replaced,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
+    #[error("another charter has taken effect since it was proposed; propose it again")]
+    Overtaken,
+    #[error(transparent)]
+    Charter(#[from] BadCharter),
 }
 
 impl BadChange {
@@ -72,6 +78,9 @@ pub(crate) fn asks_the_same(one: &Change, other: &Change) -> bool {
         (Change::Succession(one), Change::Succession(other)) => one[0].body == other[0].body,
         (Change::Withdrawal { signed: one, .. }, Change::Withdrawal { signed: other, .. }) => {
             one[0].body == other[0].body
+        }
+        (Change::Charter(one), Change::Charter(other)) => {
+            one.signed.charter == other.signed.charter
         }
         _ => one == other,
     }
@@ -115,7 +124,7 @@ impl Ledger {
                     None => trim(self, signed),
                 }
             }
-            Change::Seat(_) => {}
+            Change::Seat(_) | Change::Charter(_) => {}
         }
         change
     }
@@ -156,6 +165,7 @@ impl Ledger {
             }
             Change::Succession(all) => self.succession_subject(self.common(all)?),
             Change::Seat(seat) => self.seat_subject(seat),
+            Change::Charter(amendment) => self.amendment_subject(amendment),
             Change::Withdrawal { signed, invitations } => {
                 self.withdrawal_subject(self.common(signed)?, invitations)
             }
@@ -173,6 +183,7 @@ impl Ledger {
             Change::Newsroom(admissions) => self.sponsored(admissions, some_honest),
             Change::Succession(all) => self.sponsored(all, self.roster().thresholds().quorum),
             Change::Seat(seat) => seat.check().map(drop).map_err(forged),
+            Change::Charter(amendment) => self.check_ratified(amendment),
             Change::Withdrawal { signed, invitations } => match &signed[..] {
                 [own] if own.signer == own.body.of.own_key() => {
                     own.check().map_err(forged)?;
@@ -275,18 +286,23 @@ impl Ledger {
     fn seat_subject(&self, new: &Signed<Seat>) -> Result<Subject, BadChange> {
         let seats = &self.roster().seats;
         let Some(at) = seats.iter().position(|seat| seat.signer == new.signer) else {
-            return Err(BadChange::Network);
+            return Err(BadChange::NoSeat);
         };
-        let Seat { serial, name, authority, authority_address, witness, witness_address } =
-            &new.body;
-        // Taking another seat's key would let a liar silence it.
-        let others = seats.iter().filter(|seat| seat.signer != new.signer);
-        let mut taken = others.flat_map(|one| [one.signer, one.body.authority, one.body.witness]);
         if *new == seats[at] {
             Err(BadChange::Applied)
-        } else if *serial <= seats[at].body.serial {
+        } else if new.body.serial <= seats[at].body.serial {
             Err(BadChange::Replaced)
-        } else if !self.is_name(name)
+        } else {
+            self.check_seat(new).map(|()| Subject::Seat(at as u8))
+        }
+    }
+
+    pub(crate) fn check_seat(&self, new: &Signed<Seat>) -> Result<(), BadChange> {
+        let Seat { name, authority, authority_address, witness, witness_address, .. } = &new.body;
+        // Taking another seat's key would let a liar silence it.
+        let others = self.roster().seats.iter().filter(|seat| seat.signer != new.signer);
+        let mut taken = others.flat_map(|one| [one.signer, one.body.authority, one.body.witness]);
+        if !self.is_name(name)
             || !authority_address.is_well_formed()
             || !witness_address.peers.is_well_formed()
         {
@@ -294,7 +310,7 @@ impl Ledger {
         } else if authority == witness || taken.any(|key| key == *authority || key == *witness) {
             Err(BadChange::Malformed("one of its keys already has another role"))
         } else {
-            Ok(Subject::Seat(at as u8))
+            Ok(())
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_machine::{Io, Now, Steady};
-use lanternwire_protocol::{Epoch, Network, NodeId, Params};
+use lanternwire_protocol::{BadDirectory, Epoch, Network, NodeId, Params, Version};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
@@ -15,7 +15,7 @@ use crate::budget::{Budget, Work};
 use crate::pool::{Pool, Unwanted};
 use crate::search::Search;
 use crate::talk::{Hello, Talk};
-use crate::{Archive, Document, Item, Ledger};
+use crate::{Archive, BadDocument, Document, Item, Ledger};
 
 const POOL_FILE: &str = "pool";
 const VERSION: u16 = 1;
@@ -38,6 +38,8 @@ pub(crate) struct Clerk {
     /// The peer that sent the last new document.
     source: Option<NodeId>,
     pub search: Search,
+    /// A version that the next document switches on, and that this program lacks.
+    pub lacks: Option<Version>,
 }
 
 /// What a peer last said.
@@ -45,6 +47,7 @@ pub(crate) struct Clerk {
 pub(crate) struct Contact {
     pub heard: Steady,
     pub epoch: Epoch,
+    pub speaks: Version,
     /// Its wall clock less ours.
     pub skew_ms: i64,
     /// The network's time as it told it, less our steady clock.
@@ -85,6 +88,7 @@ impl Clerk {
             asked: None,
             source: None,
             search: Search::new(network, me, io.now),
+            lacks: None,
         })
     }
 
@@ -118,6 +122,7 @@ impl Clerk {
             cursor: contact.map_or(0, |contact| contact.cursor),
             time_ms: now.wall.0.as_millis() as u64,
             epoch: self.ledger.epoch(),
+            speaks: self.ledger.network().speaks(),
             ..Hello::default()
         }
     }
@@ -130,7 +135,7 @@ impl Clerk {
             (contact.boot, contact.cursor) = (hello.boot, 0);
         }
         contact.heard = now.steady;
-        contact.epoch = hello.epoch;
+        (contact.epoch, contact.speaks) = (hello.epoch, hello.speaks);
         let theirs = i64::try_from(hello.time_ms).unwrap_or(i64::MAX);
         contact.skew_ms = theirs.saturating_sub(now.wall.0.as_millis() as i64);
         let told = hello.network_ms.and_then(|ms| i64::try_from(ms).ok());
@@ -225,10 +230,16 @@ impl Clerk {
         let is_worth_checking = self.archive.has_room()
             && document.epoch() == self.ledger.next_epoch()
             && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
-        if !is_worth_checking || self.ledger.append(document.clone()).is_err() {
+        if !is_worth_checking {
             return false;
         }
-        self.source = Some(from);
+        if let Err(refused) = self.ledger.append(document.clone()) {
+            if let BadDocument::Directory(BadDirectory::Version(version)) = refused {
+                self.lacks = Some(version);
+            }
+            return false;
+        }
+        (self.source, self.lacks) = (Some(from), None);
         self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BadDirectory, Certified, Digest, Directory, Epoch, Member, Network, NodeId, Proof, Roster,
-    Rules, Standing, codec,
+    BadDirectory, Certified, Dealing, Digest, Directory, Epoch, Member, Network, NodeId, Proof,
+    Roster, Rules, Standing, codec,
 };
 
 use crate::released::ThirdRests;
@@ -46,6 +46,9 @@ pub struct Record {
     /// The tickets of withdrawn invitations. Rules 1 to 4 have none.
     #[borsh(skip)]
     pub withdrawn: BTreeSet<NodeId>,
+    /// The beacon's key, once a charter has replaced the genesis's.
+    #[borsh(skip)]
+    pub dealing: Option<Dealing>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -115,6 +118,7 @@ impl Document {
             conduct: Vec::new(),
             rests: Rests::default(),
             withdrawn: BTreeSet::new(),
+            dealing: None,
         };
         Self { certified: Roster::founding(network).certified().clone(), record }
     }
@@ -177,6 +181,7 @@ impl BorshDeserialize for Document {
         };
         if certified.directory.params.rules.has_fifth_layout() {
             record.withdrawn = BTreeSet::deserialize_reader(reader)?;
+            record.dealing = Option::deserialize_reader(reader)?;
         }
         Ok(Self { certified, record })
     }
@@ -196,6 +201,7 @@ impl Record {
             conduct: last.conduct.clone(),
             rests: last.rests.clone(),
             withdrawn: last.withdrawn.clone(),
+            dealing: last.dealing.clone(),
         }
     }
 
@@ -209,9 +215,14 @@ impl Record {
             Rules::SECOND => codec::bare(&(self, &self.conduct)),
             Rules::THIRD => codec::bare(&(self, &self.conduct, ThirdRests::from(&self.rests))),
             Rules::FOURTH => codec::bare(&(self, &self.conduct, &self.rests, self.term.rebuilt)),
-            _ => {
-                codec::bare(&(self, &self.conduct, &self.rests, self.term.rebuilt, &self.withdrawn))
-            }
+            _ => codec::bare(&(
+                self,
+                &self.conduct,
+                &self.rests,
+                self.term.rebuilt,
+                &self.withdrawn,
+                &self.dealing,
+            )),
         }
     }
 

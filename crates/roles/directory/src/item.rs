@@ -6,8 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, check_reports, judge};
 use lanternwire_protocol::{
-    BatchId, ByRelay, Change, Descriptor, Digest, Dispute, Epoch, Evidence, Hop, NodeId, Seat,
-    Seen, Setback, Signed, Silence, Withdrawn, codec,
+    BatchId, ByRelay, Change, Charter, Descriptor, Digest, Dispute, Epoch, Evidence, Hop, NodeId,
+    Seat, Seen, Setback, Signed, Silence, Withdrawn, codec,
 };
 
 use crate::{Cut, Lapse, Late, Ledger, Snub};
@@ -73,6 +73,7 @@ pub(crate) enum Subject {
     Dispute(NodeId),
     Setback(NodeId),
     Withdrawal(Withdrawn),
+    Charter,
 }
 
 impl Item {
@@ -84,6 +85,13 @@ impl Item {
     /// that each report speaks for what one seat has heard.
     pub(crate) fn is_firsthand(&self) -> bool {
         matches!(self, Self::Descriptor(_) | Self::Dispute(_) | Self::Setback(_))
+    }
+
+    pub(crate) fn charter(&self) -> Option<&Charter> {
+        match self {
+            Self::Change(Change::Charter(amendment)) => Some(&amendment.signed.charter),
+            _ => None,
+        }
     }
 
     pub fn silence(&self) -> Option<&Silence> {

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lanternwire_protocol::{Cascade, Epoch, Network, NodeId, Roster, Rules};
+use lanternwire_founding::{BadBeacon, Beacon};
+use lanternwire_protocol::{Cascade, Dealing, Epoch, Network, NodeId, Roster, Rules};
 
 use crate::rulebook::{self, Current, Rulebook};
 use crate::{BadDocument, Document, Record};
@@ -86,6 +87,13 @@ impl Ledger {
 
     pub fn roster(&self) -> &Roster {
         self.rosters.back().expect("a ledger is never empty")
+    }
+
+    /// The key that draws the next document's seed.
+    pub fn beacon(&self) -> Result<Beacon, BadBeacon> {
+        let founding = Dealing::founding(self.network.genesis());
+        let dealing = self.record().dealing.as_ref().unwrap_or(&founding);
+        Beacon::new(&self.network, self.roster().charter(), dealing)
     }
 
     pub fn roster_of(&self, epoch: Epoch) -> Option<&Roster> {

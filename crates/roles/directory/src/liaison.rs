@@ -11,7 +11,7 @@ use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
     Account, Certified, Change, Dispute, Epoch, Evidence, Identity, MailboxId, Network, NodeId,
-    Roster, Round, Signed, Silence, codec,
+    Roster, Round, Signed, Silence, Version, codec,
 };
 use lanternwire_store as store;
 
@@ -51,6 +51,7 @@ struct Pinged {
     at: Awake,
     epoch: Epoch,
     is_caught_up: bool,
+    speaks: Version,
 }
 
 impl Liaison {
@@ -184,8 +185,8 @@ impl Liaison {
 
     /// Notes a server's ping. A relay's without a descriptor asks not to be placed.
     pub fn heard(&mut self, relay: NodeId, ping: Ping, io: &mut Io) {
-        let Ping { time, descriptor, pleas, is_caught_up, epoch, .. } = ping;
-        self.pinged.insert(relay, Pinged { at: io.now.awake, epoch, is_caught_up });
+        let Ping { time, descriptor, pleas, is_caught_up, epoch, speaks, .. } = ping;
+        self.pinged.insert(relay, Pinged { at: io.now.awake, epoch, is_caught_up, speaks });
         // It has a directory that no seat may have any more.
         if descriptor.as_ref().is_some_and(|one| one.body.epoch > self.clerk.ledger.next_epoch()) {
             self.ask_for_copy(relay, io);
@@ -291,6 +292,9 @@ impl Liaison {
             (None, Change::Relay { invitations, .. }) if invitations[0].body.expires < round => {
                 return Err(BadChange::Expired);
             }
+            (None, Change::Charter(next)) if next.signed.charter.expires <= round => {
+                return Err(BadChange::Malformed("its charter has expired"));
+            }
             _ => {}
         }
         pool.offer(ledger, *me, Item::Change(change));
@@ -302,6 +306,15 @@ impl Liaison {
         let replicas = self.ledger().roster().replicas(mailbox).into_iter().map(|one| one.id);
         let is_caught_up = |it: &Pinged| it.is_caught_up && it.epoch >= self.ledger().epoch();
         replicas.filter(|id| self.recent_ping(id, now).is_some_and(is_caught_up)).collect()
+    }
+
+    /// What this witness speaks, and each server that it has just heard from.
+    pub fn versions(&self, now: Now) -> Vec<(NodeId, Version)> {
+        let pinged = |id: &NodeId| Some((*id, self.recent_ping(id, now)?.speaks));
+        let greeted = |id| Some((id, self.clerk.contact(id, now)?.speaks));
+        let own = (self.clerk.me, self.ledger().network().speaks());
+        let authorities = self.ledger().authorities().filter_map(greeted);
+        self.pinged.keys().filter_map(pinged).chain(authorities).chain([own]).collect()
     }
 
     fn recent_ping(&self, server: &NodeId, now: Now) -> Option<&Pinged> {

@@ -5,6 +5,7 @@
 //! [`build()`] the same [`Document`], and certify it.
 
 mod agreement;
+mod amendment;
 mod archive;
 mod audit;
 mod authority;

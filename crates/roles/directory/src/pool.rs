@@ -89,12 +89,15 @@ impl Pool {
     /// Drops what the newest document has dealt with.
     pub fn review(&mut self, ledger: &Ledger) {
         // A change's sponsors can lose their seats; nothing else stops being authentic.
-        self.items.retain(|subject, Entry { item, .. }| {
-            let keep = ledger.subject(item) == Some(*subject)
-                && (!matches!(item, Item::Change(_)) || ledger.is_authentic(item));
-            self.unsaved |= !keep && is_saved(item);
-            keep
-        });
+        for (subject, entry) in std::mem::take(&mut self.items) {
+            let kept = ledger.subject(&entry.item).filter(|now| match &entry.item {
+                // A charter can move a seat up the list.
+                Item::Change(_) => ledger.is_authentic(&entry.item),
+                _ => *now == subject,
+            });
+            self.unsaved |= kept.is_none() && is_saved(&entry.item);
+            self.items.extend(kept.map(|subject| (subject, entry)));
+        }
         self.voiders.retain(|subject, _| self.items.contains_key(subject));
         self.spare.retain(|_, answers| {
             answers.retain(|answer| ledger.subject(&answer.item).is_some());
@@ -240,5 +243,6 @@ fn is_lasting(subject: &Subject) -> bool {
             | Subject::Newsroom(_)
             | Subject::Seat(_)
             | Subject::Withdrawal(_)
+            | Subject::Charter
     )
 }

@@ -47,7 +47,10 @@ impl Search {
         self.found.take_if(|found| !found.supersedes(ledger.roster()));
         if self.seeker.is_due(is_lost, io) {
             match &self.found {
-                None => self.seeker.ask_for_directory(ledger.roster(), io),
+                None => {
+                    let known = ledger.network().checkpoint_after(ledger.roster());
+                    self.seeker.ask_for_directory(known.unwrap_or(ledger.roster()), io)
+                }
                 Some(found) => {
                     self.seeker.ask_witness(found, &Request::Document(ledger.next_epoch()), io)
                 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Certified, Digest, Epoch, Signed, codec};
+use lanternwire_protocol::{Certified, Digest, Epoch, Signed, Version, codec};
 
 use crate::{Basis, Bits, Document, Item};
 
@@ -68,6 +68,8 @@ pub struct Hello {
     pub is_passing: bool,
     /// With `live`: whether most of the placed relays hold no later directory than the witness.
     pub is_borne_out: bool,
+    /// The newest version of the protocol that the sender speaks.
+    pub speaks: Version,
 }
 
 /// An authority's part in agreeing on one epoch.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
-use lanternwire_protocol::{Bundle, Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec};
+use lanternwire_protocol::{
+    BadDirectory, Bundle, Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec,
+};
 use rand::seq::IteratorRandom;
 
 use crate::clock::micros;
@@ -84,10 +86,20 @@ impl Follower {
     /// Takes a directory from anybody, if it is the newest and holds.
     pub fn take_announced(&mut self, certified: Certified, io: &mut Io) {
         if self.is_news(&certified)
-            && let Ok(roster) = certified.verify(&self.network)
+            && let Some(roster) = self.verify(certified)
         {
             self.adopt(roster, io);
         }
+    }
+
+    fn verify(&mut self, certified: Certified) -> Option<Roster> {
+        let checked = certified.verify(&self.network);
+        if let Err(why @ BadDirectory::Version(_)) = &checked
+            && !std::mem::replace(&mut self.is_outdated, true)
+        {
+            tracing::error!("{why}");
+        }
+        checked.ok()
     }
 
     /// Asks a peer that spoke of an epoch for its directory, unless that is held.
@@ -109,7 +121,7 @@ impl Follower {
         if !is_wanted || !self.allowance.take(account, 1) {
             return;
         }
-        let Ok(roster) = certified.verify(&self.network) else {
+        let Some(roster) = self.verify(certified) else {
             return self.allowance.charge(account, ALLOWANCE);
         };
         if self.adopt(roster, io) {
@@ -201,6 +213,7 @@ impl Follower {
             pleas: self.pleas.clone(),
             is_caught_up: self.is_caught_up,
             epoch: self.newest().epoch,
+            speaks: self.network.speaks(),
         };
         self.tell_witnesses(&Message::Ping(Box::new(ping)), io);
         let seat = self.newest().witnesses().position(|id| id == self.me);

@@ -51,6 +51,8 @@ pub struct Follower {
     wall: WallClock,
     /// Whether the log has said that the wall clock is refused.
     warned: bool,
+    /// The same, that this program must be upgraded.
+    is_outdated: bool,
     shelf: Shelf,
     records: Records,
     seeker: Seeker,
@@ -102,6 +104,7 @@ impl Follower {
             seeker: Seeker::new(SEEKING, me.0[0], &network, io.now),
             wall,
             warned: false,
+            is_outdated: false,
             descriptor: None,
             pleas: Pleas::default(),
             is_caught_up: false,
@@ -252,7 +255,9 @@ impl Follower {
         if self.newest().digest() != before.digest() {
             // A seat has one voice, so a witness that has been replaced loses its own at once.
             self.heard.retain(|id, _| self.shelf.newest().is_witness(*id));
-            self.clock.set_majority(self.newest().thresholds().majority);
+            if !self.newest().charter().roots().eq(before.charter().roots()) {
+                self.clock.change_seats(self.newest().thresholds().majority);
+            }
             self.merge_published(io.now);
             self.tell_neighbours(&before, io);
         }
@@ -356,7 +361,8 @@ impl Follower {
         }
         self.fetch_keys(io);
         if self.seeker.is_due(!self.hears_most_witnesses(io.now), io) {
-            self.seeker.ask_for_directory(self.shelf.newest(), io);
+            let held = self.shelf.newest();
+            self.seeker.ask_for_directory(self.network.checkpoint_after(held).unwrap_or(held), io);
         }
         self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);

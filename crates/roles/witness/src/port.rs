@@ -219,7 +219,10 @@ impl Kind {
                 _ => Err(Decline::Invalid),
             },
             Request::Proof(_) => Ok(Self::Proof),
-            Request::Change(_) | Request::Announce(_) | Request::CaughtUp(_) => Ok(Self::Change),
+            Request::Change(_)
+            | Request::Announce(_)
+            | Request::CaughtUp(_)
+            | Request::Versions => Ok(Self::Change),
             Request::Directory(Some(epoch)) if follower.roster(*epoch).is_some() => Ok(Self::Copy),
             Request::Directory(None)
             | Request::DirectoryAfter(_)

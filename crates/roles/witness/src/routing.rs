@@ -154,6 +154,7 @@ impl Witness {
                 })?;
                 Response::Done
             }
+            Request::Versions => Response::Versions(station.liaison.versions(io.now)),
             Request::CaughtUp(mailbox) => {
                 Response::CaughtUp(station.liaison.caught_up(mailbox, io.now))
             }

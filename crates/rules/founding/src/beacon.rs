@@ -1,16 +1,19 @@
 //! The threshold key that draws each epoch's seed.
 //!
 //! The seed is the hash of a BLS signature on the network and the epoch. There is exactly one
-//! such signature, so nobody can choose it, and it takes a quorum of shares, so nobody can foresee
+//! such signature, so nobody can choose it, and it takes more shares than the liars have, so nobody can foresee
 //! it until honest authorities release theirs.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, Secret};
-use lanternwire_protocol::{Epoch, Network};
+use lanternwire_crypto::{Digest, Identity, NodeId, Rng, Secret, hpke};
+use lanternwire_protocol::{Charter, Dealing, Epoch, Network, Roster, SealedShare};
 
-use crate::sharing::{self, PublicPolynomial, SIGNATURE_LEN, Share};
+use crate::sharing::{self, KEY_LEN, PublicPolynomial, SIGNATURE_LEN, Share};
+
+const SEALING: &[u8] = b"lanternwire/1/beacon-share";
 
 /// The public part of the threshold key.
 #[derive(Clone, Debug)]
@@ -32,20 +35,48 @@ pub struct SeedSignature(pub [u8; SIGNATURE_LEN]);
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadBeacon {
-    #[error("the genesis holds no threshold key for its number of authorities")]
+    #[error("the charter holds no threshold key for its number of authorities")]
     Key,
     #[error("the beacon share is not one of this genesis; use the key file from its ceremony")]
     Share,
 }
 
 impl Beacon {
-    pub fn of(network: &Network) -> Result<Self, BadBeacon> {
-        let keys = PublicPolynomial::from_bytes(
-            &network.genesis().beacon,
-            network.genesis().thresholds().quorum,
-        )
-        .ok_or(BadBeacon::Key)?;
-        Ok(Self { network: network.id(), keys })
+    /// The key that the network was founded with.
+    pub fn founding(network: &Network) -> Result<Self, BadBeacon> {
+        let dealing = Dealing::founding(network.genesis());
+        Self::new(network, Roster::founding(network).charter(), &dealing)
+    }
+
+    pub fn new(network: &Network, charter: &Charter, dealing: &Dealing) -> Result<Self, BadBeacon> {
+        let threshold = Some(dealing.commitment.len() / KEY_LEN);
+        let threshold = threshold.filter(|one| Self::thresholds(charter).contains(one));
+        let keys = threshold.and_then(|one| PublicPolynomial::from_bytes(&dealing.commitment, one));
+        Ok(Self { network: network.id(), keys: keys.ok_or(BadBeacon::Key)? })
+    }
+
+    /// How many shares a charter's key may take: a quorum, or as few as a quorum's honest seats.
+    pub fn thresholds(charter: &Charter) -> RangeInclusive<usize> {
+        let seats = charter.thresholds();
+        seats.quorum - seats.liars..=seats.quorum
+    }
+
+    /// How many seats must have checked their shares of a new key. A dealer may have cheated the
+    /// rest, and the honest among these must be able to sign alone.
+    pub fn confirmations(charter: &Charter, threshold: usize) -> usize {
+        threshold + charter.thresholds().liars
+    }
+
+    /// How many shares it takes.
+    pub fn threshold(&self) -> usize {
+        self.keys.quorum()
+    }
+
+    /// A seat's share, if it was sealed to this key and checks.
+    pub fn open(&self, dealing: &Dealing, seat: u8, key: &Identity) -> Option<BeaconShare> {
+        let parts = dealing.shares.get(usize::from(seat))?.iter().map(|one| open_share(one, key));
+        let sum = parts.reduce(|sum, part| Some(sum?.plus(&part?)))??;
+        self.keys.promises(seat, &sum).then(|| BeaconShare::new(seat, &sum))
     }
 
     pub fn check_share(&self, share: &BeaconShare) -> Result<(), BadBeacon> {
@@ -59,7 +90,7 @@ impl Beacon {
         SeedSignature(key.sign(&self.message(epoch).0))
     }
 
-    /// Joins a quorum of parts, by seat. Parts are checked one by one only if their sum fails,
+    /// Joins enough parts, by seat. Parts are checked one by one only if their sum fails,
     /// and the bad ones are removed.
     pub fn combine(
         &self,
@@ -107,4 +138,14 @@ impl SeedSignature {
     pub fn seed(&self) -> Digest {
         Digest::of("lanternwire/1/seed", &[&self.0])
     }
+}
+
+pub(crate) fn seal_share(share: &Share, authority: NodeId, rng: &mut Rng) -> SealedShare {
+    let sealed = hpke::seal(&authority.sealing_key(), SEALING, &share.to_secret().0, rng);
+    sealed.try_into().expect("sealing adds a fixed overhead")
+}
+
+pub(crate) fn open_share(sealed: &SealedShare, authority: &Identity) -> Option<Share> {
+    let plain = zeroize::Zeroizing::new(hpke::open(&authority.sealing_secret(), SEALING, sealed)?);
+    Share::from_secret(&Secret(plain[..].try_into().ok()?))
 }

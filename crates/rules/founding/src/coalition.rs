@@ -24,7 +24,10 @@ pub struct AuthorityKeys {
     pub root: Identity,
     pub authority: Identity,
     pub witness: Identity,
-    pub beacon: BeaconShare,
+    /// A seat that a charter added has none.
+    pub beacon: Option<BeaconShare>,
+    /// The authority keys that it has had before.
+    pub earlier: Vec<Identity>,
 }
 
 #[derive(Clone, Debug)]
@@ -128,7 +131,8 @@ impl Coalition {
             root: roots[n].clone(),
             authority: online[n].clone(),
             witness: witnesses[n].clone(),
-            beacon: BeaconShare::new(n as u8, &secret.share(n as u8)),
+            beacon: Some(BeaconShare::new(n as u8, &secret.share(n as u8))),
+            earlier: Vec::new(),
         };
         Ok(Self { network, authorities: (0..roots.len()).map(keys).collect(), newsrooms, relays })
     }

@@ -6,6 +6,7 @@
 mod beacon;
 mod ceremony;
 mod coalition;
+mod motion;
 mod petition;
 mod sharing;
 mod sizing;
@@ -13,5 +14,6 @@ mod sizing;
 pub use beacon::{BadBeacon, Beacon, BeaconShare, SeedSignature};
 pub use ceremony::{BadCeremony, Card, Ceremony, Charter, Deal};
 pub use coalition::{AuthorityKeys, Coalition, NewsroomKeys, NewsroomSpec, SeatSpec, Spec};
+pub use motion::{BadMotion, Motion, Proposal, Wants};
 pub use petition::{Petition, Ticket};
 pub use sizing::{Forecast, Readership};

@@ -7,6 +7,8 @@ use lanternwire_protocol::{
     Round, Seat, Signed, SignedGenesis, Statement, Succession, Withdrawal, Withdrawn,
 };
 
+use crate::Motion;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Petition {
     Relay(Box<Ticket>),
@@ -27,6 +29,7 @@ pub enum Petition {
         signed: Vec<Signed<Withdrawal>>,
         invitations: Vec<Signed<Invitation>>,
     },
+    Charter(Box<Motion>),
 }
 
 /// All that a volunteer needs to enrol one relay. Whoever holds it can use it, once.
@@ -61,10 +64,12 @@ impl Petition {
             Self::Succession { succession, sponsors } => hold(succession, sponsors),
             Self::Withdrawal { withdrawal, signed, .. } => hold(withdrawal, signed),
             Self::Seat(seat) => seat.check().is_ok(),
+            // It takes the genesis to tell, in `Motion::check`.
+            Self::Charter(_) => true,
         }
     }
 
-    /// Adds an authority's signature, unless it is there already. A seat takes none.
+    /// Adds an authority's signature, unless it is there already. A seat and a charter take none.
     pub fn endorse(&mut self, authority: &Identity) {
         fn add<T: Statement + Clone>(body: &T, sponsors: &mut Vec<Signed<T>>, key: &Identity) {
             sponsors.retain(|sponsor| sponsor.signer != key.id());
@@ -75,7 +80,7 @@ impl Petition {
             Self::Newsroom { admission, sponsors } => add(admission, sponsors, authority),
             Self::Succession { succession, sponsors } => add(succession, sponsors, authority),
             Self::Withdrawal { withdrawal, signed, .. } => add(withdrawal, signed, authority),
-            Self::Seat(_) => {}
+            Self::Seat(_) | Self::Charter(_) => {}
         }
     }
 }

@@ -11,7 +11,7 @@ use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use zeroize::Zeroizing;
 
-const KEY_LEN: usize = 48;
+pub const KEY_LEN: usize = 48;
 pub const SIGNATURE_LEN: usize = 96;
 
 /// The suites of the BLS signature draft. A signature in one is worth nothing in the other.

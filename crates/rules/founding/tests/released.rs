@@ -24,7 +24,7 @@ fn file<T: borsh::BorshDeserialize>(text: &Value) -> T {
 #[test]
 fn any_quorum_of_released_shares_signs_for_the_released_key() {
     let (network, founders) = stored();
-    let beacon = Beacon::of(&network).unwrap();
+    let beacon = Beacon::founding(&network).unwrap();
     let shares: Vec<BeaconShare> = founders.iter().map(|one| file(&one["beacon_key"])).collect();
     shares.iter().for_each(|share| beacon.check_share(share).unwrap());
     let [seed, again] = [&shares[..3], &shares[1..]].map(|quorum| {

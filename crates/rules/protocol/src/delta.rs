@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::MixKey;
 
-use crate::{Certified, Directory, Epoch, HOPS, Holder, MAX_RELAYS, RelayEntry, Unplaced};
+use crate::{Certified, Directory, Epoch, HOPS, Holder, MAX_RELAYS, RelayEntry, Unplaced, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delta {
     pub base: Epoch,
     /// The new directory without its relays. Its seats and newsrooms are left out too, if they
-    /// are the base's.
+    /// are the base's, and so are the base's charters.
     pub rest: Certified,
     /// Its cascades, place by place, and then its unplaced relays.
     #[borsh(deserialize_with = "crate::codec::at_most::<MAX_RELAYS, _, _>")]
@@ -33,12 +33,17 @@ pub enum Places {
 impl Delta {
     pub fn between(base: &Directory, new: &Certified) -> Self {
         let mut rest = new.clone();
-        let Directory { seats, newsrooms, cascades, unplaced, .. } = &mut rest.directory;
+        let Directory { seats, newsrooms, cascades, unplaced, charters, holders, .. } =
+            &mut rest.directory;
+        charters.drain(..base.charters.len().min(charters.len()));
         if *seats == base.seats {
             seats.clear();
         }
         if *newsrooms == base.newsrooms {
             newsrooms.clear();
+        }
+        if new.directory.version() >= Version::LEAN_DELTAS && *holders == base.holders {
+            holders.clear();
         }
         let numbered = base.relays().zip(0..=u16::MAX);
         let known: BTreeMap<_, _> = numbered.map(|((id, at), place)| (id, (at, place))).collect();
@@ -95,6 +100,10 @@ impl Delta {
         (new.directory.cascades, new.directory.unplaced) = (cascades.to_vec(), unplaced);
         if new.directory.seats.is_empty() {
             new.directory.seats.clone_from(&base.seats);
+        }
+        new.directory.charters.splice(..0, base.charters.iter().cloned());
+        if new.directory.version() >= Version::LEAN_DELTAS && new.directory.holders.is_empty() {
+            new.directory.holders.clone_from(&base.holders);
         }
         let Directory { params, holders, .. } = &new.directory;
         let has_none = params.rules.has_fifth_layout() && !holders.contains(&Holder::Newsroom);

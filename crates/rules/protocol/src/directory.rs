@@ -1,15 +1,15 @@
 //! The compact form of an epoch's document, which is all that relays, mailboxes and phones read.
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
 use std::io::{self, Read, Write};
-use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
-    BadSignature, BatchId, ByRelay, Closure, Delivery, Doors, Endpoint, Epoch, HOPS, Holder, Hop,
-    MAX_MAILBOXES, MAX_RELAYS, Network, Newsroom, Params, Round, Seat, Signed, Thresholds, codec,
+    Closure, Endpoint, Epoch, HOPS, Holder, Hop, MAX_AUTHORITIES, MAX_CHARTERS, MAX_MAILBOXES,
+    MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, Thresholds,
+    Version, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +39,10 @@ pub struct Directory {
     pub holders: Vec<Holder>,
     /// In order of closing. Rules 1 to 4 have none.
     pub closures: Vec<Closure>,
+    /// Every charter since the genesis. The last is in force. Rules 1 to 4 have none.
+    pub charters: Vec<SignedCharter>,
+    /// If this directory brings its last charter in: the seats before that, which agreed on it.
+    pub former: Vec<Signed<Seat>>,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -63,44 +67,6 @@ pub struct Certified {
     pub directory: Directory,
     /// Each with its seat's index.
     pub signatures: Vec<(u8, Signature)>,
-}
-
-/// A directory whose certificate has been checked. Cheap to clone.
-#[derive(Clone, Debug)]
-pub struct Roster {
-    certified: Arc<Certified>,
-    digest: Digest,
-    doors: Arc<OnceLock<Doors>>,
-    term_rounds: u64,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum BadDirectory {
-    #[error("the directory belongs to another network")]
-    Network,
-    #[error("the directory's seats are not signed by the authorities in the genesis")]
-    Seats,
-    #[error("the directory lists unplaced relays, which no signature covers under its rules")]
-    Unplaced,
-    #[error("the directory's mailbox ids don't match its seats and newsrooms")]
-    Holders,
-    #[error("the directory has {got} valid signatures and needs {want}")]
-    UnderSigned { got: usize, want: usize },
-    #[error(transparent)]
-    Param(#[from] crate::BadParam),
-    #[error(transparent)]
-    Rules(#[from] crate::UnknownRules),
-}
-
-/// Why a statement doesn't belong to an epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Foreign {
-    #[error("the directory of epoch {0} has no such batch")]
-    Batch(Epoch),
-    #[error("{} holds no such role in this epoch", .0.short())]
-    Role(NodeId),
-    #[error(transparent)]
-    Signature(#[from] BadSignature),
 }
 
 impl Directory {
@@ -130,30 +96,49 @@ impl Directory {
     /// The seats as they were when this directory was agreed, whose keys certify it.
     pub fn signers(&self) -> impl Iterator<Item = &Signed<Seat>> {
         let outgoing = self.outgoing.as_ref().filter(|_| self.params.rules.has_fourth_layout());
-        let seats = self.seats.iter();
-        seats.map(move |seat| outgoing.filter(|old| old.signer == seat.signer).unwrap_or(seat))
+        let seats = if self.former.is_empty() { &self.seats } else { &self.former };
+        seats
+            .iter()
+            .map(move |seat| outgoing.filter(|old| old.signer == seat.signer).unwrap_or(seat))
     }
 
-    /// Whether more seats sign with later keys here than in `other` than the other way round.
+    /// Whether this goes on from `other`'s charter to a later one or, under the same charter, more
+    /// seats sign with later keys here than there.
     ///
     /// Along the true chain no serial falls. A directory that retired keys have forged is behind in
     /// the seats of all its honest signers, and they outnumber the liars, whose roots can put it ahead.
     pub fn has_newer_keys(&self, other: &Self) -> bool {
-        self.compare_keys(&other.key_serials()).is_gt()
+        self.compare_keys(other.last_charter(), &other.key_serials()).is_gt()
     }
 
-    /// The serial of each signer's keys, by its seat's root.
-    pub fn key_serials(&self) -> Vec<(NodeId, u32)> {
-        self.signers().map(|seat| (seat.signer, seat.body.serial)).collect()
+    /// The digest of the charter in force, unless that is the genesis's.
+    pub fn last_charter(&self) -> Option<Digest> {
+        self.charters.last().map(|one| one.charter.digest())
     }
 
-    /// As [`Directory::has_newer_keys`], for a holder that keeps only another's [`Directory::key_serials`].
-    pub fn compare_keys(&self, other: &[(NodeId, u32)]) -> std::cmp::Ordering {
+    /// The protocol's version that is in force.
+    pub fn version(&self) -> Version {
+        self.charters.last().map_or(Version::FIRST, |one| one.charter.version)
+    }
+
+    pub fn key_serials(&self) -> Vec<SeatKeys> {
+        self.signers().map(SeatKeys::of).collect()
+    }
+
+    /// As [`Directory::has_newer_keys`], for a holder that keeps only these two things of another.
+    pub fn compare_keys(&self, charter: Option<Digest>, serials: &[SeatKeys]) -> Ordering {
         let lead = |seat: &Signed<Seat>| {
-            let (_, serial) = other.iter().find(|(root, _)| *root == seat.signer)?;
-            Some(seat.body.serial.cmp(serial) as i32)
+            let other = serials.iter().find(|other| other.root == seat.signer)?;
+            Some(seat.body.serial.cmp(&other.serial) as i32)
         };
-        self.signers().filter_map(lead).sum::<i32>().cmp(&0)
+        self.compare_charters(charter).then(self.signers().filter_map(lead).sum::<i32>().cmp(&0))
+    }
+
+    /// A chain that lacks that charter is behind, however long it is: former roots could have made it.
+    pub(crate) fn compare_charters(&self, other: Option<Digest>) -> Ordering {
+        let newest_first = self.charters.iter().rev().map(|one| Some(one.charter.digest()));
+        let later = newest_first.chain([None]).position(|own| own == other);
+        later.map_or(Ordering::Less, |later| later.cmp(&0))
     }
 
     pub fn witnesses(&self) -> impl Iterator<Item = NodeId> {
@@ -195,7 +180,7 @@ impl BorshSerialize for Directory {
             self.outgoing.serialize(writer)?;
         }
         if params.rules.has_fifth_layout() {
-            (&self.holders, &self.closures).serialize(writer)?;
+            (&self.holders, &self.closures, &self.charters, &self.former).serialize(writer)?;
         }
         Ok(())
     }
@@ -216,12 +201,14 @@ impl BorshDeserialize for Directory {
             true => Option::deserialize_reader(reader)?,
             false => None,
         };
-        let (holders, closures) = match params.rules.has_fifth_layout() {
+        let (holders, closures, charters, former) = match params.rules.has_fifth_layout() {
             true => (
                 codec::at_most::<MAX_MAILBOXES, _, _>(reader)?,
                 codec::at_most::<MAX_MAILBOXES, _, _>(reader)?,
+                codec::at_most::<MAX_CHARTERS, _, _>(reader)?,
+                codec::at_most::<MAX_AUTHORITIES, _, _>(reader)?,
             ),
-            false => (Holder::in_order(seats.len(), newsrooms.len()), Vec::new()),
+            false => (Holder::in_order(seats.len(), newsrooms.len()), vec![], vec![], vec![]),
         };
         Ok(Self {
             network,
@@ -239,175 +226,8 @@ impl BorshDeserialize for Directory {
             outgoing,
             holders,
             closures,
+            charters,
+            former,
         })
-    }
-}
-
-impl Certified {
-    /// Needs only the genesis, so a phone that slept for days needs only the newest directory.
-    pub fn verify(self, network: &Network) -> Result<Roster, BadDirectory> {
-        let (directory, genesis) = (&self.directory, network.genesis());
-        if directory.network != network.id() {
-            return Err(BadDirectory::Network);
-        }
-        if directory.epoch == Epoch(0) {
-            let founding = Roster::founding(network);
-            let same = *founding.certified == self;
-            return same.then_some(founding).ok_or(BadDirectory::Network);
-        }
-        if !directory.params.rules.has_third_layout() && !directory.unplaced.is_empty() {
-            return Err(BadDirectory::Unplaced);
-        }
-        if !directory.has_sound_holders() {
-            return Err(BadDirectory::Holders);
-        }
-        let rooted = |(seat, first): (&Signed<Seat>, &Signed<Seat>)| {
-            seat == first
-                || seat.body.serial > first.body.serial && seat.check_from(first.signer).is_ok()
-        };
-        let precedes = |old: &Signed<Seat>| {
-            directory.seats.iter().zip(&genesis.seats).any(|(new, first)| {
-                old.signer == first.signer
-                    && old.body.serial < new.body.serial
-                    && rooted((old, first))
-            })
-        };
-        if directory.seats.len() != genesis.seats.len()
-            || !directory.seats.iter().zip(&genesis.seats).all(rooted)
-            || !directory.outgoing.iter().all(precedes)
-        {
-            return Err(BadDirectory::Seats);
-        }
-        let digest = directory.digest();
-        let want = directory.thresholds().quorum;
-        let mut keys = BTreeSet::new();
-        for (index, signature) in self.signatures.iter().take(directory.seats.len()) {
-            let key = directory.signers().nth(usize::from(*index)).map(|seat| seat.body.authority);
-            if keys.len() < want && key.is_some_and(|key| key.signed(&digest, signature)) {
-                keys.insert(key);
-            }
-        }
-        if keys.len() < want {
-            return Err(BadDirectory::UnderSigned { got: keys.len(), want });
-        }
-        directory.params.rules.check()?;
-        let term_rounds = genesis.params.epoch_rounds;
-        Params { epoch_rounds: term_rounds, ..directory.params }.check()?;
-        Ok(Roster { certified: Arc::new(self), digest, doors: Arc::default(), term_rounds })
-    }
-}
-
-impl Roster {
-    /// Epoch 0: the genesis's seats and newsrooms, and no cascades.
-    pub fn founding(network: &Network) -> Self {
-        let genesis = network.genesis();
-        let directory = Directory {
-            network: network.id(),
-            epoch: Epoch(0),
-            starts: Round(0),
-            previous: network.id(),
-            record: network.id(),
-            seed: network.id(),
-            params: genesis.params,
-            seats: genesis.seats.clone(),
-            newsrooms: genesis.newsrooms.clone(),
-            cascades: Vec::new(),
-            unplaced: Vec::new(),
-            term_seed: network.id(),
-            outgoing: None,
-            holders: Holder::in_order(genesis.seats.len(), genesis.newsrooms.len()),
-            closures: Vec::new(),
-        };
-        let digest = directory.digest();
-        Self {
-            certified: Arc::new(Certified { directory, signatures: Vec::new() }),
-            digest,
-            doors: Arc::default(),
-            term_rounds: genesis.params.epoch_rounds,
-        }
-    }
-
-    /// The rounds from one draw to the next. A repair's `epoch_rounds` is only what is left of them.
-    pub fn term_rounds(&self) -> u64 {
-        self.term_rounds
-    }
-
-    /// The parameters in force, with a whole term's `epoch_rounds`.
-    pub fn settings(&self) -> Params {
-        Params { epoch_rounds: self.term_rounds, ..self.params }
-    }
-
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    pub fn doors(&self) -> &Doors {
-        self.doors.get_or_init(|| Doors::deal(self))
-    }
-
-    pub fn certified(&self) -> &Certified {
-        &self.certified
-    }
-
-    /// Whether a holder of `held` should move to this one: never back to an earlier epoch, to
-    /// older rules, or to an authority key that has been replaced.
-    pub fn supersedes(&self, held: &Self) -> bool {
-        self.epoch > held.epoch
-            && self.params.rules >= held.params.rules
-            && self.signers().zip(&held.seats).all(|(a, b)| a.body.serial >= b.body.serial)
-    }
-
-    /// Whether this shows `held` to be a forgery by retired keys, whatever epoch it claims. Its
-    /// holder then drops every directory that it has, and starts again from this one.
-    pub fn discredits(&self, held: &Self) -> bool {
-        self.has_newer_keys(held) && !self.supersedes(held)
-    }
-
-    /// A round's first batch.
-    pub fn batch(&self, cascade: u16, round: Round) -> BatchId {
-        BatchId {
-            network: self.network,
-            epoch: self.epoch,
-            directory: self.digest,
-            cascade,
-            round,
-            part: 0,
-        }
-    }
-
-    /// The cascade that carries a batch of this epoch.
-    pub fn cascade(&self, batch: &BatchId) -> Result<&Cascade, Foreign> {
-        let ours = batch.first() == self.batch(batch.cascade, batch.round)
-            && batch.round >= self.starts
-            && batch.part < BatchId::MAX_PARTS;
-        let cascade = self.cascades.get(usize::from(batch.cascade));
-        cascade.filter(|_| ours).ok_or(Foreign::Batch(self.epoch))
-    }
-
-    pub fn relay(&self, batch: &BatchId, hop: Hop) -> Result<&RelayEntry, Foreign> {
-        Ok(&self.cascade(batch)?[hop.index()])
-    }
-
-    /// Checks that a statement was signed by the relay in the place that it names.
-    pub fn check<'a, T: ByRelay>(&self, statement: &'a Signed<T>) -> Result<&'a T, Foreign> {
-        let (batch, hop) = statement.body.place();
-        Ok(statement.check_from(self.relay(batch, hop)?.id)?)
-    }
-
-    /// Checks that a delivery was signed by a replica of the mailbox that it names.
-    pub fn check_delivery<'a>(&self, one: &'a Signed<Delivery>) -> Result<&'a Delivery, Foreign> {
-        self.cascade(&one.body.batch)?;
-        if !self.replicas(one.body.mailbox).iter().any(|replica| replica.id == one.signer) {
-            return Err(Foreign::Role(one.signer));
-        }
-        Ok(one.check()?)
-    }
-}
-
-impl std::ops::Deref for Roster {
-    type Target = Directory;
-
-    fn deref(&self) -> &Directory {
-        &self.certified.directory
     }
 }

@@ -1,15 +1,17 @@
 //! The signed genesis: the one thing that every node and phone is given, and trusts.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, NodeId, Signature};
 
+use crate::charter::DAY_MS;
 use crate::{
-    Address, BadParam, BadSignature, Member, Newsroom, Params, Signed, Thresholds, UnknownRules,
-    codec,
+    Address, BadDirectory, BadParam, BadSignature, Certified, Charter, Epoch, Member, Newsroom,
+    Params, Roster, Signed, Thresholds, UnknownRules, Version, codec,
 };
 
 crate::statements!(Seat => "seat");
@@ -25,8 +27,7 @@ pub struct Genesis {
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
     pub params: Params,
-    /// One for each authority. Its signer is that authority's offline root key, which never
-    /// changes.
+    /// One for each authority. Its signer is that authority's offline root key.
     pub seats: Vec<Signed<Seat>>,
     /// The public part of the authorities' threshold key, which only they and auditors read.
     pub beacon: Vec<u8>,
@@ -72,12 +73,23 @@ pub struct SignedGenesis {
     pub signatures: Vec<Signature>,
 }
 
+/// `genesis.bin`. A directory may follow the genesis, so that whoever starts from this file takes
+/// nothing from the keys that had been retired by then, and knows where the servers were.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GenesisFile {
+    signed: SignedGenesis,
+    checkpoint: Option<Certified>,
+}
+
 /// What never changes in a network: its id, its name, its start and the length of its rounds.
 /// Made from a checked genesis, and cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Network {
     signed: Arc<SignedGenesis>,
     id: Digest,
+    charter: Arc<Charter>,
+    checkpoint: Option<Roster>,
+    speaks: Version,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +109,8 @@ pub enum BadGenesis {
     Unsigned(String),
     #[error(transparent)]
     Seat(#[from] BadSignature),
+    #[error(transparent)]
+    Checkpoint(#[from] BadDirectory),
 }
 
 impl Genesis {
@@ -135,11 +149,71 @@ impl SignedGenesis {
                 return Err(BadGenesis::Unsigned(name.clone()));
             }
         }
-        Ok(Network { signed: Arc::new(self), id })
+        let charter = Arc::new(Charter::founding(genesis));
+        Ok(Network {
+            signed: Arc::new(self),
+            id,
+            charter,
+            checkpoint: None,
+            speaks: Version::NEWEST,
+        })
+    }
+}
+
+impl GenesisFile {
+    pub fn verify(self) -> Result<Network, BadGenesis> {
+        let network = self.signed.verify()?;
+        let Some(checkpoint) = self.checkpoint else { return Ok(network) };
+        let checkpoint = checkpoint.verify(&network)?;
+        Ok(network.with_checkpoint(checkpoint))
+    }
+}
+
+impl BorshSerialize for GenesisFile {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.signed.serialize(writer)?;
+        self.checkpoint.iter().try_for_each(|one| one.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for GenesisFile {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (signed, mut rest) = (SignedGenesis::deserialize_reader(reader)?, Vec::new());
+        let checkpoint = (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest));
+        Ok(Self { signed, checkpoint: checkpoint.transpose()? })
     }
 }
 
 impl Network {
+    pub fn file(&self) -> GenesisFile {
+        let checkpoint = self.checkpoint.as_ref().map(|one| one.certified().clone());
+        GenesisFile { signed: self.signed().clone(), checkpoint }
+    }
+
+    pub fn with_checkpoint(self, roster: Roster) -> Self {
+        Self { checkpoint: Some(roster).filter(|one| one.epoch > Epoch(0)), ..self }
+    }
+
+    /// The directory that came with the genesis, if a holder of `held` should move to it.
+    pub fn checkpoint_after(&self, held: &Roster) -> Option<&Roster> {
+        self.checkpoint.as_ref().filter(|one| one.supersedes(held) || one.discredits(held))
+    }
+
+    /// The newest directory that the genesis's file gives.
+    pub fn known(&self) -> Roster {
+        self.checkpoint.clone().unwrap_or_else(|| Roster::founding(self))
+    }
+
+    /// The newest version of the protocol that this process speaks in it.
+    pub fn speaks(&self) -> Version {
+        self.speaks
+    }
+
+    /// As a program would see it that has no later version.
+    pub fn speaking(self, newest: Version) -> Self {
+        Self { speaks: newest.clamp(Version::FIRST, Version::NEWEST), ..self }
+    }
+
     pub fn id(&self) -> Digest {
         self.id
     }
@@ -152,6 +226,11 @@ impl Network {
     /// the present ones are in the newest directory.
     pub fn genesis(&self) -> &Genesis {
         &self.signed.genesis
+    }
+
+    /// Charter 0.
+    pub(crate) fn first_charter(&self) -> &Arc<Charter> {
+        &self.charter
     }
 
     pub fn name(&self) -> &str {
@@ -169,6 +248,10 @@ impl Network {
 
     pub fn round(&self) -> Duration {
         self.rounds(1)
+    }
+
+    pub fn rounds_in_days(&self, days: u64) -> u64 {
+        days * DAY_MS / self.round_ms()
     }
 
     pub fn rounds(&self, count: u64) -> Duration {

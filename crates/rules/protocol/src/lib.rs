@@ -2,6 +2,7 @@
 //! agree on, and no behaviour. `docs/spec/` describes the same formats for other implementations.
 
 pub mod bulk;
+mod charter;
 mod claim;
 pub mod codec;
 mod delta;
@@ -17,6 +18,7 @@ mod name;
 pub mod packet;
 mod params;
 mod pleas;
+mod roster;
 mod rules;
 mod schedule;
 mod share;
@@ -25,8 +27,10 @@ mod statement;
 mod step;
 mod thresholds;
 mod trail;
+mod version;
 pub mod wire;
 
+pub use charter::*;
 pub use claim::*;
 pub use delta::*;
 pub use directory::*;
@@ -42,6 +46,7 @@ pub use membership::*;
 pub use name::*;
 pub use params::*;
 pub use pleas::*;
+pub use roster::*;
 pub use rules::*;
 pub use schedule::Schedule;
 pub use share::{BadShare, Share};
@@ -50,3 +55,4 @@ pub use statement::*;
 pub use step::Step;
 pub use thresholds::*;
 pub use trail::*;
+pub use version::*;

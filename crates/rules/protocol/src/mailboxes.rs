@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::NodeId;
 
-use crate::{Directory, MailboxId, Newsroom, Replica, Round, Seat, Signed};
+use crate::{Charter, Directory, MailboxId, Newsroom, Replica, Round, Seat, Signed};
 
 /// What a mailbox id was issued to. A directory lists its seats and its newsrooms in order of id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -113,6 +113,17 @@ impl Directory {
         let at = self.index_among(Holder::Newsroom, mailbox)?;
         self.holders[usize::from(mailbox.0)] = Holder::Withdrawn;
         Some(self.newsrooms.remove(at))
+    }
+
+    /// Withdraws the id of a seat that the charter leaves out, and lists a new one under the next id.
+    pub fn change_seats(&mut self, charter: &Charter, joining: Option<Signed<Seat>>) {
+        let leaving = self.witness_mailboxes().filter(|(_, seat)| !charter.has_root(seat.signer));
+        for id in Vec::from_iter(leaving.map(|(id, _)| id)) {
+            self.holders[usize::from(id.0)] = Holder::Withdrawn;
+        }
+        self.seats.retain(|seat| charter.has_root(seat.signer));
+        self.holders.extend(joining.as_ref().map(|_| Holder::Seat));
+        self.seats.extend(joining);
     }
 
     /// Whether every seat and newsroom has exactly one id, in a way that these rules can state.

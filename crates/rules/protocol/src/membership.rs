@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId};
 
-use crate::{Address, Endpoint, Epoch, Round, Seat, Signed};
+use crate::{Address, Amendment, Endpoint, Epoch, Round, Seat, Signed};
 
 crate::statements! {
     Descriptor => "descriptor",
@@ -114,6 +114,7 @@ pub enum Change {
         signed: Vec<Signed<Withdrawal>>,
         invitations: Vec<Signed<Invitation>>,
     },
+    Charter(Box<Amendment>),
 }
 
 impl Change {
@@ -128,6 +129,7 @@ impl Change {
             Self::Succession(all) => all.iter().all(|one| is_sound(&one.body.admission)),
             Self::Seat(seat) => seat.body.has_sound_ids(),
             Self::Withdrawal { .. } => true,
+            Self::Charter(new) => new.joining.iter().all(|seat| seat.body.has_sound_ids()),
         }
     }
 }

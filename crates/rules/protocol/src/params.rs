@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Round, Rules, Schedule, Share};
 
-/// Set in the genesis and repeated in each directory. Every period is counted in rounds, because
+/// Set in a charter and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -112,7 +112,7 @@ impl Default for Params {
 }
 
 /// A parameter outside its range.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{name} is {value}; set it between {least} and {most}")]
 pub struct BadParam {
     pub name: &'static str,
@@ -180,6 +180,22 @@ impl Params {
             Some((name, value, least, most)) => Err(BadParam { name, value, least, most }),
             None => Ok(()),
         }
+    }
+
+    /// The first that differs, of those that no charter may change. They date what is stored, or size
+    /// packets and the memory that servers set aside for them.
+    pub fn fixed_change(&self, last: &Self) -> Option<&'static str> {
+        let fixed = [
+            ("round_ms", self.round_ms == last.round_ms),
+            ("room_in", self.room_in == last.room_in),
+            ("room_out", self.room_out == last.room_out),
+            ("max_batch", self.max_batch == last.max_batch),
+            ("max_in_flight", self.max_in_flight == last.max_in_flight),
+            ("key_rounds", self.key_rounds == last.key_rounds),
+            ("list_rounds", self.list_rounds == last.list_rounds),
+            ("keep_rounds", self.keep_rounds == last.keep_rounds),
+        ];
+        fixed.into_iter().find(|(_, is_same)| !is_same).map(|(name, _)| name)
     }
 
     /// The bytes that a packet carries to a mailbox. An earlier release's genesis may state too few.

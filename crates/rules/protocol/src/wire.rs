@@ -10,6 +10,7 @@ use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
     Descriptor, Drain, Epoch, Evidence, Group, Hop, MailboxId, NodeId, Owed, Placard, Pleas,
     Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -80,6 +81,8 @@ pub struct Ping {
     pub is_caught_up: bool,
     /// The newest directory that it holds.
     pub epoch: Epoch,
+    /// The newest version of the protocol that it speaks.
+    pub speaks: Version,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -179,6 +182,8 @@ pub enum Request {
     Announce(Box<Certified>),
     /// To a witness. Answered by [`Response::CaughtUp`].
     CaughtUp(MailboxId),
+    /// To a witness. Answered by [`Response::Versions`].
+    Versions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -203,6 +208,8 @@ pub enum Response {
     Time(Status, Vec<Signed<Bulletin>>),
     /// Those of a mailbox's replicas that have just said that they hold its mail.
     CaughtUp(Vec<NodeId>),
+    /// What each server that it has just heard from speaks.
+    Versions(Vec<(NodeId, Version)>),
 }
 
 /// A door's word on a round. An open placard invites the upload, and any other ends the call.

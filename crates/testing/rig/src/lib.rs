@@ -4,6 +4,7 @@
 //! Each `add_` function places one server and starts it. `open` is given the role's usual
 //! configuration at every start, and returns the shipped machine or anything wrapped round it.
 
+mod charters;
 mod desk;
 mod lies;
 pub mod newsroom;
@@ -16,6 +17,7 @@ use lanternwire_protocol::{Address, Endpoint, Identity, Network};
 use lanternwire_world::{Handle, Place, World};
 use rand::SeedableRng;
 
+pub use charters::{newcomer, ratify};
 pub use desk::{Desk, Tips, add_desk, add_later_desk};
 pub use lies::{Lies, Lying};
 
@@ -62,8 +64,9 @@ pub fn add_authority<M: Machine + 'static, E: Display>(
     keys: &AuthorityKeys,
     open: impl Fn(lanternwire_directory::Config, &mut Io) -> Result<M, E> + 'static,
 ) -> Handle<M> {
-    let (identity, beacon) = (keys.authority.clone(), keys.beacon.clone());
-    let config = lanternwire_directory::Config { network: network.clone(), identity, beacon };
+    let AuthorityKeys { authority: identity, beacon, earlier, .. } = keys.clone();
+    let config =
+        lanternwire_directory::Config { network: network.clone(), identity, beacon, earlier };
     world.add(Place::server(keys.authority.id()), move |io| open(config.clone(), io))
 }
 

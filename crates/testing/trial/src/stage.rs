@@ -160,6 +160,7 @@ impl Stage {
             network: self.cast.network().clone(),
             identity: self.identity(node)?,
             beacon: self.cast.coalition.authorities[node.index as usize].beacon.clone(),
+            earlier: Vec::new(),
         };
         // Framing is the witness's work, and its authority stays honest.
         let block = self.cast.plan.hostile.get(&node);

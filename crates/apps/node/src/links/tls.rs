@@ -7,7 +7,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use lanternwire_crypto::{Identity, NodeId};
-use lanternwire_machine::{Mismatch, RELEASE};
+use lanternwire_machine::{FRAMING, Mismatch};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
@@ -60,16 +60,16 @@ impl Tls {
             )));
         client.resumption = Resumption::disabled();
         // A server takes only its own, so its choice or its refusal shows which of the two is older.
-        client.alpn_protocols = (1..=RELEASE).rev().map(|release| alpn(release, "")).collect();
+        client.alpn_protocols = (1..=FRAMING).rev().map(|release| alpn(release, "")).collect();
         let mut side = client.clone();
-        side.alpn_protocols = vec![alpn(RELEASE, SIDE)];
+        side.alpn_protocols = vec![alpn(FRAMING, SIDE)];
 
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.send_tls13_tickets = 0;
-        server.alpn_protocols = vec![alpn(RELEASE, ""), alpn(RELEASE, SIDE)];
+        server.alpn_protocols = vec![alpn(FRAMING, ""), alpn(FRAMING, SIDE)];
         Ok(Self { client: client.into(), side: side.into(), server: server.into() })
     }
 
@@ -103,7 +103,7 @@ pub fn mismatch(connection: &Connection, failure: Option<&Error>) -> Option<Mism
         return Some(Mismatch::Newer);
     }
     let chosen = connection.alpn_protocol()?;
-    (1..RELEASE).any(|release| chosen == alpn(release, "")).then_some(Mismatch::Older)
+    (1..FRAMING).any(|release| chosen == alpn(release, "")).then_some(Mismatch::Older)
 }
 
 fn alpn(release: u8, suffix: &str) -> Vec<u8> {
@@ -209,7 +209,7 @@ mod tests {
 
     #[test]
     fn a_caller_learns_which_end_is_the_older() {
-        let found = [1, RELEASE - 1, RELEASE, RELEASE + 1].map(meeting);
+        let found = [1, FRAMING - 1, FRAMING, FRAMING + 1].map(meeting);
         let (older, newer) = (Some(Mismatch::Older), Some(Mismatch::Newer));
         assert_eq!(found, [older, older, None, newer]);
     }

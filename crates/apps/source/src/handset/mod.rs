@@ -400,7 +400,7 @@ impl Handset {
             slot: self.slot(),
             delivery: self.roster().params.rounds(Schedule::DELIVERY_ROUNDS),
         };
-        let connection = Connection::judge(&signs, reach);
+        let connection = Connection::judge(&signs, reach).given(self.phones.refuses());
         let waiting = self.waiting.as_ref().filter(|_| self.unlocked.is_some());
         let records = self.unlocked.iter().flat_map(|open| open.papers.history.values());
         let leaving = records.flat_map(|one| &one.messages).filter(|one| one.is_leaving()).count();

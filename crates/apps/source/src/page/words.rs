@@ -231,6 +231,7 @@ mod tests {
             ProxyIsSocks,
             Outdated,
             ServersOutdated,
+            Expired,
         ];
         let errors = [
             SourceError::WrongPassphrase,

@@ -1,8 +1,9 @@
 //! Files of other releases.
 
-use lanternwire_machine::{Disk, RELEASE};
+use lanternwire_machine::Disk;
 use lanternwire_store::{Error, Journal, MemoryDisk, snapshot};
 
+const RELEASE: u8 = lanternwire_store::FORMAT as u8;
 const RELEASE_AT: u64 = 4;
 
 fn releases(disk: &mut MemoryDisk) -> Vec<u8> {

@@ -98,6 +98,7 @@ struct Used {
 struct Setting {
     params: Params,
     relays: [NodeId; HOPS],
+    /// Unread, but part of the stored form.
     witnesses: u16,
 }
 
@@ -160,7 +161,7 @@ impl Complaints {
                 .map(|hop| sent.complaint(hop, answer, failed))
                 .collect();
             let complaint = sent.complaint(hop, answer, failed);
-            self.queue.push_back(Case::new(complaint, (earlier, vouchers), setting, rng));
+            self.queue.push_back(Case::new(complaint, (earlier, vouchers), setting, &roster, rng));
         }
     }
 
@@ -188,6 +189,7 @@ impl Complaints {
             let credit = if case.is_cheap() { CHEAP_CREDIT } else { CREDIT };
             match case.witnesses.last().copied().filter(|_| !forgotten) {
                 Some(_) if case.used().packets >= case.most_packets() => case.drop_witness(),
+                Some(gone) if cx.view.newest().seat(gone).is_none() => case.drop_witness(),
                 Some(_) if case.patience.pause > 0 => {
                     case.patience.pause -= 1;
                     return None;
@@ -260,12 +262,19 @@ impl Complaints {
         case.report(Some(finding), cx);
         if let Some(complaint) = earlier {
             let rest = (case.earlier, case.vouchers);
-            self.queue.push_front(Case::new(complaint, rest, case.setting, cx.rng));
+            self.queue.push_front(Case::new(
+                complaint,
+                rest,
+                case.setting,
+                cx.view.newest(),
+                cx.rng,
+            ));
         } else if case.closings < cx.view.newest().thresholds().some_honest {
             // Only once: a second liar could make it wait until the relays' lists are gone.
             if convicted && case.closings == 1 {
                 let question = case.complaint.question(cx.rng.random());
-                let mut question = Case::new(question, Default::default(), case.setting, cx.rng);
+                let mut question =
+                    Case::new(question, Default::default(), case.setting, cx.view.newest(), cx.rng);
                 question.witnesses.retain(|other| Some(*other) != witness);
                 self.queue.push_front(question);
                 self.resting.push((cx.round + (2 * cx.view.params().lead_rounds), case));
@@ -296,9 +305,10 @@ impl Case {
         complaint: Complaint,
         (earlier, vouchers): (Vec<Complaint>, Option<Vouchers>),
         setting: Setting,
+        roster: &Roster,
         rng: &mut Rng,
     ) -> Self {
-        let mut witnesses: Vec<_> = (0..setting.witnesses).map(MailboxId).collect();
+        let mut witnesses: Vec<_> = roster.witness_mailboxes().map(|(id, _)| id).collect();
         witnesses.shuffle(rng);
         let filing = filing(&complaint, &vouchers);
         let (patience, tally) = Default::default();

@@ -294,7 +294,7 @@ fn the_file_is_as_long_with_no_complaint_as_with_the_most_and_the_longest() {
         let answer = vec![0; answer_len(&params, 0)];
         let longest = Complaint { answer, ..phone.sent.complaint(Hop::ENTRY, &[0], &[]) };
         let rest = (vec![longest.clone(); HOPS - 1], case.vouchers.clone());
-        *case = Case::new(longest, rest, case.setting, &mut phone.rng);
+        *case = Case::new(longest, rest, case.setting, phone.view.newest(), &mut phone.rng);
         case.tally.used.extend(case.witnesses.iter().map(|one| (*one, Used::default())));
         let room = Fragment::room_out(&params);
         for index in 0..(MAX_FINDING / room) as u16 {

@@ -183,6 +183,11 @@ impl Phones {
             && !self.view.reachable().is_empty()
     }
 
+    /// Why it refuses the directories that it is shown, if it does.
+    pub fn refuses(&self) -> Option<crate::Unusable> {
+        self.view.directories.refused
+    }
+
     pub fn round(&self, now: Now) -> Option<Round> {
         self.view.clock.map(|clock| clock.round(now.steady))
     }

@@ -1,5 +1,6 @@
 //! Phones on a whole simulated network.
 
+mod charters;
 mod cohorts;
 mod complaints;
 mod cost;

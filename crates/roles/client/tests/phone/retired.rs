@@ -55,6 +55,7 @@ fn forge(
 ) -> Certified {
     let founding = Roster::founding(&rig.coalition.network);
     let mut directory = Directory { epoch, cascades, ..Directory::clone(&founding) };
+    directory.params.rules = Rules::CURRENT;
     directory.newsrooms[0].root = Identity::generate(rig.world.rng()).id();
     let ahead = Seat { serial: 99, ..directory.seats[3].body.clone() };
     directory.seats[3] = Signed::new(ahead, &retired[3].root);
@@ -62,23 +63,41 @@ fn forge(
     Certified { signatures: (0..).zip(signatures).collect(), directory }
 }
 
-/// Retired keys never expire.
-#[test]
-#[should_panic(expected = "it holds the false root")]
-fn a_new_phone_that_only_a_thief_answers_takes_no_directory_from_retired_keys() {
-    let (mut rig, real, retired) = rekeyed();
-    let forged = forge(&mut rig, &retired, real.epoch, real.cascades.clone());
-    let false_root = forged.directory.newsrooms[0].root;
+/// Whether a new phone, whose date is so many days on, takes the only directory that it is shown.
+fn takes(rig: &mut Rig, forged: &Certified, days: u64) -> bool {
+    let (forged, false_root) = (forged.clone(), forged.directory.newsrooms[0].root);
     rig.lie(move |_, request| {
         let wants_one = matches!(request, Request::DirectoryAfter(_) | Request::Directory(_));
         wants_one.then(|| Response::Directory(Box::new(forged.clone())))
     });
     let phone = rig.add_phones(1);
-    rig.run(3);
-    assert!(
-        !rig.phone(phone).events.iter().any(|one| has_root(one, false_root)),
-        "it holds the false root"
-    );
+    rig.world.skew(phone, days as i64 * 86_400_000);
+    rig.run(60);
+    let is_taken = rig.phone(phone).events.iter().any(|one| has_root(one, false_root));
+    rig.world.kill(phone);
+    rig.lie(|_, _| None);
+    is_taken
+}
+
+#[test]
+fn a_new_phone_that_only_a_thief_answers_takes_no_directory_from_retired_keys() {
+    let (mut rig, real, retired) = rekeyed();
+    let mut forged = forge(&mut rig, &retired, Epoch(1000), real.cascades.clone());
+    let lapsed = Charter::LIFE_DAYS + Charter::GRACE_DAYS;
+    assert!(takes(&mut rig, &forged, lapsed - 1), "nothing tells it that they are retired");
+    assert!(!takes(&mut rig, &forged, lapsed), "their charter has expired");
+
+    let genesis = rig.coalition.network.clone();
+    rig.coalition.network = genesis.clone().with_checkpoint(real);
+    assert!(!takes(&mut rig, &forged, 0), "its app came with their successors");
+
+    // Nor can they borrow the life of the next charter, which is public.
+    let phone = rig.phones(1);
+    crate::charters::amend(&mut rig, phone, |one| one.expires = Round(u64::MAX));
+    forged.directory.charters = rig.roster(phone).charters.clone();
+    let signatures = retired.iter().map(|keys| keys.authority.sign(&forged.directory.digest()));
+    forged.signatures = (0..).zip(signatures).collect();
+    assert!(matches!(forged.verify(&genesis), Err(BadDirectory::Seats)));
 }
 
 fn has_root(event: &Event, root: NodeId) -> bool {

@@ -98,6 +98,12 @@ impl Recovery {
         sure >= Self::peers(last).max(1)
     }
 
+    /// Answers are kept by a seat's place in the list, so each peer must give its own again.
+    pub fn seats_changed(&mut self) {
+        self.answers.clear();
+        self.idle.clear();
+    }
+
     /// Votes for an epoch that has its document no longer matter.
     pub fn epoch_ended(&mut self) {
         if self.stage != Stage::Asking {

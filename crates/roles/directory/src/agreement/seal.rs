@@ -81,8 +81,11 @@ impl Seal {
     /// Takes one step. Its own part is left to go out before the costly steps begin.
     pub fn advance(&mut self, ledger: &Ledger, keys: &Keys, decided: Option<&Checked>) {
         let epoch = ledger.next_epoch();
-        if self.own_part.is_none() && (decided.is_some() || self.has_draft()) {
-            let part = keys.beacon.sign(&keys.share, epoch);
+        if self.own_part.is_none()
+            && (decided.is_some() || self.has_draft())
+            && let Some(share) = &keys.share
+        {
+            let part = keys.beacon.sign(share, epoch);
             self.own_part = Some(part);
             self.parts.insert(keys.seat(), part);
         } else if let Some(decided) = decided.filter(|_| !self.has_draft())

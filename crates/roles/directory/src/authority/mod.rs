@@ -2,6 +2,7 @@
 //!
 //! It has no public port, and admits only the authorities and witnesses of its newest document.
 
+mod keys;
 mod pledge;
 mod receiving;
 mod reporting;
@@ -12,15 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternwire_founding::{BadBeacon, Beacon, BeaconShare};
+use lanternwire_founding::BadBeacon;
 use lanternwire_machine::{Action, Input, Io, Machine, Now, Peer, Steady};
-use lanternwire_protocol::{Digest, Epoch, Identity, Network, NodeId, Round};
+use lanternwire_protocol::{Digest, Epoch, NodeId, Round, Seat};
 use lanternwire_store as store;
 
 use crate::agreement::{Agreement, Recovery, Stage};
 use crate::clerk::{Clerk, tick};
 use crate::talk::{Hello, Talk};
 use crate::{Archive, Document, Ledger};
+pub use keys::Config;
+pub(crate) use keys::Keys;
 use pledge::Pledge;
 use reporting::{Holdup, Reporting, report_round};
 
@@ -28,6 +31,7 @@ use reporting::{Holdup, Reporting, report_round};
 const TIMES_KEPT: usize = 256;
 
 pub struct Authority {
+    config: Config,
     keys: Keys,
     clerk: Clerk,
     reporting: Reporting,
@@ -52,20 +56,6 @@ pub struct Authority {
     now: Now,
 }
 
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub network: Network,
-    /// The online key. One that no seat holds yet waits for the document that brings it in.
-    pub identity: Identity,
-    pub beacon: BeaconShare,
-}
-
-pub(crate) struct Keys {
-    pub identity: Identity,
-    pub beacon: Beacon,
-    pub share: BeaconShare,
-}
-
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(transparent)]
@@ -74,12 +64,6 @@ pub enum OpenError {
     Mixed,
     #[error(transparent)]
     Store(#[from] store::Error),
-}
-
-impl Keys {
-    pub fn seat(&self) -> u8 {
-        self.share.seat
-    }
 }
 
 impl Authority {
@@ -94,22 +78,17 @@ impl Authority {
     }
 
     pub fn open(config: Config, io: &mut Io) -> Result<Self, OpenError> {
-        let Config { network, identity, beacon: share } = config;
-        let beacon = Beacon::of(&network)?;
-        beacon.check_share(&share)?;
-        let clerk = Clerk::open(&network, identity.id(), io)?;
-        if clerk.ledger.seat_of(identity.id()).is_some_and(|seat| seat != share.seat)
-            || usize::from(share.seat) >= clerk.ledger.roster().seats.len()
-        {
-            return Err(OpenError::Mixed);
-        }
+        config.check()?;
+        let clerk = Clerk::open(&config.network, config.identity.id(), io)?;
+        let keys = config.keys(&clerk.ledger)?;
         let (agreement, recovery) = Agreement::open(&clerk.ledger, io.disk)?;
-        let pledge = match agreement.has_voted(share.seat) {
+        let pledge = match keys.seat.is_some_and(|seat| agreement.has_voted(seat)) {
             true => Pledge::resume(clerk.ledger.next_epoch()),
             false => Pledge::default(),
         };
         let authority = Self {
-            keys: Keys { identity, beacon, share },
+            config,
+            keys,
             reporting: Reporting::default(),
             certified: Archive::last_filed(io.disk).max(recovery.remembered - 1),
             agreement,
@@ -140,8 +119,8 @@ impl Authority {
         self.clerk.document(epoch, io)
     }
 
-    fn is_seated(&self) -> bool {
-        self.ledger().seat_of(self.clerk.me) == Some(self.keys.seat())
+    fn seat(&self) -> Option<&Seat> {
+        Some(&self.ledger().roster().seats[usize::from(self.keys.seat?)].body)
     }
 
     /// Whether it has lost a document. It must not agree on that epoch afresh, though it may sign
@@ -165,11 +144,11 @@ impl Authority {
         if self.waits_for_the_draw() {
             return !self.pledge.allows(epoch);
         }
-        if !self.agreement.is_voting(self.keys.seat()) {
+        if !self.keys.seat.is_some_and(|seat| self.agreement.is_voting(seat)) {
             return false;
         }
         if self.pledge.ask(epoch) {
-            self.to_greet.insert(self.own_witness());
+            self.to_greet.extend(self.own_witness());
         }
         self.pledge.settle(self.has_recovered() || self.is_passing());
         !self.pledge.allows(epoch)
@@ -178,17 +157,15 @@ impl Authority {
     /// New keys take no part in a repair of the epoch that seats them. Their servers are started
     /// during it, with nobody to say that they have never run, and so know that they have not voted.
     fn is_newly_seated(&self) -> bool {
-        let roster = self.ledger().roster();
-        let root = roster.seats[usize::from(self.keys.seat())].signer;
-        roster.outgoing.as_ref().is_some_and(|old| old.signer == root)
+        self.seat().is_some_and(|own| self.ledger().roster().signers().all(|one| one.body != *own))
     }
 
     fn waits_for_the_draw(&self) -> bool {
         self.is_newly_seated() && self.round(self.now) < report_round(self.ledger())
     }
 
-    fn own_witness(&self) -> NodeId {
-        self.ledger().roster().seats[usize::from(self.keys.seat())].body.witness
+    fn own_witness(&self) -> Option<NodeId> {
+        self.seat().map(|seat| seat.witness)
     }
 
     fn others(&self) -> impl Iterator<Item = NodeId> {
@@ -213,7 +190,7 @@ impl Authority {
         self.offset_ms = if 2 * offsets.len() > self.ledger().roster().seats.len() {
             Some(offsets[offsets.len() / 2])
         } else {
-            told(self.own_witness()).or(self.offset_ms)
+            self.own_witness().and_then(told).or(self.offset_ms)
         };
     }
 
@@ -236,9 +213,17 @@ impl Authority {
 
     /// Returns whether it was the next.
     fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
-        let (epoch, seats) = (document.epoch(), self.ledger().roster().seats.clone());
+        let (epoch, last) = (document.epoch(), self.ledger().roster().clone());
+        let witness = self.own_witness();
         if !self.clerk.take_document(from, document.clone()) {
             return false;
+        }
+        let roster = self.clerk.ledger.roster();
+        if (&last.seats, last.charter()) != (&roster.seats, roster.charter()) {
+            self.keys = self.config.keys(&self.clerk.ledger).expect("a quorum has checked the key");
+        }
+        if !last.charter().roots().eq(roster.charter().roots()) {
+            self.recovery.seats_changed();
         }
         if let Some(first) = self.first_report.take() {
             let ms = (io.now.steady - first).as_millis() as u64;
@@ -260,11 +245,12 @@ impl Authority {
         self.reporting.next_epoch();
         self.recovery.epoch_ended();
         self.greet_all();
-        let witness = seats[usize::from(self.keys.seat())].body.witness;
-        if self.clerk.contact(witness, io.now).is_some_and(|one| one.epoch + 1 == epoch) {
+        if let Some(witness) = witness
+            && self.clerk.contact(witness, io.now).is_some_and(|one| one.epoch + 1 == epoch)
+        {
             io.send(witness, Talk::Document(document).to_message());
         }
-        if seats != self.ledger().roster().seats {
+        if last.seats != self.ledger().roster().seats {
             self.admit(io);
         }
         true
@@ -277,11 +263,12 @@ impl Authority {
         let speaks = self.agreement.is_on_disk() || self.agreement.has_begun() && !is_held_back;
         let begun = self.pledge.begun(ledger.epoch());
         for to in std::mem::take(&mut self.to_greet) {
-            let ballot = (speaks && ledger.seat_of(to).is_some()).then(|| match is_held_back {
+            let seat = self.keys.seat.filter(|_| speaks && ledger.seat_of(to).is_some());
+            let ballot = seat.map(|seat| match is_held_back {
                 true => self.agreement.onlookers_ballot(ledger),
-                false => self.agreement.ballot(ledger, self.keys.seat()),
+                false => self.agreement.ballot(ledger, seat),
             });
-            let begun = (to == self.own_witness()).then_some(begun);
+            let begun = (Some(to) == self.own_witness()).then_some(begun);
             let hello = Hello {
                 ballot,
                 begun,
@@ -319,7 +306,7 @@ impl Machine for Authority {
         }
         self.set_clock(io.now);
         self.clerk.pool.round = self.offset_ms.map(|_| self.round(io.now));
-        let takes_part = self.is_seated()
+        let takes_part = self.seat().is_some()
             && !self.stands_in
             && self.offset_ms.is_some()
             && !self.has_stepped_back();

@@ -22,7 +22,7 @@ impl Authority {
             (Some(Talk::Hello(hello)), _) => self.greeted(from, *hello, io),
             (Some(Talk::Items { boot, from: first, to, mut items }), _) => {
                 // Otherwise a liar could bring back a relay's earlier key, or hurry a dispute past its excuse.
-                let own = from == self.own_witness();
+                let own = Some(from) == self.own_witness();
                 items.retain(|item| own || !item.is_firsthand());
                 self.clerk.take_items(from, boot, (first, to), items);
             }
@@ -36,7 +36,7 @@ impl Authority {
                     is_taken = self.take_document(self.clerk.me, filed, io);
                 }
             }
-            (Some(Talk::Directory(certified)), _) if from == self.own_witness() => {
+            (Some(Talk::Directory(certified)), _) if Some(from) == self.own_witness() => {
                 self.agreement.seal.take_certificate(&certified);
                 self.clerk.search.learn(*certified, &self.clerk.ledger);
             }
@@ -66,16 +66,16 @@ impl Authority {
         if restarted || seat.is_none() {
             self.to_greet.insert(from);
         }
-        if from == self.own_witness() && hello.echo == self.clerk.boot {
+        if Some(from) == self.own_witness() && hello.echo == self.clerk.boot {
             self.pledge.hear(&hello);
         }
-        if let Some(live) = hello.live.as_ref().filter(|_| from == self.own_witness())
+        if let Some(live) = hello.live.as_ref().filter(|_| Some(from) == self.own_witness())
             && hello.epoch == self.ledger().epoch()
         {
             self.reporting.hear(&self.clerk, live, io.now);
             self.reporting.is_borne_out = hello.is_borne_out;
         }
-        let Some(seat) = seat.filter(|seat| *seat != self.keys.seat()) else { return };
+        let Some(seat) = seat.filter(|seat| Some(*seat) != self.keys.seat) else { return };
         if hello.echo == self.clerk.boot && hello.epoch <= self.ledger().epoch() {
             self.recovery.answered(seat, from, &hello);
         }

@@ -73,6 +73,7 @@ pub enum Holdup {
     TooFewRelays,
     Settling,
     NotDue,
+    Expired,
 }
 
 /// The round in which reports for the next draw are first made.
@@ -134,7 +135,10 @@ impl Reporting {
     }
 
     fn report(&self, clerk: &Clerk) -> Vec<Item> {
-        clerk.pool.report(|relay| self.live.contains(&relay))
+        let mut items = clerk.pool.report(|relay| self.live.contains(&relay));
+        let speaks = clerk.ledger.network().speaks();
+        items.retain(|item| item.charter().is_none_or(|next| next.version <= speaks));
+        items
     }
 
     /// Whether anybody who holds a later directory has had time to show it. Live relays are no sign
@@ -206,6 +210,12 @@ impl Reporting {
         steady.ok_or(if watched { Holdup::TooFewRelays } else { Holdup::NoWitness })?;
         if !is_time {
             return Err(Holdup::NotDue);
+        }
+        let next = clerk.pool.get(&Subject::Charter).and_then(Item::charter);
+        if round >= ledger.roster().charter().expires.max(next.map_or(Round(0), |one| one.expires))
+            && !joined
+        {
+            return Err(Holdup::Expired);
         }
         let is_ready = self.has_heard_all(clerk, now) && shared >= 2 * tick(clerk.params());
         is_ready.then_some(()).ok_or(Holdup::Settling)

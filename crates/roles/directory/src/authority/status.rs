@@ -13,6 +13,9 @@ const SKEW_MS: u64 = 1000;
 /// An agreement that has taken this many rounds names those who hold it up.
 const SLOW_ROUNDS: u64 = 4;
 
+/// From this long before its end, a charter is called a problem.
+const RENEWAL_DAYS: u64 = 120;
+
 pub fn of(authority: &Authority) -> Value {
     let Authority { clerk, agreement, now, .. } = authority;
     let ledger = &clerk.ledger;
@@ -27,7 +30,7 @@ pub fn of(authority: &Authority) -> Value {
     };
     json!({
         "role": "authority",
-        "name": ledger.roster().seats[usize::from(authority.keys.seat())].body.name,
+        "name": authority.seat().map(|seat| &seat.name),
         "state": state(authority),
         "problems": problems(authority),
         "round": round,
@@ -38,6 +41,8 @@ pub fn of(authority: &Authority) -> Value {
         "view": agreement.view(),
         "authorities_in_touch": in_touch.len(),
         "quorum": ledger.roster().thresholds().quorum,
+        "charter": ledger.roster().charter().serial,
+        "charter_days_left": charter_days_left(authority),
         "out_of_touch": without(&|seat| in_touch.contains(&seat)),
         "missing_reports": without(&|seat| !agreeing || agreement.reports.contains_key(&seat)),
         "missing_votes": without(&|seat| !agreement.has_begun() || voters.contains(&seat)),
@@ -55,6 +60,12 @@ pub fn of(authority: &Authority) -> Value {
     })
 }
 
+fn charter_days_left(authority: &Authority) -> u64 {
+    let ledger = authority.ledger();
+    let left = ledger.roster().charter().expires - authority.round(authority.now).0;
+    left.0 / ledger.network().rounds_in_days(1)
+}
+
 /// Until the network starts, its time stands at 0, give or take the age of a greeting.
 fn is_early(authority: &Authority) -> bool {
     let (network, now) = (authority.ledger().network(), authority.now);
@@ -67,7 +78,10 @@ fn correction_ms(authority: &Authority) -> i64 {
 
 fn state(authority: &Authority) -> &'static str {
     match (authority.recovery.stage, authority.reporting.holdup) {
-        _ if !authority.is_seated() => {
+        _ if authority.clerk.lacks.is_some() => {
+            "stopped, since the network has switched to a later version; upgrade this program"
+        }
+        _ if authority.seat().is_none() => {
             "its key holds no seat: it has been replaced, or its change is still to come"
         }
         _ if authority.stands_in => "standing in for a lost authority, until `rekey` takes effect",
@@ -94,6 +108,7 @@ fn state(authority: &Authority) -> &'static str {
         (_, Some(Holdup::NoWitness)) => "waiting for its witness",
         (_, Some(Holdup::TooFewRelays)) => "waiting for live relays of five operators",
         (_, Some(Holdup::Settling)) => "waiting a moment for more relays and evidence",
+        (_, Some(Holdup::Expired)) => "waiting for a new charter; the old epoch goes on",
         (_, Some(Holdup::NotDue)) => "waiting for the next epoch",
         (_, None) if authority.waits_for_the_draw() => {
             "waiting for the next draw, since new keys join no repair of the epoch that seats them"
@@ -116,7 +131,8 @@ fn debts(authority: &Authority) -> impl Iterator<Item = String> {
     let Authority { clerk, agreement, now, .. } = authority;
     let is_slow = |first| now.steady - first >= clerk.params().rounds(SLOW_ROUNDS);
     let is_held_up = is_agreeing(authority) && authority.first_report.is_some_and(is_slow);
-    let peers = clerk.in_touch(*now).filter(move |at| is_held_up && *at != authority.keys.seat());
+    let peers =
+        clerk.in_touch(*now).filter(move |at| is_held_up && Some(*at) != authority.keys.seat);
     peers.filter_map(|seat| {
         let is_voting = agreement.had_quorum && !agreement.tally.is_empty();
         let owed = match agreement.reports.contains_key(&seat) {
@@ -154,7 +170,16 @@ fn problems(authority: &Authority) -> Vec<String> {
         }
     }
     problems.extend(debts(authority));
-    if !authority.stands_in && clerk.contact(authority.own_witness(), *now).is_none() {
+    let days = charter_days_left(authority);
+    if days < RENEWAL_DAYS {
+        problems.push(format!("the charter has {days} days left; renew it with `coalition amend`"));
+    }
+    if authority.seat().is_some() && authority.keys.share.is_none() {
+        let advice = "have the seats renew it with `coalition amend --renew-seed-key`";
+        problems.push(format!("it has no share of the seed's key; {advice}"));
+    }
+    let is_silent = |witness| clerk.contact(witness, *now).is_none();
+    if !authority.stands_in && authority.own_witness().is_some_and(is_silent) {
         problems.push("its witness doesn't answer, so it can't report; start it".to_owned());
     }
     problems.extend(authority.disk_trouble.iter().chain(&clerk.archive.trouble).cloned());

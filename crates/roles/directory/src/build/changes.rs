@@ -1,4 +1,4 @@
-//! New relays, newsrooms and seats, and withdrawals. Of two changes that collide, the lower digest wins.
+//! New relays, newsrooms, keys and charters, and withdrawals. Of two changes that collide, the lower digest wins.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use lanternwire_protocol::{
 
 use crate::change::admission_digest;
 use crate::item::Subject;
-use crate::{Checked, Item, Ledger, Membership, Record};
+use crate::{Checked, Item, Ledger, Membership, Record, amendment};
 
 pub(super) fn apply(
     ledger: &Ledger,
@@ -24,6 +24,9 @@ pub(super) fn apply(
             changes.entry(*subject).or_insert(change);
         }
     }
+    let is_draw = !record.term.is_repair(directory.epoch);
+    let charter = amendment::due(ledger, checked, items).filter(|_| is_draw);
+    charter.inspect(|charter| amendment::enact(charter, directory, record));
     let mut seats = Vec::new();
     for (subject, change) in changes {
         match (change, subject) {
@@ -37,12 +40,14 @@ pub(super) fn apply(
             (Change::Succession(all), _) => succeed(ledger, directory, record, &all[0].body),
             (Change::Seat(seat), Subject::Seat(at)) => seats.push((at, seat)),
             (_, Subject::Withdrawal(Withdrawn::Newsroom(root))) => close(directory, root),
-            (Change::Withdrawal { .. }, _) => {}
+            (Change::Withdrawal { .. } | Change::Charter(_), _) => {}
             _ => unreachable!("a change fills a slot of its own kind"),
         }
     }
     unlist_closed(directory, record);
-    reseat(ledger, checked, seats, directory);
+    if charter.is_none() {
+        reseat(ledger, checked, seats, directory);
+    }
 }
 
 /// This comes before placement, and before any ticket is redeemed. A proof has outranked it.

@@ -47,6 +47,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         seed: beacon.seed(),
         term_seed: beacon.seed(),
         outgoing: None,
+        former: Vec::new(),
         params: Params { rules: ledger.rulebook.rules(), ..ledger.roster().settings() },
         ..Directory::clone(last)
     };

@@ -26,7 +26,7 @@ fn expect_schedule(rig: &mut Rig, epochs: usize) {
 }
 
 /// `LANTERNWIRE_SEEDS=FIRST..END` runs more.
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let range = |text: String| {
         Some(text.split_once("..")?.0.parse().ok()?..text.split_once("..")?.1.parse().ok()?)
     };

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use lanternwire_directory::{Document, Item, Ledger, audit};
-use lanternwire_founding::Beacon;
 use lanternwire_protocol::{Epoch, Evidence, Proof, Standing};
 
 use crate::rig::{Rig, spec};
@@ -15,9 +14,9 @@ fn each_kind_of_tampering_is_named() {
     let (cheat, proof) = rig.fork(0);
     rig.submit(0, proof);
     let (true_document, network) = (rig.next(), rig.coalition.network.clone());
-    let (mut ledger, beacon) = (Ledger::founding(&network), Beacon::of(&network).unwrap());
+    let mut ledger = Ledger::founding(&network);
     ledger.append(rig.documents[&Epoch(1)].clone()).unwrap();
-    assert_eq!(audit(&ledger, &beacon, &true_document).unwrap()[0].relay(), cheat);
+    assert_eq!(audit(&ledger, &true_document).unwrap()[0].relay(), cheat);
 
     let honest = true_document.record.members.iter().position(|one| one.id != cheat).unwrap();
     let first_seed = rig.documents[&Epoch(1)].record.beacon;
@@ -57,7 +56,7 @@ fn each_kind_of_tampering_is_named() {
         let keys = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
         document.certified.signatures = (0..).zip(keys).collect();
         document.verify(&network).unwrap();
-        let fault = audit(&ledger, &beacon, &document).unwrap_err().to_string();
+        let fault = audit(&ledger, &document).unwrap_err().to_string();
         assert!(fault.contains(cause), "{fault}");
     }
 }
@@ -73,6 +72,6 @@ fn the_audit_catches_a_quorum_that_calls_a_live_relay_dead() {
     }
     let (document, network) = (rig.next_within(10), &rig.coalition.network);
     assert!(document.directory().relays().all(|(id, _)| id != victim));
-    let audited = audit(&Ledger::founding(network), &Beacon::of(network).unwrap(), &document);
+    let audited = audit(&Ledger::founding(network), &document);
     assert!(audited.is_err(), "nothing false is left behind");
 }

@@ -1,7 +1,7 @@
 //! Relays, newsrooms and new keys join a running network, and only with the right signatures.
 
 use lanternwire_directory::{Authority, BadChange, Conduct};
-use lanternwire_founding::{AuthorityKeys, Beacon, Petition, Ticket};
+use lanternwire_founding::{AuthorityKeys, Petition, Ticket};
 use lanternwire_machine::Disk;
 use lanternwire_protocol::*;
 use lanternwire_world::Fate;
@@ -392,42 +392,6 @@ fn a_quorum_can_give_a_newsroom_a_new_root_key_and_nobody_can_replay_that() {
     rig.hand_in(0, succession(&rig, old.root, 3)).unwrap();
     rig.next();
     assert_eq!(rig.hand_in(0, change), Err(BadChange::Replaced));
-}
-
-/// The seat is handed on with its root key, of which its first owner keeps a copy.
-#[test]
-#[should_panic(expected = "the seat is taken back")]
-fn a_seats_former_owner_can_not_take_it_back_alone() {
-    let mut rig = Rig::new(1, spec(4, 5), &[]);
-    rig.next();
-    let handed_on = new_keys(&mut rig);
-    rig.hand_in(0, handed_on).unwrap();
-    assert_eq!(rig.next().directory().seats[3].body.serial, 1);
-    let again = Seat { serial: 2, ..rig.coalition.network.genesis().seats[3].body.clone() };
-    let taken = Change::Seat(Signed::new(again, &rig.coalition.authorities[3].root));
-    assert!(rig.hand_in(0, taken).is_err(), "the seat is taken back");
-}
-
-/// The genesis fixes the key, and no change deals its shares again.
-#[test]
-#[should_panic(expected = "the old shares still give the seed")]
-fn shares_that_were_stolen_before_every_seat_changed_its_keys_foretell_no_seed() {
-    let mut rig = Rig::new(1, spec(4, 5), &[]);
-    rig.next();
-    let stolen = rig.coalition.authorities.clone();
-    for (at, old) in stolen.iter().enumerate() {
-        let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()));
-        let first = rig.coalition.network.genesis().seats[at].body.clone();
-        let seat = Seat { serial: 1, authority: authority.id(), witness: witness.id(), ..first };
-        rig.add_seat(AuthorityKeys { authority, witness, ..old.clone() }, None);
-        rig.hand_in(at, Change::Seat(Signed::new(seat, &old.root))).unwrap();
-        assert_eq!(rig.next().directory().seats[at].body.serial, 1);
-        rig.next();
-    }
-    let (beacon, next) = (Beacon::of(&rig.coalition.network).unwrap(), rig.latest().epoch() + 1);
-    let parts = (0..).zip(&stolen).map(|(seat, keys)| (seat, beacon.sign(&keys.beacon, next)));
-    let foretold = beacon.combine(next, &mut parts.collect());
-    assert!(foretold != Some(rig.next().record.beacon), "the old shares still give the seed");
 }
 
 #[test]

@@ -205,7 +205,10 @@ fn another_networks_archive_is_refused_and_left_whole() {
     let (disk, rng) = (&mut old.world.disk(old.authorities[0]).clone(), old.world.rng());
     let io = &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() };
     let (identity, beacon) = (keys.authority.clone(), keys.beacon.clone());
-    let authority = Authority::open(Config { network: network.clone(), identity, beacon }, io);
+    let authority = Authority::open(
+        Config { network: network.clone(), identity, beacon, earlier: Vec::new() },
+        io,
+    );
     let witness = Liaison::open(network, keys.witness.id(), io);
     for refusal in
         [authority.err().map(|it| it.to_string()), witness.err().map(|it| it.to_string())]

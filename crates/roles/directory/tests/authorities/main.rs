@@ -6,6 +6,7 @@ mod audit;
 mod budgets;
 mod changes;
 mod charges;
+mod charters;
 mod disks;
 mod obstruction;
 mod placement;

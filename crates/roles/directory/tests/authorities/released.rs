@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternwire_directory::{Archive, Document, Ledger, audit};
-use lanternwire_founding::{Beacon, Coalition};
+use lanternwire_founding::Coalition;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
 use lanternwire_rig::found;
@@ -29,10 +29,10 @@ fn stored(genesis: &str, folder: &str) -> (Network, MemoryDisk) {
 
 /// Audits all that the disk holds, and gives each document with the ledger before it.
 fn audit_all(network: &Network, disk: &mut MemoryDisk) -> Vec<(Ledger, Arc<Document>)> {
-    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    let mut ledger = Ledger::founding(network);
     let mut steps = Vec::new();
     while let Some(document) = Archive::load(disk, ledger.next_epoch()).unwrap().map(Arc::new) {
-        if let Err(fault) = audit(&ledger, &beacon, &document) {
+        if let Err(fault) = audit(&ledger, &document) {
             panic!("epoch {}: {fault}", document.epoch());
         }
         steps.push((ledger.clone(), document.clone()));
@@ -47,13 +47,13 @@ fn released_archives_pass_the_audit_only_under_their_own_rules() {
     assert_eq!(audit_all(&network, &mut disk).len(), 4);
 
     let (network, mut disk) = stored("archives/1/genesis.bin", "archives/1");
-    let (steps, beacon) = (audit_all(&network, &mut disk), Beacon::of(&network).unwrap());
+    let steps = audit_all(&network, &mut disk);
     assert_eq!(steps.len(), 44);
     let relabelled = |epoch: usize| {
         let (ledger, document) = &steps[epoch - 1];
         let mut document = Document::clone(document);
         document.certified.directory.params.rules = Rules::CURRENT;
-        audit(ledger, &beacon, &document).unwrap_err().to_string()
+        audit(ledger, &document).unwrap_err().to_string()
     };
     assert!(relabelled(1).contains("cascades differ"), "one operator has five spellings");
     assert!(relabelled(4).contains("reports don't check"), "one seat reports under three keys");
@@ -139,7 +139,7 @@ fn a_released_network_goes_on_under_the_current_rules_and_never_back() {
     let digest = older.directory().digest();
     let signatures = rig.coalition.authorities.iter().map(|keys| keys.authority.sign(&digest));
     older.certified.signatures = (0..).zip(signatures).collect();
-    let audited = audit(&ledger, &Beacon::of(&network).unwrap(), &older).unwrap_err();
+    let audited = audit(&ledger, &older).unwrap_err();
     assert!(audited.to_string().contains("older rules"));
     assert!(ledger.append(Arc::new(older)).unwrap_err().to_string().contains("older rules"));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour;
 use lanternwire_directory::{Cut, Document, Ledger, audit};
-use lanternwire_founding::{Beacon, Spec};
+use lanternwire_founding::Spec;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
 use rand::Rng as _;
@@ -84,9 +84,9 @@ fn stopped_relays_are_replaced_within_rounds_whatever_two_liars_do() {
         assert_eq!(redrawn.directory().params, drawn.directory().params);
 
         let network = &rig.coalition.network;
-        let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+        let mut ledger = Ledger::founding(network);
         for document in [drawn, repaired, redrawn] {
-            audit(&ledger, &beacon, &document).unwrap();
+            audit(&ledger, &document).unwrap();
             ledger.append(document).unwrap();
         }
     }
@@ -306,9 +306,9 @@ fn term_with_a_stop(comes_back: bool) -> Vec<Arc<Document>> {
         documents.push(rig.next_within(21));
     }
     let network = &rig.coalition.network;
-    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    let mut ledger = Ledger::founding(network);
     for document in &documents {
-        audit(&ledger, &beacon, document).unwrap();
+        audit(&ledger, document).unwrap();
         ledger.append(document.clone()).unwrap();
     }
     documents

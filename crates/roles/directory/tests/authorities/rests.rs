@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate};
 use lanternwire_directory::{Cut, Document, Item, Ledger, Rest, audit};
-use lanternwire_founding::Beacon;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
 
@@ -59,10 +58,10 @@ fn assert_no_pair_ever(rig: &Rig) {
 
 fn assert_audited(rig: &Rig) {
     let network = &rig.coalition.network;
-    let (mut ledger, beacon) = (Ledger::founding(network), Beacon::of(network).unwrap());
+    let mut ledger = Ledger::founding(network);
     for document in rig.documents.values().skip(1) {
         let document: Arc<Document> = codec::decode(&codec::encode(document)).unwrap();
-        audit(&ledger, &beacon, &document).unwrap();
+        audit(&ledger, &document).unwrap();
         ledger.append(document).unwrap();
     }
 }

@@ -330,7 +330,16 @@ impl Watcher {
         let pleas = relays.pleas.get(&relay).cloned().unwrap_or_default();
         self.liaison.heard(
             relay,
-            Ping { sent: 0, time: Some(0), wall: 0, descriptor, pleas, is_caught_up: false, epoch },
+            Ping {
+                sent: 0,
+                time: Some(0),
+                wall: 0,
+                descriptor,
+                pleas,
+                is_caught_up: false,
+                epoch,
+                speaks: Version::NEWEST,
+            },
             io,
         );
     }

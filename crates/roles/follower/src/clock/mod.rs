@@ -102,8 +102,9 @@ impl RoundClock {
         }
     }
 
-    /// Follows a change in the number of seats.
-    pub(crate) fn set_majority(&mut self, majority: usize) {
+    /// Follows a change of seats, which may have moved the others up the list.
+    pub(crate) fn change_seats(&mut self, majority: usize) {
+        self.samples.clear();
         self.majority = majority;
     }
 

@@ -36,6 +36,7 @@ fn a_ping_is_answered_ahead_of_waiting_slices_and_those_take_several_turns() {
     net.run(8);
     let slices: BTreeSet<(NodeId, Bytes)> = held.take().into_iter().collect();
     let ping = Message::Ping(Box::new(Ping {
+        speaks: Default::default(),
         is_caught_up: false,
         epoch: Default::default(),
         sent: 0,
@@ -184,6 +185,7 @@ fn pongs(net: &mut Net, messages: impl Iterator<Item = Bytes>) -> usize {
 fn ping() -> Bytes {
     let (sent, time, wall, descriptor, pleas) = Default::default();
     codec::encode(&Message::Ping(Box::new(Ping {
+        speaks: Default::default(),
         sent,
         time,
         wall,

@@ -26,7 +26,7 @@ fn any_quorum_of_dealt_shares_makes_the_same_seed_and_fewer_make_none() {
     let ends: Vec<_> = roots.iter().map(|root| ceremony.conclude(&deals, root).unwrap()).collect();
     let signatures = roots.iter().zip(&ends).map(|(root, end)| root.sign(&end.0.digest()));
     let signed = SignedGenesis { genesis: ends[0].0.clone(), signatures: signatures.collect() };
-    let beacon = Beacon::of(&signed.verify().unwrap()).unwrap();
+    let beacon = Beacon::founding(&signed.verify().unwrap()).unwrap();
     let parts = |seats: std::ops::Range<usize>, epoch| -> BTreeMap<_, _> {
         ends[seats].iter().map(|(_, share)| (share.seat, beacon.sign(share, epoch))).collect()
     };

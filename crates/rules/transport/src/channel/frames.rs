@@ -8,7 +8,7 @@ use std::iter::repeat;
 
 use lanternwire_crypto::aead::{self, TAG_LEN};
 use lanternwire_crypto::{Digest, Rng, Secret};
-use lanternwire_machine::{Bytes, Mismatch, RELEASE};
+use lanternwire_machine::{Bytes, FRAMING, Mismatch};
 use rand::Rng as _;
 
 use super::BadFrame;
@@ -160,7 +160,7 @@ impl Writer {
             self.ready.extend(self.flow.mask(&header));
             let (start, nonce) = (self.ready.len(), self.flow.next_nonce(&header));
             self.ready.extend_from_slice(&body);
-            self.ready.extend([RELEASE].into_iter().chain(repeat(0)).take(padding.into()));
+            self.ready.extend([FRAMING].into_iter().chain(repeat(0)).take(padding.into()));
             aead::seal_tail(&self.flow.key.0, &nonce, &mut self.ready, start);
             if kind != Kind::Part {
                 self.flow.end_message();

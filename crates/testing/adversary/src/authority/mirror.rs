@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use lanternwire_crypto::Signature;
 use lanternwire_directory::talk::{Ballot, Step, Talk, Vote};
 use lanternwire_directory::{Basis, Config, Ledger, build};
-use lanternwire_founding::{Beacon, SeedSignature};
+use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{Digest, NodeId, Signed};
 
@@ -45,7 +45,8 @@ impl Mirror {
         if let (Some(part), Some(seat)) = (ballot.seed_part, ledger.seat_of(from)) {
             self.parts.insert(seat, part);
             answer.signature = ballot.lock.and_then(|basis| self.sign(ledger, me, basis));
-            answer.seed_part = self.parts.get(&me.beacon.seat).copied();
+            answer.seed_part =
+                ledger.seat_of(me.identity.id()).and_then(|own| self.parts.get(&own).copied());
         }
         if !answer.votes.is_empty() || answer.seed_part.is_some() {
             io.send(from, Talk::Ballot(Box::new(answer)).to_message());
@@ -54,8 +55,9 @@ impl Mirror {
 
     fn sign(&mut self, ledger: &Ledger, me: &Config, basis: Digest) -> Option<Signature> {
         if self.seed.is_none() {
-            let (beacon, epoch) = (Beacon::of(&me.network).ok()?, ledger.next_epoch());
-            self.parts.entry(me.beacon.seat).or_insert_with(|| beacon.sign(&me.beacon, epoch));
+            let (beacon, epoch) = (ledger.beacon().ok()?, ledger.next_epoch());
+            let share = me.share(ledger)?;
+            self.parts.entry(share.seat).or_insert_with(|| beacon.sign(&share, epoch));
             self.seed = beacon.combine(epoch, &mut self.parts);
         }
         if !self.signatures.contains_key(&basis) {

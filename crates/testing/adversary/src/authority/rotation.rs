@@ -18,7 +18,8 @@ impl HostileAuthority {
             return;
         }
         self.rotated = Some(ledger.epoch());
-        let last = ledger.roster().seats[usize::from(self.config.beacon.seat)].body.clone();
+        let Some(own) = ledger.seat_of(self.config.identity.id()) else { return };
+        let last = ledger.roster().seats[usize::from(own)].body.clone();
         let mut items = self.false_silence(&self.witness_key(last.serial));
         let serial = last.serial + 1;
         let next = Seat { serial, witness: self.witness_key(serial).id(), ..last };

@@ -107,8 +107,16 @@ fn a_stored_authority_still_holds_its_ledger() {
     let (authority, _) =
         Sample::of("authority").lend(|Home { network, identity, path, .. }, io| {
             let beacon = codec::decode(&std::fs::read(path.join(Home::BEACON)).unwrap()).unwrap();
-            Authority::open(lanternwire_directory::Config { network, identity, beacon }, io)
-                .unwrap()
+            Authority::open(
+                lanternwire_directory::Config {
+                    network,
+                    identity,
+                    beacon: Some(beacon),
+                    earlier: Vec::new(),
+                },
+                io,
+            )
+            .unwrap()
         });
     let ledger = authority.ledger();
     assert_eq!((ledger.epoch(), ledger.record().expelled().count()), (Epoch(4), 1));

@@ -118,9 +118,11 @@ impl Samples {
         let delta = Response::Delta(Box::new(Delta::between(&before.directory, &last)));
         self.named.insert("response Delta".into(), codec::encode(&delta));
         self.add("request", codec::encode(&Request::Announce(Box::new(last.clone()))));
+        self.add("request", codec::encode(&Request::Versions));
         self.add("request", codec::encode(&Request::CaughtUp(MailboxId(4))));
         let responses = [
             Response::CaughtUp(Vec::new()),
+            Response::Versions(Vec::new()),
             Response::Done,
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
@@ -157,7 +159,7 @@ fn write_home(simulation: &mut Simulation, role: Role, kind: lanternwire_node::R
     }
     let home = Home::create(&path, settings, cast.network(), cast.identity(node).unwrap()).unwrap();
     if role == Role::Authority {
-        let share = codec::encode(&cast.coalition.authorities[0].beacon);
+        let share = codec::encode(cast.coalition.authorities[0].beacon.as_ref().unwrap());
         files::write_secret(&path.join(Home::BEACON), &share).unwrap();
     }
     let handle = simulation.node(node);

@@ -1,0 +1,274 @@
+//! Proposing the next charter, putting it in words, and signing it with a seat's root key.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use lanternwire_founding::{Motion, Petition, Proposal, Wants};
+use lanternwire_node::files;
+use lanternwire_protocol::{
+    Charter, Network, NodeId, Params, Roster, Round, Seat, Signed, Version, codec, fold,
+};
+
+use super::keys::Keys;
+use super::witnesses::Witnesses;
+use super::{Genesis, now_ms, petitions, quoted, rng};
+
+#[derive(clap::Args)]
+pub struct Amend {
+    #[command(flatten)]
+    genesis: Genesis,
+    /// The petition to create
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Change a parameter, such as lanes=2. Give it once for each
+    #[arg(long, value_name = "NAME=VALUE")]
+    set: Vec<String>,
+    /// Add the seat of this file from `new-seat`
+    #[arg(long, value_name = "FILE")]
+    add_seat: Option<PathBuf>,
+    /// Remove a seat, by its name or its root key. With --add-seat, that replaces it
+    #[arg(long, value_name = "NAME")]
+    remove_seat: Option<String>,
+    /// Deal a new key for drawing the cascades, as any change of seats does
+    #[arg(long)]
+    renew_seed_key: bool,
+    /// How many seats won't sign. The seed's new key then takes fewer shares
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    absent: usize,
+    /// Switch on this version of the protocol, once the servers have been upgraded
+    #[arg(long, value_name = "N")]
+    protocol: Option<u8>,
+    /// How long the charter lasts. Alone, this renews it
+    #[arg(long, default_value_t = Charter::LIFE_DAYS, value_parser = clap::value_parser!(u64).range(30..=1825))]
+    days: u64,
+}
+
+impl Amend {
+    pub fn run(self) -> Result<()> {
+        let network = self.genesis.read()?;
+        ensure!(!self.out.exists(), "{} already exists; choose a new file", self.out.display());
+        let ledger = petitions::newest(&network)?;
+        let (roster, last) = (ledger.roster(), ledger.roster().charter());
+        let version = self.protocol.map_or(last.version, Version);
+        ensure!(
+            version <= Version::NEWEST,
+            "this program speaks the protocol up to version {}",
+            Version::NEWEST
+        );
+        let joining = self.add_seat.as_deref().map(|path| newcomer(roster, path)).transpose()?;
+        let now = Round(now_ms().saturating_sub(network.start_ms()) / network.round_ms());
+        let proposal = Proposal {
+            params: self.set.iter().try_fold(last.params, |params, one| set(params, one))?,
+            version,
+            expires: now.max(roster.starts) + network.rounds_in_days(self.days),
+            joining,
+            leaving: self.remove_seat.as_deref().map(|name| root_of(roster, name)).transpose()?,
+            renews_beacon: self.renew_seed_key,
+            absent: self.absent,
+        };
+        let motion = Motion::new(roster, proposal)?;
+        motion.joining().map(|seat| ledger.check_joining(seat, motion.charter())).transpose()?;
+        let told = describe(&network, &motion)?;
+        files::write(&self.out, &codec::encode(&Petition::Charter(Box::new(motion))))?;
+        println!("{}: {told}", self.out.display());
+        Ok(())
+    }
+}
+
+fn fields(params: Params) -> toml::Table {
+    let mut fields = toml::Table::try_from(params).expect("parameters are plain values");
+    fields.remove("rules");
+    fields
+}
+
+fn set(params: Params, setting: &str) -> Result<Params> {
+    let wrong = || format!("--set {}", quoted(setting));
+    let (name, value) =
+        setting.split_once('=').context("write it like lanes=2").with_context(wrong)?;
+    let mut fields = fields(params);
+    let names = Vec::from_iter(fields.keys().cloned()).join(", ");
+    let field = fields.get_mut(&name.trim().replace('-', "_"));
+    *field.with_context(|| format!("{}: the parameters are {names}", wrong()))? =
+        value.trim().parse().ok().context("its value is not a number").with_context(wrong)?;
+    fields.try_into().with_context(wrong)
+}
+
+fn newcomer(roster: &Roster, path: &Path) -> Result<Signed<Seat>> {
+    match petitions::read(path)? {
+        Petition::Seat(seat) if !roster.charter().has_root(seat.signer) => Ok(seat),
+        Petition::Seat(_) => bail!("the root key of {} holds a seat already", path.display()),
+        _ => bail!("{} is not the seat.petition that `new-seat` writes", path.display()),
+    }
+}
+
+fn root_of(roster: &Roster, name: &str) -> Result<NodeId> {
+    let is_named = |seat: &&Signed<Seat>| {
+        fold(&seat.body.name) == fold(name) || seat.signer.to_string() == name.trim()
+    };
+    let listed = |seat: &Signed<Seat>| format!("\n  {}  {}", seat.signer, quoted(&seat.body.name));
+    match Vec::from_iter(roster.seats.iter().filter(is_named))[..] {
+        [seat] => Ok(seat.signer),
+        _ => bail!(
+            "{} doesn't name one seat. They are:{}",
+            quoted(name),
+            String::from_iter(roster.seats.iter().map(listed))
+        ),
+    }
+}
+
+/// Each difference between two charters, in a sentence. `seats` has those of both.
+pub fn differences<'a>(
+    network: &Network,
+    (old, new): (&Charter, &Charter),
+    seats: impl Iterator<Item = &'a Signed<Seat>>,
+) -> Vec<String> {
+    let mut lines = Vec::new();
+    for Signed { signer: root, body: seat, .. } in seats {
+        let name = quoted(&seat.name);
+        if !new.has_root(*root) {
+            lines.push(format!("It REMOVES the seat {name}, with the root key {root}."));
+        } else if !old.has_root(*root) {
+            let [authority, witness] = [&seat.authority_address, &seat.witness_address.peers]
+                .map(|address| quoted(&address.to_string()));
+            lines.push(format!(
+                "It ADDS the seat {name}, at {authority} and {witness}, with the root key {root}."
+            ));
+        }
+    }
+    if old.seats.len() != new.seats.len() {
+        let [(was, of), (is, seats)] = [old, new].map(|one| (one.thresholds(), one.seats.len()));
+        lines.push(format!(
+            "A quorum goes from {} of {of} to {} of {seats}, and the liars tolerated from {} to {}.",
+            was.quorum, is.quorum, was.liars, is.liars
+        ));
+    }
+    if old.beacon != new.beacon {
+        lines.push("It renews the key that draws the cascades.".to_owned());
+    }
+    let before = fields(old.params);
+    for (name, value) in fields(new.params).iter().filter(|(name, new)| before[*name] != **new) {
+        lines.push(format!("It changes {name} from {} to {value}.", before[name]));
+    }
+    if old.version != new.version {
+        lines.push(format!(
+            "It SWITCHES ON version {} of the protocol, for good. Servers and apps that don't speak \
+             it stop until they are upgraded.",
+            new.version
+        ));
+    }
+    lines.push(format!("It lasts until {}.", date(network, new.expires)));
+    lines
+}
+
+pub(super) fn date(network: &Network, round: Round) -> String {
+    let ms = network.start_ms().saturating_add(round.0.saturating_mul(network.round_ms()));
+    let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.unwrap_or(jiff::Timestamp::MAX).strftime("%F").to_string()
+}
+
+/// What it asks for, and what to do with it next.
+pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
+    let base = motion.check(network)?;
+    let charters = (base.charter(), motion.charter());
+    let mut lines = vec![format!(
+        "a petition for charter {} of {}, with the id {}.",
+        motion.charter().serial,
+        quoted(network.name()),
+        motion.id()
+    )];
+    lines.extend(differences(network, charters, base.seats.iter().chain(motion.joining())));
+    if let Some(threshold) = motion.threshold() {
+        lines.push(format!("The new key takes the shares of {threshold} seats."));
+    }
+    let endorse = "`lanternwire coalition endorse --keys`";
+    lines.push(match motion.wants(base.charter()) {
+        Wants::Deals(more) => format!(
+            "Next: {more} more of its seats must deal, with {endorse}. Signing begins after that."
+        ),
+        Wants::Signatures { present, new } if present == new => {
+            format!("Next: {new} more of the seats must sign, with {endorse}.")
+        }
+        Wants::Signatures { present, new } => format!(
+            "Next: {new} more of its seats must sign, and {present} of the present ones, with \
+             {endorse}. A seat that stays counts for both."
+        ),
+        Wants::Nothing => "It has enough signatures. Next: `lanternwire coalition submit`.".into(),
+    });
+    Ok(lines.join("\n"))
+}
+
+pub(super) fn endorse(keys: &Keys, path: &Path) -> Result<()> {
+    let (network, root, online) = (keys.genesis()?, keys.root()?, keys.authority_keys()?);
+    let Petition::Charter(mut motion) = petitions::read(path)? else {
+        bail!("{} is no charter; sign it on the authority's server, with --home", path.display())
+    };
+    let has_signed = motion.endorse(&network, (&root, &online), &mut rng());
+    let has_signed = has_signed.with_context(|| path.display().to_string())?;
+    let told = describe(&network, &motion)?;
+    let own = motion.seats().find(|seat| seat.signer == root.id()).map(|seat| seat.body.clone());
+    files::write(path, &codec::encode(&Petition::Charter(motion)))?;
+    println!("{}: {told}", path.display());
+    match has_signed {
+        true => println!("You have signed it."),
+        false => println!("You have dealt. Endorse it again, to sign, once the rest have dealt."),
+    }
+    if let Some(own) = own.filter(|own| online.last().is_some_and(|it| it.id() != own.authority)) {
+        println!(
+            "It lists your keys number {}, which are not your newest. If those may be stolen, have \
+             it proposed again once your `rekey` has taken effect.",
+            own.serial
+        );
+    }
+    Ok(())
+}
+
+/// Refuses a motion that lacks signatures, or that would stop a server which is running now.
+pub(super) fn check_ready(network: &Network, motion: &Motion, leave_behind: bool) -> Result<()> {
+    let base = motion.check(network)?;
+    if motion.wants(base.charter()) != Wants::Nothing {
+        bail!("it is not ready: {}", describe(network, motion)?);
+    }
+    let version = motion.charter().version;
+    if version == base.charter().version || leave_behind {
+        return Ok(());
+    }
+    let witnesses = Witnesses::find(network)?;
+    let behind = behind(witnesses.ledger(network)?.latest(), &witnesses.versions(network), version);
+    ensure!(
+        behind.is_empty() || witnesses.newest.version() >= version,
+        "these servers don't speak version {version} yet. Have them upgraded, or stop them with \
+         --leave-behind:\n  {}",
+        behind.join("\n  ")
+    );
+    Ok(())
+}
+
+/// The servers that have said that they don't speak `version`.
+pub(super) fn behind(
+    document: &lanternwire_directory::Document,
+    versions: &BTreeMap<NodeId, Version>,
+    version: Version,
+) -> Vec<String> {
+    let seats = document.directory().seats.iter().map(|seat| &seat.body).flat_map(|seat| {
+        [(seat.authority, "the authority", &seat.name), (seat.witness, "the witness", &seat.name)]
+    });
+    let replicas = document.directory().newsrooms.iter().flat_map(|newsroom| {
+        newsroom.replicas.iter().map(|replica| (replica.id, "a mailbox", &newsroom.name))
+    });
+    let relays = document.record.serving().map(|relay| (relay.id, "a relay", &relay.operator));
+    let all = seats.chain(replicas).chain(relays);
+    all.filter(|(id, ..)| versions.get(id).is_some_and(|own| *own < version))
+        .map(|(id, role, owner)| format!("{}  {role} of {}", id.short(), quoted(owner)))
+        .collect()
+}
+
+/// Writes the genesis together with the newest directory.
+pub fn export(network: &Network, out: &Path) -> Result<()> {
+    let newest = Witnesses::find(network)?.newest;
+    let (epoch, serial) = (newest.epoch, newest.charter().serial);
+    files::write_genesis(out, &network.clone().with_checkpoint(newest))?;
+    println!("Wrote {}: the genesis, with charter {serial} and epoch {epoch}.", out.display());
+    println!("Publish it, and ship it in apps, in place of the genesis.bin that you had.");
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! When the next charter may be brought in, and what that does to a document.
+//! See "Charters" in `docs/spec/documents.md`.
+
+use lanternwire_founding::Beacon;
+use lanternwire_protocol::{
+    Amendment, BadCharter, Change, Charter, Directory, MAX_MAILBOXES, Params, Seat, SeatKeys,
+    Signed, fold,
+};
+
+use crate::item::Subject;
+use crate::{BadChange, Bits, Checked, Item, Ledger, Record};
+
+impl Ledger {
+    pub(crate) fn amendment_subject(&self, amendment: &Amendment) -> Result<Subject, BadChange> {
+        let Amendment { signed, joining, dealing } = amendment;
+        let (roster, charter) = (self.roster(), &signed.charter);
+        let last = roster.charter();
+        if !self.rulebook.rules().has_fifth_layout() {
+            return Err(BadChange::Malformed("these rules have no charters"));
+        } else if roster.charters.iter().any(|one| one.charter == *charter) {
+            return Err(BadChange::Applied);
+        } else if charter.serial <= last.serial {
+            return Err(BadChange::Overtaken);
+        }
+        charter.check_after(last)?;
+        let staying = roster.seats.iter().filter(|seat| charter.has_root(seat.signer));
+        let mut seats = staying.chain(joining);
+        if !seats.clone().map(|seat| seat.signer).eq(charter.roots())
+            || seats.any(|seat| charter.retires(SeatKeys::of(seat)))
+            || charter.beacon != dealing.as_ref().map_or(last.beacon, |one| one.digest())
+        {
+            return Err(BadChange::Malformed("its seats or its key are not its charter's"));
+        }
+        joining.iter().try_for_each(|seat| self.check_joining(seat, charter))?;
+        Ok(Subject::Charter)
+    }
+
+    /// Whether a new seat can sit beside those that stay under this charter.
+    pub fn check_joining(&self, new: &Signed<Seat>, charter: &Charter) -> Result<(), BadChange> {
+        self.check_seat(new)?;
+        let addresses = |Seat { authority_address, witness_address: witness, .. }: &Seat| {
+            [authority_address.clone(), witness.peers.clone(), witness.public()]
+        };
+        let clashes = |seat: &Signed<Seat>| {
+            fold(&seat.body.name) == fold(&new.body.name)
+                || addresses(&seat.body).iter().any(|one| addresses(&new.body).contains(one))
+        };
+        if self.roster().seats.iter().any(|seat| charter.has_root(seat.signer) && clashes(seat)) {
+            Err(BadChange::Malformed("another seat has the new seat's name or address"))
+        } else if usize::from(self.roster().mailbox_count()) >= MAX_MAILBOXES {
+            Err(BadChange::Full("mailboxes"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The costly half of the check.
+    pub(crate) fn check_ratified(&self, amendment: &Amendment) -> Result<(), BadChange> {
+        let Amendment { signed, joining, dealing } = amendment;
+        let charter = signed.check_after(self.roster().charter())?;
+        if joining.iter().any(|seat| seat.check().is_err()) {
+            return Err(BadChange::Malformed("the new seat's signature is not valid"));
+        }
+        let Some(dealing) = dealing else { return Ok(()) };
+        let beacon = Beacon::new(self.network(), charter, dealing);
+        let beacon = beacon.map_err(|_| BadChange::Malformed("its key doesn't suit its seats"))?;
+        let got = signed.signers_among(charter);
+        let want = Beacon::confirmations(charter, beacon.threshold());
+        (got >= want)
+            .then_some(())
+            .ok_or(BadCharter::UnderSigned { whose: "new", got, want }.into())
+    }
+}
+
+/// The amendment that a draw from these reports brings in.
+///
+/// A new seat is out until its servers start, so the seats that stay and have reported must be able
+/// to go on without it. An authority reports no version that it doesn't speak, so for a switch only
+/// the reports that hold the amendment count.
+pub(crate) fn due<'a>(
+    ledger: &Ledger,
+    checked: &Checked,
+    items: &[(Subject, &'a Item)],
+) -> Option<&'a Amendment> {
+    let amendment = items.iter().find_map(|(_, item)| match item {
+        Item::Change(Change::Charter(amendment)) => Some(amendment),
+        _ => None,
+    })?;
+    let (charter, seats) = (&amendment.signed.charter, &ledger.roster().seats);
+    let stays = |seat: &&Signed<Seat>| charter.has_root(seat.signer);
+    let is_same = |item: &Item| item.charter() == Some(charter);
+    let is_ready = |bits: &Bits| {
+        charter.version == ledger.roster().version()
+            || checked
+                .basis()
+                .items
+                .iter()
+                .enumerate()
+                .any(|(at, one)| bits.get(at) && is_same(one))
+    };
+    let reports = checked.seats().iter().zip(&checked.basis().reports);
+    let ready = reports.filter(|(_, (_, bits))| is_ready(bits));
+    let reported = ready.map(|(at, _)| &seats[usize::from(*at)]).filter(stays);
+    let want = charter.thresholds().quorum.min(seats.iter().filter(stays).count());
+    (reported.count() >= want).then_some(amendment)
+}
+
+pub(crate) fn enact(amendment: &Amendment, directory: &mut Directory, record: &mut Record) {
+    let Amendment { signed, joining, dealing } = amendment;
+    directory.former = directory.seats.clone();
+    directory.change_seats(&signed.charter, joining.clone());
+    directory.params = Params { rules: directory.params.rules, ..signed.charter.params };
+    directory.charters.push(signed.clone());
+    if dealing.is_some() {
+        record.dealing.clone_from(dealing);
+    }
+}

@@ -1,0 +1,336 @@
+//! A proposed charter, as a file that goes from one seat's offline computer to the next.
+//!
+//! If it renews the beacon's key, the first seats to get it each deal a secret of their own, and
+//! the key is the sum. The shares are sealed to the authorities' online keys and travel in the
+//! documents, so no running server needs a new file. A seat signs only once its own share checks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_crypto::Rng;
+use lanternwire_protocol::{
+    Amendment, BadCharter, BadDirectory, Certified, Charter, Dealing, Digest, Identity, Network,
+    NodeId, Params, Roster, Round, Rules, SealedShare, Seat, SeatKeys, Signed, SignedCharter,
+    Version, codec,
+};
+
+use crate::Beacon;
+use crate::beacon::{open_share, seal_share};
+use crate::sharing::{Polynomial, PublicPolynomial, SIGNATURE_LEN};
+
+lanternwire_protocol::statements!(Contribution => "motion-deal");
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Motion {
+    /// The directory that it was proposed under, so that it can be put in words offline.
+    base: Certified,
+    /// Its `beacon` is blank until every dealer has dealt.
+    signed: SignedCharter,
+    joining: Option<Signed<Seat>>,
+    /// How many shares the new key takes, and so how many seats deal it. 0 keeps the old key.
+    threshold: u8,
+    deals: Vec<Signed<Contribution>>,
+    /// Of the proposal, so that damage shows before anybody has signed.
+    checksum: Digest,
+}
+
+/// What is to change.
+#[derive(Clone, Debug)]
+pub struct Proposal {
+    pub params: Params,
+    pub version: Version,
+    pub expires: Round,
+    pub joining: Option<Signed<Seat>>,
+    /// A seat's root.
+    pub leaving: Option<NodeId>,
+    /// A change of seats does so in any case.
+    pub renews_beacon: bool,
+    /// How many of the new charter's seats won't sign it.
+    pub absent: usize,
+}
+
+/// One dealer's secret, shared out among the new charter's seats.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Contribution {
+    motion: Digest,
+    commitment: Vec<u8>,
+    /// That the dealer knows the commitment's constant term.
+    proof: [u8; SIGNATURE_LEN],
+    shares: Vec<SealedShare>,
+}
+
+/// What a motion still needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wants {
+    Deals(usize),
+    /// Of the present seats, and of the new charter's. Most seats count in both.
+    Signatures {
+        present: usize,
+        new: usize,
+    },
+    Nothing,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadMotion {
+    #[error(transparent)]
+    Charter(#[from] BadCharter),
+    #[error(transparent)]
+    Directory(#[from] BadDirectory),
+    #[error("it is damaged; ask for a fresh copy")]
+    Damaged,
+    #[error("a quorum must sign it, so at most {0} seats can be absent")]
+    Absent(usize),
+    #[error("this root key holds no seat, now or under the new charter")]
+    Stranger,
+    #[error("its shares are sealed to keys number {0} of this seat, which are not in this folder")]
+    NoKey(u32),
+    #[error("{0:?} dealt falsely; propose it again, and let other seats deal")]
+    BadDeal(String),
+}
+
+impl Proposal {
+    /// One that changes nothing.
+    pub fn unchanged(roster: &Roster) -> Self {
+        let Charter { params, version, expires, .. } = *roster.charter();
+        Self {
+            params,
+            version,
+            expires,
+            joining: None,
+            leaving: None,
+            renews_beacon: false,
+            absent: 0,
+        }
+    }
+}
+
+impl Motion {
+    pub fn new(base: &Roster, proposal: Proposal) -> Result<Self, BadMotion> {
+        let Proposal { params, version, expires, joining, leaving, .. } = proposal;
+        let last = base.charter();
+        let renews = proposal.renews_beacon || joining.is_some() || leaving.is_some();
+        let staying = base.seats.iter().filter(|seat| Some(seat.signer) != leaving);
+        let charter = Charter {
+            serial: last.serial + 1,
+            previous: last.digest(),
+            seats: staying.chain(&joining).map(SeatKeys::of).collect(),
+            params: Params { rules: Rules::CURRENT, ..params },
+            beacon: if renews { Digest::default() } else { last.beacon },
+            version,
+            expires,
+        };
+        charter.check_after(last)?;
+        let (seats, limits) = (charter.seats.len(), charter.thresholds());
+        if proposal.absent > seats - limits.quorum {
+            return Err(BadMotion::Absent(seats - limits.quorum));
+        }
+        let threshold = limits.quorum.min(seats - proposal.absent - limits.liars);
+        let mut motion = Self {
+            base: base.certified().clone(),
+            signed: SignedCharter { charter, signatures: Vec::new() },
+            joining,
+            threshold: if renews { threshold as u8 } else { 0 },
+            deals: Vec::new(),
+            checksum: Digest::default(),
+        };
+        motion.checksum = motion.id();
+        Ok(motion)
+    }
+
+    /// Names all that is proposed, and stays the same while seats deal and sign.
+    pub fn id(&self) -> Digest {
+        let charter = Charter { beacon: Digest::default(), ..self.charter().clone() };
+        let proposed = (self.base.directory.digest(), charter, &self.joining, self.threshold);
+        Digest::of("lanternwire/1/motion", &[&codec::bare(&proposed)])
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.signed.charter
+    }
+
+    pub fn joining(&self) -> Option<&Signed<Seat>> {
+        self.joining.as_ref()
+    }
+
+    /// How many shares the beacon's new key takes, if there is to be one.
+    pub fn threshold(&self) -> Option<usize> {
+        Some(self.threshold.into()).filter(|threshold| *threshold > 0)
+    }
+
+    /// The new charter's seats, with the keys that their shares are sealed to.
+    pub fn seats(&self) -> impl Iterator<Item = &Signed<Seat>> {
+        let listed = self.base.directory.seats.iter();
+        listed.filter(|seat| self.charter().has_root(seat.signer)).chain(&self.joining)
+    }
+
+    /// Checks all that takes no secret. Gives the directory that it was proposed under.
+    pub fn check(&self, network: &Network) -> Result<Roster, BadMotion> {
+        let (base, charter) = (self.base.clone().verify(network)?, self.charter());
+        let beacon = match self.threshold() {
+            None => base.charter().beacon,
+            Some(_) => self.dealing()?.map(|one| one.digest()).unwrap_or_default(),
+        };
+        let digest = charter.digest();
+        let is_intact = self.checksum == self.id()
+            && charter.beacon == beacon
+            && self.seats().map(SeatKeys::of).eq(charter.seats.iter().copied())
+            && self.joining.iter().all(|seat| seat.check().is_ok())
+            && self.threshold().is_none_or(|one| Beacon::thresholds(charter).contains(&one))
+            && self.deals.len() <= self.threshold.into()
+            && self.signed.signatures.iter().all(|(root, one)| root.signed(&digest, one));
+        is_intact.then_some(()).ok_or(BadMotion::Damaged)?;
+        charter.check_after(base.charter())?;
+        Ok(base)
+    }
+
+    /// `last` is the charter that it follows.
+    pub fn wants(&self, last: &Charter) -> Wants {
+        let charter = self.charter();
+        let of_new = self.threshold().map_or(0, |one| Beacon::confirmations(charter, one));
+        let of_new = of_new.max(charter.thresholds().quorum);
+        let present = last.thresholds().quorum.saturating_sub(self.signed.signers_among(last));
+        let new = of_new.saturating_sub(self.signed.signers_among(charter));
+        match usize::from(self.threshold).saturating_sub(self.deals.len()) {
+            0 if present + new == 0 => Wants::Nothing,
+            0 => Wants::Signatures { present, new },
+            deals => Wants::Deals(deals),
+        }
+    }
+
+    /// Deals if deals are still wanted, and signs if none are. Returns whether it signed.
+    /// `online` are the authority keys that this root has had.
+    pub fn endorse(
+        &mut self,
+        network: &Network,
+        (root, online): (&Identity, &[Identity]),
+        rng: &mut Rng,
+    ) -> Result<bool, BadMotion> {
+        let base = self.check(network)?;
+        let own = (0..).zip(self.seats()).find(|(_, seat)| seat.signer == root.id());
+        if let Some((at, Signed { body: seat, .. })) = own {
+            let key = online.iter().find(|key| key.id() == seat.authority);
+            self.check_shares(at, key.ok_or(BadMotion::NoKey(seat.serial))?)?;
+            self.deal(root, rng)?;
+        } else if !base.charter().has_root(root.id()) {
+            return Err(BadMotion::Stranger);
+        }
+        let signs = self.deals.len() == usize::from(self.threshold);
+        if signs {
+            let signature = root.sign(&self.charter().digest());
+            self.signed.signatures.retain(|(signer, _)| *signer != root.id());
+            self.signed.signatures.push((root.id(), signature));
+        }
+        Ok(signs)
+    }
+
+    /// What is handed to the witnesses.
+    pub fn amendment(&self) -> Result<Amendment, BadMotion> {
+        let (signed, joining) = (self.signed.clone(), self.joining.clone());
+        Ok(Amendment { signed, joining, dealing: self.dealing()? })
+    }
+
+    fn deal(&mut self, root: &Identity, rng: &mut Rng) -> Result<(), BadMotion> {
+        let has_dealt = self.deals.iter().any(|deal| deal.signer == root.id());
+        if has_dealt || self.deals.len() == usize::from(self.threshold) {
+            return Ok(());
+        }
+        let secret = Polynomial::random(self.threshold.into(), rng);
+        let seal = |(at, seat): (u8, &Signed<Seat>)| {
+            seal_share(&secret.share(at), seat.body.authority, rng)
+        };
+        let contribution = Contribution {
+            motion: self.id(),
+            commitment: secret.commitment().to_bytes(),
+            proof: secret.prove(&self.proof_context(root.id())),
+            shares: (0..).zip(self.seats()).map(seal).collect(),
+        };
+        self.deals.push(Signed::new(contribution, root));
+        if let Some(dealing) = self.dealing()? {
+            self.signed.charter.beacon = dealing.digest();
+        }
+        Ok(())
+    }
+
+    fn check_shares(&self, at: u8, key: &Identity) -> Result<(), BadMotion> {
+        for (deal, commitment) in self.deals.iter().zip(self.commitments()?) {
+            let share = open_share(&deal.body.shares[usize::from(at)], key);
+            if !share.is_some_and(|share| commitment.promises(at, &share)) {
+                return Err(self.blame(deal));
+            }
+        }
+        Ok(())
+    }
+
+    /// Each dealer's, if it holds a seat, has dealt once, and has proved its secret.
+    fn commitments(&self) -> Result<Vec<PublicPolynomial>, BadMotion> {
+        let checked = self.deals.iter().enumerate().map(|(at, deal)| {
+            let is_again = self.deals[..at].iter().any(|one| one.signer == deal.signer);
+            if is_again || deal.check().is_err() || !self.charter().has_root(deal.signer) {
+                return Err(BadMotion::Damaged);
+            }
+            let Contribution { motion, commitment, proof, shares } = &deal.body;
+            if *motion != self.id() {
+                return Err(BadMotion::Damaged);
+            }
+            PublicPolynomial::from_bytes(commitment, self.threshold.into())
+                .filter(|one| one.is_proved(&self.proof_context(deal.signer), proof))
+                .filter(|_| shares.len() == self.charter().seats.len())
+                .ok_or_else(|| self.blame(deal))
+        });
+        checked.collect()
+    }
+
+    /// The new key, once all have dealt.
+    fn dealing(&self) -> Result<Option<Dealing>, BadMotion> {
+        let sum = self.commitments()?.into_iter().reduce(|sum, one| sum.plus(&one));
+        let parts = |at: usize| self.deals.iter().map(|deal| deal.body.shares[at]).collect();
+        Ok(sum.filter(|_| self.deals.len() == usize::from(self.threshold)).map(|sum| Dealing {
+            commitment: sum.to_bytes(),
+            shares: (0..self.charter().seats.len()).map(parts).collect(),
+        }))
+    }
+
+    fn blame(&self, deal: &Signed<Contribution>) -> BadMotion {
+        let dealer = self.seats().find(|seat| seat.signer == deal.signer);
+        dealer.map_or(BadMotion::Damaged, |seat| BadMotion::BadDeal(seat.body.name.clone()))
+    }
+
+    fn proof_context(&self, dealer: NodeId) -> [u8; 32] {
+        Digest::of("lanternwire/1/motion-proof", &[&dealer.0, &self.checksum.0]).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::{Coalition, Spec};
+
+    /// What the third seat makes of a renewal, once the second dealer has altered its deal.
+    fn after(cheat: impl Fn(&mut Contribution, &Contribution)) -> Result<bool, BadMotion> {
+        let rng = &mut Rng::seed_from_u64(1);
+        let Coalition { network, authorities: seats, .. } =
+            Coalition::generate(Spec::named(Params::default(), 4, 0, 0), rng).unwrap();
+        let base = Roster::founding(&network);
+        let proposal = Proposal { renews_beacon: true, ..Proposal::unchanged(&base) };
+        let mut motion = Motion::new(&base, proposal).unwrap();
+        let keys = |at: usize| (&seats[at].root, std::slice::from_ref(&seats[at].authority));
+        (0..2).for_each(|at| assert!(!motion.endorse(&network, keys(at), rng).unwrap()));
+        let mut deal = motion.deals[1].body.clone();
+        cheat(&mut deal, &motion.deals[0].body);
+        motion.deals[1] = Signed::new(deal, &seats[1].root);
+        motion.endorse(&network, keys(2), rng)
+    }
+
+    #[test]
+    fn a_dealer_that_gives_a_false_share_or_copies_another_is_named_and_nothing_is_signed() {
+        assert!(after(|_, _| {}).unwrap());
+        for outcome in [
+            after(|own, other| own.shares[2] = other.shares[2]),
+            after(|own, _| own.shares.truncate(2)),
+            after(|own, other| *own = other.clone()),
+        ] {
+            assert!(matches!(outcome, Err(BadMotion::BadDeal(name)) if name == "Authority 1"));
+        }
+    }
+}
