@@ -190,7 +190,7 @@ class Phone:
         key = ReplyKey(self.thread.key)
         while True:
             await self.slots.wait()
-            params, now = self.network.params, self.slots.round
+            params, now = self.network.genesis.params, self.slots.round
             calendar = Calendar(params.key_rounds, params.slot_rounds)
             dates = [*calendar.filed(self._built.get(side, now), now), calendar.period(now)]
             unspent = (date for date in dates if claim(key.tag(under, index, date)))

@@ -76,7 +76,7 @@ pub struct Thread {
     pub rationed: bool,
     /// The packets that long replies would take to fetch, or 0. They wait for `fetch_long_reply`.
     pub long_reply: u32,
-    /// It was restored from a phrase, and replies come once the newsroom's desk has next been open.
+    /// The newsroom's desk must be open once to learn of this phone, as after a restore.
     pub awaits_desk: bool,
 }
 

@@ -26,7 +26,7 @@ use crate::outbox::{Outbox, PieceId, Stub};
 use crate::view::View;
 use crate::{Event, MessageId, PhoneId, Refused, State, ThreadId};
 
-/// The number of the empty tip by which a restored phone tells the desk of its series.
+/// The number of the empty tip by which a phone tells the desk of its series.
 const ANNOUNCEMENT: u32 = u32::MAX;
 
 /// All that a phone must store to resume its conversations: their keys, and the unread texts.
@@ -51,7 +51,8 @@ struct Thread {
     two_tables: Option<Era>,
     /// Since when the desk may have had something to answer. It is 0 once no announcement is out.
     arrived: Option<Round>,
-    has_announced: bool,
+    must_announce: bool,
+    was_served: bool,
     reads: Reads,
 }
 
@@ -195,9 +196,8 @@ impl Mail {
             let mailbox = thread.conversation.mailbox();
             let card = cx.view.likely_card(mailbox, cx.round);
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
-            if thread.conversation.series() != 0
-                && !std::mem::replace(&mut thread.has_announced, true)
-            {
+            if std::mem::take(&mut thread.must_announce) {
+                thread.arrived = None;
                 let heading = thread.conversation.announce(cx.rng);
                 thread.unread.insert(ANNOUNCEMENT, Unread::new(heading, ""));
             }
@@ -226,9 +226,20 @@ impl Mail {
 
 impl Thread {
     fn new(conversation: Conversation) -> Self {
-        let (written, unread, addressee, two_tables, arrived, has_announced, reads) =
+        let (written, unread, addressee, two_tables, arrived, was_served, reads) =
             Default::default();
-        Self { conversation, written, unread, addressee, two_tables, arrived, has_announced, reads }
+        let must_announce = conversation.series() != 0;
+        Self {
+            conversation,
+            written,
+            unread,
+            addressee,
+            two_tables,
+            arrived,
+            must_announce,
+            was_served,
+            reads,
+        }
     }
 
     fn is_busy(&self) -> bool {
@@ -240,6 +251,7 @@ impl Thread {
         let old = std::mem::replace(&mut self.addressee, desk);
         if desk.has_replaced(old) {
             self.two_tables = (take_overs(desk.serial) > 0).then(|| era.plus(Era::LIFE + 1));
+            self.was_served &= self.conversation.series() != 0;
             let is_new = old.root.is_none() && self.conversation.series() == 0;
             let reader = &mut self.conversation.reader;
             reader.change_desk();
@@ -258,14 +270,14 @@ impl Thread {
     fn note_arrival(&mut self, now: Round) {
         // One that was given up before the mailbox had it is made afresh.
         if self.unread.get(&ANNOUNCEMENT).is_some_and(|tip| tip.state > State::Read) {
-            self.has_announced = self.unread[&ANNOUNCEMENT].state == State::Expired;
+            self.must_announce = self.unread[&ANNOUNCEMENT].state != State::Expired;
             self.unread.remove(&ANNOUNCEMENT);
         }
         let is_read = self.unread.range(..ANNOUNCEMENT).count() < self.written as usize;
         let has_left = self.unread.values().any(Unread::has_left);
-        self.arrived = match self.unread.contains_key(&ANNOUNCEMENT) {
-            true => self.arrived.or(has_left.then_some(now)),
-            false => (self.arrived.is_some() || is_read || has_left).then_some(Round(0)),
+        self.arrived = match self.unread.get(&ANNOUNCEMENT) {
+            Some(announcement) => self.arrived.or(announcement.has_left().then_some(now)),
+            None => (self.arrived.is_some() || is_read || has_left).then_some(Round(0)),
         };
     }
 }

@@ -69,7 +69,7 @@ pub struct Looking {
     pub is_rationed: bool,
     /// The reads that long replies would take, which wait for the source to agree.
     pub long_slips: u32,
-    /// The desk has yet to learn of this phone, which restored the conversation.
+    /// The desk has yet to learn of this phone.
     pub awaits_desk: bool,
 }
 
@@ -252,9 +252,10 @@ impl Thread {
     }
 
     fn collect(&mut self, id: ThreadId, is_patient: bool, outbox: &mut Outbox, cx: &mut Context) {
-        if self.conversation.reader.is_served()
-            && let Some(mut announcement) = self.unread.remove(&ANNOUNCEMENT)
-        {
+        // Its letters may only have expired. But a desk also drops a series for four later ones.
+        let is_served = self.conversation.reader.is_served();
+        self.must_announce |= std::mem::replace(&mut self.was_served, is_served) && !is_served;
+        if is_served && let Some(mut announcement) = self.unread.remove(&ANNOUNCEMENT) {
             announcement.withdraw(outbox);
         }
         for letter in self.conversation.letters(is_patient) {

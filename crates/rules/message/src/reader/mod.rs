@@ -131,9 +131,9 @@ impl Reader {
         self.chains.remove(&Side::Former);
     }
 
-    /// Whether any slip has ever opened, which shows that the desk serves this phone's series.
+    /// Whether the last look found a letter, which shows that the desk serves this phone's series.
     pub fn is_served(&self) -> bool {
-        self.chains.get(&Side::Present).is_some_and(|chain| chain.table > Round(0))
+        self.chains.get(&Side::Present).is_some_and(|chain| chain.newest.is_some())
     }
 
     /// When the table that last answered was built, and whether its desk seemed to be open.

@@ -232,3 +232,15 @@ fn a_phone_that_was_put_back_takes_no_reply_for_an_answer_to_its_tip_of_the_same
     rig.post(rig.answer_to("may I ring?", 1, "yes"));
     assert_eq!(rig.texts(), ["tip", "thanks", "yes", "may I name you?"]);
 }
+
+#[test]
+fn a_tip_names_each_of_seventy_replies() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    rig.deliver("tip");
+    rig.lock();
+    (0..70).for_each(|after| rig.post(reply(after, &after.to_string())));
+    rig.unlock();
+    assert!(rig.look().into_iter().eq((0..70).map(|number| number.to_string())));
+    rig.follow_up("thank you");
+    assert!((0..70).all(|after| rig.shown.borrow()[1].seen.has(reply(after, "").id)));
+}

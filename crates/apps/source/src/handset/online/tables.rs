@@ -198,3 +198,25 @@ fn reads_wait_for_the_networks_time() {
     assert_eq!(rig.phone().phones.mail_of(ME).reads().count(), 0);
     assert_eq!(rig.with(|phone, io| phone.phones.round(io.now)), None::<Round>);
 }
+
+#[test]
+fn the_first_phone_still_gets_replies_after_four_others_have_restored_its_phrase() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.with(|phone, _| phone.check_now());
+    let tip = rig.shown.borrow()[0].clone();
+    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    rig.answer(0, "first");
+    rig.look();
+    rig.with(Handset::save).unwrap();
+    let first = rig.world.disk(rig.phone).clone();
+    for _ in 0..4 {
+        rig.restore();
+        assert_eq!(rig.look(), ["first"]);
+    }
+    rig.stop();
+    rig.answer(0, "second");
+    *rig.world.disk(rig.phone) = first;
+    rig.start();
+    assert_eq!(rig.look(), ["first", "second"]);
+}
