@@ -4,7 +4,7 @@
 
 use borsh::BorshDeserialize;
 use lanternwire_fuzz::assert_pads;
-use lanternwire_message::{Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tip, unpad};
+use lanternwire_message::{Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tag, ThreadKey, Tip, unpad};
 use lanternwire_protocol::{Finding, Params};
 
 const SALT_LEN: usize = 8;
@@ -14,6 +14,10 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     Answer::decode(bytes).inspect(|one| assert_pads(one, &bytes[SALT_LEN..]));
     unpad::<Tip>(bytes).inspect(|one| assert_pads(one, bytes));
     unpad::<Letter>(bytes).inspect(|one| assert_pads(one, bytes));
+    if let Some(Answer::Found(lookup)) = Answer::decode(bytes) {
+        let key = unpad::<ThreadKey>(&[0; 32]).unwrap().reply_key(0);
+        assert!(key.open(Tag([0; 16]), &lookup).is_none());
+    }
     unpad::<Finding>(bytes).inspect(|one| assert_pads(one, bytes));
 
     let (mut docket, mut assembly) = (Docket::new(&Params::default()), Assembly::default());

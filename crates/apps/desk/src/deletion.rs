@@ -12,7 +12,7 @@ use lanternwire_protocol::codec;
 use crate::draft::mark_of;
 use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, row};
-use crate::thread::{Grace, Thread};
+use crate::thread::{Grace, State, Thread};
 use crate::words::Words;
 use crate::{Act, Desk, Error, Folder, Login, Query, Row};
 
@@ -24,8 +24,8 @@ pub struct Deletion {
     /// The first thousand at most.
     pub rows: Vec<Row>,
     pub unread: usize,
-    /// How many have a reply that is not yet at the mailbox.
-    pub queued: usize,
+    /// How many have a reply that their source may have yet to fetch.
+    pub undelivered: usize,
     /// How many were asked for and will stay.
     pub spared: usize,
     /// How many of those are on hold.
@@ -47,7 +47,7 @@ impl Deletion {
             threads: doomed.iter().map(|one| (one.id, state(one))).collect(),
             rows: doomed.iter().take(MAX_ROWS).map(|one| row(one, &no_words, me)).collect(),
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
-            queued: doomed.iter().filter(|one| one.has_queued()).count(),
+            undelivered: doomed.iter().filter(|one| one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))).count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
         }
@@ -57,11 +57,11 @@ impl Deletion {
         self.threads.len()
     }
 
-    /// What becomes of queued replies, if there are any.
+    /// What becomes of those replies, if there are any.
     pub fn fate_of_replies(&self, for_good: bool) -> Option<&'static str> {
-        (self.queued > 0).then_some(match for_good {
-            true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica.",
-            false => "A queued reply is still sent. Only erasing its thread withdraws it.",
+        (self.undelivered > 0).then_some(match for_good {
+            true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too.",
+            false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })
     }
 }

@@ -348,8 +348,8 @@ impl Action {
                 let deletion = desk.plan_unasked(login, &threads, call.as_of, true)?;
                 let count = desk.erase(login, &desk.unchanged(&deletion), io)?;
                 let mut told = json!({ "deleted": count });
-                if deletion.queued > 0 {
-                    told["replies_withdrawn_in"] = deletion.queued.into();
+                if deletion.undelivered > 0 {
+                    told["replies_withdrawn_in"] = deletion.undelivered.into();
                 }
                 return Ok((say(json, &told, gone(&deletion, true)), spared(&deletion)));
             }

@@ -3,6 +3,7 @@
 mod inbox;
 mod mailbox;
 mod pools;
+mod sizes;
 mod tables;
 
 use std::cell::RefCell;

@@ -1,0 +1,98 @@
+//! A desk and its mailbox at full size. These take minutes, and print the figures in
+//! `docs/performance.md`: run them with `--ignored --nocapture`.
+
+use std::time::Instant;
+
+use lanternwire_crypto::{Rng, Secret};
+use lanternwire_machine::{Input, Machine};
+use lanternwire_message::envelope::{Piece, padded_len};
+use lanternwire_message::*;
+use lanternwire_post::talk::Talk;
+use lanternwire_protocol::{Params, Round};
+use rand::{Rng as _, SeedableRng};
+
+use crate::newsroom;
+
+/// For each newsroom of 40: 20,000 waking phones' pieces, and one lane's noise.
+const SLEEPY_DAY: [usize; 2] = [20_000 * 1800 / 49, 25 * 21_600];
+
+#[test]
+#[ignore = "a measurement"]
+fn a_desk_with_three_keys_reads_14_sleepy_days_within_an_hour() {
+    const PARTS: usize = 12;
+    let (mut rig, desk) = newsroom();
+    for _ in 0..2 {
+        rig.world.with(desk.node, |reader, _| reader.inbox.rotate());
+        rig.run(6);
+    }
+    rig.world.kill(desk.node);
+    let (card, rng) = (rig.keys().card(rig.mailbox).unwrap().clone(), &mut Rng::seed_from_u64(1));
+    let mut cells = Vec::new();
+    while cells.len() < SLEEPY_DAY[0] / PARTS {
+        cells.push(Cell::seal(&Piece::blank(&card, rng), &card, rng));
+        for _ in 1..padded_len(1, rng) {
+            cells.push(Cell::seal(&Piece { is_opener: false, bytes: Box::new(rng.random()) }, &card, rng));
+        }
+    }
+    cells.extend(Cell::noise(SLEEPY_DAY[1] / PARTS, rng));
+    for cells in cells.chunks(10_000) {
+        let copy = Talk::Cells { id: 0, round: rig.round(), cells: cells.to_vec() };
+        let (from, bytes) = (rig.desk_id(), copy.encode(&rig.params, 0));
+        for replica in &rig.replicas {
+            rig.world.with(*replica, |it, io| it.handle(Input::Peer { from, bytes: bytes.clone() }, io));
+        }
+        rig.run(1);
+    }
+    rig.tip(0, "tip");
+    rig.run(4);
+    let began = Instant::now();
+    rig.world.start(desk.node).unwrap();
+    assert!(rig.world.run_until(rig.params.rounds(100), |_| !desk.shown().is_empty()));
+    let minutes = began.elapsed().as_secs_f64() * (14 * PARTS) as f64 / 60.0;
+    println!("{} cells took {:?}, so 14 days take {minutes:.0} minutes", cells.len(), began.elapsed());
+    assert!(minutes < 60.0);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_table_is_built_well_within_its_period() {
+    let (params, rng) = (Params::default(), &mut Rng::seed_from_u64(1));
+    for (replies, receipts) in [(0, 0), (450, 3000), (4000, 30_000), (12_000, 30_000)] {
+        let phone = |number| {
+            let text = "x".repeat(rng.random_range(1..800));
+            let reply = (number < replies).then(|| Reply::new(MessageId::random(rng), &text));
+            let slips = Letter::file(&[Letter { reply, read: vec![[0; 4]] }], &[LetterName([1; 4])]);
+            (ThreadKey(Secret(rng.random())).reply_key(0), slips)
+        };
+        let (phones, began) = (Vec::from_iter((0..replies + receipts).map(phone)), Instant::now());
+        let table = Table::build(&params, Round(0), &phones, 16 << 20, rng);
+        let (built, began) = (began.elapsed(), Instant::now());
+        (0..100_000).for_each(|_| drop(std::hint::black_box(table.look_up(Tag::random(rng)))));
+        let (mib, each) = (table.rows.len() >> 20, began.elapsed() / 100_000);
+        println!("{replies} replies, {receipts} receipts: {mib} MiB in {built:?}, {each:?} a tag");
+        assert!(built < params.rounds(period_rounds(&params)) / 4);
+    }
+}
+
+#[test]
+#[ignore = "it takes 3 GB of memory"]
+fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
+    let (mut rig, desk) = newsroom();
+    let mut sources = Vec::from_iter((0..130).map(|_| rig.tip(0, "tip")));
+    rig.run(4);
+    let tips = desk.tips();
+    for tip in &tips {
+        let reply = Reply::new(MessageId::random(&mut rig.rng), &"x".repeat(MAX_TEXT));
+        rig.world.with(desk.node, |reader, _| reader.inbox.reply(&tip.thread, reply).unwrap());
+    }
+    rig.run(period_rounds(&rig.params) + 4);
+    let stored = desk.replies_stored();
+    let served = Vec::from_iter(sources.extract_if(.., |it| rig.replies(0, it).len() == 1));
+    assert!(served.len() == stored && (100..130).contains(&stored), "{stored}");
+    for source in served {
+        rig.world.with(desk.node, |reader, _| reader.inbox.withdraw(source.thread()));
+    }
+    rig.run(period_rounds(&rig.params) + 4);
+    assert_eq!(desk.replies_stored(), 130);
+    assert!(sources.iter_mut().all(|it| rig.replies(1, it).len() == 1));
+}
