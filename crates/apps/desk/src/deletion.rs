@@ -47,7 +47,12 @@ impl Deletion {
             threads: doomed.iter().map(|one| (one.id, state(one))).collect(),
             rows: doomed.iter().take(MAX_ROWS).map(|one| row(one, &no_words, me)).collect(),
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
-            undelivered: doomed.iter().filter(|one| one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))).count(),
+            undelivered: doomed
+                .iter()
+                .filter(|one| {
+                    one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))
+                })
+                .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
         }

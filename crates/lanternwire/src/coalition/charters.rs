@@ -59,7 +59,7 @@ impl Amend {
         let joining = self.add_seat.as_deref().map(|path| newcomer(roster, path)).transpose()?;
         let now = Round(now_ms().saturating_sub(network.start_ms()) / network.round_ms());
         let proposal = Proposal {
-            params: self.set.iter().try_fold(last.params, |params, one| set(params, one))?,
+            params: self.set.iter().try_fold(roster.settings(), |params, one| set(params, one))?,
             version,
             expires: now.max(roster.starts) + network.rounds_in_days(self.days),
             joining,

@@ -96,10 +96,13 @@ impl Inbox {
 
     /// Whether it has replies or receipts to post, or to withdraw, and may do so.
     pub fn has_unposted(&self) -> bool {
-        let Posting { letters, editions, pending, left, .. } = &self.posting;
+        let Posting { letters, editions, pending, left, unconfirmed, .. } = &self.posting;
         let stored = editions.stored(&self.feeds).map_or(0, |(version, _)| *version);
         self.author().is_some()
-            && (stored != letters.version || !pending.is_empty() || !left.is_empty())
+            && (stored != letters.version
+                || !pending.is_empty()
+                || !left.is_empty()
+                || !unconfirmed.is_empty())
     }
 
     /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.

@@ -1,6 +1,6 @@
 //! Decides, from the record alone, when time 0 is and when a run has settled.
 
-use lanternwire_message::SealedTip;
+use lanternwire_message::{SealedTip, period_rounds};
 use lanternwire_protocol::{Epoch, HOPS, Params, Schedule};
 
 use crate::{Backlog, Cast, Document, Record, Role, Run};
@@ -134,9 +134,8 @@ impl Conductor {
         let rounds_since = |then_ms: u64| now_ms.saturating_sub(then_ms) / plan.params.round_ms;
         // A tip shows no progress until its last piece is in a pool, and a phone sends one a round.
         let longest = plan.scenario.traffic.tip_bytes[1] as usize;
-        let patience = PATIENCE_ROUNDS
-            + SealedTip::pieces_for(longest) as u64
-            + lanternwire_message::period_rounds(&plan.params);
+        let patience =
+            PATIENCE_ROUNDS + SealedTip::pieces_for(longest) as u64 + period_rounds(&plan.params);
         left + unshown == 0
             || rounds_since(self.progress.1) > patience
             || rounds_since(self.phase_began_ms) > LONGEST_SETTLING_ROUNDS

@@ -33,6 +33,8 @@ pub(crate) use sanctions::{LONGEST, suspend};
 
 use crate::{Checked, Document, Ledger, Membership, Record};
 
+const NOISY_LOOPS: u16 = 256;
+
 /// The document that follows `ledger`, without its certificate's signatures.
 pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Document {
     let (last, epoch) = (ledger.roster(), ledger.next_epoch());
@@ -51,6 +53,13 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         params: Params { rules: ledger.rulebook.rules(), ..ledger.roster().settings() },
         ..Directory::clone(last)
     };
+    // Earlier rules had no noise, and sources should not have to wait for a vote on it.
+    if last.epoch.0 > 0
+        && directory.params.rules.has_fifth_layout()
+        && !last.params.rules.has_fifth_layout()
+    {
+        directory.params.relay_loops = NOISY_LOOPS;
+    }
     let mut record =
         Record { basis: checked.basis().clone(), beacon, ..Record::following(ledger.record()) };
     if let Some(starts) = repair {

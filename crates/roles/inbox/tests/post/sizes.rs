@@ -31,7 +31,11 @@ fn a_desk_with_three_keys_reads_14_sleepy_days_within_an_hour() {
     while cells.len() < SLEEPY_DAY[0] / PARTS {
         cells.push(Cell::seal(&Piece::blank(&card, rng), &card, rng));
         for _ in 1..padded_len(1, rng) {
-            cells.push(Cell::seal(&Piece { is_opener: false, bytes: Box::new(rng.random()) }, &card, rng));
+            cells.push(Cell::seal(
+                &Piece { is_opener: false, bytes: Box::new(rng.random()) },
+                &card,
+                rng,
+            ));
         }
     }
     cells.extend(Cell::noise(SLEEPY_DAY[1] / PARTS, rng));
@@ -39,7 +43,8 @@ fn a_desk_with_three_keys_reads_14_sleepy_days_within_an_hour() {
         let copy = Talk::Cells { id: 0, round: rig.round(), cells: cells.to_vec() };
         let (from, bytes) = (rig.desk_id(), copy.encode(&rig.params, 0));
         for replica in &rig.replicas {
-            rig.world.with(*replica, |it, io| it.handle(Input::Peer { from, bytes: bytes.clone() }, io));
+            rig.world
+                .with(*replica, |it, io| it.handle(Input::Peer { from, bytes: bytes.clone() }, io));
         }
         rig.run(1);
     }
@@ -49,7 +54,11 @@ fn a_desk_with_three_keys_reads_14_sleepy_days_within_an_hour() {
     rig.world.start(desk.node).unwrap();
     assert!(rig.world.run_until(rig.params.rounds(100), |_| !desk.shown().is_empty()));
     let minutes = began.elapsed().as_secs_f64() * (14 * PARTS) as f64 / 60.0;
-    println!("{} cells took {:?}, so 14 days take {minutes:.0} minutes", cells.len(), began.elapsed());
+    println!(
+        "{} cells took {:?}, so 14 days take {minutes:.0} minutes",
+        cells.len(),
+        began.elapsed()
+    );
     assert!(minutes < 60.0);
 }
 
@@ -61,7 +70,8 @@ fn a_table_is_built_well_within_its_period() {
         let phone = |number| {
             let text = "x".repeat(rng.random_range(1..800));
             let reply = (number < replies).then(|| Reply::new(MessageId::random(rng), &text));
-            let slips = Letter::file(&[Letter { reply, read: vec![[0; 4]] }], &[LetterName([1; 4])]);
+            let slips =
+                Letter::file(&[Letter { reply, read: vec![[0; 4]] }], &[LetterName([1; 4])]);
             (ThreadKey(Secret(rng.random())).reply_key(0), slips)
         };
         let (phones, began) = (Vec::from_iter((0..replies + receipts).map(phone)), Instant::now());

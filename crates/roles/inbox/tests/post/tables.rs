@@ -211,3 +211,31 @@ fn an_erased_reply_does_not_come_back_from_a_replica_that_was_away() {
     rig.run(40);
     assert!(rig.replies(0, &mut source).is_empty());
 }
+
+#[test]
+fn an_open_desk_is_not_idle_until_it_has_said_that_its_reply_is_stored() {
+    let (mut rig, desk) = newsroom();
+    rig.tip(0, "tip");
+    rig.world.with(desk.node, |reader, _| reader.inbox.keep_a_beat());
+    rig.run(4);
+    desk.reply(&mut rig, 1, "reply");
+    let node = desk.node;
+    assert!(
+        rig.world.run_until(rig.params.rounds(8), |world| world.get(node).unwrap().inbox.is_idle())
+    );
+    assert_eq!(desk.replies_stored(), 1);
+}
+
+#[test]
+fn a_tip_names_each_of_seventy_replies() {
+    let (mut rig, desk) = newsroom_with(quick());
+    let mut source = rig.tip(0, "tip");
+    rig.run(2);
+    (0..70).for_each(|id| desk.reply(&mut rig, id, "x"));
+    rig.run(6);
+    assert_eq!(rig.replies(0, &mut source).len(), 70);
+    let next = rig.write(&mut source, "next");
+    assert!(rig.store(0, &next));
+    rig.run(4);
+    assert!((0..70).all(|id| desk.tips()[1].seen.has(MessageId([id; 16]))));
+}

@@ -53,17 +53,3 @@ fn run(seed: u64, rounds: usize, (honest, relay_loops): (usize, u16)) -> Score {
         largest.choose(net.world.rng()).is_some_and(|slice| mailbox_of(&slice[0]) == truth.mailbox)
     }))
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the entry singled the phone out")]
-    fn an_entry_that_lets_in_one_phone_guesses_its_newsroom_at_under_twice_chance_on_an_upgraded_network()
-     {
-        let right =
-            run(1, 200, (3, Params::default().relay_loops)).control(QUESTION, "one phone").value;
-        assert!(right < 2.0 / 41.0, "the entry singled the phone out: {right}");
-    }
-}

@@ -53,6 +53,7 @@ impl Samples {
                 // The padding, and a month of keys, would only make the file long.
                 match &mut talk {
                     Post::Keys { dated, .. } => dated.truncate(1),
+                    Post::Page { bytes, .. } => bytes.truncate(SMALL),
                     Post::Note(note) => note.body.sealed.truncate(64),
                     _ => {}
                 }
