@@ -47,7 +47,9 @@ for one dirty page, and did not measure at the device.
 
 On screen a phone writes 2 MB a minute, where 0.4.0 wrote 1.1 all day.
 
-## Polls, while they last
+## Polls, while they lasted
+
+[Reads](reading-from-a-table.md) have since replaced them.
 
 A mailbox can tell a poll from a cell. If only real conversations polled, every poll would be real. So a coin gives half of the slots to the outbox, and the other half carry complaints, polls and random polls as before.
 A piece therefore takes two slots, as a fragment did. A first fragment used to go at once, and now can't, since a blank's opener doesn't.

@@ -79,7 +79,9 @@ def test_a_tip_of_several_pieces_reaches_the_desk_and_its_reply_comes_back(
     assert thread.stat().st_mode & 0o077 == 0
 
 
-def test_no_tag_leaves_twice_though_each_read_is_another_command(demo, client, tmp_path, monkeypatch):
+def test_no_tag_leaves_twice_though_each_read_is_another_command(
+    demo, client, tmp_path, monkeypatch
+):
     file, fill, tags = tmp_path / "thread", Phone._fill, list[bytes]()
     client("send", file, "--to", demo["newsroom"], text=b"About the quince")
     for reply in ("Go on", "And then?"):

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from lanternwire_client import channel, envelopes, hpke, messages, packet, wire
+from lanternwire_client import channel, envelopes, hpke, letters, messages, packet, wire
 from lanternwire_client.codec import (
     U16,
     U64,
@@ -267,17 +267,19 @@ def test_a_fresh_tip_holds_what_the_vectors_tip_does():
     assert unsealed(ours)[0] == unsealed(theirs)[0]
 
 
-def test_the_poll_matches_and_its_reply_is_read_once():
-    collector = messages.Collector(KEY, KEEP, MESSAGES["slot_rounds"], [])
-    reply = MESSAGES["reply"]
-    assert encode(collector.poll(MESSAGES["round"]), messages.Payload) == MESSAGES["poll"]
-    parcel, forged = map(messages.read_answer, (reply["answer"], flipped(reply["answer"], 100)))
-    assert isinstance(parcel, messages.Parcel) and isinstance(forged, messages.Parcel)
-    assert collector.take(forged) is False
-    letter = collector.take(parcel)
-    assert isinstance(letter, messages.Letter)
-    assert letter.reply == messages.Reply(reply["id"], reply["text"])
-    assert collector.take(parcel) is False
+def test_the_reads_match_and_the_first_ones_answer_holds_the_reply():
+    key, now, reply = letters.ReplyKey(KEY), MESSAGES["round"], MESSAGES["reply"]
+    calendar = letters.Calendar(MESSAGES["key_rounds"], MESSAGES["slot_rounds"])
+    dates = calendar.filed(now, now)[0], calendar.period(now)
+    tags = [key.tag(letters.NEWEST, 0, date) for date in dates]
+    assert [encode(messages.Read(tag), messages.Payload) for tag in tags] == MESSAGES["reads"]
+    found, forged = map(messages.read_answer, (reply["answer"], flipped(reply["answer"], 50)))
+    assert isinstance(found, messages.Found) and isinstance(forged, messages.Found)
+    assert key.open(tags[0], forged) is None and key.open(tags[1], found) is None
+    slip = key.open(tags[0], found)
+    assert slip and slip.count == 1
+    letter = decode_padded(slip.data, messages.Letter)
+    assert letter.posted.reply == messages.Reply(reply["id"], reply["text"])
 
 
 def test_a_late_reply_goes_ahead_of_those_that_name_it():

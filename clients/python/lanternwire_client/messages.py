@@ -6,7 +6,6 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from .codec import (
-    U8,
     U16,
     U32,
     U64,

@@ -12,13 +12,13 @@ from .letters import NEWEST, PERIOD_SLOTS, Calendar, LetterName, ReplyKey, Slip
 from .messages import (
     ERAS,
     MAX_SEEN,
+    TAKE_OVER,
     Answer,
     Answered,
-    TAKE_OVER,
     Found,
-    Read,
     Letter,
     Payload,
+    Read,
     Reply,
     ReplyName,
     Stored,
@@ -168,7 +168,9 @@ class Phone:
     async def _walk(self, side: int | None, claim: Claim) -> bool:
         """Reads from the newest letter back to a known one. False if a slip was not there."""
         thread, under, letters = self.thread, NEWEST, dict[bytes, Letter]()
-        while (first := await self._read(under, 0, side, claim)) and first.name not in thread.letters:
+        while (
+            first := await self._read(under, 0, side, claim)
+        ) and first.name not in thread.letters:
             data = first.data
             for index in range(1, first.count):
                 slip = await self._read(under, index, side, claim)
