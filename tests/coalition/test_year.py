@@ -1,0 +1,304 @@
+"""A year in a coalition's life (docs/coalition.md), on real processes and with tips flowing."""
+
+import asyncio
+import json
+import os
+import random
+import re
+import socket
+import subprocess
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+from lanternwire_client.cli import open_network
+
+from audit import claims, formats
+from support import PROGRAM, until
+
+FOUNDERS = [f"seat{number}" for number in range(9)]
+PARAMS = {"round_ms": 1000, "epoch_rounds": 12, "lead_rounds": 4, "slot_rounds": 2, "lanes": 3}
+GENESIS = "--genesis genesis.bin"
+DESK = "gravel orbit lantern mosaic thistle"
+
+
+class Coalition:
+    def __init__(self, folder: Path) -> None:
+        self.folder, self.seats = folder, list(FOUNDERS)
+        self.servers: dict[str, subprocess.Popen[bytes]] = {}
+        self.ports = random.sample(range(10_000, 20_000), 1000)
+        self.passphrases: dict[str, str] = {}
+        self.stored: list[str] = []
+
+    def port(self) -> int:
+        while True:
+            with suppress(OSError), socket.create_server(("", port := self.ports.pop())):
+                return port
+
+    def address(self) -> str:
+        return f"127.0.0.1:{self.port()}"
+
+    def run(self, words: str, passphrase: str = DESK, refused: bool = False) -> str:
+        done = subprocess.run(
+            [PROGRAM, *words.split()],
+            cwd=self.folder,
+            env={**os.environ, "LANTERNWIRE_PASSPHRASE": passphrase},
+            capture_output=True,
+            text=True,
+            timeout=400,
+            check=False,
+        )
+        assert bool(done.returncode) == refused, f"{words}: {done.stdout}{done.stderr}"
+        return done.stderr if refused else done.stdout
+
+    def step(self, words: str) -> str:
+        return self.run(f"coalition {words}")
+
+    def start(self, home: str) -> None:
+        command = [PROGRAM, "run", "--exit-with-stdin", "--home", home]
+        with (self.folder / f"{home.replace('/', '-')}.log").open("a") as log:
+            server = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE, stderr=log)
+        self.servers[home] = server
+
+    def stop(self, prefix: str) -> None:
+        leaving = [self.servers.pop(home) for home in list(self.servers) if home.startswith(prefix)]
+        for server in leaving:
+            server.terminate()
+        for server in leaving:
+            with server:
+                server.wait()
+
+    def install(self, home: str) -> None:
+        """Starts a server as the older release, which has only the protocol's first version."""
+        with (self.folder / home / "node.toml").open("a") as settings:
+            settings.write("max_protocol = 1\n")
+        self.start(home)
+
+    def await_shown(self, words: str) -> None:
+        def is_shown() -> bool:
+            with suppress(AssertionError):
+                return words in self.step(f"show {GENESIS}")
+            return False
+
+        until(is_shown, 180)
+
+    def seat_options(self, name: str) -> str:
+        at = f"--authority {self.address()} --witness {self.address()} --public-port {self.port()}"
+        return f"--keys keys-{name} --name {name} {at}"
+
+    def endorse(self, file: str, count: int) -> None:
+        for name in self.seats[:count]:
+            self.step(f"endorse --home {name}/authority {file}")
+
+    def submit(self, file: str) -> None:
+        self.step(f"submit --wait {GENESIS} {file}")
+
+    def invite(self, operator: str) -> str:
+        self.step(f"invite --home seat1/authority --operator {operator} --out {operator}.ticket")
+        self.endorse(f"{operator}.ticket", 3)
+        at = f"--address {self.address()} --public-port {self.port()}"
+        return f"init {operator}.ticket {at} --home {operator}"
+
+    def propose(self, file: str, options: str, *words: str) -> str:
+        self.step(f"amend {GENESIS} --out {file} {options}")
+        shown = self.step(f"show {file} {GENESIS}")
+        assert all(one in shown for one in words), shown
+        assert "not ready" in self.run(f"coalition submit {GENESIS} {file}", refused=True)
+        turns = (self.step(f"endorse --keys keys-{name} {file}") for name in 2 * self.seats)
+        assert any("It has enough signatures" in said for said in turns)
+        return file
+
+    def newcomer(self, name: str) -> str:
+        self.step(f"new-seat {GENESIS} {self.seat_options(name)} --out {name}")
+        self.install(f"{name}/authority")
+        self.install(f"{name}/witness")
+        self.seats.append(name)
+        return f"--add-seat {name}/seat.petition"
+
+    def new_phone(self, name: str, genesis: str = GENESIS) -> None:
+        made = self.run(f"source --home {name} --json init {genesis}")
+        self.passphrases[name] = json.loads(made)["passphrase"]
+
+    def phone(self, name: str, words: str) -> str:
+        return self.run(f"source --home {name} --timeout 300 {words}", self.passphrases[name])
+
+    def tip(self, name: str, text: str) -> None:
+        self.phone(name, f"send --to Post {text}")
+        self.stored.append(text)
+
+    def desk(self, words: str) -> Any:
+        return json.loads(self.run(f"desk --home Post-desk --name editor --json {words}"))
+
+    def threads(self) -> list[str]:
+        return [one["id"] for one in self.desk("list --folder all --limit 1000")["threads"]]
+
+    def tips(self) -> Counter[str]:
+        threads = self.desk(f"export --format json {' '.join(self.threads())}")
+        return Counter(one["text"] for thread in threads for one in thread["messages"])
+
+
+@pytest.fixture
+def it(tmp_path: Path) -> Iterator[Coalition]:
+    coalition = Coalition(tmp_path)
+    yield coalition
+    for server in coalition.servers.values():
+        with server:
+            server.kill()
+
+
+def found(it: Coalition) -> None:
+    it.step("begin ceremony --name Year")
+    charter = it.folder / "ceremony/charter.toml"
+    for name, value in PARAMS.items():
+        charter.write_text(re.sub(f"(?m)^{name} = .*", f"{name} = {value}", charter.read_text()))
+    for name in FOUNDERS:
+        it.step(f"join ceremony {it.seat_options(name)}")
+    for step in ("deal", "sign"):
+        for name in FOUNDERS:
+            it.step(f"{step} ceremony --keys keys-{name}")
+    for name in FOUNDERS:
+        it.step(f"finish ceremony --keys keys-{name} --out {name}")
+        it.install(f"{name}/authority")
+        it.install(f"{name}/witness")
+    (it.folder / "seat0/genesis.bin").rename(it.folder / "genesis.bin")
+    it.await_shown("Epoch 0")
+
+    for name in ("Gazette", "Post"):
+        replicas = " ".join(f"--replica {it.address()}" for _ in range(3))
+        it.step(f"newsroom {GENESIS} --name {name} --out {name} {replicas}")
+        it.endorse(f"{name}/newsroom.petition", 3)
+        it.submit(f"{name}/newsroom.petition")
+        for number in (1, 2, 3):
+            it.install(f"{name}/mailbox-{number}")
+    for number in range(7):
+        it.run(it.invite(f"relay{number}"))
+        it.install(f"relay{number}")
+    it.await_shown("Cascades: 1")
+    for name in ("Gazette", "Post"):
+        desk = f"desk --home {name}-desk --name editor"
+        it.run(f"{desk} init {GENESIS} --key {name}/root.key --work-bits 0")
+        it.run(f"{desk} status")
+
+
+def lose_members(it: Coalition) -> None:
+    redeem = it.invite("leaked")
+    it.step("withdraw leaked.ticket --out leaked.end")
+    it.step("retire --home relay0 --out relay0.end")
+    it.step(f"close Gazette --root Gazette/root.key {GENESIS} --out gazette.end")
+    for file in ("leaked.end", "gazette.end"):
+        it.step(f"submit {GENESIS} {file}")
+    it.submit("relay0.end")
+    it.stop("relay0")
+    assert "has been withdrawn" in it.run(redeem, refused=True)
+
+
+def change_seats(it: Coalition) -> None:
+    it.seats.remove("seat0")
+    options = f"--remove-seat seat0 {it.newcomer('heir')}"
+    it.submit(
+        it.propose("heir.charter", options, 'REMOVES the seat "seat0"', 'ADDS the seat "heir"')
+    )
+    it.stop("seat0")
+    it.step("rekey --keys keys-seat0 --out usurper")
+    usurp = f"coalition submit {GENESIS} usurper/seat.petition"
+    assert "holds no seat" in it.run(usurp, refused=True)
+
+    it.submit(it.propose("tenth.charter", it.newcomer("tenth"), "from 6 of 9 to 7 of 10"))
+    it.step("rekey --keys keys-tenth --out moved")
+    it.submit("moved/seat.petition")
+    it.stop("tenth")
+    it.install("moved/authority")
+    it.install("moved/witness")
+
+
+def change_parameters(it: Coalition) -> None:
+    for setting, cause in [
+        ("round_ms=500", "can't change"),
+        ("lanes=0", "between 1 and"),
+        ("lane=1", "lanes"),
+    ]:
+        amend = f"coalition amend {GENESIS} --out bad --set {setting}"
+        assert cause in it.run(amend, refused=True)
+    options = "--set lanes=1 --set slot_rounds=1 --set stored_share=0.5"
+    it.submit(it.propose("lanes.charter", options, "lanes from 3 to 1", "stored_share from"))
+
+
+def upgrade(it: Coalition) -> None:
+    switch = it.propose("switch.charter", "--protocol 2", "SWITCHES ON version 2")
+    assert 'a relay of "relay1"' in it.run(f"coalition submit {GENESIS} {switch}", refused=True)
+    homes = list(it.servers)
+    for left, home in reversed(list(enumerate(homes))):
+        it.stop(home)
+        settings = it.folder / home / "node.toml"
+        settings.write_text(settings.read_text().replace("max_protocol = 1\n", ""))
+        it.start(home)
+        it.await_shown(f"don't speak version 2 yet: {left}\n")
+    it.submit(switch)
+
+
+def test_a_coalition_changes_all_that_it_can_and_loses_no_tip(it: Coalition) -> None:
+    def write_tips() -> None:
+        while not is_over.wait(2):
+            it.phone("busy", f"reply 1 {(text := f'tip-{len(it.stored)}')}")
+            it.stored.append(text)
+
+    found(it)
+    for name in ("sleeper", "busy", "unused"):
+        it.new_phone(name)
+    it.tip("sleeper", "before-my-sleep")
+    until(it.threads, 180)
+    it.desk(f"reply {it.threads()[0]} while-you-slept")
+    it.stored.append("while-you-slept")
+    it.tip("busy", "first")
+
+    is_over = threading.Event()
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(write_tips)
+        try:
+            for season in (lose_members, change_seats, change_parameters, upgrade):
+                season(it)
+                await_tip(it)
+        finally:
+            is_over.set()
+            writer.result()
+
+    # Seven are a quorum of ten, so both newcomers must vote, and give their shares of the seed.
+    for name in FOUNDERS[1:4]:
+        it.stop(name)
+    epoch = json.loads(it.run(f"audit {GENESIS} --json"))["epoch"]
+    until((it.folder / f"heir/witness/data/document-{epoch + 2:010}").exists, 180)
+
+    it.step(f"export {GENESIS} --out shipped.bin")
+    it.new_phone("new", "--genesis shipped.bin")
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda name: it.tip(name, f"from-{name}"), ["sleeper", "unused", "new"]))
+    until(lambda: "while-you-slept" in it.phone("sleeper", "read"), 300)
+    until(lambda: it.tips().keys() >= set(it.stored), 180)
+    assert it.tips() == Counter(it.stored)
+    check_from_outside(it)
+
+
+def await_tip(it: Coalition) -> None:
+    before = len(it.stored)
+    until(lambda: len(it.stored) > before, 180)
+
+
+def check_from_outside(it: Coalition) -> None:
+    audited = json.loads(it.run(f"audit {GENESIS} --json --save archive"))
+    assert (len(audited["charters"]), audited["expulsions"]) == (4, [])
+
+    network = claims.Network((it.folder / "genesis.bin").read_bytes())
+    for file in sorted((it.folder / "archive").glob("document-*")):
+        directory = network.check(formats.CERTIFIED(formats.Reader(file.read_bytes()[8:])))
+    assert len(directory.seats) == 10
+
+    for genesis in ("genesis.bin", "shipped.bin"):
+        client = open_network(it.folder / genesis)
+        asyncio.run(client.refresh())
+        assert client.newest.epoch >= audited["epoch"] - 1
+        assert (len(client.newest.seats), client.params.lanes, client.newest.version) == (10, 1, 2)
