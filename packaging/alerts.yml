@@ -77,3 +77,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Too few phones share a batch to hide a source. See "Size it" in the coalition's guide.
+      - alert: LanternwireCharterExpiring
+        expr: lanternwire_charter_days_left < 120
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The charter expires within four months, and documents stop then. Renew it with `coalition amend`.

@@ -13,7 +13,8 @@ tests:
       - { series: lanternwire_wall_error_seconds, values: 0.2x180 }
       - { series: lanternwire_epoch, values: 1x59 2x59 3x60 }
       - { series: lanternwire_ready, values: 1x180 }
-      - { series: lanternwire_crowd, values: 40x180 }
+      - { series: lanternwire_crowd, values: 400x180 }
+      - { series: lanternwire_charter_days_left, values: 700x180 }
       - { series: lanternwire_flooded, values: 0x180 }
       - { series: lanternwire_authorities_in_touch, values: 6x180 }
       - { series: lanternwire_quorum, values: 6x180 }
@@ -34,6 +35,8 @@ tests:
       - { series: lanternwire_epoch, values: 1x180 }
       - { series: lanternwire_ready, values: 0x180 }
       - { series: lanternwire_flooded, values: 1x180 }
+      - { series: lanternwire_crowd, values: 40x180 }
+      - { series: lanternwire_charter_days_left, values: 100x180 }
       - { series: lanternwire_authorities_in_touch, values: 5x180 }
       - { series: lanternwire_quorum, values: 6x180 }
       - { series: lanternwire_closed_cascades, values: 40x180 }
@@ -41,7 +44,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 3h
-        exp_samples: [{ value: 13 }]
+        exp_samples: [{ value: 14 }]
   # Two thirds of the relays go, and then all. Each draw makes cascades only of those that are left.
   - interval: 1m
     input_series:

@@ -245,9 +245,8 @@ impl Audited {
     fn note_charter(&mut self, last: &Roster) {
         let (network, new) = (self.ledger.network(), self.ledger.roster());
         if new.charter() != last.charter() {
-            let seats = last.seats.iter().chain(&new.seats);
             let changes =
-                crate::coalition::differences(network, (last.charter(), new.charter()), seats);
+                crate::coalition::differences(network, last, new.charter(), new.seats.last());
             self.charters.push((new.epoch, changes));
         }
     }

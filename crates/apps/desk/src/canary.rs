@@ -97,6 +97,7 @@ impl Canary {
 
     /// Sends one each epoch's worth of rounds, and another whenever one is missing or cover goes unanswered.
     pub(crate) fn poll(&mut self, now: Option<Round>, io: &mut Io) -> Duration {
+        self.params = self.roster().map_or(self.params, Roster::settings);
         let patience = self.patience();
         let Some(phone) = &mut self.phone else { return Duration::MAX };
         let wait = phone.poll(io);

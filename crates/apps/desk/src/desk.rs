@@ -11,7 +11,8 @@ use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{
-    Digest, Epoch, MailboxId, Network, Newsroom, Roster, Round, SeatKeys, SignedGenesis,
+    Certified, Epoch, GenesisFile, MailboxId, Network, Newsroom, Roster, Round, SeatKeys,
+    SignedGenesis,
 };
 use rand::Rng as _;
 
@@ -102,8 +103,8 @@ pub(crate) struct LaterSettings {
     signers: Later<Vec<SeatKeys>>,
     /// When the mailbox ends, if the newsroom has closed.
     pub(crate) closes: Later<Option<Round>>,
-    /// The charter of the directory that `newsroom` is from.
-    charter: Later<Option<Digest>>,
+    /// The first directory with the present seats, unless those are the genesis's.
+    checkpoint: Later<Option<Certified>>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -131,6 +132,8 @@ impl Desk {
         let directory = directory.unwrap_or_else(|| Roster::founding(&network));
         let inbox::Config { network, mailbox, newsroom, keys, .. } =
             inbox::Config::listed_in(&directory, network, keys)?;
+        let has_changed = directory.has_newer_keys(&Roster::founding(&network));
+        let checkpoint = Later(has_changed.then(|| directory.certified().clone()));
         let settings = Settings {
             genesis: network.signed().clone(),
             mailbox,
@@ -141,7 +144,11 @@ impl Desk {
             staff: vec![founder],
             backed_up: None,
             lapses: None,
-            later: Later(LaterSettings { listed_in: Later(directory.epoch), ..Default::default() }),
+            later: Later(LaterSettings {
+                listed_in: Later(directory.epoch),
+                checkpoint,
+                ..Default::default()
+            }),
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         settings.save(&vault, io)?;
@@ -255,9 +262,9 @@ impl Desk {
     /// Turns to the replicas that the newest directory lists, if one has moved. A witness may be behind,
     /// and retired keys can claim any epoch, so later keys count for more than a later epoch.
     pub fn follow(&mut self, newest: &Roster, io: &mut Io) -> Result<(), Error> {
-        let LaterSettings { listed_in: Later(epoch), signers: Later(signers), charter, .. } =
+        let LaterSettings { listed_in: Later(epoch), signers: Later(signers), .. } =
             &self.settings.later.0;
-        let keys = newest.compare_keys(charter.0, signers);
+        let keys = newest.compare_keys(self.network.known().last_charter(), signers);
         let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge();
         let is_undated = signers.is_empty() && newest.epoch > Epoch(0);
         let closes = newest.closure(self.settings.mailbox).map(|one| one.ends);
@@ -277,7 +284,10 @@ impl Desk {
         if has_moved || is_undated || keys.is_gt() {
             let later = &mut self.settings.later.0;
             (later.listed_in.0, later.signers.0) = (newest.epoch, newest.key_serials());
-            later.charter.0 = newest.last_charter();
+            if newest.has_newer_keys(&self.network.known()) {
+                later.checkpoint.0 = Some(newest.certified().clone());
+                self.network = self.network.clone().with_checkpoint(newest.clone());
+            }
             self.unsaved.settings = true;
         }
         Ok(())
@@ -525,7 +535,8 @@ impl Settings {
     }
 
     pub(crate) fn network(&self) -> Result<Network, Error> {
-        self.genesis.clone().verify().map_err(|_| Error::Damaged(SETTINGS.to_owned()))
+        let (signed, checkpoint) = (self.genesis.clone(), self.later.0.checkpoint.0.clone());
+        GenesisFile { signed, checkpoint }.verify().map_err(|_| Error::Damaged(SETTINGS.to_owned()))
     }
 }
 

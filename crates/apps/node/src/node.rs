@@ -329,6 +329,7 @@ impl<M: Machine + 'static> Node<M> {
             match (action, &mut self.links, &mut self.public) {
                 (Action::Job(job), _, _) => self.workers.give(job),
                 (Action::Admit(peers), Some(links), _) => links.admit(peers),
+                (Action::KeepFor(time), _, _) => net.options.limits.kept_for = time,
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),
                 (Action::Reserve(_) | Action::Expect { .. }, None, _) => {}

@@ -129,6 +129,8 @@ pub enum Action {
     GoOn { call: CallId, server: NodeId, bytes: Bytes },
     /// Keeps this request's call open after its last response, for as long as the port has room.
     Keep(RequestId),
+    /// Sets how long a kept call may be idle.
+    KeepFor(Duration),
     /// Makes a new first request on a call that its server has kept. It is sealed only if an
     /// earlier one was.
     Resume { call: CallId, bytes: Bytes },

@@ -59,7 +59,7 @@ impl Amend {
         let joining = self.add_seat.as_deref().map(|path| newcomer(roster, path)).transpose()?;
         let now = Round(now_ms().saturating_sub(network.start_ms()) / network.round_ms());
         let proposal = Proposal {
-            params: self.set.iter().try_fold(last.params, |params, one| set(params, one))?,
+            params: self.set.iter().try_fold(roster.settings(), |params, one| set(params, one))?,
             version,
             expires: now.max(roster.starts) + network.rounds_in_days(self.days),
             joining,
@@ -117,14 +117,15 @@ fn root_of(roster: &Roster, name: &str) -> Result<NodeId> {
     }
 }
 
-/// Each difference between two charters, in a sentence. `seats` has those of both.
-pub fn differences<'a>(
+/// Each thing that a charter changes after a directory, in a sentence.
+pub fn differences(
     network: &Network,
-    (old, new): (&Charter, &Charter),
-    seats: impl Iterator<Item = &'a Signed<Seat>>,
+    last: &Roster,
+    new: &Charter,
+    joining: Option<&Signed<Seat>>,
 ) -> Vec<String> {
-    let mut lines = Vec::new();
-    for Signed { signer: root, body: seat, .. } in seats {
+    let (old, mut lines) = (last.charter(), Vec::new());
+    for Signed { signer: root, body: seat, .. } in last.seats.iter().chain(joining) {
         let name = quoted(&seat.name);
         if !new.has_root(*root) {
             lines.push(format!("It REMOVES the seat {name}, with the root key {root}."));
@@ -146,7 +147,7 @@ pub fn differences<'a>(
     if old.beacon != new.beacon {
         lines.push("It renews the key that draws the cascades.".to_owned());
     }
-    let before = fields(old.params);
+    let before = fields(last.settings());
     for (name, value) in fields(new.params).iter().filter(|(name, new)| before[*name] != **new) {
         lines.push(format!("It changes {name} from {} to {value}.", before[name]));
     }
@@ -170,14 +171,13 @@ pub(super) fn date(network: &Network, round: Round) -> String {
 /// What it asks for, and what to do with it next.
 pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
     let base = motion.check(network)?;
-    let charters = (base.charter(), motion.charter());
     let mut lines = vec![format!(
         "a petition for charter {} of {}, with the id {}.",
         motion.charter().serial,
         quoted(network.name()),
         motion.id()
     )];
-    lines.extend(differences(network, charters, base.seats.iter().chain(motion.joining())));
+    lines.extend(differences(network, &base, motion.charter(), motion.joining()));
     if let Some(threshold) = motion.threshold() {
         lines.push(format!("The new key takes the shares of {threshold} seats."));
     }

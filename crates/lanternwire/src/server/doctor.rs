@@ -80,7 +80,8 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         check("congestion", kernel::congestion());
     }
     if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
-        check("bandwidth", bandwidth(mbit, home.network.genesis().params.least_line));
+        let params = newest.map_or(home.network.known().params, |roster| roster.params);
+        check("bandwidth", bandwidth(mbit, params.least_line));
     }
     if json {
         println!("{}", serde_json::to_string_pretty(&checks)?);

@@ -160,7 +160,8 @@ fn lapses(document: &Document, id: NodeId, network: &Network) -> Option<String> 
 /// Why a relay is suspended, and until when. Repairs move the epoch, but not the time.
 fn sentence(document: &Document, id: NodeId, until: Epoch, network: &Network) -> String {
     let terms = (until - document.epoch().0 - 1).0;
-    let round = document.directory().due() + terms * network.genesis().params.epoch_rounds;
+    let roster = document.certified.clone().verify(network).unwrap_or_else(|_| network.known());
+    let round = document.directory().due() + terms * roster.term_rounds();
     let ms = network.start_ms().saturating_add(round.0.saturating_mul(network.round_ms()));
     let time = jiff::Timestamp::from_millisecond(ms as i64).unwrap_or(jiff::Timestamp::MAX);
     let why = match document.record.conduct_of(id).and_then(|conduct| conduct.last) {

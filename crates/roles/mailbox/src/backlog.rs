@@ -62,6 +62,7 @@ impl Backlog {
     /// is. So those slices wait under a bound of their own. One of a distant round would wait for
     /// a key, and fill the other bound meanwhile.
     pub fn offer(&mut self, from: NodeId, slice: Box<Slice>, follower: &Follower, now: Now) {
+        self.params = follower.newest().settings();
         let timely = is_timely(slice.receipt.body.batch.round, follower.round(now));
         let roster = follower.roster(slice.receipt.body.batch.epoch);
         let batch = &slice.receipt.body.batch;

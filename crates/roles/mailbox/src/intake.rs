@@ -172,7 +172,7 @@ fn check(
     let shaped = receipt.hop == Hop::EXIT
         && slice.mailbox == keys.mailbox()
         && may_bring(from, &receipt.batch, roster, follower)
-        && packets.len() <= params.max_packets(HOPS)
+        && packets.len() <= roster.params.max_packets(HOPS)
         && slice.packets.len().is_multiple_of(packet::packet_len(params, HOPS));
     if !shaped || roster.check(&slice.receipt).is_err() {
         return Err(BadSlice::Invalid);

@@ -295,6 +295,8 @@ impl Relay {
             return;
         }
         let cx = &mut Cx::new(&mut self.node, io);
+        cx.io.actions.push(lanternwire_machine::Action::KeepFor(cx.params().kept_for()));
+        self.queries.follow(&cx.params());
         let rosters: Vec<_> = cx.node.follower.rosters().cloned().collect();
         for (index, roster) in rosters.iter().enumerate() {
             let ends = rosters.get(index + 1).map(|next| next.starts);

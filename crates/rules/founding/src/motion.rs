@@ -90,7 +90,8 @@ pub enum BadMotion {
 impl Proposal {
     /// One that changes nothing.
     pub fn unchanged(roster: &Roster) -> Self {
-        let Charter { params, version, expires, .. } = *roster.charter();
+        let (Charter { version, expires, .. }, params) =
+            (roster.charter().clone(), roster.settings());
         Self {
             params,
             version,

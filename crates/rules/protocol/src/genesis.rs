@@ -77,8 +77,8 @@ pub struct SignedGenesis {
 /// nothing from the keys that had been retired by then, and knows where the servers were.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GenesisFile {
-    signed: SignedGenesis,
-    checkpoint: Option<Certified>,
+    pub signed: SignedGenesis,
+    pub checkpoint: Option<Certified>,
 }
 
 /// What never changes in a network: its id, its name, its start and the length of its rounds.

@@ -134,6 +134,9 @@ impl Params {
     /// Of `relay_loops`, this many are loops and the rest is noise.
     pub const MOST_LOOPS: u16 = 4;
 
+    /// The `relay_loops` with which hops add all the noise that they may.
+    pub const WITH_NOISE: u16 = 256;
+
     /// A cell with its tag, and the answer to one.
     const LEAST_ROOM_IN: u16 = 1218;
     const LEAST_ROOM_OUT: u16 = 505;
@@ -143,7 +146,7 @@ impl Params {
 
     /// What a new coalition's charter proposes.
     pub fn proposed() -> Self {
-        Self { rules: Rules::CURRENT, relay_loops: 256, ..Self::default() }
+        Self { rules: Rules::CURRENT, relay_loops: Self::WITH_NOISE, ..Self::default() }
     }
 
     /// These parameters as a genesis holds them: under rules that can state them all.

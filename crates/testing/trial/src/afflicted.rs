@@ -89,6 +89,7 @@ impl Afflictions {
             | Action::Expect { .. }
             | Action::HangUp(_)
             | Action::Keep(_)
+            | Action::KeepFor(_)
             | Action::Job(_) => true,
         });
         io.actions.extend(actions.into_iter().map(|action| {

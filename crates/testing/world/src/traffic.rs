@@ -186,6 +186,7 @@ impl World {
                     self.order(node, Duration::ZERO, Order::Expect { from, to, bytes });
                 }
             }
+            Action::KeepFor(time) => self.wires.iter_mut().for_each(|wires| wires.keep_for(time)),
             Action::Reserve(peers) => {
                 if let Some(wires) = &mut self.wires {
                     wires.set_mates(node, peers);

@@ -603,4 +603,6 @@ fn a_listing_that_retired_keys_have_forged_gives_way_to_the_true_one_and_is_not_
         office.restart();
         assert_eq!(office.with(|desk, _, _| desk.is_succeeded()), is_misled);
     }
+    let asked = office.with(|desk, _, _| desk.network().known());
+    assert_eq!(asked.seats, real.seats, "it looks for the witnesses where it last saw them");
 }

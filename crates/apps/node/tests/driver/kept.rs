@@ -71,9 +71,9 @@ fn a_request_that_was_not_invited_never_passes_for_an_upload_though_its_call_is_
 
 #[test]
 fn a_kept_call_ends_once_it_has_been_idle_for_its_time() {
-    let (mut brief, kept_for) = (entry(), Duration::from_millis(1500));
-    brief.limits.kept_for = kept_for;
-    let (server, caller, began) = (Probe::start(brief), Probe::start(options()), Instant::now());
+    let kept_for = Duration::from_millis(1500);
+    let (server, caller, began) = (Probe::start(entry()), Probe::start(options()), Instant::now());
+    server.act(Action::KeepFor(kept_for));
     turn_away(CALL, &caller, &server);
     assert!(matches!(caller.next(), Input::Ended { call: CALL }));
     let traffic = server.node.traffic().unwrap();

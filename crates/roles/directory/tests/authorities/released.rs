@@ -93,6 +93,7 @@ fn goes_on(rules: Rules, documents: usize, mut keys: Coalition) {
     let mut rig = Rig::resume(keys, &archive, last.directory().due() - 10);
     let newest = rig.next_within(7);
     assert_eq!(newest.directory().params.rules, Rules::CURRENT);
+    assert_eq!(newest.directory().params.relay_loops, Params::WITH_NOISE);
     assert_eq!(newest.directory().previous, last.directory().digest());
     let resting = last.record.rests.resting.last().unwrap();
     assert!(newest.record.rests.resting.contains(resting));

@@ -44,6 +44,7 @@ const STATEMENTS: usize = 1;
 const TRAILS: usize = 2;
 
 pub struct Queries {
+    least_line: u64,
     pub lookup: Lookup,
     /// Each with the time after which its caller may have left, and an answer would be wasted.
     public: [Metered<Origin, (Caller, Request, Steady)>; 3],
@@ -55,13 +56,24 @@ pub struct Queries {
 }
 
 impl Queries {
+    fn trail_rate(params: &Params) -> Rate {
+        Rate::new(params.least_line / TRAIL_SHARE, Duration::from_secs(1))
+    }
+
+    /// A charter may have changed the least line.
+    pub fn follow(&mut self, params: &Params) {
+        if std::mem::replace(&mut self.least_line, params.least_line) != params.least_line {
+            self.public[TRAILS].rate = Self::trail_rate(params);
+        }
+    }
+
     pub fn new(params: &Params) -> Self {
-        let trails = Rate::new(params.least_line / TRAIL_SHARE, Duration::from_secs(1));
         let counter = |kind| Metered {
             queue: FairQueue::new(PUBLIC_QUEUE.0, PUBLIC_QUEUE.1),
-            rate: if kind == TRAILS { trails } else { PUBLIC_RATE },
+            rate: if kind == TRAILS { Self::trail_rate(params) } else { PUBLIC_RATE },
         };
         Self {
+            least_line: params.least_line,
             lookup: Lookup::default(),
             public: std::array::from_fn(counter),
             peers: FairQueue::new(PEER_QUEUE.0, PEER_QUEUE.1),

@@ -150,6 +150,11 @@ impl Wires {
         self.limits.round_trip.max(self.end(one).trip).max(self.end(other).trip)
     }
 
+    /// Every door follows one directory, so they share one limit.
+    pub fn keep_for(&mut self, time: Duration) {
+        self.bounds.kept_for = time;
+    }
+
     pub fn set_mates(&mut self, node: Node, mates: Vec<NodeId>) {
         self.end(node).links.mates = mates.into_iter().collect();
     }
