@@ -20,6 +20,10 @@ A released archive can hold statements by a small key, and `vectors/archives/1` 
 therefore runs inside `with_unsound_ids`. That is a thread's switch, which we dislike. The alternative was an argument on
 every check from `Signed::check` to the judge, for one caller. Skipping such items would not do: the document was built from them.
 
+The switch went when the old rules moved to the auditor's crate. What made that cheap is that a weak key's signature proves nothing: anybody can make one
+for any statement. So rules 1 need not verify it. They check that the key holds its role, and overlook the signature. The price is that the audit no longer lists
+the expulsion of such a relay as proven, which it never was.
+
 ## The seed's key
 
 The key is the sum of the founders' secrets. The last to deal could publish its own key minus the others', without knowing

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternwire_directory::{Archive, Document, Ledger, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Archive, Document, Ledger};
 use lanternwire_evidence::{Conviction, Lie};
 use lanternwire_machine::Disk;
 use lanternwire_node::{Home, files};

@@ -3,7 +3,7 @@
 //! Libraries disagree about odd points, and whoever could show two verifiers one signature with
 //! two results could split the directory. `docs/spec/statements.md` states the one rule.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
@@ -22,9 +22,6 @@ type Good = Option<(NodeId, Digest, Signature)>;
 thread_local! {
     /// One statement reaches a node in many messages.
     static GOOD: RefCell<GoodSignatures> = RefCell::new(GoodSignatures::new(REMEMBERED));
-
-    /// Set only inside [`with_unsound_ids`].
-    static LENIENT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A signing key. Clones share one copy, which is wiped when the last is dropped.
@@ -94,7 +91,7 @@ impl NodeId {
     /// False for a point of small order, in whose name anybody could sign, and for a second
     /// encoding of any point. No [`Identity`] has such an id.
     pub fn is_sound(&self) -> bool {
-        is_sound_point(self.0) || LENIENT.get()
+        is_sound_point(self.0)
     }
 
     /// Whether this node made `signature` over `digest`.
@@ -113,19 +110,6 @@ impl NodeId {
         }
         is_good
     }
-}
-
-/// Runs `check` with every id taken as sound, as version 0.1.0 took it. This is for auditing that
-/// version's documents, and for nothing that acts on its result.
-pub fn with_unsound_ids<T>(check: impl FnOnce() -> T) -> T {
-    struct Restore(bool);
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            LENIENT.set(self.0);
-        }
-    }
-    let _restore = Restore(LENIENT.replace(true));
-    check()
 }
 
 /// Whether the point's `y` is below p, and is not that of a point whose order divides 8.
@@ -147,12 +131,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_signature_that_anybody_could_make_holds_only_in_an_old_documents_audit() {
+    fn a_signature_that_anybody_could_make_does_not_hold() {
         let neutral = |at: usize| u8::from(at == 0);
         let (id, forged) = (NodeId(std::array::from_fn(neutral)), std::array::from_fn(neutral));
-        let holds = || id.signed(&Digest([3; 32]), &Signature(forged));
-        assert!(with_unsound_ids(holds));
-        assert!(!holds());
+        assert!(!id.signed(&Digest([3; 32]), &Signature(forged)));
     }
 
     #[test]

@@ -15,7 +15,7 @@ mod x25519;
 pub use digest::Digest;
 pub use hex32::BadHex;
 pub use hybrid::{HYBRID_ENC_LEN, HybridKey, HybridSecret};
-pub use identity::{GoodSignatures, Identity, NodeId, Signature, with_unsound_ids};
+pub use identity::{GoodSignatures, Identity, NodeId, Signature};
 pub use secret::Secret;
 pub use x25519::{Ephemeral, MixKey, MixSecret};
 

@@ -138,7 +138,7 @@ impl Basis {
         let subject = |item| ledger.subject(item).ok_or(refused(item));
         let subjects = self.items.iter().map(subject).collect::<Result<Vec<_>, _>>()?;
         for (seat, (report, bits)) in seats.iter().zip(&self.reports) {
-            if report.body.items != digest_all(bits.pick(&digests)) || report.check().is_err() {
+            if report.body.items != digest_all(bits.pick(&digests)) || !ledger.believes(report) {
                 return Err(BadBasis::Altered(*seat));
             }
             check_bounded(bits.pick(&subjects))?;

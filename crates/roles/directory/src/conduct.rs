@@ -113,7 +113,7 @@ impl Conduct {
     }
 
     /// Takes one from an allowance that is whole from the round `restored`, unless none is left.
-    pub(crate) fn spend(restored: &mut Round, now: Round, params: &Params) -> bool {
+    pub fn spend(restored: &mut Round, now: Round, params: &Params) -> bool {
         let is_left = Self::left(*restored, now, params) > 0;
         if is_left {
             *restored = now.max(*restored) + Self::restore_rounds(params);

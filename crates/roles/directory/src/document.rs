@@ -12,7 +12,7 @@ use lanternwire_protocol::{
     Roster, Rules, Standing, codec,
 };
 
-use crate::released::ThirdRests;
+use crate::old_formats::ThirdRests;
 use crate::{Basis, Conduct, Ledger, Rests, Term};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -234,7 +234,7 @@ impl Record {
         self.index_of(relay).map(|index| &self.members[index])
     }
 
-    pub(crate) fn index_of(&self, relay: NodeId) -> Option<usize> {
+    pub fn index_of(&self, relay: NodeId) -> Option<usize> {
         self.members.binary_search_by_key(&relay, |member| member.id).ok()
     }
 

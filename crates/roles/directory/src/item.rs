@@ -39,7 +39,7 @@ pub struct Loss {
 
 /// What an item is about. A pool or a report holds one item for each subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Subject {
+pub enum Subject {
     Descriptor(NodeId),
     Proof(NodeId),
     Doubled {
@@ -123,7 +123,7 @@ impl Ledger {
                 self.unjudged(batch, hop).map(Subject::Lapse)
             }
             Item::Snub(snub) => self.silence_subject(snub.signer, &snub.body.0),
-            Item::Late(late) => self.late_subject(late.signer, &late.body),
+            Item::Late(late) => self.rulebook.late_subject(self, late.signer, &late.body),
             Item::Dispute(one) => self.quarrel(&one.body).map(|_| Subject::Dispute(one.signer)),
             Item::Setback(one) => self.pleader(&one.body).map(Subject::Setback),
             Item::Loss(loss) => {
@@ -141,11 +141,15 @@ impl Ledger {
     /// The costly half of the check, for an item that has a subject.
     pub(crate) fn is_authentic(&self, item: &Item) -> bool {
         match item {
-            Item::Descriptor(descriptor) => descriptor.check().is_ok(),
-            Item::Evidence(Evidence::Proof(proof)) => judge(self.network().id(), proof).is_ok(),
-            Item::Evidence(evidence) => self
-                .roster_of(batch_of(evidence).epoch)
-                .is_some_and(|roster| check_evidence(roster, evidence).is_ok()),
+            Item::Descriptor(descriptor) => self.believes(descriptor),
+            Item::Evidence(evidence) => {
+                let fault = match (evidence, self.roster_of(batch_of(evidence).epoch)) {
+                    (Evidence::Proof(proof), _) => judge(self.network().id(), proof).err(),
+                    (_, Some(roster)) => check_evidence(roster, evidence).err(),
+                    (_, None) => return false,
+                };
+                fault.is_none_or(|fault| self.rulebook.overlooks(evidence, &fault))
+            }
             Item::Change(change) => self.check_sponsors(change).is_ok(),
             Item::Lapse(Lapse::Drain(drain)) => self.is_by_relay(drain),
             Item::Lapse(Lapse::Refusal(refusal)) => self.is_by_relay(refusal),
@@ -171,7 +175,7 @@ impl Ledger {
     }
 
     /// The relay at a place, if it has yet to answer for that epoch.
-    pub(crate) fn unjudged(&self, batch: &BatchId, hop: Hop) -> Option<NodeId> {
+    pub fn unjudged(&self, batch: &BatchId, hop: Hop) -> Option<NodeId> {
         let relay = self.roster_of(batch.epoch)?.relay(batch, hop).ok()?;
         let member = self.record().member(relay.id)?;
         (!member.has_left() && member.judged < batch.epoch).then_some(member.id)

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lanternwire_founding::{BadBeacon, Beacon};
-use lanternwire_protocol::{Cascade, Dealing, Epoch, Network, NodeId, Roster, Rules};
+use lanternwire_protocol::{Cascade, Dealing, Epoch, Network, NodeId, Roster, Signed, Statement};
 
-use crate::rulebook::{self, Current, Rulebook};
+use crate::rulebook::{Current, Rulebook};
 use crate::{BadDocument, Document, Record};
 
 #[derive(Clone, Debug)]
@@ -68,9 +68,18 @@ impl Ledger {
         Ok(())
     }
 
-    /// This ledger as authorities that followed `rules` saw it.
-    pub(crate) fn under(&self, rules: Rules) -> Self {
-        Self { rulebook: rulebook::of(rules), ..self.clone() }
+    /// This ledger as authorities that followed other rules saw it.
+    pub fn under(&self, rulebook: &'static dyn Rulebook) -> Self {
+        Self { rulebook, ..self.clone() }
+    }
+
+    /// Whether its rules let anybody sign in this id's name.
+    pub fn is_anybodys(&self, id: NodeId) -> bool {
+        self.rulebook.admits_weak_keys() && !id.is_sound()
+    }
+
+    pub(crate) fn believes<T: Statement>(&self, signed: &Signed<T>) -> bool {
+        self.is_anybodys(signed.signer) || signed.check().is_ok()
     }
 
     pub fn network(&self) -> &Network {

@@ -1,4 +1,4 @@
-//! The authorities: agreement on each epoch's document, its archive and its audit.
+//! The authorities: agreement on each epoch's document and its archive.
 //!
 //! A witness's [`Liaison`] passes checked [`Item`]s up. Each [`Authority`] signs a report of those
 //! it holds, the authorities agree on a [`Basis`] of a quorum of reports, release the seed, each
@@ -7,7 +7,6 @@
 mod agreement;
 mod amendment;
 mod archive;
-mod audit;
 mod authority;
 mod basis;
 mod budget;
@@ -20,8 +19,8 @@ mod hearing;
 mod item;
 mod ledger;
 mod liaison;
+mod old_formats;
 mod pool;
-mod released;
 mod rest;
 mod rulebook;
 mod search;
@@ -30,7 +29,6 @@ mod term;
 
 pub use agreement::proposer;
 pub use archive::Archive;
-pub use audit::{Fault, audit};
 pub use authority::{Authority, Config, OpenError};
 pub use basis::{BadBasis, Basis, Bits, Checked, Report};
 pub use build::{Candidate, build, draw, notice_rounds, place, repair};
@@ -40,6 +38,13 @@ pub use document::{BadDocument, Cut, Document, Expulsion, Membership, Record};
 pub use item::{Item, Loss};
 pub use ledger::Ledger;
 pub use liaison::Liaison;
-pub use released::{Late, Refill};
+pub use old_formats::Late;
 pub use rest::{Rest, Rests, Settled};
 pub use term::Term;
+
+/// The steps of [`build()`], from which the auditor puts earlier releases' rules together.
+pub mod steps {
+    pub use crate::build::{Grounds, Judge, LONGEST, Parting, charge, deal, spread, suspend};
+    pub use crate::item::Subject;
+    pub use crate::rulebook::{Current, Rulebook, is_own_refusal, rationed_repair};
+}

@@ -1,5 +1,5 @@
 //! The steps in building a document that differ between the current rules and the released ones.
-//! Each method's own body is the current rule, which [`crate::released`] overrides.
+//! Each method's own body is the current rule, which the auditor's crate overrides.
 //!
 //! Every other step is shared. To change a step, first make it a method here, and give its old
 //! body to each release. The audit of `vectors/archives` fails until that is done.
@@ -7,20 +7,21 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use lanternwire_evidence::BadClaim;
 use lanternwire_protocol::{
     Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Owed, Round, Rules, Seat, Signed,
     Silence, fold,
 };
 
 use crate::build::{Grounds, Judge, charge, draw, ids, notice_rounds, repair};
-use crate::released::{First, Fourth, Second, Third};
-use crate::{Candidate, Cut, Item, Ledger, Record, Rest};
+use crate::item::Subject;
+use crate::{Candidate, Cut, Item, Late, Ledger, Record, Rest};
 
 /// A lapse counts after this many rounds. By then the reports show whether its relay has gone, so
 /// it isn't placed again and charged a second time for the same stop.
 const SETTLE_ROUNDS: u64 = 2;
 
-pub(crate) trait Rulebook: std::fmt::Debug + Sync {
+pub trait Rulebook: std::fmt::Debug + Sync {
     fn rules(&self) -> Rules;
 
     /// Two operators, or two newsrooms, are one if this is the same for their names.
@@ -37,6 +38,20 @@ pub(crate) trait Rulebook: std::fmt::Debug + Sync {
     /// Whether a report may hold an item of this kind.
     fn admits(&self, item: &Item) -> bool {
         !matches!(item, Item::Late(_))
+    }
+
+    fn late_subject(&self, _: &Ledger, _witness: NodeId, _: &Late) -> Option<Subject> {
+        None
+    }
+
+    /// Whether an id that anybody could sign with may join and sign.
+    fn admits_weak_keys(&self) -> bool {
+        false
+    }
+
+    /// Whether evidence counts though its check has found this fault.
+    fn overlooks(&self, _: &Evidence, _: &BadClaim) -> bool {
+        false
     }
 
     /// Whether an offer for an earlier epoch still counts: it does while its key is the listed one.
@@ -133,7 +148,7 @@ type Repair =
     fn(&[Cascade], usize, &[Candidate], &BTreeSet<NodeId>, &[Cut], &Digest) -> Vec<Cascade>;
 
 /// A repair within its stint's ration, and from the draw's cascades if it is a reset.
-pub(crate) fn rationed_repair(
+pub fn rationed_repair(
     ledger: &Ledger,
     record: &mut Record,
     from: &[Candidate],
@@ -161,23 +176,12 @@ pub(crate) fn rationed_repair(
     })
 }
 
-pub(crate) fn is_own_refusal(answer: &Evidence, silence: &Silence) -> bool {
+pub fn is_own_refusal(answer: &Evidence, silence: &Silence) -> bool {
     matches!(answer, Evidence::Refusal(one) if one.body.hop == silence.hop)
 }
 
-/// For rules that a checked directory names.
-pub(crate) fn of(rules: Rules) -> &'static dyn Rulebook {
-    match rules {
-        Rules::FIRST => &First,
-        Rules::SECOND => &Second,
-        Rules::THIRD => &Third,
-        Rules::FOURTH => &Fourth,
-        _ => &Current,
-    }
-}
-
 #[derive(Debug)]
-pub(crate) struct Current;
+pub struct Current;
 
 impl Rulebook for Current {
     fn rules(&self) -> Rules {

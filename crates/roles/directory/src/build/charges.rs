@@ -14,7 +14,7 @@ use crate::item::Subject;
 use crate::{Conduct, Item, Ledger, Offence, Record};
 
 /// `amend` sees each member's conduct and new offence first, for what one set of rules has alone.
-pub(crate) fn apply(
+pub fn apply(
     ledger: &Ledger,
     grounds: &Grounds,
     record: &mut Record,

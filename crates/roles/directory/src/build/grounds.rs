@@ -8,7 +8,7 @@ use crate::item::Subject;
 use crate::rest::Quarrel;
 use crate::{Basis, Bits, Item, Ledger};
 
-pub(crate) struct Grounds<'a> {
+pub struct Grounds<'a> {
     /// When the reports were made.
     pub round: Round,
     /// Those that count by then.

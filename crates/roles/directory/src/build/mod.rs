@@ -20,16 +20,16 @@ use lanternwire_protocol::{
     Standing, Unplaced,
 };
 
-pub(crate) use charges::apply as charge;
+pub use charges::apply as charge;
 pub(crate) use damage::is_damaged;
-pub(crate) use grounds::Grounds;
+pub use grounds::Grounds;
 pub use parting::draw;
-pub(crate) use parting::{Parting, deal};
+pub use parting::{Parting, deal};
 pub use placement::{Candidate, place};
 pub use repair::repair;
-pub(crate) use repair::spread;
-pub(crate) use rests::Judge;
-pub(crate) use sanctions::{LONGEST, suspend};
+pub use repair::spread;
+pub use rests::Judge;
+pub use sanctions::{LONGEST, suspend};
 
 use crate::{Checked, Document, Ledger, Membership, Record};
 

@@ -26,7 +26,7 @@ static ORDERS: LazyLock<Vec<Order>> = LazyLock::new(|| {
     orders
 });
 
-pub(crate) struct Parting {
+pub struct Parting {
     /// The ends of the standing cuts.
     cuts: BTreeSet<[NodeId; 2]>,
     /// The orders that a cascade may take.
@@ -42,7 +42,7 @@ pub fn draw(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Casc
 }
 
 /// Cuts have a say in who shares a cascade only if no order could part them all.
-pub(crate) fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
+pub fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Cascade> {
     let parting = Parting::new(cuts);
     let mut cascades = place(candidates.clone(), &[], seed);
     if !cascades.iter().all(|cascade| parting.can_part(ids(cascade))) {

@@ -37,7 +37,7 @@ pub fn repair(
 }
 
 /// A repair's cascades, with those whose cuts can't be parted.
-pub(crate) fn spread(
+pub fn spread(
     running: &[Cascade],
     most: usize,
     candidates: &[Candidate],

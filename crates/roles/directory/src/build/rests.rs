@@ -42,7 +42,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &
     record.rests.settled.retain(|one| !has_ended(one.epoch) || matters(one));
 }
 
-pub(crate) struct Judge<'a> {
+pub struct Judge<'a> {
     pub ledger: &'a Ledger,
     pub now: Round,
     starts: Round,
@@ -179,7 +179,7 @@ impl Judge<'_> {
 }
 
 impl Rest {
-    pub(crate) fn alone(self, relay: NodeId) -> Self {
+    pub fn alone(self, relay: NodeId) -> Self {
         Self { relay, with: None, ..self }
     }
 }

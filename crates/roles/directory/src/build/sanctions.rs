@@ -14,7 +14,7 @@ use crate::item::Subject;
 use crate::{Cut, Expulsion, Item, Ledger, Membership, Record, Term};
 
 /// The longest suspension, and the service for which one strike is forgiven, in terms.
-pub(crate) const LONGEST: u64 = 24;
+pub const LONGEST: u64 = 24;
 
 /// Enough to reach the longest suspension.
 const MAX_STRIKES: u8 = 5;
@@ -55,7 +55,7 @@ fn age(member: &mut Membership, epoch: Epoch, term: &Term) {
     }
 }
 
-pub(crate) fn suspend(member: &mut Membership, epoch: Epoch, term: &Term) {
+pub fn suspend(member: &mut Membership, epoch: Epoch, term: &Term) {
     // A repair is the rest of the term in which the relay offended, which is no part of its sentence.
     let from = epoch + u64::from(term.is_repair(epoch));
     member.standing = Standing::Suspended { until: from + LONGEST.min(1 << member.strikes) };

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lanternwire_directory::{Document, Item, Ledger, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Document, Item, Ledger};
 use lanternwire_protocol::{Epoch, Evidence, Proof, Standing};
 
 use crate::rig::{Rig, spec};

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate, Silent};
-use lanternwire_directory::{BadChange, Document, Ledger, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{BadChange, Document, Ledger};
 use lanternwire_founding::{AuthorityKeys, Beacon, Proposal};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lanternwire_directory::{Archive, Document, Ledger, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Archive, Document, Ledger};
 use lanternwire_founding::Coalition;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;

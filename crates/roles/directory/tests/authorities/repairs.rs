@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour;
-use lanternwire_directory::{Cut, Document, Ledger, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Cut, Document, Ledger};
 use lanternwire_founding::Spec;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;

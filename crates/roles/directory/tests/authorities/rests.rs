@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate};
-use lanternwire_directory::{Cut, Document, Item, Ledger, Rest, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Cut, Document, Item, Ledger, Rest};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
 

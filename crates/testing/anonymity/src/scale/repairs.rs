@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use lanternwire_directory::{Candidate, Refill, Rest, draw, repair};
+use lanternwire_auditor::Refill;
+use lanternwire_directory::{Candidate, Rest, draw, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
 use rand::seq::IteratorRandom;

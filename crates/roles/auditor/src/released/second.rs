@@ -3,28 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_directory::steps::{Current, Grounds, LONGEST, Rulebook, Subject, charge};
+use lanternwire_directory::{Candidate, Cut, Item, Late, Ledger, Offence, Record, place, repair};
 use lanternwire_protocol::{
-    BatchId, Cascade, Descriptor, Digest, Epoch, Evidence, Hop, NodeId, Round, Rules, Silence,
+    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Round, Rules, Silence,
 };
 
 use super::{LISTED_TERMS, Third, rationed};
-use crate::build::{Grounds, LONGEST, charge, place, repair};
-use crate::item::Subject;
-use crate::rulebook::{Current, Rulebook};
-use crate::{Candidate, Cut, Item, Ledger, Offence, Record};
-
-lanternwire_protocol::statements!(Late => "late");
 
 /// The rounds after its batch from which a finding of lateness counted.
 const LATE_ROUNDS: u64 = 10;
-
-/// A witness's "I carried this batch to that relay in good time, and it lost it."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Late {
-    pub batch: BatchId,
-    pub hop: Hop,
-}
 
 #[derive(Debug)]
 pub(crate) struct Second;
@@ -36,6 +24,14 @@ impl Rulebook for Second {
 
     fn admits(&self, item: &Item) -> bool {
         !matches!(item, Item::Dispute(_) | Item::Setback(_) | Item::Loss(_))
+    }
+
+    fn late_subject(&self, ledger: &Ledger, witness: NodeId, late: &Late) -> Option<Subject> {
+        let roster = ledger.roster_of(late.batch.epoch)?;
+        let seat = roster.witnesses().position(|one| one == witness)? as u8;
+        let relay = ledger.unjudged(&late.batch, late.hop)?;
+        let mut listed = ledger.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
+        listed.all(|(by, _)| *by != seat).then_some(Subject::Late { relay, seat })
     }
 
     fn stands(&self, _: &Ledger, _: NodeId, _: &Descriptor) -> bool {
@@ -98,16 +94,6 @@ impl Rulebook for Second {
     ) -> Vec<Cascade> {
         let (running, most) = (&ledger.roster().cascades, record.term.drawn.len());
         repair(running, most, from, &BTreeSet::new(), &[], seed)
-    }
-}
-
-impl Ledger {
-    pub(crate) fn late_subject(&self, witness: NodeId, late: &Late) -> Option<Subject> {
-        let roster = self.roster_of(late.batch.epoch)?;
-        let seat = roster.witnesses().position(|one| one == witness)? as u8;
-        let relay = self.unjudged(&late.batch, late.hop)?;
-        let mut listed = self.record().conduct_of(relay).into_iter().flat_map(|one| &one.late);
-        listed.all(|(by, _)| *by != seat).then_some(Subject::Late { relay, seat })
     }
 }
 

@@ -3,16 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use lanternwire_directory::steps::{Grounds, LONGEST, Rulebook, Subject, suspend};
+use lanternwire_directory::{Candidate, Cut, Item, Ledger, Record, place};
+use lanternwire_evidence::{BadClaim, accused};
 use lanternwire_protocol::{
-    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Round, Rules, Seat, Signed, Silence,
-    Standing,
+    BadSignature, Cascade, Descriptor, Digest, Epoch, Evidence, Foreign, NodeId, Round, Rules,
+    Seat, Signed, Silence, Standing,
 };
 
 use super::{LISTED_TERMS, Refill, rationed};
-use crate::build::{Grounds, LONGEST, place, suspend};
-use crate::item::Subject;
-use crate::rulebook::Rulebook;
-use crate::{Candidate, Cut, Item, Ledger, Record};
 
 #[derive(Debug)]
 pub(crate) struct First;
@@ -24,6 +23,29 @@ impl Rulebook for First {
 
     fn name(&self, name: &str) -> String {
         name.to_owned()
+    }
+
+    fn admits_weak_keys(&self) -> bool {
+        true
+    }
+
+    /// Anybody could have signed for a weak key, so it makes no difference whether somebody did.
+    fn overlooks(&self, evidence: &Evidence, fault: &BadClaim) -> bool {
+        let signer = match evidence {
+            Evidence::Proof(proof) => accused(proof).0,
+            Evidence::Doubled(both) => both[0].signer,
+            Evidence::Notice(one) => one.signer,
+            Evidence::Refusal(one) => one.signer,
+            Evidence::Silence(one) => one.signer,
+            Evidence::Receipt(one) => one.signer,
+            Evidence::Return(one) => one.signer,
+            Evidence::Delivery(one) => one.signer,
+        };
+        let (BadClaim::Signature(fault) | BadClaim::Foreign(Foreign::Signature(fault))) = fault
+        else {
+            return false;
+        };
+        matches!(fault, BadSignature::Invalid(_)) && !signer.is_sound()
     }
 
     fn accuser(&self, seat: &Signed<Seat>) -> NodeId {

@@ -1,11 +1,9 @@
 //! Rules 4, under which repairs reordered cascades to part their cuts, every pair's rest was long,
 //! and pleas had an allowance.
 
+use lanternwire_directory::steps::{Current, Judge, Parting, Rulebook, rationed_repair, spread};
+use lanternwire_directory::{Candidate, Conduct, Item, Ledger, Record, Rest};
 use lanternwire_protocol::{Cascade, Digest, NodeId, Round, Rules};
-
-use crate::build::{Judge, Parting, spread};
-use crate::rulebook::{Current, Rulebook, rationed_repair};
-use crate::{Candidate, Conduct, Item, Ledger, Record, Rest};
 
 #[derive(Debug)]
 pub(crate) struct Fourth;

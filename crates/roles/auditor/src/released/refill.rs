@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use lanternwire_directory::{Candidate, Cut};
 use lanternwire_protocol::{Cascade, Digest, Epoch, HOPS, NodeId};
-
-use crate::{Candidate, Cut};
 
 /// A cascade that has lost more than this is taken apart: most of it is still as drawn.
 const MOST_GAPS: usize = 2;

@@ -11,22 +11,32 @@ mod third;
 
 use std::ops::RangeInclusive;
 
-use lanternwire_protocol::Round;
+use lanternwire_directory::Ledger;
+use lanternwire_directory::steps::{Current, Rulebook};
+use lanternwire_protocol::{Round, Rules};
 
 pub(crate) use first::First;
 pub(crate) use fourth::Fourth;
 pub use refill::Refill;
-pub use second::Late;
 pub(crate) use second::Second;
-pub(crate) use third::{Third, ThirdRests};
-
-use crate::Ledger;
+pub(crate) use third::Third;
 
 /// No epoch was shorter.
 const LEAST_ROUNDS: u64 = 10;
 
 /// The terms for which repairs were listed.
 const LISTED_TERMS: u64 = 6 * 24;
+
+/// For rules that a checked directory names.
+pub(crate) fn rulebook(rules: Rules) -> &'static dyn Rulebook {
+    match rules {
+        Rules::FIRST => &First,
+        Rules::SECOND => &Second,
+        Rules::THIRD => &Third,
+        Rules::FOURTH => &Fourth,
+        _ => &Current,
+    }
+}
 
 /// Repairs were rationed. Given those made so far and a term's rounds, `delay` gives the rounds of
 /// the term that must pass before the next.

@@ -2,20 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_directory::steps::{Judge, Parting, Rulebook, deal, is_own_refusal, spread};
+use lanternwire_directory::{Candidate, Conduct, Cut, Item, Ledger, Record, Rest};
 use lanternwire_protocol::{Cascade, Digest, Epoch, Evidence, NodeId, Round, Rules, Silence};
 
 use super::Fourth;
-use crate::build::{Judge, Parting, deal, spread};
-use crate::rulebook::{Rulebook, is_own_refusal};
-use crate::{Candidate, Conduct, Cut, Item, Ledger, Record, Rest, Rests, Settled};
 
 #[derive(Debug)]
 pub(crate) struct Third;
-
-/// Rests as these rules lay them out: each [`Settled`] lacks its `answered`.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct ThirdRests(Vec<Rest>, Vec<(NodeId, Epoch, Round, Round)>);
 
 impl Rulebook for Third {
     fn rules(&self) -> Rules {
@@ -70,25 +64,5 @@ impl Rulebook for Third {
         let (running, most) = (&ledger.roster().cascades, record.term.drawn.len());
         let parting = Parting::new(&record.cuts);
         spread(running, most, from, &BTreeSet::new(), (&record.cuts, &parting), seed)
-    }
-}
-
-impl From<&Rests> for ThirdRests {
-    fn from(Rests { resting, settled }: &Rests) -> Self {
-        let fields = |one: &Settled| (one.relay, one.epoch, one.watched, one.restored);
-        Self(resting.clone(), settled.iter().map(fields).collect())
-    }
-}
-
-impl From<ThirdRests> for Rests {
-    fn from(ThirdRests(resting, settled): ThirdRests) -> Self {
-        let whole = |(relay, epoch, watched, restored)| Settled {
-            relay,
-            epoch,
-            answered: Epoch(0),
-            watched,
-            restored,
-        };
-        Self { resting, settled: settled.into_iter().map(whole).collect() }
     }
 }

@@ -1,13 +1,15 @@
 //! Rebuilds a published document from the one before it, under the rules that it names, trusting
-//! only the genesis.
+//! only the genesis. Earlier releases' rules live here, so no server's code depends on them.
+
+mod released;
 
 use std::collections::HashSet;
 
-use lanternwire_crypto::with_unsound_ids;
+use lanternwire_directory::{BadBasis, BadDocument, Document, Ledger, build};
 use lanternwire_evidence::{BadClaim, Conviction, judge};
 use lanternwire_protocol::{BadDirectory, NodeId, Rules};
 
-use crate::{BadBasis, BadDocument, Document, Ledger, build};
+pub use released::Refill;
 
 /// Why a document fails the audit.
 #[derive(Debug, thiserror::Error)]
@@ -41,8 +43,7 @@ pub fn audit(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fa
     if rules < ledger.roster().params.rules {
         return Err(BadDocument::Superseded.into());
     }
-    let rebuild = || rebuild(&ledger.under(rules), document);
-    if rules == Rules::FIRST { with_unsound_ids(rebuild) } else { rebuild() }
+    rebuild(&ledger.under(released::rulebook(rules)), document)
 }
 
 fn rebuild(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fault> {
@@ -64,12 +65,15 @@ fn rebuild(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Faul
 
 fn convictions(ledger: &Ledger, document: &Document) -> Result<Vec<Conviction>, Fault> {
     let mut convictions = Vec::new();
-    for expulsion in &document.record.expulsions {
+    // Anybody can make a proof against a key that anybody can sign with, so it convicts nobody.
+    for expulsion in document.record.expulsions.iter().filter(|one| !ledger.is_anybodys(one.relay))
+    {
         let judged = judge(ledger.network().id(), &expulsion.proof);
         convictions.push(judged.map_err(|cause| Fault::Proof { relay: expulsion.relay, cause })?);
     }
     let proven = |relay: &NodeId| {
         ledger.record().member(*relay).is_some_and(|member| member.is_expelled())
+            || ledger.is_anybodys(*relay)
             || convictions.iter().any(|conviction| conviction.relay() == *relay)
     };
     match document.record.expelled().find(|relay| !proven(relay)) {
