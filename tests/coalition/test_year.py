@@ -214,6 +214,8 @@ def change_seats(it: Coalition) -> None:
     it.stop("tenth")
     it.install("moved/authority")
     it.install("moved/witness")
+    # The inviting server knows that ten seats take four sponsors.
+    assert "3 more" in it.step("invite --home seat1/authority --operator late --out late.ticket")
 
 
 def change_parameters(it: Coalition) -> None:

@@ -10,7 +10,7 @@ use lanternwire_auditor::audit;
 use lanternwire_directory::{Archive, Document, Ledger};
 use lanternwire_evidence::{Conviction, Lie};
 use lanternwire_machine::Disk;
-use lanternwire_node::{Home, files};
+use lanternwire_node::Home;
 use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules};
 use lanternwire_store::{self as store, FileDisk, MemoryDisk};
 use serde_json::json;
@@ -231,11 +231,9 @@ impl Source {
     }
 
     fn load(folder: &Path, epoch: Epoch) -> Result<Document> {
-        // A running server holds its folder's lock, so the file is read through memory.
-        let (name, mut disk) = (Archive::file_name(epoch), MemoryDisk::new());
+        let name = Archive::file_name(epoch);
         ensure!(folder.join(&name).exists(), "it is missing from the archive");
-        disk.write(&name, 0, &files::read(&folder.join(&name))?)?;
-        match Archive::load(&mut disk, epoch) {
+        match Archive::load(&mut crate::home::copy(folder, &name)?, epoch) {
             Err(store::Error::Damaged { what, .. }) => Err(anyhow!("its file is damaged: {what}")),
             loaded => loaded?.context("its file is empty"),
         }

@@ -4,6 +4,7 @@ mod audit;
 mod coalition;
 mod demo;
 mod desk;
+mod home;
 mod prompt;
 mod server;
 mod source;

@@ -206,7 +206,7 @@ impl Sponsor {
     }
 
     pub(super) fn open(&self) -> Result<Home> {
-        let home = Home::open(&self.home)?;
+        let home = crate::home::open(&self.home)?;
         let role = home.settings.role;
         ensure!(role == Role::Authority, "that is a {role}'s folder; name an authority's");
         Ok(home)

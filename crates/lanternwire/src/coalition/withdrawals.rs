@@ -59,7 +59,7 @@ impl Withdraw {
             let ticket = read_ticket(&self.invitation)?;
             return write(&ticket.network()?, &ticket.withdraw(), &self.out);
         };
-        let Home { network, identity, settings, .. } = Home::open(&home)?;
+        let Home { network, identity, settings, .. } = crate::home::open(&home)?;
         ensure!(settings.role == Role::Authority, "with --home, name an authority's folder");
         let ticket = self.invitation.to_string_lossy().trim().parse::<NodeId>().ok();
         let ticket = ticket.context("with --home, give the ticket's 64 digits and not a file")?;
@@ -70,7 +70,7 @@ impl Withdraw {
 
 impl Retire {
     pub fn run(self) -> Result<()> {
-        let Home { network, identity, settings, .. } = Home::open(&self.home)?;
+        let Home { network, identity, settings, .. } = crate::home::open(&self.home)?;
         let relay = match (settings.role, self.relay) {
             (Role::Relay, None) => identity.id(),
             (Role::Relay, Some(_)) => bail!("a relay can retire only itself, so name none"),

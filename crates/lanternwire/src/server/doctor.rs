@@ -59,6 +59,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     check("process", process(running.as_ref(), &asked));
     let found = Witnesses::find(&home.network);
     let newest = found.as_ref().ok().map(|found| &found.newest);
+    let params = newest.map_or(home.network.known().params, |roster| roster.params);
     check("ports", ports::check(home, newest, running.is_some(), traffic));
     if let Some(traffic) = traffic {
         check("line", line(traffic));
@@ -80,7 +81,6 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         check("congestion", kernel::congestion());
     }
     if let Some(mbit) = home.settings.max_mbit_per_second.map(u32::from) {
-        let params = newest.map_or(home.network.known().params, |roster| roster.params);
         check("bandwidth", bandwidth(mbit, params.least_line));
     }
     if json {

@@ -89,7 +89,7 @@ impl At {
             !coalition::is_awaited(&self.home),
             "the coalition is not founded yet; run this server, and its log says what it waits for"
         );
-        Ok(Home::open(&self.home)?)
+        crate::home::open(&self.home)
     }
 }
 

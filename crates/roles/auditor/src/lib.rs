@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use lanternwire_directory::{BadBasis, BadDocument, Document, Ledger, build};
 use lanternwire_evidence::{BadClaim, Conviction, judge};
-use lanternwire_protocol::{BadDirectory, NodeId, Rules};
+use lanternwire_protocol::{BadDirectory, NodeId};
 
 pub use released::Refill;
 

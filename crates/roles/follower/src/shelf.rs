@@ -30,6 +30,16 @@ pub struct Shelf {
     forged: Vec<String>,
 }
 
+impl crate::Follower {
+    /// The unchecked directory in one of its files. `disk` is asked for only if the name is such a file's.
+    pub fn stored_directory<D: Disk>(
+        name: &str,
+        disk: impl FnOnce() -> Option<D>,
+    ) -> Option<Certified> {
+        snapshot::load(&mut name.starts_with(FILE).then(disk)??, name, VERSION).ok()?
+    }
+}
+
 impl Shelf {
     /// The files are a cache of signed, public data. One that can't be read is fetched again.
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Self {

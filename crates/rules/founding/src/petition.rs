@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_protocol::{
-    Admission, BadGenesis, Change, Digest, Identity, Invitation, Network, NodeId, Redemption,
-    Round, Seat, Signed, SignedGenesis, Statement, Succession, Withdrawal, Withdrawn,
+    Admission, BadGenesis, Certified, Change, Digest, GenesisFile, Identity, Invitation, Network,
+    NodeId, Redemption, Round, Seat, Signed, SignedGenesis, Statement, Succession, Withdrawal,
+    Withdrawn, codec,
 };
 
 use crate::Motion;
@@ -39,6 +40,8 @@ pub struct Ticket {
     key: Secret,
     pub invitation: Invitation,
     pub sponsors: Vec<Signed<Invitation>>,
+    #[borsh(serialize_with = "codec::write_last", deserialize_with = "codec::read_last")]
+    checkpoint: Option<Certified>,
 }
 
 impl Petition {
@@ -94,11 +97,12 @@ impl Ticket {
             key: Secret(*key.seed()),
             invitation: Invitation { network: network.id(), ticket: key.id(), operator, expires },
             sponsors: Vec::new(),
+            checkpoint: network.file().checkpoint,
         }
     }
 
     pub fn network(&self) -> Result<Network, BadGenesis> {
-        self.genesis.clone().verify()
+        GenesisFile { signed: self.genesis.clone(), checkpoint: self.checkpoint.clone() }.verify()
     }
 
     /// A petition that needs no further signature, and gives away nothing that would redeem this.

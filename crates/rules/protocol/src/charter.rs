@@ -11,8 +11,8 @@ use crate::{
     BadParam, Genesis, MAX_AUTHORITIES, Params, Round, Seat, Signed, Thresholds, Version, codec,
 };
 
-/// One a week for ten years. Every directory carries them all.
-pub const MAX_CHARTERS: usize = 512;
+/// Two a month for ten years. Every directory carries them all, in 1.1 MB with the most seats.
+pub const MAX_CHARTERS: usize = 256;
 
 pub(crate) const DAY_MS: u64 = 86_400_000;
 

@@ -1,6 +1,6 @@
 //! The one encoding: a version byte, then Borsh. Each value has exactly one encoding.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -52,4 +52,15 @@ pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize, R: Read>(
         len if len <= MOST => (0..len).map(|_| T::deserialize_reader(reader)).collect(),
         len => Err(io::Error::other(format!("a list of {len} where {MOST} is the most"))),
     }
+}
+
+/// Writes a file's last field, which is left out if it is `None`.
+pub fn write_last<T: BorshSerialize, W: Write>(last: &Option<T>, writer: &mut W) -> io::Result<()> {
+    last.iter().try_for_each(|one| one.serialize(writer))
+}
+
+/// Reads what [`write_last`] wrote.
+pub fn read_last<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Option<T>> {
+    let mut rest = Vec::new();
+    (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest)).transpose()
 }

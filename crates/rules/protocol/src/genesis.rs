@@ -1,7 +1,6 @@
 //! The signed genesis: the one thing that every node and phone is given, and trusts.
 
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,9 +74,10 @@ pub struct SignedGenesis {
 
 /// `genesis.bin`. A directory may follow the genesis, so that whoever starts from this file takes
 /// nothing from the keys that had been retired by then, and knows where the servers were.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GenesisFile {
     pub signed: SignedGenesis,
+    #[borsh(serialize_with = "codec::write_last", deserialize_with = "codec::read_last")]
     pub checkpoint: Option<Certified>,
 }
 
@@ -166,21 +166,6 @@ impl GenesisFile {
         let Some(checkpoint) = self.checkpoint else { return Ok(network) };
         let checkpoint = checkpoint.verify(&network)?;
         Ok(network.with_checkpoint(checkpoint))
-    }
-}
-
-impl BorshSerialize for GenesisFile {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.signed.serialize(writer)?;
-        self.checkpoint.iter().try_for_each(|one| one.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for GenesisFile {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (signed, mut rest) = (SignedGenesis::deserialize_reader(reader)?, Vec::new());
-        let checkpoint = (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest));
-        Ok(Self { signed, checkpoint: checkpoint.transpose()? })
     }
 }
 

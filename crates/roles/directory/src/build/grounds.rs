@@ -16,7 +16,7 @@ pub struct Grounds<'a> {
     /// The relays that enough reports list, each with the newest of its descriptors.
     pub live: BTreeMap<NodeId, &'a Descriptor>,
     /// The earliest dispute over each link of which enough reports hold one.
-    pub quarrels: Vec<Quarrel>,
+    pub(crate) quarrels: Vec<Quarrel>,
 }
 
 impl<'a> Grounds<'a> {
