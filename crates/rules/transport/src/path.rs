@@ -74,6 +74,8 @@ pub(crate) struct Flight {
     pub side: Option<usize>,
     /// Where they belong, if they are a piece.
     pub piece: Option<Mark>,
+    /// The number of the last short message that went ahead of them on their connection.
+    pub behind: u64,
 }
 
 /// The wait that a probe met on its way out.
@@ -143,8 +145,9 @@ impl Path {
         self.flying_bytes as f64 <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
     }
 
-    fn on_side(&self, side: usize) -> impl Iterator<Item = &Flight> {
-        self.flying.iter().map(|(one, _)| one).filter(move |one| one.side == Some(side))
+    fn on_side(&self, side: impl Into<Option<usize>>) -> impl Iterator<Item = &Flight> {
+        let side = side.into();
+        self.flying.iter().map(|(one, _)| one).filter(move |one| one.side == side)
     }
 
     /// The side connection with the least on its way. Equal ones take turns.
@@ -158,8 +161,26 @@ impl Path {
         let has_idle = (0..sides).any(|side| self.on_side(side).next().is_none());
         let is_overdue = |one: &Flight| now > one.sent + self.trip() * STALLED_TRIPS + OVERDUE;
         let behind = (0..sides).filter(|side| has_idle && self.on_side(*side).any(is_overdue));
-        let flights = behind.flat_map(|side| self.on_side(side));
-        flights.filter_map(|one| Some((one.piece?, one.bytes))).collect()
+        behind.flat_map(|side| self.pieces_on(Some(side))).collect()
+    }
+
+    pub(crate) fn pieces_on(&self, side: Option<usize>) -> impl Iterator<Item = (Mark, usize)> {
+        self.on_side(side).filter_map(|one| Some((one.piece?, one.bytes)))
+    }
+
+    /// When the oldest probe on a connection becomes overdue.
+    pub(crate) fn overdue_at(&self, side: Option<usize>) -> Option<Duration> {
+        Some(self.on_side(side).next()?.sent + self.trip() + OVERDUE)
+    }
+
+    pub(crate) fn is_held_up(&self, side: Option<usize>, now: Duration) -> bool {
+        self.overdue_at(side).is_some_and(|at| at <= now)
+    }
+
+    /// The side connection with the least on its way, of those that are not held up.
+    pub(crate) fn spare(&self, sides: usize, now: Duration) -> Option<usize> {
+        let sound = (0..sides).filter(|side| !self.is_held_up(Some(*side), now));
+        sound.min_by_key(|side| self.on_side(*side).map(|one| one.bytes).sum::<usize>())
     }
 
     fn forget_lost(&mut self, now: Duration) {

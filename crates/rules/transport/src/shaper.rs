@@ -20,7 +20,7 @@ use lanternwire_machine::NodeId;
 use lanternwire_protocol::bulk::{PIECE, Urgency};
 
 use crate::Limits;
-use crate::freight::{Frame, LEAST_PIECE, Mark, Outgoing, Rank, SMALL};
+use crate::freight::{Frame, LEAST_PIECE, Mark, Outgoing, Rank, SIDES, SMALL};
 use crate::gauge::Gauge;
 use crate::glut::Glut;
 use crate::path::{Echo, Flight, Probe};
@@ -51,6 +51,8 @@ pub struct Shaper {
     free_at: Duration,
     /// Whether a peer is waiting for that, and if so whether with the cascade's traffic.
     waiting: Option<bool>,
+    /// When a main connection that has a second way will next be overdue.
+    hedges_at: Option<Duration>,
     public_at: Duration,
     busy_until: Duration,
 }
@@ -77,10 +79,21 @@ pub struct Release {
 
 impl Shaper {
     pub fn new(secret: u64, limits: &Limits) -> Self {
-        let (gauge, (glut, probes, turns, waiting)) =
+        let (gauge, (glut, probes, turns, waiting, hedges_at)) =
             (Gauge::new(limits.least_line), Default::default());
         let [free_at, public_at, busy_until] = [Duration::ZERO; 3];
-        Self { gauge, glut, secret, probes, turns, free_at, waiting, public_at, busy_until }
+        Self {
+            gauge,
+            glut,
+            secret,
+            probes,
+            turns,
+            free_at,
+            waiting,
+            hedges_at,
+            public_at,
+            busy_until,
+        }
     }
 
     /// All that may go now.
@@ -99,6 +112,9 @@ impl Shaper {
                 .into_iter()
                 .min_by_key(|(rank, one)| (is_fair.then_some(one.outgoing.turn), *rank));
             let Some((rank, sender)) = first.filter(|_| self.free_at <= now) else {
+                let hedged = senders.iter().filter(|one| one.sides == Some(SIDES));
+                let overdue = hedged.filter_map(|one| one.outgoing.path.overdue_at(None));
+                self.hedges_at = overdue.filter(|at| *at > now).min();
                 return released;
             };
             self.turns += 1;
@@ -118,7 +134,7 @@ impl Shaper {
 
     /// When to call [`Self::release`] again, if no echo or message comes first.
     pub fn wakes_at(&self) -> Option<Duration> {
-        self.waiting.map(|_| self.free_at)
+        self.waiting.map(|_| self.free_at).into_iter().chain(self.hedges_at).min()
     }
 
     /// The probe for a new connection, which is empty and so shows the path as it is.
@@ -129,6 +145,7 @@ impl Shaper {
 
     pub fn echoed(&mut self, peer: NodeId, outgoing: &mut Outgoing, echo: Echo, now: Duration) {
         let landed = outgoing.path.land(echo, self.gauge.rate(Some(peer)), now);
+        outgoing.hedge.confirm(landed.map_or(0, |(flight, _)| flight.behind));
         if outgoing.path.is_near() {
             outgoing.padding.left = 0;
             self.glut.forget(peer);
@@ -188,7 +205,9 @@ impl Shaper {
         let fits = (self.gauge.rate(Some(peer)) * PIECE_TIME) as usize;
         let size = if is_paced { fits.clamp(LEAST_PIECE, PIECE) } else { PIECE };
         let (side, frame, len) = outgoing.next(sender.sides, size);
-        let is_probed = is_paced || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
+        let is_probed = is_paced
+            || matches!(frame, Frame::Numbered(..))
+            || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
         let piece = if let Frame::Piece(mark, _) = frame { Some(mark) } else { None };
         let probe = is_probed.then(|| self.probe(outgoing, len, (side, piece), now));
         if let Some(trip) = outgoing.path.round_trip().filter(|_| is_probed && side.is_none()) {
@@ -226,7 +245,8 @@ impl Shaper {
         let probe = Probe(hasher.finish());
         let after_pause = self.free_at + CREDIT < now;
         let trial = self.gauge.trial(after_pause, now);
-        to.path.launch(Flight { probe, sent: now, bytes, side, piece, trial, after_pause });
+        let behind = to.hedge.ahead(side);
+        to.path.launch(Flight { probe, sent: now, bytes, side, piece, behind, trial, after_pause });
         probe
     }
 }

@@ -29,19 +29,21 @@ const STRANGER_BYTES: usize = 16 << 10;
 /// The rounds after which the key that sealed a message is replaced, and so can't be stolen.
 const KEY_ROUNDS: u32 = 64;
 
-/// The tags of frames other than short messages. A piece follows the frame that places it.
+/// The tags of frames other than short messages. A piece follows the frame that places it, and
+/// a short message the one that numbers it.
 const PLACE: u32 = 1;
 const PIECE: u32 = 2;
 const GOT: u32 = 3;
 const PROBE: u32 = 4;
 const ECHO: u32 = 5;
 const PADDING: u32 = 6;
+const NUMBER: u32 = 7;
 
 pub struct Link {
     pub stream: TcpStream,
     tls: Connection,
     pub state: State,
-    /// Whether it carries only pieces of long messages.
+    /// Whether it carries only pieces of long messages, and copies of short ones.
     pub side: bool,
     /// When it was made, and then when it opened.
     pub since: Awake,
@@ -52,6 +54,7 @@ pub struct Link {
     inbox: VecDeque<Frame>,
     /// Where the next piece belongs.
     place: Option<Mark>,
+    number: Option<u64>,
     /// Recent messages since which the other end has sent nothing. If its host has lost power,
     /// the first sign of that is a reset in answer to them.
     pub in_doubt: VecDeque<(Awake, Bytes)>,
@@ -137,6 +140,7 @@ impl Link {
             frame_began: net.now.awake,
             inbox: VecDeque::new(),
             place: None,
+            number: None,
             in_doubt: VecDeque::new(),
             broken: None,
             outbox: Outbox::default(),
@@ -204,6 +208,10 @@ impl Link {
     pub fn push(&mut self, frame: Frame) {
         match frame {
             Frame::Short(message) => self.outbox.push(ONLY, message),
+            Frame::Numbered(number, message) => {
+                self.outbox.push(NUMBER, encode(&[number]));
+                self.outbox.push(ONLY, message);
+            }
             Frame::Got(Mark { run, at, len }) => self.outbox.push(GOT, encode(&[run, at, len])),
             Frame::Padding(zeros) => self.outbox.push(PADDING, zeros),
             Frame::Probe(probe) => {
@@ -281,7 +289,13 @@ impl Link {
             while let Some((tag, body)) = self.reader.next(&mut input, limit)? {
                 self.frame_began = now;
                 let mark = || decode(&body).map(|[run, at, len]| Mark { run, at, len });
+                if let Some(number) = self.number.take() {
+                    let frame = (tag == ONLY).then_some(Frame::Numbered(number, body));
+                    self.inbox.push_back(frame.ok_or(Broken::Rule)?);
+                    continue;
+                }
                 match (tag, self.place.take()) {
+                    (NUMBER, None) => self.number = Some(decode::<1>(&body)?[0]),
                     (ONLY, None) if !self.side => self.inbox.push_back(Frame::Short(body)),
                     (PLACE, None) => self.place = Some(mark()?),
                     (PIECE, Some(mark)) => self.inbox.push_back(Frame::Piece(mark, body)),

@@ -96,7 +96,7 @@ impl Links {
             let (main, sides) = &slots[&peer];
             let slot = side.map_or(*main, |side| sides[side]);
             let link = &mut self.links[slot];
-            if let Frame::Short(message) = &frame {
+            if let (Frame::Short(message) | Frame::Numbered(_, message), None) = (&frame, side) {
                 link.in_doubt.push_back((net.now.awake, message.clone()));
             }
             // In one TLS record with the bytes behind it, a probe would wait for them.
@@ -126,6 +126,10 @@ impl Links {
                 Frame::Short(bytes) => {
                     peer.heard_on(slot);
                     net.inputs.push(Input::Peer { from, bytes });
+                }
+                Frame::Numbered(number, bytes) => {
+                    let is_new = peer.incoming.is_new(number);
+                    net.inputs.extend(is_new.then_some(Input::Peer { from, bytes }));
                 }
                 Frame::Got(mark) => {
                     let underway = |(head, is_whole)| Input::Underway {

@@ -24,6 +24,8 @@ pub struct Incoming {
     early_len: usize,
     began: Awake,
     is_owed: bool,
+    /// The number of the last short message that had one.
+    numbered: Option<u64>,
 }
 
 /// No sender that keeps the rules sends such a piece.
@@ -31,6 +33,13 @@ pub struct Incoming {
 pub struct BadPiece;
 
 impl Incoming {
+    /// Whether a short message with this number has not come before.
+    pub fn is_new(&mut self, number: u64) -> bool {
+        let is_new = self.numbered.is_none_or(|last| last.wrapping_sub(number) > 0xffff_ffff);
+        self.numbered = if is_new { Some(number) } else { self.numbered };
+        is_new
+    }
+
     /// The acknowledgement that the sender is due, if any.
     pub fn take_owed(&mut self) -> Option<Mark> {
         self.mark.filter(|_| std::mem::take(&mut self.is_owed))

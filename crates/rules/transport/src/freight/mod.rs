@@ -4,6 +4,7 @@
 //! may take any connection and come in any order, but never more than a window beyond what the
 //! receiver has acknowledged. A run ends when all of it has arrived.
 
+mod hedge;
 mod incoming;
 mod outgoing;
 mod padding;
@@ -31,6 +32,8 @@ pub(crate) const SMALL: usize = 4 << 10;
 
 pub enum Frame {
     Short(Bytes),
+    /// A short message that may come on a side connection too.
+    Numbered(u64, Bytes),
     Piece(Mark, Bytes),
     Got(Mark),
     Padding(Bytes),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes};
 use lanternwire_protocol::bulk::{PIECE, Urgency, round_of};
 
+use super::hedge::Hedge;
 use super::padding::Padding;
 use super::{Frame, Mark, Pace, SIDES, SMALL, STREAM_WINDOW, head};
 use crate::path::Path;
@@ -44,6 +45,7 @@ pub struct Outgoing {
     pieces: usize,
     tries: u8,
     pub(crate) padding: Padding,
+    pub(crate) hedge: Hedge,
 }
 
 /// The least goes first.
@@ -68,7 +70,7 @@ impl Rank {
 impl Outgoing {
     /// `random` tells its runs from those of an earlier process.
     pub fn new(random: u64) -> Self {
-        Self { run: random, ..Self::default() }
+        Self { run: random, hedge: Hedge::new(random), ..Self::default() }
     }
 
     /// The queued long message with the same bytes, if there is one.
@@ -98,7 +100,10 @@ impl Outgoing {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.long.is_empty() && self.short.is_empty() && self.padding.left == 0
+        self.long.is_empty()
+            && self.short.is_empty()
+            && self.padding.left == 0
+            && self.hedge.is_empty()
     }
 
     /// A batch or its answers go ahead of later rounds' that have not begun. Otherwise a hostile hop
@@ -154,9 +159,18 @@ impl Outgoing {
     }
 
     /// After losses one connection may crawl for seconds, and the whole run would wait for it. So its
-    /// pieces go again on the others, once.
+    /// pieces go again on the others, once. If it is the main one, its short messages go ahead of them.
     pub(crate) fn mind_sides(&mut self, sides: Option<usize>, now: Duration) {
-        for (Mark { run, at, .. }, len) in self.path.stalled(sides.unwrap_or(0), now) {
+        let mut stalled = self.path.stalled(sides.unwrap_or(0), now);
+        if sides != Some(SIDES) || !self.path.is_held_up(None, now) {
+            self.hedge.copy_on(None);
+        } else if self.hedge.side().is_none_or(|side| self.path.is_held_up(Some(side), now))
+            && let Some(spare) = self.path.spare(SIDES, now)
+        {
+            self.hedge.copy_on(Some(spare));
+        }
+        stalled.extend(self.path.pieces_on(None).filter(|_| self.hedge.side().is_some()));
+        for (Mark { run, at, .. }, len) in stalled {
             if run == self.run && at >= self.got && self.doubled.insert(at) {
                 self.again.insert(at, len);
             }
@@ -177,11 +191,16 @@ impl Outgoing {
     }
 
     pub(crate) fn is_small_next(&self) -> bool {
-        self.short.front().is_some_and(|(_, message)| message.len() <= SMALL)
+        let copy = self.hedge.next().map(|(.., copy)| copy);
+        copy.or(self.short.front().map(|(_, one)| one)).is_some_and(|one| one.len() <= SMALL)
     }
 
     /// `None` unless it has a frame that its connections have room for.
     pub(crate) fn rank(&self, sides: Option<usize>, is_mate: bool) -> Option<Rank> {
+        if let Some((.., copy)) = self.hedge.next() {
+            let (urgency, since) = (Urgency::of(copy, is_mate), self.pace.moved);
+            return Some(Rank { urgency, left: 0, since });
+        }
         let window = sides.map_or(3 * PIECE, |sides| sides.clamp(1, SIDES) * STREAM_WINDOW);
         let has_room = !self.again.is_empty() || (self.sent - self.got) as usize + PIECE <= window;
         let ((since, message), left) = match (self.short.front(), self.unsent()) {
@@ -207,10 +226,16 @@ impl Outgoing {
         sides: Option<usize>,
         size: usize,
     ) -> (Option<usize>, Frame, usize) {
+        if let Some((side, number, copy)) = self.hedge.take() {
+            return (Some(side), Frame::Numbered(number, copy.clone()), copy.len());
+        }
         if let Some((_, message)) = self.short.pop_front() {
             let len = message.len();
             self.short_len -= len;
-            return (None, Frame::Short(message), len);
+            return match self.hedge.send(&message, sides == Some(SIDES) && !self.path.is_near()) {
+                Some(number) => (None, Frame::Numbered(number, message), len),
+                None => (None, Frame::Short(message), len),
+            };
         }
         self.pieces += 1;
         let side = self.path.emptiest(sides.unwrap_or(0), self.pieces);
@@ -221,6 +246,7 @@ impl Outgoing {
         if let Some((&offset, &len)) = self.again.first_key_value() {
             let mark = Mark { run: self.run, at: offset, len: message.len() as u64 };
             let piece = message.slice(at..at + len);
+            let side = self.hedge.side().filter(|_| at + len == message.len()).or(side);
             self.again.remove(&offset);
             return (side, Frame::Piece(mark, piece), len);
         }
@@ -263,6 +289,7 @@ impl Outgoing {
         let spent = tries < self.tries;
         self.begin(tries);
         self.path.lose_all();
+        self.hedge.forget();
         spent && self.long.pop_front().is_some()
     }
 

@@ -29,16 +29,28 @@ struct Link {
     serial: usize,
     now: Duration,
     sent: usize,
+    /// When each short message came, and its first byte.
+    heard: Vec<(Duration, u8)>,
 }
 
 impl Link {
     fn new(one_way: Duration, first_side: f64) -> Self {
-        let (outgoing, incoming, frames, serial, now, sent) = Default::default();
+        let (outgoing, incoming, frames, serial, now, sent, heard) = Default::default();
         let mut connections = [(QUICK, Duration::ZERO); SIDES + 1];
         connections[0].0 = first_side;
         let shaper = Shaper::new(1, &Limits::new(&Default::default()));
-        let mut link =
-            Self { shaper, outgoing, incoming, one_way, connections, frames, serial, now, sent };
+        let mut link = Self {
+            shaper,
+            outgoing,
+            incoming,
+            one_way,
+            connections,
+            frames,
+            serial,
+            now,
+            sent,
+            heard,
+        };
         let probe = link.shaper.greet(&mut link.outgoing, link.now);
         link.post(link.now, Frame::Probe(probe));
         (0..1000).for_each(|_| link.tick());
@@ -66,7 +78,9 @@ impl Link {
                         .into_iter()
                         .for_each(|got| self.post(now, Frame::Got(got)));
                 }
-                Frame::Short(_) | Frame::Padding(_) => {}
+                Frame::Numbered(number, _) if !self.incoming.is_new(number) => {}
+                Frame::Short(bytes) | Frame::Numbered(_, bytes) => self.heard.push((now, bytes[0])),
+                Frame::Padding(_) => {}
             }
         }
         let (outgoing, sides) = (&mut self.outgoing, Some(SIDES));
@@ -112,13 +126,26 @@ fn a_batch_crosses_in_half_a_round_though_one_side_crawls_or_stands_still() {
     }
 }
 
-/// Its last piece, and every receipt, has no other way to go.
 #[test]
-#[should_panic(expected = "it waited for the main connection")]
 fn a_batch_crosses_in_a_round_though_losses_hold_up_the_main_connection() {
     let mut link = Link::new(100 * MS, QUICK);
     link.connections[SIDES].1 = link.now + ROUND;
     assert!(link.cross() < ROUND, "it waited for the main connection");
+}
+
+#[test]
+fn short_messages_come_once_and_in_order_though_the_main_connection_and_a_side_stand_still() {
+    let mut link = Link::new(100 * MS, QUICK);
+    let began = link.now;
+    [0, SIDES].into_iter().for_each(|one| link.connections[one].1 = began + ROUND);
+    for byte in 0..50 {
+        link.outgoing.push_short(vec![byte].into(), 0, BATCH, Awake(link.now));
+        (0..100).for_each(|_| link.tick());
+    }
+    link.run();
+    assert!(link.heard.iter().map(|(_, byte)| *byte).eq(0..50));
+    let waits = link.heard.iter().map(|(at, byte)| *at - began - 100 * MS * u32::from(*byte));
+    assert!(waits.max() < Some(ROUND / 4), "{:?}", link.heard);
 }
 
 #[test]

@@ -9,7 +9,7 @@ use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
 use lanternwire_transport::shaper::{Release, Sender, Shaper};
 
 use super::stream::State;
-use super::{Cargo, Delivery, Event, FlowId, Wires};
+use super::{Cargo, Delivery, Event, FRAME_HEADER, FlowId, Wires};
 use crate::Node;
 
 /// What the frames hold that place a piece or acknowledge one, a probe, and an echo.
@@ -153,6 +153,7 @@ impl Wires {
     fn queue_frame(&mut self, flow: FlowId, frame: Frame) {
         let len = match &frame {
             Frame::Short(bytes) | Frame::Padding(bytes) => bytes.len(),
+            Frame::Numbered(number, bytes) => FRAME_HEADER + size_of_val(number) + bytes.len(),
             Frame::Piece(_, piece) => MARK + piece.len(),
             Frame::Got(_) => MARK,
             Frame::Probe(_) => PROBE,
@@ -173,6 +174,10 @@ impl Wires {
         let ((peer, own), mut inputs, mut reply) = (link.ids, Vec::new(), None);
         match frame {
             Frame::Short(bytes) => inputs.push(Input::Peer { from: peer, bytes }),
+            Frame::Numbered(number, bytes) => {
+                let is_new = link.incoming.is_new(number);
+                inputs.extend(is_new.then_some(Input::Peer { from: peer, bytes }));
+            }
             Frame::Piece(mark, piece) => {
                 let taken =
                     link.incoming.receive(peer, (mark, piece), limit, now, round, &mut inputs);
