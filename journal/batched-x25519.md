@@ -44,7 +44,7 @@ depends on what the process did before. In the benchmark as it stands they are m
 
 Of a hop's 11 µs, SHA-256 takes 6.2: packet digests 3.1, the key schedule 1.7, answer digests 0.9 and
 trees 0.5. The exchange takes 2.7, the two ciphers 0.9, and memory the rest. Hashing several packets
-at once would be the next gain, and would be a second primitive of our own, so we stopped.
+at once was [the next gain](hashing-side-by-side.md).
 
 | Three runs, ratio of medians (and of best passes) | Target | Measured |
 | --- | --- | --- |
@@ -94,6 +94,37 @@ decided whether one crossed a page. We then timed a batch of 64 at 128 depths of
 The rows without a commit were patches of a few lines. Eight lanes cost as much as five or six exchanges by the
 library, so smaller batches go to the library, and a phone that builds one packet gains almost nothing.
 
+## Wider digits, and doubles
+
+Without AVX-512, we put exchanges at about a third of what a packet costs the whole network. These times are from a busy Zen 5, the best
+of 75 passes in turn unless marked, with `no-ifma` for the AVX2 columns.
+
+| Step | AVX2: recipient | Sender's two | IFMA: sender's two |
+| --- | --- | --- | --- |
+| Before (one run, best of 15) | 14.0 | 9.3 | 1.8 |
+| Odd signed digits of six bits, and a secret wiped by one store (db371ea, 812844f) | 13.6 | 5.3 | 1.2 |
+| Five limbs in doubles, multiplied by FMA | 9.9 | 4.6 | |
+| That, with each sum kept in its register (0fbca4d) | 8.8 | 4.0 | |
+| That, with the products inlined | 8.8 | 4.1 | |
+| That, with the ladder's state as sums and differences | 8.9 | 4.0 | 1.3 |
+
+We had passed over signed digits for their recoding. If every digit is odd there is none: six bits b stand for 2b - 63, and one more addition
+mends an even scalar. That makes 43 additions of 84. A table is twice the size and takes about five ladders to make, and picking from it is now over a third of its time.
+
+AVX2 multiplies 32 bits by 32, so a product took 100 multiplications and more registers than there are. A fused multiply-add
+rounds only once, so two of them and a subtraction split a product of 51 bits by 51 exactly, and 25 of those make a product. The field now has the shape of
+IFMA's. The compiler put off all the additions and stored fifty halves meanwhile, until an empty line of assembly hid each sum from it.
+
+On real processes, `one-cascade` with rounds of 4 s ran before (78d9ae2) and after (0fbca4d) these changes and [the hashing](hashing-side-by-side.md), side by side
+on a Zen 5 of 8 cores, with AVX-512 masked as above.
+
+| µs a packet | Five relays | Their exchanges | A phone | Its exchanges | Mailbox |
+| --- | --- | --- | --- | --- | --- |
+| 2,000 a second, two pairs | 499, 489 → 413, 412 | 190 → 125 | 533, 516 → 424, 433 | 183 → 109 | 96 → 85 |
+| 667 a second, one pair | 573 → 491 | 199 → 132 | 590 → 487 | 201 → 125 | 161 → 159 |
+
+We had no Zen 3 to run this on. For one step of the ladder there, `llvm-mca` gives about 1,900 cycles for the old field, which matches its 18 µs, and 1,350 for the new.
+
 ## Why we trust it
 
 - Two types carry the limb bounds, and a test puts every limb on its bound. With the subtraction's
@@ -107,10 +138,10 @@ library, so smaller batches go to the library, and a phone that builds one packe
 
 | Case | Same path | IFMA: instructions | Largest \|t\| | AVX2: instructions | Largest \|t\| |
 | --- | --- | --- | --- | --- | --- |
-| Recipient | yes | 285,951 | 1.1 | 1,992,550 | 1.6 |
-| Sender, ladder | yes | 369,848 | 1.4 | 2,563,135 | 1.2 |
-| Sender, table | yes | 500,708 | 3.0 | 3,553,656 | 2.0 |
-| A control that leaks | no | 288,725 | 39 | 1,995,592 | 90 |
+| Recipient | yes | 289,866 | 1.5 | 1,355,153 | 2.7 |
+| Sender, ladder | yes | 349,648 | 1.8 | 1,611,375 | 1.1 |
+| Sender, table | yes | 369,273 | 1.8 | 1,626,907 | 2.0 |
+| A control that leaks | no | 293,014 | 126 | 1,358,032 | 50 |
 
 The AVX2 columns are from `--features no-ifma`, on the Zen 5.
 

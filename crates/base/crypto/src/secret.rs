@@ -1,11 +1,18 @@
 //! Thirty-two secret bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zeroize::ZeroizeOnDrop;
 
 /// A key, scalar or shared secret. It wipes on drop, prints nothing and compares in constant time.
-#[derive(Clone, Default, ZeroizeOnDrop, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Secret(pub [u8; 32]);
+
+/// One store, where `Zeroize` would make thirty-two. A packet's layers make dozens of these.
+impl Drop for Secret {
+    fn drop(&mut self) {
+        self.0 = [0; 32];
+        zeroize::optimization_barrier(&self.0);
+    }
+}
 
 impl PartialEq for Secret {
     fn eq(&self, other: &Self) -> bool {

@@ -1,33 +1,35 @@
-//! Arithmetic modulo p = 2^255 - 19 on eight numbers at once, with AVX2.
+//! Arithmetic modulo p = 2^255 - 19 on eight numbers at once, with AVX2 and FMA.
 //!
-//! A number is ten limbs of 26 and 25 bits in turn, and each vector holds one limb of all eight in
-//! 32 bits apiece. A product takes the even lanes and then the odd ones, in 64 bits apiece. A
-//! factor times 19 must still fit 32 bits, so two types keep the bounds:
+//! A number is five limbs in radix 2^51, and each vector holds one limb of four numbers. AVX2
+//! multiplies only 32-bit integers, but a fused multiply-add of doubles sees a whole product of 51
+//! bits by 51, and two of them give its halves exactly. Two types keep the bounds:
 //!
-//! | Type | A limb of w bits is below | Comes from | Can be |
+//! | Type | Every limb is | Comes from | Can be |
 //! | --- | --- | --- | --- |
-//! | [`Tight`] | 3 * 2^w + 2^13 | a sum or a difference | multiplied |
-//! | [`Loose`] | 2^w + 2^13 | a product, which is carried at once | added, subtracted |
+//! | [`Tight`] | a double, whole and below 2^51 + 2^18 | a carry | multiplied |
+//! | [`Loose`] | an integer below 2^61 - 2^15 | a product | added, subtracted, carried |
 //!
-//! The types are named for what `curve` may do with them, and their sizes are the other way round
-//! from IFMA's. No branch and no address depends on a value.
+//! No branch and no address depends on a value, and no value is subnormal. The bounds take rounding
+//! to be to the nearest, as all Rust code may.
 
+use std::arch::asm;
 use std::arch::x86_64::{
-    __m256i, _mm256_add_epi32 as add, _mm256_add_epi64 as add_wide, _mm256_and_si256 as and,
-    _mm256_blendv_epi8, _mm256_castsi256_ps, _mm256_cmpeq_epi32 as equal,
-    _mm256_extract_epi64 as extract, _mm256_movemask_ps, _mm256_mul_epu32 as mul_wide,
-    _mm256_mullo_epi32, _mm256_or_si256 as or, _mm256_permutevar8x32_epi32,
-    _mm256_set1_epi32 as splat, _mm256_set1_epi64x as splat_wide, _mm256_setr_epi32,
-    _mm256_slli_epi64, _mm256_sllv_epi32, _mm256_srli_epi64, _mm256_srlv_epi32, _mm256_srlv_epi64,
-    _mm256_sub_epi32 as sub,
+    __m256d, __m256i, _mm256_add_epi64 as add, _mm256_add_pd, _mm256_and_si256 as and,
+    _mm256_blendv_pd, _mm256_castpd_si256 as bits, _mm256_castsi256_pd as from_bits,
+    _mm256_cmpeq_epi64 as equal, _mm256_fmadd_pd as fused, _mm256_movemask_pd,
+    _mm256_mul_epu32 as mul_small, _mm256_permutevar8x32_epi32, _mm256_set1_epi64x as splat,
+    _mm256_set1_pd as splat_double, _mm256_setr_epi64x, _mm256_slli_epi64 as shift_left,
+    _mm256_sllv_epi64, _mm256_srli_epi64 as shift_right, _mm256_srlv_epi64,
+    _mm256_sub_epi64 as sub, _mm256_sub_pd,
 };
 
+use zerocopy::transmute;
 use zeroize::Zeroize;
 
 use super::Engine;
 
 macro_rules! vectorised {
-    ($($function:item)*) => { $(#[target_feature(enable = "avx2")] $function)* };
+    ($($function:item)*) => { $(#[target_feature(enable = "avx2,fma")] $function)* };
 }
 
 #[path = "curve/mod.rs"]
@@ -36,265 +38,282 @@ mod curve;
 use curve::LANES;
 
 pub fn engine() -> Option<Engine> {
-    let engine = Engine { fewest: 6, agree_all: curve::agree_all, offer_all: curve::offer_all };
-    is_x86_feature_detected!("avx2").then_some(engine)
+    let engine = Engine { fewest: 4, agree_all: curve::agree_all, offer_all: curve::offer_all };
+    (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(engine)
 }
 
-type Limbs = [__m256i; 10];
+const MASK: i64 = (1 << 51) - 1;
 
+/// From here to 2^53 doubles are 1 apart, so the low bits of this plus a number are that number.
+const UNITS: f64 = (1_u64 << 52) as f64;
+
+/// Adding this to a product rounds it to a multiple of 2^51, which the sum's low bits count.
+const HIGH: f64 = (1_u128 << 103) as f64;
+
+/// What the rounding left out is within 2^50 of zero, so with this it is in the range of [`UNITS`].
+const LOW: f64 = UNITS * 1.5;
+
+/// Lanes 0 to 3, and then lanes 4 to 7.
 #[derive(Clone, Copy, Zeroize)]
-struct Tight(Limbs);
+struct Tight([[__m256d; 5]; 2]);
 
 #[derive(Clone, Copy)]
-struct Loose(Limbs);
+struct Loose([[__m256i; 5]; 2]);
 
-/// A loop over the limbs, written out, because the compiler won't unroll a hundred products.
+/// A loop over the limbs, written out, because the compiler won't unroll the products.
 macro_rules! each_limb {
-    ($limb:ident => $body:expr) => { each_limb!($limb => $body; 0 1 2 3 4 5 6 7 8 9) };
+    ($limb:ident => $body:expr) => { each_limb!($limb => $body; 0 1 2 3 4) };
     ($limb:ident => $body:expr; $($index:literal)*) => { [$({ let $limb: usize = $index; $body }),*] };
 }
 
-/// The place of a limb's lowest bit.
-const fn start(limb: usize) -> usize {
-    (51 * limb).div_ceil(2)
-}
-
-const fn width(limb: usize) -> usize {
-    26 - limb % 2
-}
-
-const fn mask(limb: usize) -> i32 {
-    (1 << width(limb)) - 1
+macro_rules! each_half {
+    ($half:ident => $body:expr) => { each_limb!($half => $body; 0 1) };
 }
 
 impl Tight {
-    #[target_feature(enable = "avx2")]
-    fn small(number: u16) -> Self {
-        Self(each_limb!(i => splat(if i == 0 { number.into() } else { 0 })))
-    }
+    vectorised!(
+        fn small(number: u16) -> Self {
+            Self([each_limb!(i => splat_double(if i == 0 { number.into() } else { 0.0 })); 2])
+        }
 
-    /// Reads little-endian numbers without their top bit. No limb exceeds its width.
-    #[target_feature(enable = "avx2")]
-    fn load(lanes: [&[u8; 32]; LANES]) -> Self {
-        Self(std::array::from_fn(|limb| {
-            let [a, b, c, d, e, f, g, h] = lanes.map(|bytes| {
-                let word = *bytes[start(limb) / 8..].first_chunk().expect("4 of 32");
-                (u32::from_le_bytes(word) >> (start(limb) % 8)) as i32 & mask(limb)
-            });
-            _mm256_setr_epi32(a, b, c, d, e, f, g, h)
-        }))
-    }
+        /// Reads little-endian numbers without their top bit. Each limb is below 2^51.
+        fn load(lanes: [&[u8; 32]; LANES]) -> Self {
+            Self(each_half!(h => each_limb!(i => {
+                let start = (51 * i / 8).min(24);
+                let limbs = each_limb!(lane => {
+                    let word = lanes[4 * h + lane][start..].first_chunk().expect("8 of 32");
+                    (u64::from_le_bytes(*word) >> (51 * i - 8 * start)) as i64 & MASK
+                }; 0 1 2 3);
+                to_double(transmute!(limbs))
+            })))
+        }
 
-    /// Writes the residues below p.
-    #[target_feature(enable = "avx2")]
-    fn store(&self) -> [[u8; 32]; LANES] {
-        let limbs = (self.canonical().0)
-            .map(|v| [extract::<0>(v), extract::<1>(v), extract::<2>(v), extract::<3>(v)]);
-        std::array::from_fn(|lane| {
-            let mut halves = [0_u128; 2];
-            for (limb, pairs) in limbs.iter().enumerate() {
-                let value = (pairs[lane / 2] >> (32 * (lane % 2))) as u32;
-                // Limb 5 starts at bit 128, so none straddles the halves.
-                halves[limb / 5] |= u128::from(value) << (start(limb) % 128);
-            }
-            halves.map(u128::to_le_bytes).as_flattened().try_into().expect("twice 16 bytes")
-        })
-    }
+        /// Writes the residues below p.
+        fn store(&self) -> [[u8; 32]; LANES] {
+            let limbs: [[[u64; 4]; 5]; 2] = transmute!(self.canonical().0);
+            std::array::from_fn(|lane| {
+                let [a, b, c, d, e] = limbs[lane / 4].map(|limb| u128::from(limb[lane % 4]));
+                transmute!(
+                    [a | b << 51 | c << 102, c >> 26 | d << 25 | e << 76].map(u128::to_le_bytes)
+                )
+            })
+        }
 
-    /// Two odd limbs' product counts twice, as each lies half a bit above its share of 255. A
-    /// column is at most 124.5 times the square of the largest limb, which is below 2^63.
-    #[inline(never)]
-    #[target_feature(enable = "avx2")]
-    fn mul(&self, other: &Self) -> Loose {
-        by_halves(self, other, |a, b| {
-            align_frame();
-            let mut columns = [splat(0); 10];
-            each_limb!(i => each_limb!(j => {
-                add_product(&mut columns, i + j, times(a[i], 1 << (i & j & 1)), b[j]);
-            }));
-            columns
-        })
-    }
+        #[inline(never)]
+        fn mul(&self, other: &Self) -> Loose {
+            Loose(each_half!(h => {
+                let (a, b, mut columns) = (&self.0[h], &other.0[h], Columns::new());
+                each_limb!(i => each_limb!(j => columns.add(i + j, a[i], b[j])));
+                columns.fold()
+            }))
+        }
 
-    /// The columns of [`Self::mul`], with each pair of limbs taken once.
-    #[inline(never)]
-    #[target_feature(enable = "avx2")]
-    fn square(&self) -> Loose {
-        by_halves(self, self, |a, _| {
-            align_frame();
-            let mut columns = [splat(0); 10];
-            each_limb!(i => each_limb!(j => if i <= j {
-                let count = (1 + i32::from(i < j)) << (i & j & 1);
-                add_product(&mut columns, i + j, times(a[i], count), a[j]);
-            }));
-            columns
-        })
-    }
+        /// The columns of [`Self::mul`], with each pair of limbs taken once.
+        #[inline(never)]
+        fn square(&self) -> Loose {
+            Loose(each_half!(h => {
+                let (a, mut columns) = (&self.0[h], Columns::new());
+                each_limb!(i => each_limb!(j => if i < j { columns.add(i + j, a[i], a[j]) }));
+                columns.double();
+                each_limb!(i => columns.add(2 * i, a[i], a[i]));
+                columns.fold()
+            }))
+        }
 
-    /// `self * factor + term`.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
-        let (factor, one) = (splat(factor as i32), splat(1));
-        by_halves(
-            self,
-            term,
-            |a, b| each_limb!(i => add_wide(mul_wide(a[i], factor), mul_wide(b[i], one))),
-        )
-    }
+        /// `self * factor + term`.
+        #[inline]
+        fn mul_small_add(&self, factor: u32, term: &Self) -> Loose {
+            Loose(each_half!(h => {
+                let mut columns = Columns::new();
+                each_limb!(i => columns.add(i, self.0[h][i], splat_double(factor.into())));
+                let product = columns.fold();
+                each_limb!(i => add(product[i], to_integer(term.0[h][i])))
+            }))
+        }
 
-    /// Carries all limbs at once. Any 32-bit limbs end below 2^w + 19 * 2^7.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn loose(&self) -> Loose {
-        Loose(each_limb!(i => {
-            let carry = shift_right(self.0[(i + 9) % 10], width(i + 9));
-            add(and(self.0[i], splat(mask(i))), times(carry, if i == 0 { 19 } else { 1 }))
-        }))
-    }
+        #[inline]
+        fn loose(&self) -> Loose {
+            Loose(each_half!(h => each_limb!(i => to_integer(self.0[h][i]))))
+        }
 
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn twice(self) -> Loose {
-        Self(each_limb!(i => times(self.0[i], 2))).loose()
-    }
+        #[inline]
+        fn twice(self) -> Loose {
+            let Loose(once) = self.loose();
+            Loose(each_half!(h => each_limb!(i => add(once[h][i], once[h][i]))))
+        }
 
-    /// The lanes that are zero modulo p.
-    #[target_feature(enable = "avx2")]
-    fn zeros(&self) -> u8 {
-        let any = self.canonical().0.into_iter().fold(splat(0), |any, limb| or(any, limb));
-        signs(equal(any, splat(0)))
-    }
+        /// The lanes that are zero modulo p.
+        fn zeros(&self) -> u8 {
+            let Loose(limbs) = self.canonical();
+            signs(each_half!(h => {
+                let [a, b, c, d, e] = limbs[h];
+                equal(add(add(add(a, b), add(c, d)), e), splat(0))
+            }))
+        }
 
-    /// `other` in the lanes of `mask`, and `self` in the rest.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn or_where(self, mask: u8, other: &Self) -> Self {
-        let bits = _mm256_setr_epi32(1, 2, 4, 8, 16, 32, 64, 128);
-        let chosen = equal(and(splat(mask.into()), bits), bits);
-        Self(each_limb!(i => _mm256_blendv_epi8(self.0[i], other.0[i], chosen)))
-    }
+        /// `other` in the lanes of `mask`, and `self` in the rest.
+        #[inline]
+        fn or_where(self, mask: u8, other: &Self) -> Self {
+            Self(each_half!(h => {
+                let to_sign = sub(_mm256_setr_epi64x(63, 62, 61, 60), splat(4 * h as i64));
+                let chosen = from_bits(_mm256_sllv_epi64(splat(mask.into()), to_sign));
+                each_limb!(i => _mm256_blendv_pd(self.0[h][i], other.0[h][i], chosen))
+            }))
+        }
 
-    /// In each lane, the lane of `self` that the low three bits of `index` name. This is a
-    /// shuffle between registers, so the cache learns nothing.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn pick(self, index: __m256i) -> Self {
-        Self(each_limb!(i => _mm256_permutevar8x32_epi32(self.0[i], index)))
-    }
+        /// In each lane, the lane of `self` that the low three bits of `index` name. This is a
+        /// shuffle between registers, so the cache learns nothing.
+        #[inline]
+        fn pick(self, index: [__m256i; 2]) -> Self {
+            Self(each_half!(h => {
+                // The shuffle moves 32 bits at a time: lane n is its words 2n and 2n + 1.
+                let first = shift_left::<1>(and(index[h], splat(3)));
+                let words = add(add(first, shift_left::<32>(first)), splat(1 << 32));
+                let of = |limb| from_bits(_mm256_permutevar8x32_epi32(bits(limb), words));
+                let is_upper = from_bits(shift_left::<61>(index[h]));
+                each_limb!(i => _mm256_blendv_pd(of(self.0[0][i]), of(self.0[1][i]), is_upper))
+            }))
+        }
 
-    /// For a loaded number, at least three of its bits from `position` on.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn bits_from(&self, position: usize) -> __m256i {
-        let limb = 2 * position / 51;
-        let next = self.0.get(limb + 1).copied().unwrap_or(splat(0));
-        let above = shift_left(next, start(limb + 1) - position);
-        or(shift_right(self.0[limb], position - start(limb)), above)
-    }
+        /// For a loaded number, its bits from `position` to the end of that limb.
+        #[inline]
+        fn bits_from(&self, position: usize) -> [__m256i; 2] {
+            let by = splat((position % 51) as i64);
+            each_half!(h => _mm256_srlv_epi64(to_integer(self.0[h][position / 51]), by))
+        }
 
-    /// For a loaded number, the lanes in which a bit is set.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn bit(&self, position: usize) -> u8 {
-        signs(shift_left(self.bits_from(position), 31))
-    }
+        /// For a loaded number, the lanes in which a bit is set.
+        #[inline]
+        fn bit(&self, position: usize) -> u8 {
+            let from = self.bits_from(position);
+            signs(each_half!(h => shift_left::<63>(from[h])))
+        }
 
-    /// After a carry the number is below 2p, and it reaches p exactly if adding 19 reaches 2^255.
-    /// In that case, adding 19 and dropping bit 255 subtracts p.
-    #[target_feature(enable = "avx2")]
-    fn canonical(&self) -> Self {
-        let (limbs, mut excess) = (self.loose().0, splat(19));
-        each_limb!(i => excess = shift_right(add(limbs[i], excess), width(i)));
-        let mut sum = shift_left(times(excess, 19), width(9));
-        Self(each_limb!(i => {
-            sum = add(limbs[i], shift_right(sum, width(i + 9)));
-            and(sum, splat(mask(i)))
-        }))
-    }
+        /// The number is below 2p, and it reaches p exactly if adding 19 reaches 2^255. In that
+        /// case, adding 19 and dropping bit 255 subtracts p.
+        fn canonical(&self) -> Loose {
+            let Loose(limbs) = self.loose();
+            Loose(each_half!(h => {
+                let mut excess = splat(19);
+                each_limb!(i => excess = shift_right::<51>(add(limbs[h][i], excess)));
+                let mut sum = shift_left::<51>(mul_small(excess, splat(19)));
+                each_limb!(i => {
+                    sum = add(limbs[h][i], shift_right::<51>(sum));
+                    and(sum, splat(MASK))
+                })
+            }))
+        }
+    );
 }
 
 impl Loose {
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn plus(self, other: &Self) -> Tight {
-        Tight(each_limb!(i => add(self.0[i], other.0[i])))
-    }
+    vectorised!(
+        #[inline]
+        fn plus(self, other: &Self) -> Tight {
+            Self(each_half!(h => each_limb!(i => add(self.0[h][i], other.0[h][i])))).carry()
+        }
 
-    /// Adds 2p first, whose limbs exceed any loose limb.
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn minus(self, other: &Self) -> Tight {
-        Tight(each_limb!(i => {
-            let p = if i == 0 { mask(i) - 18 } else { mask(i) };
-            sub(add(self.0[i], splat(2 * p)), other.0[i])
-        }))
-    }
+        /// Adds 2^10 * p first. Its limbs exceed any loose limb, and the sums stay below 2^62.
+        #[inline]
+        fn minus(self, other: &Self) -> Tight {
+            let limb = |h: usize, i| sub(add(self.0[h][i], splat(p(i) << 10)), other.0[h][i]);
+            Self(each_half!(h => each_limb!(i => limb(h, i)))).carry()
+        }
 
-    fn carry(&self) -> Tight {
-        Tight(self.0)
-    }
+        /// Carries all limbs at once. Any 64-bit limbs end below 2^51 + 19 * 2^13.
+        #[inline]
+        fn carry(&self) -> Tight {
+            Tight(each_half!(h => each_limb!(i => {
+                let carry = shift_right::<51>(self.0[h][(i + 4) % 5]);
+                let carry = if i == 0 { mul_small(carry, splat(19)) } else { carry };
+                to_double(add(and(self.0[h][i], splat(MASK)), carry))
+            })))
+        }
+    );
+}
+
+/// The halves of products, summed by their place. Each is added as the bits of a double, and so
+/// with those of [`HIGH`] or [`LOW`]. `surplus` counts them, and is known when compiling.
+struct Columns {
+    sums: [__m256i; 10],
+    surplus: [i64; 10],
+}
+
+impl Columns {
+    vectorised!(
+        #[inline]
+        fn new() -> Self {
+            // A vector in the caller's frame gets that aligned. The compiler doesn't align one for
+            // spills alone, and a spill across two pages makes a ladder half as slow again.
+            std::hint::black_box(&splat(0));
+            Self { sums: [splat(0); 10], surplus: [0; 10] }
+        }
+
+        /// The product is below 2^103. Only the first step rounds.
+        #[inline]
+        fn add(&mut self, column: usize, a: __m256d, b: __m256d) {
+            let high = fused(a, b, splat_double(HIGH));
+            let low = fused(a, b, _mm256_sub_pd(splat_double(HIGH + LOW), high));
+            for (at, half, offset) in [(column, low, LOW), (column + 1, high, HIGH)] {
+                self.sums[at] = kept(add(self.sums[at], bits(half)));
+                self.surplus[at] = self.surplus[at].wrapping_add(offset.to_bits() as i64);
+            }
+        }
+
+        #[inline]
+        fn double(&mut self) {
+            for (sum, surplus) in self.sums.iter_mut().zip(&mut self.surplus) {
+                (*sum, *surplus) = (add(*sum, *sum), surplus.wrapping_mul(2));
+            }
+        }
+
+        /// Folds the upper five columns down, as 2^255 = 19. A column has at most five low halves
+        /// and five high ones, so it lies between -3 and 8 times 2^51. With 64p, a limb lies between
+        /// 0 and 224 * 2^51.
+        #[inline]
+        fn fold(&self) -> [__m256i; 5] {
+            each_limb!(i => {
+                let (upper, surplus) = (self.sums[i + 5], self.surplus[i + 5].wrapping_mul(19));
+                let upper = add(add(upper, kept(add(upper, upper))), shift_left::<4>(upper));
+                let offset = (p(i) << 6).wrapping_sub(self.surplus[i]).wrapping_sub(surplus);
+                add(add(self.sums[i], splat(offset)), upper)
+            })
+        }
+    );
+}
+
+const fn p(limb: usize) -> i64 {
+    if limb == 0 { MASK - 18 } else { MASK }
 }
 
 vectorised!(
-    /// Finds the columns of the even lanes and of the odd ones, and carries them.
+    /// Keeps a sum as it is written. The compiler would put off all of a product's additions to its
+    /// end, and store fifty halves meanwhile.
     #[inline]
-    fn by_halves(a: &Tight, b: &Tight, columns: impl Fn(&Limbs, &Limbs) -> Limbs) -> Loose {
-        align_frame();
-        let odd = |Tight(limbs): &Tight| each_limb!(i => _mm256_srli_epi64::<32>(limbs[i]));
-        let (even, odd) = (columns(&a.0, &b.0), columns(&odd(a), &odd(b)));
-        let (even, odd) = (carried(even), carried(odd));
-        Loose(each_limb!(i => or(even[i], _mm256_slli_epi64::<32>(odd[i]))))
+    #[expect(unsafe_code, reason = "only assembly hides a register from the optimiser")]
+    fn kept(mut sum: __m256i) -> __m256i {
+        // SAFETY: it has no instructions.
+        unsafe { asm!("/* {} */", inout(ymm_reg) sum, options(nomem, nostack, preserves_flags)) };
+        sum
     }
 
-    /// Puts a vector in the caller's frame, which gets the frame aligned. The compiler doesn't align
-    /// one for spills alone, and a spill across two pages makes a ladder half as slow again.
+    /// For a number below 2^52.
     #[inline]
-    fn align_frame() {
-        std::hint::black_box(&splat(0));
-    }
-
-    /// Columns from the tenth on wrap round, as 2^255 = 19.
-    #[inline]
-    fn add_product(columns: &mut Limbs, column: usize, a: __m256i, b: __m256i) {
-        let b = if column < 10 { b } else { times(b, 19) };
-        columns[column % 10] = add_wide(columns[column % 10], mul_wide(a, b));
-    }
-
-    /// Carries columns below 2^63 in two chains, which leave under 2^13 extra on limbs 1 and 5.
-    #[inline]
-    fn carried(mut columns: Limbs) -> Limbs {
-        each_limb!(i => {
-            let mut carry = _mm256_srlv_epi64(columns[i], splat_wide(width(i) as i64));
-            if i == 9 {
-                let more = add_wide(_mm256_slli_epi64::<4>(carry), _mm256_slli_epi64::<1>(carry));
-                carry = add_wide(carry, more);
-            }
-            columns[i] = and(columns[i], splat_wide(mask(i).into()));
-            columns[(i + 1) % 10] = add_wide(columns[(i + 1) % 10], carry);
-        }; 0 4 1 5 2 6 3 7 4 8 9 0);
-        columns
+    fn to_double(limb: __m256i) -> __m256d {
+        let units = splat_double(UNITS);
+        _mm256_sub_pd(from_bits(add(limb, bits(units))), units)
     }
 
     #[inline]
-    fn times(limb: __m256i, factor: i32) -> __m256i {
-        _mm256_mullo_epi32(limb, splat(factor))
-    }
-
-    #[inline]
-    fn shift_left(limb: __m256i, bits: usize) -> __m256i {
-        _mm256_sllv_epi32(limb, splat(bits as i32))
-    }
-
-    #[inline]
-    fn shift_right(limb: __m256i, bits: usize) -> __m256i {
-        _mm256_srlv_epi32(limb, splat(bits as i32))
+    fn to_integer(limb: __m256d) -> __m256i {
+        let units = splat_double(UNITS);
+        sub(bits(_mm256_add_pd(limb, units)), bits(units))
     }
 
     /// The top bit of each lane.
     #[inline]
-    fn signs(lanes: __m256i) -> u8 {
-        _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u8
+    fn signs([lower, upper]: [__m256i; 2]) -> u8 {
+        (_mm256_movemask_pd(from_bits(lower)) | _mm256_movemask_pd(from_bits(upper)) << 4) as u8
     }
 );
 
@@ -312,33 +331,37 @@ mod tests {
         }
     }
 
-    #[target_feature(enable = "avx2")]
+    #[target_feature(enable = "avx2,fma")]
     fn compare_at_the_bounds() {
-        let (tight, loose) = (3, 1);
-        let most = |size: i32, limb| splat((size << width(limb)) + (1 << 13) - 1);
-        let below = |limbs: Limbs, size| {
-            let least = |i| std::arch::x86_64::_mm256_min_epu32(limbs[i], most(size, i));
-            assert!((0..10).all(|i| signs(equal(least(i), limbs[i])) == !0));
+        let (tight, loose) = ((1 << 51) + (1 << 18) - 1, (1 << 61) - (1 << 15) - 1);
+        let below = |Loose(limbs), most: i64| {
+            let limbs: [i64; 40] = transmute!(limbs);
+            assert!(limbs.iter().all(|limb| (0..=most).contains(limb)));
         };
-        // Each limb full or empty, in every combination, against a few of them.
-        let corner = |bits: i32, size| each_limb!(i => times(most(size, i), bits >> i & 1));
-        let others = |left| [0, 0x155, 0x2aa, 0x3ff, left, !left].map(move |right| (left, right));
-        for (left, right) in (0..1024).flat_map(others) {
-            let (a, b) = (Tight(corner(left, tight)), Tight(corner(right, tight)));
-            let products = |a: &Tight, b: &Tight| {
-                [a.mul(b), a.square(), a.mul_small_add(!0, b), a.twice(), a.loose()]
+        // Each limb full or empty, in every combination.
+        let corner =
+            |bits: i64, full: i64| Loose([each_limb!(i => splat(full * (bits >> i & 1))); 2]);
+        let as_it_is =
+            |Loose(limbs)| Tight(each_half!(h => each_limb!(i => to_double(limbs[h][i]))));
+        let reduced = |number: Loose| number.carry().canonical();
+        for (left, right) in (0..32).flat_map(|left| (0..32).map(move |right| (left, right))) {
+            let (a, b) = (corner(left, tight), corner(right, tight));
+            let products = |a: Loose, b: Loose| {
+                let (a, b) = (as_it_is(a), as_it_is(b));
+                [a.mul(&b), a.square(), a.mul_small_add(!0, &b), a.twice()]
             };
-            let reduced = products(&a.canonical(), &b.canonical());
-            for (got, want) in products(&a, &b).iter().zip(reduced) {
-                below(got.0, loose);
+            for (got, want) in products(a, b).into_iter().zip(products(reduced(a), reduced(b))) {
+                below(got, loose);
                 assert_eq!(got.carry().store(), want.carry().store());
             }
+            // These products round up by as much as any can, so their low halves are the lowest.
+            let [lowest, ..] = products(corner(left, 1 << 25), corner(right, 3 << 25));
+            below(lowest, loose);
 
-            let (a, b) = (Loose(corner(left, loose)), Loose(corner(right, loose)));
-            let sums = |a: &Loose, b: &Loose| [a.plus(b), a.minus(b)];
-            let reduced = sums(&a.carry().canonical().loose(), &b.carry().canonical().loose());
-            for (got, want) in sums(&a, &b).iter().zip(reduced) {
-                below(got.0, tight);
+            let (a, b) = (corner(left, loose), corner(right, loose));
+            let sums = |a: Loose, b: Loose| [a.plus(&b), a.minus(&b)];
+            for (got, want) in sums(a, b).iter().zip(sums(reduced(a), reduced(b))) {
+                below(got.loose(), tight);
                 assert_eq!(got.store(), want.store());
             }
         }

@@ -1,4 +1,4 @@
-//! X25519 on eight lanes at once: the only primitive that is not a library's.
+//! X25519 on eight lanes at once, in arithmetic that is not a library's.
 //!
 //! It gives what RFC 7748 gives, for every input. Secrets stay in vectors and masks: only the
 //! batch's size and its public points choose a branch or an address. No judge uses it, and a

@@ -14,10 +14,10 @@ use crate::MixKey;
 /// From this many offers in one call on, a table that is at hand is cheaper than ladders.
 pub const WORTH_USING: usize = LANES / 2;
 
-/// From this many on, a new table pays for itself by the next call.
+/// From this many on, a new table pays for itself within three calls.
 const WORTH_MAKING: usize = 2 * LANES;
 
-/// Each takes 80 KiB.
+/// Each takes 158 KiB.
 const MOST: usize = 64;
 
 thread_local! {

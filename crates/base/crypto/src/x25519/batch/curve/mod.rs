@@ -21,9 +21,9 @@ pub const LANES: usize = 8;
 
 vectorised!(
     pub fn agree_all(secret: &Secret, peers: &[MixKey]) -> Vec<Secret> {
-        let scalars = clamped([secret; LANES]);
+        let [scalars, _] = &*clamped([secret; LANES]);
         let multiply = |peers: &[MixKey]| {
-            ladder::multiply(&scalars, &Tight::load(fill(peers).map(|peer| &peer.0)))
+            ladder::multiply(scalars, &Tight::load(fill(peers).map(|peer| &peer.0)))
         };
         let mut shared = finish(peers.chunks(LANES).map(multiply).collect());
         shared.truncate(peers.len());
@@ -41,15 +41,15 @@ vectorised!(
         let mut fractions = Vec::with_capacity(2 * most);
         let mut run = |indices: &[usize], table: Option<&Table>| {
             for group in indices.chunks(LANES).map(|group| fill(group).map(|&index| index)) {
-                let scalars = clamped(group.map(|index| pairs[index].0));
+                let [scalars, flipped] = &*clamped(group.map(|index| pairs[index].0));
                 let shared = match table {
-                    Some(table) => table.multiply(&scalars),
+                    Some(table) => table.multiply(scalars, flipped),
                     None => ladder::multiply(
-                        &scalars,
+                        scalars,
                         &Tight::load(group.map(|index| &pairs[index].1.0)),
                     ),
                 };
-                fractions.extend([base.multiply(&scalars), shared]);
+                fractions.extend([base.multiply(scalars, flipped), shared]);
                 groups.push(group);
             }
         };
@@ -74,13 +74,17 @@ vectorised!(
         offers
     }
 
-    fn clamped(secrets: [&Secret; LANES]) -> Zeroizing<Tight> {
+    /// The scalars, and the same with every bit flipped.
+    fn clamped(secrets: [&Secret; LANES]) -> Zeroizing<[Tight; 2]> {
         let mut scalars = secrets.map(Secret::clone);
         for Secret(bytes) in &mut scalars {
             bytes[0] &= 0xf8;
             bytes[31] |= 0x40;
         }
-        Zeroizing::new(Tight::load(scalars.each_ref().map(|scalar| &scalar.0)))
+        let flipped = scalars.each_ref().map(|scalar| Secret(scalar.0.map(|byte| !byte)));
+        Zeroizing::new(
+            [&scalars, &flipped].map(|all| Tight::load(all.each_ref().map(|one| &one.0))),
+        )
     }
 
     /// The value in every lane of every fraction.

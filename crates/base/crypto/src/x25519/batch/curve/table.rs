@@ -1,4 +1,4 @@
-//! Many multiples of one public point, for senders: 84 additions each in place of a ladder.
+//! Many multiples of one public point, for senders: 43 additions each in place of a ladder.
 //!
 //! The work is done on the Edwards form of the curve, -x² + y² = 1 + dx²y². Its formulas
 //! (Hisil, Wong, Carter and Dawson, 2008) have no exceptions, so any point on the curve gives
@@ -12,13 +12,16 @@ const D: [u8; 32] = number(0x52036cee2b6ffe738cc740797779e898, 0x00700a4d4141d8a
 const ROOT_OF_MINUS_ONE: [u8; 32] =
     number(0x2b8324804fc1df0b2b4d00993dfbd7a7, 0x2f431806ad2fe478c4ee1b274a0ea0b0);
 
-/// A clamped scalar is 84 octal digits, then a zero one.
-const DIGITS: usize = 84;
+/// A clamped scalar with bit 3 set is 8 times an odd number, which is a sum of this many digits
+/// times powers of 64. Six bits b, from bit 4 on, stand for the digit 2b - 63. Bit 255 counts as set.
+const DIGITS: usize = 42;
 
-/// Row `i` holds `lane * 8^(i + 1)` times the point in each lane.
-pub struct Table(Vec<Addend>);
+/// Row `i` holds the odd multiples of 8 * 64^i times the point, from 1 to 63. The multiple 2n + 1
+/// is in lane n / 4 of vector n % 4.
+pub struct Table(Vec<[Addend; 4]>);
 
 /// Extended coordinates: the point (x / z, y / z), with t = xy / z.
+#[derive(Clone, Copy)]
 struct Point {
     x: Loose,
     y: Loose,
@@ -27,38 +30,50 @@ struct Point {
 }
 
 /// A point as y + x, y - x and 2dxy.
+#[derive(Clone, Copy)]
 struct Addend([Tight; 3]);
 
 impl Table {
     vectorised!(
-        /// `None` if `u` is on the twist. This takes about as long as two ladders.
+        /// `None` if `u` is on the twist. This takes about as long as five ladders.
         pub fn new(u: &[u8; 32]) -> Option<Self> {
             let base = lift(&Tight::load([u; LANES]))?;
-            let mut row = Point::neutral();
-            for lanes in [0b1111_0000, 0b1100_1100, 0b1010_1010] {
-                let [a, b, c] = Addend::new(&Tight::small(0), &Tight::small(1)).0;
-                let [d, e, f] = &base.0;
-                let addend = [a.or_where(lanes, d), b.or_where(lanes, e), c.or_where(lanes, f)];
-                row.double();
-                row.add(&Addend(addend));
+            let mut next = Point::neutral();
+            for lanes in [0b1111_0000, 0b1100_1100, 0b1010_1010, 0, 0, 0xff] {
+                next.double();
+                next.add(&Addend::neutral().or_where(lanes, &base), 0);
             }
-            let mut coordinates = Vec::with_capacity(2 * DIGITS);
+            let mut row = [next; 4];
+            for point in &mut row {
+                *point = next;
+                (0..3).for_each(|_| point.double());
+                (0..2).for_each(|_| next.add(&base, 0));
+            }
+            let mut coordinates = Vec::with_capacity(2 * row.len() * DIGITS);
             for _ in 0..DIGITS {
-                (0..3).for_each(|_| row.double());
-                coordinates.push(Fraction { top: row.x.carry(), bottom: row.z });
-                coordinates.push(Fraction { top: row.y.carry(), bottom: row.z });
+                for point in &mut row {
+                    coordinates.push(Fraction { top: point.x.carry(), bottom: point.z });
+                    coordinates.push(Fraction { top: point.y.carry(), bottom: point.z });
+                    (0..6).for_each(|_| point.double());
+                }
             }
-            Some(Self(
-                divide_all(coordinates).chunks(2).map(|xy| Addend::new(&xy[0], &xy[1])).collect(),
-            ))
+            let row = |xy: &[Tight]| [0, 2, 4, 6].map(|at| Addend::new(&xy[at], &xy[at + 1]));
+            Some(Self(divide_all(coordinates).chunks(8).map(row).collect()))
         }
 
         /// The u-coordinate of each clamped scalar times the point. Every row is read whole.
-        pub fn multiply(&self, scalars: &Tight) -> Fraction {
+        /// `flipped` has the opposite of each of the scalars' bits.
+        pub fn multiply(&self, scalars: &Tight, flipped: &Tight) -> Fraction {
+            // The digits make a scalar whose bit 3 is clear 8 too large.
+            let eight = self.0[0][0].pick(&Tight::small(0), 0);
             let mut sum = Point::neutral();
-            for (row, Addend([a, b, c])) in self.0.iter().enumerate() {
-                let digit = scalars.bits_from(3 * row + 3);
-                sum.add(&Addend([a.pick(digit), b.pick(digit), c.pick(digit)]));
+            sum.add(&eight.or_where(scalars.bit(3), &Addend::neutral()), 0xff);
+            for (row, at) in self.0.iter().zip((4..).step_by(6)) {
+                let negative = if at + 5 == 255 { 0 } else { flipped.bit(at + 5) };
+                let n = scalars.or_where(negative, flipped);
+                let pick = |vector: usize| row[vector].pick(&n, at + 2);
+                let pair = |first| pick(first).or_where(n.bit(at), &pick(first + 1));
+                sum.add(&pair(0).or_where(n.bit(at + 1), &pair(2)), negative);
             }
             Fraction { top: sum.z.loose().plus(&sum.y), bottom: sum.z.loose().minus(&sum.y) }
         }
@@ -86,6 +101,23 @@ impl Addend {
             let dxy = x.times(y).mul(&Tight::load([&D; LANES]));
             Self([y.loose().plus(&x.loose()), y.loose().minus(&x.loose()), dxy.plus(&dxy)])
         }
+
+        fn neutral() -> Self {
+            Self([Tight::small(1), Tight::small(1), Tight::small(0)])
+        }
+
+        #[inline]
+        fn or_where(&self, mask: u8, Self([d, e, f]): &Self) -> Self {
+            let [a, b, c] = &self.0;
+            Self([a.or_where(mask, d), b.or_where(mask, e), c.or_where(mask, f)])
+        }
+
+        /// In each lane, the lane that three bits of `number` name, from a multiple of 3 on.
+        #[inline]
+        fn pick(&self, number: &Tight, position: usize) -> Self {
+            let ([a, b, c], lane) = (&self.0, number.bits_from(position));
+            Self([a.pick(lane), b.pick(lane), c.pick(lane)])
+        }
     );
 }
 
@@ -96,11 +128,15 @@ impl Point {
             Self { x: zero.loose(), y: one.loose(), z: one, t: zero }
         }
 
+        /// Subtracts instead in the lanes of `negative`.
         #[inline]
-        fn add(&mut self, Addend([sum, difference, dxy2]): &Addend) {
-            let (a, b) = (self.y.minus(&self.x).mul(difference), self.y.plus(&self.x).mul(sum));
+        fn add(&mut self, Addend([sum, difference, dxy2]): &Addend, negative: u8) {
+            let a = self.y.minus(&self.x).mul(&difference.or_where(negative, sum));
+            let b = self.y.plus(&self.x).mul(&sum.or_where(negative, difference));
             let (c, d) = (self.t.mul(dxy2), self.z.twice());
-            self.set(&b.minus(&a), &d.minus(&c), &d.plus(&c), &b.plus(&a));
+            let (less, more) = (d.minus(&c), d.plus(&c));
+            let (f, g) = (less.or_where(negative, &more), more.or_where(negative, &less));
+            self.set(&b.minus(&a), &f, &g, &b.plus(&a));
         }
 
         fn double(&mut self) {
