@@ -1,14 +1,14 @@
 //! HPKE (RFC 9180) in base mode, with HKDF-SHA256 and AES-256-GCM, for one message a context.
 //!
 //! The RFC's steps are separate here because a batch shares its key exchanges and its `info`,
-//! and because a judge reaches a layer's context from the sender's side.
+//! and because a judge reaches a layer's context from the sender's side. Each step also takes
+//! many messages at once, whose hashes then run side by side.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hkdf::{Hkdf, HkdfExtract};
 use rand::Rng as _;
-use sha2::Sha256;
 
 use crate::aead::{self, TAG_LEN};
+use crate::sha256::{Hash, Hasher, Hmacs, LANES};
 use crate::{Ephemeral, HYBRID_ENC_LEN, HybridKey, HybridSecret, MixKey, MixSecret, Rng, Secret};
 
 /// What [`seal`] adds to a plaintext: the ephemeral value before it and the tag after it.
@@ -73,9 +73,26 @@ pub fn hybrid_recipient(secret: &HybridSecret, info: &[u8], enc: &[u8; HYBRID_EN
 
 /// DHKEM's `ExtractAndExpand`: the KEM's secret, from the exchange's.
 pub fn x25519_secret(shared: &Secret, enc: &MixKey, recipient: &MixKey) -> Secret {
-    const SUITE: &[u8] = b"KEM\x00\x20";
-    let (_, prk) = extract(SUITE, &[], "eae_prk", &shared.0);
-    Secret(expand(SUITE, &prk, "shared_secret", [enc.0, recipient.0].as_flattened()))
+    Secret(extract_and_expand::<1>(&[(shared, [enc.0, recipient.0])])[0])
+}
+
+/// The same for many. Each has the ephemeral value and then the recipient's key.
+pub fn x25519_secrets(exchanges: &[Exchange]) -> Vec<Secret> {
+    let mut secrets = Vec::with_capacity(exchanges.len());
+    for group in exchanges.chunks(LANES) {
+        secrets
+            .extend(extract_and_expand::<LANES>(group).into_iter().take(group.len()).map(Secret));
+    }
+    secrets
+}
+
+type Exchange<'a> = (&'a Secret, [[u8; 32]; 2]);
+
+fn extract_and_expand<const N: usize>(group: &[Exchange]) -> [Hash; N] {
+    let mut kdf = Kdf::<N>::new(b"KEM\x00\x20", group.len());
+    let keys = kdf.extract(&Hmacs::unkeyed(group.len()), "eae_prk", |lane| &group[lane].0.0);
+    let keys = kdf.keyed(|lane| &keys[lane]);
+    kdf.expand(&keys, 32, "shared_secret", |lane| group[lane].1.as_flattened())
 }
 
 /// A key encapsulation mechanism, by its HPKE number.
@@ -105,21 +122,56 @@ impl KeySchedule {
     pub fn new(kem: Kem, info: &[u8]) -> Self {
         let mut suite = *b"HPKE\0\0\x00\x01\x00\x02";
         suite[4..6].copy_from_slice(&(kem as u16).to_be_bytes());
-        let mut hashes = [0; 65];
-        hashes[1..33].copy_from_slice(&extract(&suite, &[], "psk_id_hash", &[]).0);
-        hashes[33..].copy_from_slice(&extract(&suite, &[], "info_hash", info).0);
+        let (mut hashes, mut kdf) = ([0; 65], Kdf::<1>::new(&suite, 1));
+        let unsalted = Hmacs::unkeyed(1);
+        hashes[1..33].copy_from_slice(&kdf.extract(&unsalted, "psk_id_hash", |_| &[])[0]);
+        hashes[33..].copy_from_slice(&kdf.extract(&unsalted, "info_hash", |_| info)[0]);
         Self { suite, hashes }
     }
 
     pub fn context(&self, kem_secret: &Secret) -> Context {
-        let Self { suite, hashes } = self;
-        let (_, secret) = extract(suite, &kem_secret.0, "secret", &[]);
-        Context {
-            key: Secret(expand(suite, &secret, "key", hashes)),
-            nonce: expand(suite, &secret, "base_nonce", hashes),
-            suite: *suite,
-            exporter: Secret(expand(suite, &secret, "exp", hashes)),
-        }
+        Self::derive::<1>(&[(self, kem_secret)], false).next().expect("each pair has a context")
+    }
+
+    /// The context of each schedule and secret, for a sender.
+    pub fn contexts(pairs: &[(&Self, &Secret)]) -> Vec<Context> {
+        let mut contexts = Vec::with_capacity(pairs.len());
+        let alike = pairs.chunk_by(|one, next| one.0.suite == next.0.suite);
+        let groups = alike.flat_map(|alike| alike.chunks(LANES));
+        contexts.extend(groups.flat_map(|group| Self::derive::<LANES>(group, false)));
+        contexts
+    }
+
+    /// The same for a recipient. A message that opens shows that its key is right, and so the secret
+    /// behind that. Nothing shows it of the exporter's, so the library derives that one.
+    pub fn recipient_contexts(&self, kem_secrets: &[Secret]) -> Vec<Context> {
+        let pairs = Vec::from_iter(kem_secrets.iter().map(|secret| (self, secret)));
+        let mut contexts = Vec::with_capacity(pairs.len());
+        contexts.extend(pairs.chunks(LANES).flat_map(|group| Self::derive::<LANES>(group, true)));
+        contexts
+    }
+
+    fn derive<const N: usize>(
+        group: &[(&Self, &Secret)],
+        exports_alone: bool,
+    ) -> impl Iterator<Item = Context> {
+        let suite = group[0].0.suite;
+        let mut kdf = Kdf::<N>::new(&suite, group.len());
+        let secrets = kdf.extract(&kdf.keyed(|lane| &group[lane].1.0), "secret", |_| &[]);
+        let keyed = kdf.keyed(|lane| &secrets[lane]);
+        let mut expand = |len, label| kdf.expand(&keyed, len, label, |lane| &group[lane].0.hashes);
+        let (keys, nonces) = (expand(32, "key"), expand(12, "base_nonce"));
+        let exporters = (!exports_alone).then(|| expand(32, "exp"));
+        let alone = move |lane: usize| {
+            let mut kdf = Kdf::<1>::new(&suite, 1);
+            kdf.expand(&kdf.keyed(|_| &secrets[lane]), 32, "exp", |_| &group[lane].0.hashes)[0]
+        };
+        (0..group.len()).map(move |lane| Context {
+            key: Secret(keys[lane]),
+            nonce: *nonces[lane].first_chunk().expect("12 of 32"),
+            suite,
+            exporter: Secret(exporters.as_ref().map_or_else(|| alone(lane), |all| all[lane])),
+        })
     }
 }
 
@@ -141,23 +193,61 @@ impl Context {
 
     /// The RFC's `Export`, for 32 bytes.
     pub fn export(&self, purpose: &[u8]) -> Secret {
-        let exporter = Hkdf::from_prk(&self.exporter.0).expect("the secret is a hash long");
-        Secret(expand(&self.suite, &exporter, "sec", purpose))
+        Secret(Self::export_from::<1>(std::slice::from_ref(self), purpose)[0])
+    }
+
+    /// [`Self::export`] of each, for a sender.
+    pub fn export_all(contexts: &[Self], purpose: &[u8]) -> Vec<Secret> {
+        let mut secrets = Vec::with_capacity(contexts.len());
+        let alike = contexts.chunk_by(|one, next| one.suite == next.suite);
+        for group in alike.flat_map(|alike| alike.chunks(LANES)) {
+            let made = Self::export_from::<LANES>(group, purpose);
+            secrets.extend(made.into_iter().take(group.len()).map(Secret));
+        }
+        secrets
+    }
+
+    fn export_from<const N: usize>(group: &[Self], purpose: &[u8]) -> [Hash; N] {
+        let mut kdf = Kdf::<N>::new(&group[0].suite, group.len());
+        kdf.expand(&kdf.keyed(|lane| &group[lane].exporter.0), 32, "sec", |_| purpose)
     }
 }
 
-/// `LabeledExtract`: its result as bytes, and ready to expand.
-fn extract(suite: &[u8], salt: &[u8], label: &str, ikm: &[u8]) -> ([u8; 32], Hkdf<Sha256>) {
-    let mut hkdf = HkdfExtract::<Sha256>::new(Some(salt));
-    [b"HPKE-v1", suite, label.as_bytes(), ikm].iter().for_each(|part| hkdf.input_ikm(part));
-    let (bytes, prk) = hkdf.finalize();
-    (bytes.into(), prk)
+/// The RFC's labelled HKDF, on a group of up to `N` messages of one suite.
+struct Kdf<'a, const N: usize> {
+    suite: &'a [u8],
+    lanes: usize,
+    hasher: Hasher,
 }
 
-/// `LabeledExpand`.
-fn expand<const N: usize>(suite: &[u8], prk: &Hkdf<Sha256>, label: &str, info: &[u8]) -> [u8; N] {
-    let mut out = [0; N];
-    let parts = [&(N as u16).to_be_bytes()[..], b"HPKE-v1", suite, label.as_bytes(), info];
-    prk.expand_multi_info(&parts, &mut out).expect("the output is at most a hash long");
-    out
+impl<'a, const N: usize> Kdf<'a, N> {
+    fn new(suite: &'a [u8], lanes: usize) -> Self {
+        Self { suite, lanes, hasher: Hasher::default() }
+    }
+
+    fn keyed<'b>(&self, key: impl Fn(usize) -> &'b Hash) -> Hmacs<N> {
+        Hmacs::new(&self.hasher, self.lanes, key)
+    }
+
+    /// `LabeledExtract`.
+    fn extract<'b>(
+        &mut self,
+        salts: &Hmacs<N>,
+        label: &str,
+        ikm: impl Fn(usize) -> &'b [u8],
+    ) -> [Hash; N] {
+        salts.of(&mut self.hasher, (&[b"HPKE-v1", self.suite, label.as_bytes()], ikm, &[]))
+    }
+
+    /// `LabeledExpand`, for the first `len` bytes of each result.
+    fn expand<'b>(
+        &mut self,
+        keys: &Hmacs<N>,
+        len: u8,
+        label: &str,
+        info: impl Fn(usize) -> &'b [u8],
+    ) -> [Hash; N] {
+        let head = [&[0, len][..], b"HPKE-v1", self.suite, label.as_bytes()];
+        keys.of(&mut self.hasher, (&head, info, &[1]))
+    }
 }

@@ -10,6 +10,7 @@ mod identity;
 pub mod merkle;
 mod mlkem;
 mod secret;
+mod sha256;
 mod x25519;
 
 pub use digest::Digest;

@@ -9,6 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
 
+const NODE_LABEL: &str = "lanternwire node";
+
 /// A list of digests with every level above it.
 #[derive(Clone, Debug)]
 pub struct Tree {
@@ -96,6 +98,20 @@ impl Commitment {
         Tree::new(leaves.to_vec()).commitment()
     }
 
+    /// The same for a list that others have signed for. Our own quicker hashing is believed only if
+    /// it comes to one of their `claims`.
+    pub fn of_claimed(leaves: &[Digest], claims: &[Self]) -> Self {
+        let (mut level, mut height) = (leaves.to_vec(), 0);
+        while level.len() > 1 {
+            height += 1;
+            let children = Vec::from_iter(level.into_iter().map(|one| one.0));
+            let pairs = Vec::from_iter(children.chunks(2).map(<[_]>::as_flattened));
+            level = Digest::of_each_unchecked(NODE_LABEL, &[height], &pairs);
+        }
+        let quick = Some(Self::over(leaves.len() as u32, &level));
+        quick.filter(|quick| claims.contains(quick)).unwrap_or_else(|| Self::of(leaves))
+    }
+
     /// `top` is the last level: one digest, or none for the empty list.
     fn over(count: u32, top: &[Digest]) -> Self {
         let top = top.first().map_or(&[][..], |digest| &digest.0);
@@ -148,7 +164,7 @@ impl Absence {
 fn parents(height: usize, children: &[Digest]) -> Vec<Digest> {
     let parent = |pair: &[Digest]| {
         let right = pair.get(1).map_or(&[][..], |digest| &digest.0);
-        Digest::of("lanternwire node", &[&[height as u8], &pair[0].0, right])
+        Digest::of(NODE_LABEL, &[&[height as u8], &pair[0].0, right])
     };
     children.chunks(2).map(parent).collect()
 }

@@ -87,7 +87,12 @@ impl Chain {
         let len = packet_len(&roster.params, link);
         chain.check_sizes(batch.lists.iter().map(Vec::len).chain([batch.packets.len() / len]))?;
         let packets = std::iter::once_with(packets);
-        let mut lists = batch.lists.iter().map(|list| Some(List::new(list.clone()))).chain(packets);
+        let claims = Vec::from_iter(batch.receipts.iter().map(|one| one.body.input));
+        let mut lists = batch
+            .lists
+            .iter()
+            .map(|list| Some(List::claimed(list.clone(), &claims)))
+            .chain(packets);
         let mut input = lists.next().flatten();
         for (receipt, output) in batch.receipts.iter().zip(lists) {
             chain.push(receipt.clone(), input.take(), Some(output.ok_or(BadTrail::List(link))?))?;
@@ -117,7 +122,8 @@ impl Chain {
             if self.receipt(receipt.body.hop).is_some() {
                 self.compare_receipt(&receipt)?;
             } else {
-                self.push_receipt(receipt, List::new(output))?;
+                let output = List::claimed(output, &[receipt.body.output]);
+                self.push_receipt(receipt, output)?;
             }
         }
         Ok(self.receipts().len() - before)

@@ -18,6 +18,11 @@ impl List {
         Self { commitment: Commitment::of(&digests), digests }
     }
 
+    /// Another hop's list, which may be the one that some of `claims` stand for.
+    pub(crate) fn claimed(digests: Vec<Digest>, claims: &[Commitment]) -> Self {
+        Self { commitment: Commitment::of_claimed(&digests, claims), digests }
+    }
+
     /// For one who needs the tree anyway, to hand out paths.
     pub fn of_tree(tree: &Tree) -> Self {
         Self { digests: tree.leaves().to_vec(), commitment: tree.commitment() }

@@ -6,7 +6,7 @@ use hpke::kdf::HkdfSha256;
 use hpke::kem::{X25519HkdfSha256, XWing};
 use hpke::{Deserializable, Kem as TheirKem, OpModeR, OpModeS, Serializable};
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{Context, Kem, KeySchedule, x25519_secret};
+use lanternwire_crypto::hpke::{Context, Kem, KeySchedule, x25519_secret, x25519_secrets};
 use lanternwire_crypto::{Ephemeral, HybridKey, HybridSecret, MixKey, MixSecret, Rng, Secret};
 use proptest::prelude::*;
 use rand::SeedableRng;
@@ -71,6 +71,22 @@ proptest! {
         let offer = Ephemeral::new(&Secret(ephemeral), &secret.public());
         let ours = context(&offer.shared, &offer.public);
         they_open::<X25519HkdfSha256>(&seed, &offer.public.0, &message, &ours);
+    }
+
+    #[test]
+    fn a_batch_gets_the_keys_that_each_message_gets_alone(seeds: Vec<[[u8; 32]; 3]>, xwing in 0..100usize) {
+        let shared = Vec::from_iter(seeds.iter().map(|seed| Secret(seed[0])));
+        let exchanges = shared.iter().zip(seeds.iter().map(|seed| [seed[1], seed[2]]));
+        let secrets = x25519_secrets(&Vec::from_iter(exchanges));
+        let kem = |at| if at < xwing { Kem::XWing } else { Kem::X25519 };
+        let schedules = Vec::from_iter((0..seeds.len()).map(|at| KeySchedule::new(kem(at), &seeds[at][1])));
+        let contexts = KeySchedule::contexts(&Vec::from_iter(schedules.iter().zip(&secrets)));
+        let exports = Context::export_all(&contexts, b"answer");
+        for (at, [_, enc, recipient]) in seeds.into_iter().enumerate() {
+            let alone = schedules[at].context(&x25519_secret(&shared[at], &MixKey(enc), &MixKey(recipient)));
+            prop_assert_eq!(borsh::to_vec(&contexts[at]).unwrap(), borsh::to_vec(&alone).unwrap());
+            prop_assert_eq!(&exports[at], &alone.export(b"answer"));
+        }
     }
 
     #[test]

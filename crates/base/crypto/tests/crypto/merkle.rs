@@ -111,3 +111,14 @@ proptest! {
         prop_assert!(!absence.proves(&Commitment::of(&with_it), &missing));
     }
 }
+
+#[test]
+fn a_claim_changes_no_lists_commitment() {
+    for count in 0..70u8 {
+        let leaves = Vec::from_iter((0..count).map(|byte| Digest([byte; 32])));
+        let (own, other) = (Commitment::of(&leaves), Commitment::of(&[Digest([255; 32])]));
+        for claims in [&[][..], &[other], &[other, own]] {
+            assert_eq!(Commitment::of_claimed(&leaves, claims), own);
+        }
+    }
+}

@@ -23,6 +23,11 @@ impl AnswerKey {
         Self(layer.export(b"answer"))
     }
 
+    /// For a sender.
+    pub(super) fn of_each(layers: &[Context]) -> Vec<Self> {
+        Context::export_all(layers, b"answer").iter().cloned().map(Self).collect()
+    }
+
     /// What the layer's holder shows to prove that it has opened it.
     pub fn token(&self) -> Token {
         let digest = Digest::of("lanternwire/1/taken", &[&self.0.0]);

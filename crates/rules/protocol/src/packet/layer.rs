@@ -5,12 +5,12 @@
 //! byte for byte, the public half of the revealed secret. That value is then a canonical point of
 //! prime order, so the two sides of the exchange agree.
 //!
-//! That holds even if the relay's batched arithmetic is wrong. A packet that fails is tried again
+//! That holds even if the relay's batched exchange or key schedule is wrong. A packet that fails is tried again
 //! by the library, and one whose [`LayerSecret`] is bound opens under no second key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{self, Kem, KeySchedule};
+use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule};
 use lanternwire_crypto::{Ephemeral, HybridSecret, MixKey, MixSecret, Secret};
 
 use super::AnswerKey;
@@ -44,8 +44,7 @@ pub struct Peeled {
 pub fn peel_all(layer: &Layer, secret: &MixSecret, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
     assert_eq!(secret.public(), layer.mix_key, "a relay peels with the key that it names");
     let schedule = layer.schedule();
-    let peer = |packet: &[u8]| packet.first_chunk().copied().map(MixKey);
-    exchange_all(secret, packets, peer, |shared, packet| peel(layer, &schedule, shared, packet))
+    exchange_all(secret, packets, |shared, run| peel(layer, &schedule, shared, run))
 }
 
 /// Peels as a judge does. `None` proves nothing: the secret may be another packet's.
@@ -54,7 +53,7 @@ pub fn peel_revealed(layer: &Layer, secret: &LayerSecret, packet: &[u8]) -> Opti
     if !packet.starts_with(&offer.public.0) {
         return None;
     }
-    peel(layer, &layer.schedule(), &offer.shared, packet)
+    peel(layer, &layer.schedule(), &[offer.shared], &[packet]).pop()?
 }
 
 /// Opens a slice's packets as a mailbox does, with its key's X25519 half. Each [`Peeled::packet`] is
@@ -67,54 +66,66 @@ pub fn open_all(
 ) -> Vec<Option<Peeled>> {
     let (schedule, secret, id) =
         (mailbox_schedule(batch, mailbox), secret.curve(), mailbox.0.to_be_bytes());
-    let peer = |packet: &[u8]| packet.strip_prefix(&id)?.first_chunk().copied().map(MixKey);
-    exchange_all(secret, packets, peer, |shared, packet| {
-        unseal(&schedule, &secret.public(), shared, packet.strip_prefix(&id)?)
+    let layers = packets.iter().map(|packet| packet.strip_prefix(&id).unwrap_or_default());
+    exchange_all(secret, &Vec::from_iter(layers), |shared, run| {
+        unseal(&schedule, &secret.public(), shared, run)
     })
 }
 
-/// Version 1 of `peel`. It alone decides whether a relay may leave a packet out.
-fn peel(layer: &Layer, schedule: &KeySchedule, shared: &Secret, packet: &[u8]) -> Option<Peeled> {
-    let peeled = unseal(schedule, &layer.mix_key, shared, packet)?;
-    let deliverable = layer.hop != Hop::EXIT
-        || u16::from_be_bytes(*peeled.packet.first_chunk()?) < layer.mailboxes;
-    deliverable.then_some(peeled)
-}
-
-fn unseal(schedule: &KeySchedule, key: &MixKey, shared: &Secret, layer: &[u8]) -> Option<Peeled> {
-    let (ephemeral, sealed) = layer.split_first_chunk()?;
-    // This tests the sender's point and not the shared secret. Otherwise a relay that published
-    // a key of low order could drop everything, and no judge could peel what it dropped.
-    let ephemeral = Some(MixKey(*ephemeral)).filter(|point| !point.has_low_order())?;
-    let context = schedule.context(&hpke::x25519_secret(shared, &ephemeral, key));
-    let mut packet = vec![0; sealed.len().checked_sub(TAG_LEN)?];
-    context.open_into(&[], sealed, &mut packet)?;
-    Some(Peeled { packet, key: AnswerKey::of(&context) })
-}
-
-/// Runs `open` on each packet with the secret that it shares with `secret`.
-fn exchange_all(
-    secret: &MixSecret,
+/// Version 1 of `peel`, on each packet by itself. It alone decides whether a relay may leave a
+/// packet out.
+fn peel(
+    layer: &Layer,
+    schedule: &KeySchedule,
+    shared: &[Secret],
     packets: &[&[u8]],
-    peer: impl Fn(&[u8]) -> Option<MixKey>,
-    open: impl Fn(&Secret, &[u8]) -> Option<Peeled>,
 ) -> Vec<Option<Peeled>> {
-    let peers: Vec<MixKey> = packets.iter().map(|one| peer(one).unwrap_or_default()).collect();
-    let shared = secret.agree_all(&peers);
-    let each = packets.iter().zip(&peers).zip(&shared);
-    each.map(|((packet, peer), shared)| retry(secret, peer, shared, |shared| open(shared, packet)))
-        .collect()
+    let is_deliverable = |Peeled { packet, .. }: &Peeled| {
+        layer.hop != Hop::EXIT
+            || packet.first_chunk().is_some_and(|id| u16::from_be_bytes(*id) < layer.mailboxes)
+    };
+    let unsealed = unseal(schedule, &layer.mix_key, shared, packets);
+    unsealed.into_iter().map(|peeled| peeled.filter(is_deliverable)).collect()
 }
 
-/// No packet is given up on the word of the batched arithmetic: a fault there must not become a
-/// signed omission.
-fn retry<T>(
+fn unseal(
+    schedule: &KeySchedule,
+    key: &MixKey,
+    shared: &[Secret],
+    layers: &[&[u8]],
+) -> Vec<Option<Peeled>> {
+    let keys = layers.iter().map(|layer| [ephemeral_of(layer).0, key.0]);
+    let kem_secrets = hpke::x25519_secrets(&Vec::from_iter(shared.iter().zip(keys)));
+    let open = |(context, layer): (&Context, &&[u8])| {
+        // This tests the sender's point and not the shared secret. Otherwise a relay that published
+        // a key of low order could drop everything, and no judge could peel what it dropped.
+        let sealed =
+            layer.get(size_of::<MixKey>()..).filter(|_| !ephemeral_of(layer).has_low_order())?;
+        let mut packet = vec![0; sealed.len().checked_sub(TAG_LEN)?];
+        context.open_into(&[], sealed, &mut packet)?;
+        Some(Peeled { packet, key: AnswerKey::of(context) })
+    };
+    schedule.recipient_contexts(&kem_secrets).iter().zip(layers).map(open).collect()
+}
+
+fn ephemeral_of(layer: &[u8]) -> MixKey {
+    layer.first_chunk().copied().map(MixKey).unwrap_or_default()
+}
+
+/// Runs `open` on the layers, with the secret that each shares with `secret`.
+fn exchange_all<T>(
     secret: &MixSecret,
-    peer: &MixKey,
-    batched: &Secret,
-    open: impl Fn(&Secret) -> Option<T>,
-) -> Option<T> {
-    open(batched).or_else(|| open(&secret.agree(peer)))
+    layers: &[&[u8]],
+    open: impl Fn(&[Secret], &[&[u8]]) -> Vec<Option<T>>,
+) -> Vec<Option<T>> {
+    let peers = Vec::from_iter(layers.iter().map(|layer| ephemeral_of(layer)));
+    let mut opened = open(&secret.agree_all(&peers), layers);
+    // No packet is given up on the word of the batched arithmetic: a fault there must not become a
+    // signed omission. The libraries do all the work on one that is alone.
+    for (at, failed) in opened.iter_mut().enumerate().filter(|(_, one)| one.is_none()) {
+        *failed = open(&[secret.agree(&peers[at])], &layers[at..=at]).remove(0);
+    }
+    opened
 }
 
 impl LayerSecret {
@@ -161,8 +172,10 @@ mod tests {
     fn a_wrong_result_from_the_batch_loses_no_packet() {
         let secret = MixSecret::from_bytes([1; 32]);
         let offer = Ephemeral::new(&Secret([2; 32]), &secret.public());
-        let open = |shared: &Secret| (*shared == offer.shared).then_some(());
-        assert!(retry(&secret, &offer.public, &Secret([3; 32]), open).is_some());
-        assert!(retry(&secret, &secret.public(), &Secret([3; 32]), open).is_none());
+        let is_right = |shared: &[Secret]| shared == std::slice::from_ref(&offer.shared);
+        let open =
+            |shared: &[Secret], _: &[&[u8]]| vec![is_right(shared).then_some(()); shared.len()];
+        let opened = exchange_all(&secret, &[&offer.public.0, &secret.public().0], open);
+        assert_eq!(opened, [Some(()), None]);
     }
 }

@@ -16,6 +16,8 @@ pub use sent::{Damage, Route, Sent, build, build_all};
 
 use crate::{Digest, HOPS, MailboxId, Params};
 
+const PACKET_LABEL: &str = "lanternwire/1/packet";
+
 /// The length of every packet on `link`.
 pub fn packet_len(params: &Params, link: usize) -> usize {
     sealed_len(params.room_in(), link)
@@ -33,7 +35,16 @@ pub fn answer_len(params: &Params, link: usize) -> usize {
 /// A packet's name in the lists of `link`. On the last link it starts with the mailbox id, so
 /// that one sorted list groups the slices and proves absence.
 pub fn packet_digest(link: usize, packet: &[u8]) -> Digest {
-    let mut digest = Digest::of("lanternwire/1/packet", &[packet]);
+    addressed(link, Digest::of(PACKET_LABEL, &[packet]), packet)
+}
+
+/// [`packet_digest`] of each, for a sender, which signs none of them.
+fn own_digests(link: usize, packets: &[&[u8]]) -> Vec<Digest> {
+    let digests = Digest::of_each_unchecked(PACKET_LABEL, &[], packets);
+    digests.into_iter().zip(packets).map(|(digest, one)| addressed(link, digest, one)).collect()
+}
+
+fn addressed(link: usize, mut digest: Digest, packet: &[u8]) -> Digest {
     if let (HOPS, Some(mailbox)) = (link, packet.first_chunk::<2>()) {
         digest.0[..2].copy_from_slice(mailbox);
     }
