@@ -218,8 +218,16 @@ mod tests {
         for turn in 0..100_000 {
             let (peer, sent) = (NodeId([turn as u8; 32]), TRIAL * turn);
             let (trial, after_pause, side, piece) = (gauge.trial(true, sent), true, None, None);
-            let flight =
-                Flight { probe: Probe(0), sent, bytes: SMALL, trial, after_pause, side, piece };
+            let flight = Flight {
+                probe: Probe(0),
+                sent,
+                bytes: SMALL,
+                trial,
+                after_pause,
+                side,
+                piece,
+                behind: 0,
+            };
             gauge.arrived(peer, flight, late, Queue::new(late, sent + late), sent + late);
         }
         assert_eq!(gauge.rate(None), 4e6);

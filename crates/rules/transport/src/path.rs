@@ -38,6 +38,9 @@ const LOST: Duration = Duration::from_secs(5);
 /// A piece that has been lost once is echoed in under this many round trips.
 const STALLED_TRIPS: u32 = 3;
 
+/// Pieces that wait behind a loss leave room for others, up to this many round trips' worth.
+const REPAIR_TRIPS: u32 = 2;
+
 /// Asks for an [`Echo`] at once. Nobody who has not read it can guess it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Probe(pub u64);
@@ -53,6 +56,9 @@ pub struct Path {
     pub(crate) flying_bytes: usize,
     probed: Option<Duration>,
     sounded: Duration,
+    /// When the newest probe that has been echoed was sent. The line is first come, first served,
+    /// so whatever went before that is waiting in its own connection, most likely behind a loss.
+    passed: Duration,
     least: Option<Least>,
     pub(crate) queue: Queue,
     /// The wait that the last echo on the main connection met on its way back.
@@ -142,7 +148,11 @@ impl Path {
         }
         let trip = self.trip();
         let [least, most] = [trip / 4, trip + OVERDUE].map(|time| rate * time.as_secs_f64());
-        self.flying_bytes as f64 <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
+        let overtaken = self.flying.iter().take_while(|(one, _)| one.sent < self.passed);
+        let overtaken = overtaken.map(|(one, _)| one.bytes).sum::<usize>() as f64;
+        let off_line = overtaken.min(rate * (trip * REPAIR_TRIPS).as_secs_f64());
+        self.flying_bytes as f64 - off_line
+            <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
     }
 
     fn on_side(&self, side: impl Into<Option<usize>>) -> impl Iterator<Item = &Flight> {
@@ -229,6 +239,7 @@ impl Path {
         // The round trip alone would count the queue that the echo met on its way back.
         let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
         let delay = out.min(round_trip - least.round_trip);
+        self.passed = self.passed.max(flight.sent);
         if flight.side.is_some() {
             return Some((flight, delay));
         }
