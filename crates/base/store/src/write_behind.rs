@@ -104,16 +104,15 @@ fn kind(name: &str) -> &str {
 fn write(disk: &mut dyn Disk, name: &str, parts: &[Bytes]) -> Result<()> {
     let draft = format!("{}.new", kind(name));
     disk.remove(&draft)?;
-    let (mut offset, mut buffer) = (0, Vec::new());
-    for part in parts.iter().flat_map(|part| part.chunks(WRITE_BYTES)) {
-        if buffer.len() >= WRITE_BYTES {
-            disk.write(&draft, offset, &buffer)?;
-            offset += buffer.len() as u64;
-            buffer.clear();
-        }
-        buffer.extend_from_slice(part);
+    let mut offset = 0;
+    let longest = parts.iter().map(Bytes::len).max().unwrap_or(0);
+    for group in
+        parts.chunks(WRITE_BYTES.div_ceil(longest + 1)).chain(parts.is_empty().then_some(parts))
+    {
+        let bytes = if let [alone] = group { alone.clone() } else { group.concat().into() };
+        disk.write(&draft, offset, &bytes)?;
+        offset += bytes.len() as u64;
     }
-    disk.write(&draft, offset, &buffer)?;
     disk.sync(&draft)?;
     disk.rename(&draft, name)
 }

@@ -143,6 +143,16 @@ impl Pipeline {
         taken
     }
 
+    /// Once the previous hop has signed for them, nobody can need them again.
+    pub(super) fn forget_answers(&mut self, batch: BatchId) {
+        if self.place.hop.previous().is_some_and(|hop| self.has_step(&batch, Step::return_of(hop)))
+            && let Some((_, answers)) =
+                self.batches.get_mut(&batch).and_then(|it| it.returned.as_mut())
+        {
+            *answers = None;
+        }
+    }
+
     /// Sends a return and its answers, once the trail has been saved or can't be.
     pub(super) fn send_back(&mut self, batch: BatchId, cx: &mut Cx) {
         let (place, Some(held)) = (&self.place, self.batches.get_mut(&batch)) else { return };

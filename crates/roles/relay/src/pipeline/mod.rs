@@ -174,6 +174,7 @@ impl Pipeline {
         for batch in Vec::from_iter(self.batches.keys().copied()) {
             wait = wait.min(self.mind_parcels(batch, cx));
             self.mind_loss(batch, cx);
+            self.forget_answers(batch);
         }
         self.mind_work(cx);
         self.batches.values_mut().filter(|held| held.is_unsaved).for_each(|held| held.save(cx));
