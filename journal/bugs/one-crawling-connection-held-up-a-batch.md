@@ -9,5 +9,4 @@
 - **Cost.** A peer that holds back its echoes can be sent a long message twice over.
 - **What we got wrong.** We suspected the shaper's window, and then cold connections. With longer padding alone, 4 of about 130 crossings still took over 4.4 s. With the fix, the longest of about 160 took 2.7 s.
 - **What remains.** The tester's network still had a link cut after both this fix and [the next](losses-were-taken-for-a-slow-line.md), in one run on a very busy host. We didn't trace that one.
-  A first batch on connections that had no padding takes over 4 s at 300 ms and 1%. The main connection has no second, so a receipt that is lost four times running is still late:
-  `a_batch_crosses_in_a_round_though_losses_hold_up_the_main_connection` is expected to fail.
+  A first batch on connections that had no padding takes over 4 s at 300 ms and 1%. The main connection [got a second way later](../lossy-paths.md).

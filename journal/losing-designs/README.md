@@ -13,6 +13,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `escorts` (a plain diff that puts them back, for `git apply` on the commit that added the file) | [escorts.md](../escorts.md) |
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |
 | `quic` (a plain diff, for `git apply`: the lab's examples `crossing` and `crossing_quic`) | [sharing-a-line.md](../sharing-a-line.md) |
+| `quic-on-lossy-paths` (a plain diff, for `git apply`: a crate with both senders and a lossy line) | [lossy-paths.md](../lossy-paths.md) |
 | `fixed-ends` (a plain diff for `git apply`; environment variables choose the design, and the tests `cutters` and `flooders` measure it) | [cuts-can-choose-the-exit.md](../bugs/cuts-can-choose-the-exit.md), [fishing.md](../fishing.md) |
 | `end-the-seating-epoch` (a plain diff for `git apply`) | [new-keys-sit-out-repairs.md](../bugs/new-keys-sit-out-repairs.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
