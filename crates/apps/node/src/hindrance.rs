@@ -16,7 +16,7 @@ use lanternwire_machine::Now;
 use crate::clock::cpu_time;
 
 /// The kernel is asked at most this often.
-const GAP: Duration = Duration::from_millis(10);
+const GAP: Duration = Duration::from_millis(50);
 
 pub struct Hindrance {
     /// `None` on a kernel that keeps no such count.
@@ -136,7 +136,7 @@ mod tests {
         let spin = || {
             let mut clock = Clock::new(GAP * 1000);
             let mut hindrance = Hindrance::of_this_thread(Duration::ZERO);
-            while clock.read().awake.0 < GAP * 20 {
+            while clock.read().awake.0 < GAP * 8 {
                 // As if it were listening throughout, so that only the kernel's count can tell.
                 let now = clock.read();
                 clock.hinder(hindrance.take(now, now.steady.0, Duration::ZERO));

@@ -11,9 +11,6 @@ use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
 
-/// Other cores peel runs of this many packets, which share the fixed costs of the key exchange.
-const RUN: usize = 512;
-
 /// Packets for one layer of one batch, in any order. They can be peeled while more arrive.
 pub struct Pile {
     layer: Layer,
@@ -37,6 +34,9 @@ pub struct Input {
 }
 
 impl Pile {
+    /// A run of this many is worth waking another core for, even if this one has time.
+    pub const RUN: usize = 512;
+
     pub(crate) fn new(layer: Layer, secret: MixSecret) -> Self {
         Self { layer, secret, opened: Vec::new(), sealed: Vec::new(), runs: Vec::new() }
     }
@@ -63,9 +63,9 @@ impl Pile {
         digest
     }
 
-    /// Offers each whole run of unpeeled packets to another core. Nothing waits for those to begin.
-    pub fn share_out(&mut self, io: &mut Io) {
-        while let Some(rest) = self.sealed.len().checked_sub(RUN) {
+    /// Offers each whole `run` of unpeeled packets to another core. Nothing waits for those to begin.
+    pub fn share_out(&mut self, run: usize, io: &mut Io) {
+        while let Some(rest) = self.sealed.len().checked_sub(run) {
             let sealed = self.sealed.split_off(rest);
             let digests = sealed.iter().map(|(digest, _)| *digest).collect();
             let run = Self { sealed, ..Self::new(self.layer, self.secret.clone()) };
@@ -134,7 +134,7 @@ impl Input {
 
     /// As [`Pile::share_out`].
     pub fn share_out(&mut self, io: &mut Io) {
-        self.pile.share_out(io);
+        self.pile.share_out(Pile::RUN, io);
     }
 
     pub(crate) fn own_randomness(&self) -> Rng {

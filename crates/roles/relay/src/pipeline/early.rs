@@ -54,7 +54,7 @@ impl Early {
                 work.pile.add(packet);
                 cx.node.totals.peeled_early += 1;
             }
-            work.pile.share_out(cx.io);
+            work.pile.share_out(Pile::RUN, cx.io);
         }
     }
 

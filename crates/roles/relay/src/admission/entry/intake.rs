@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry as Slot;
 
-use lanternwire_machine::Bytes;
+use lanternwire_machine::{Bytes, Io};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{Digest, Token};
 use lanternwire_signer::{Input, Pile};
@@ -75,6 +75,12 @@ impl Intake {
         kept.map(|kept| kept.join(waiter, news)).is_some()
     }
 
+    /// Lets other cores begin on what has come since the last step, if that is much.
+    pub fn share_out(&mut self, io: &mut Io) {
+        let run = (Pile::RUN / 2 / self.parts.len()).next_multiple_of(16);
+        self.parts.iter_mut().flatten().for_each(|part| part.pile.share_out(run, io));
+    }
+
     pub fn peel(&mut self, news: &mut News) {
         self.parts.iter_mut().flatten().for_each(|part| part.peel(news));
     }
@@ -116,7 +122,7 @@ impl Kept {
 #[cfg(test)]
 mod tests {
     use lanternwire_crypto::{Identity, Rng};
-    use lanternwire_machine::{Io, Now};
+    use lanternwire_machine::Now;
     use lanternwire_protocol::packet::Layer;
     use lanternwire_protocol::{BatchId, Endpoint, Hop, Params};
     use lanternwire_signer::{Honest, Signer};

@@ -144,6 +144,7 @@ impl Entry {
                 Some(intake) => intake.take(waiter, part, packet, &mut news),
             }
         }
+        intake.iter_mut().for_each(|intake| intake.share_out(cx.io));
         let mut joining = BTreeMap::<BatchId, (Vec<_>, Vec<_>)>::new();
         for (ticket, part, packet, wants_answer) in collects {
             let Some(allowed) = shares.take_collect(door, &cx.params()) else { break };
