@@ -10,6 +10,9 @@ use lanternwire_protocol::wire::Message;
 
 use crate::{BatchKey, Cargo, Crossing, Leg, Node, Role, Stage, millis};
 
+/// More than a relay can have in hand.
+const RECENT_BATCHES: usize = 256;
+
 /// A relay, a replica or a witness, seen from outside its faults, where the clock is true.
 pub struct Crossings<M> {
     machine: M,
@@ -20,16 +23,34 @@ pub struct Crossings<M> {
     turn_ms: Option<u64>,
     /// That time for each job that is under way.
     jobs: BTreeMap<Worker, VecDeque<u64>>,
+    /// When it was last given something to work on, for each recent batch.
+    given_ms: BTreeMap<(u64, BatchKey), u64>,
 }
 
 impl<M> Crossings<M> {
     pub fn new(machine: M, node: Node, stage: Stage) -> Self {
-        Self { machine, node, stage, turn_ms: None, jobs: BTreeMap::new() }
+        Self {
+            machine,
+            node,
+            stage,
+            turn_ms: None,
+            jobs: BTreeMap::new(),
+            given_ms: BTreeMap::new(),
+        }
     }
 
-    fn note(&self, ends: [Option<Node>; 2], bytes: &Bytes, seen: Crossing) {
+    fn note(&mut self, ends: [Option<Node>; 2], bytes: &Bytes, mut seen: Crossing, io: &Io) {
         let [Some(from), Some(to)] = ends else { return };
         if let Some((batch, cargo)) = cargo_of([from.role, to.role], bytes) {
+            // However long its workers have been busy, no work on a batch began before it came.
+            let (network, round) = (self.stage.cast.network(), batch.round.0);
+            let closed_ms = network.start_ms() + (round + 1) * network.round().as_millis() as u64;
+            let given_ms = self.given_ms.entry((round, batch)).or_insert(closed_ms);
+            *given_ms = seen.taken_ms.filter(|_| cargo != Cargo::Receipt).unwrap_or(*given_ms);
+            seen.handed_ms = seen.handed_ms.map(|ms| ms.max(*given_ms).min(millis(io.now.wall)));
+            if self.given_ms.len() > RECENT_BATCHES {
+                self.given_ms.pop_first();
+            }
             let leg = Leg { batch, cargo, from, to };
             self.stage.recorder.with(|record| record.crossings.entry(leg).or_default().merge(seen));
         }
@@ -42,7 +63,7 @@ impl<M> Crossings<M> {
         for action in &io.actions[before..] {
             if let Action::Send { to, bytes } = action {
                 let ends = [Some(self.node), self.node_of(*to)];
-                self.note(ends, bytes, Crossing { handed_ms, taken_ms: None });
+                self.note(ends, bytes, Crossing { handed_ms, taken_ms: None }, io);
             } else if let Action::Job(job) = action {
                 self.jobs.entry(job.worker).or_default().extend(handed_ms);
             }
@@ -83,7 +104,7 @@ impl<M: Machine> Machine for Crossings<M> {
         if let Input::Peer { from, bytes } = &input {
             let taken_ms = Some(millis(io.now.wall));
             let ends = [self.node_of(*from), Some(self.node)];
-            self.note(ends, bytes, Crossing { handed_ms: None, taken_ms });
+            self.note(ends, bytes, Crossing { handed_ms: None, taken_ms }, io);
         } else if let Input::Done(worker) = &input {
             let began = self.jobs.get_mut(worker).and_then(VecDeque::pop_front);
             self.turn_ms = self.turn_ms.into_iter().chain(began).min();
