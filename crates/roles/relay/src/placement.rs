@@ -159,7 +159,7 @@ impl Placement {
             self.pipeline.step_back();
         }
         if std::mem::replace(&mut self.renewed, cx.round) != cx.round {
-            self.admission.renew(cx.round);
+            self.admission.renew(cx);
             self.pipeline.renew(cx);
             self.repeat(cx);
         }

@@ -244,10 +244,10 @@ impl Admission {
     }
 
     /// Once a round.
-    pub fn renew(&mut self, now: Round) {
-        self.board.tidy(now);
-        self.grants.forget_old(now);
-        self.entry.iter_mut().for_each(|entry| entry.renew(now));
+    pub fn renew(&mut self, cx: &mut Cx) {
+        self.board.tidy(cx.round);
+        self.grants.forget_old(cx.round);
+        self.entry.iter_mut().for_each(|entry| entry.renew(cx));
     }
 
     /// Gives and takes back this relay's own grants.

@@ -489,6 +489,29 @@ fn a_door_collects_no_more_answers_than_its_share() {
 }
 
 #[test]
+fn answers_that_wait_on_the_disk_are_collected_as_they_were_first_given() {
+    let mut counter = Counter::new(1000);
+    let (round, entry) = (counter.rig.round(), counter.rig.at(0));
+    let sent = Vec::from_iter((0..12).map(|_| counter.packet(round)));
+    let upload = |(n, one): (usize, &Sent)| counter.submit(n, n % 5, round, one.packet(0).into());
+    let uploads = Vec::from_iter(sent.iter().enumerate().map(upload));
+    counter.rig.world.with(entry, |relay, _| relay.set_part_packets(1));
+    counter.rig.run(4);
+    let files = lanternwire_machine::Disk::list(counter.rig.world.disk(entry)).unwrap();
+    assert!(files.iter().any(|file| file.starts_with("cargo-")));
+    for (n, (one, upload)) in sent.iter().zip(uploads).enumerate() {
+        let again =
+            counter.send(n, 2, &Request::Collect { batch: one.batch, packet: one.digest(0) });
+        counter.rig.run_for(ROUND / 10);
+        let [first, second] = [upload, again].map(|call| match counter.told(call).pop() {
+            Some(Response::Answered(it)) => (it.answer, it.path),
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(first, second);
+    }
+}
+
+#[test]
 fn a_busy_round_is_divided_into_batches_that_each_hold_the_least_or_more() {
     for (least, parts) in [(400, 1), (130, 2), (80, 3), (30, 6)] {
         let mut rig = Rig::with(1, Params { slot_rounds: 1, ..params() }, 5, 300);

@@ -2,6 +2,7 @@
 
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
+use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::{Answered, Decline, Response};
 use lanternwire_protocol::{
     Acceptance, BatchId, Digest, Receipt, Return, Round, Schedule, Signed, Verdict,
@@ -69,6 +70,12 @@ impl Audience {
         self.serve(cx);
     }
 
+    /// Its answers, while they are in memory. Whoever takes them must spill them.
+    pub fn answers(&mut self) -> Option<&mut Bytes> {
+        let Some(Ending::Answers(.., answers)) = &mut self.ending else { return None };
+        Some(answers).filter(|answers| !answers.is_empty())
+    }
+
     fn serve(&mut self, cx: &mut Cx) {
         let Some(ending) = &self.ending else { return };
         let (batch, waiting) = (self.batch, std::mem::take(&mut self.waiting));
@@ -79,14 +86,21 @@ impl Audience {
                 tell(batch, waiters, (|()| Response::Verdict(verdict.clone()), true), cx);
             }
             Ending::Answers(returned, tree, answers) => {
-                let len = answers.len() / tree.leaves().len().max(1);
-                let own = |at| (answers.slice(at * len..(at + 1) * len), tree.path(at..at + 1));
+                let len = answer_len(&cx.params(), 0);
+                let own = |(waiter, at): (Waiter, usize)| {
+                    let (spilled, part) = (&mut cx.node.spilled, ((at * len) as u64, len));
+                    let answer = match answers.is_empty() {
+                        true => spilled.load_part(&batch, part, cx.io.disk)?.into(),
+                        false => answers.slice(at * len..(at + 1) * len),
+                    };
+                    Some((waiter, (answer, tree.path(at..at + 1))))
+                };
+                let waiters = Vec::from_iter(waiting.into_iter().filter_map(own)).into_iter();
                 let status = cx.node.follower.status(cx.io.now);
                 let answered = |(answer, path)| {
                     let returned = Signed::clone(returned);
                     Response::Answered(Box::new(Answered { returned, status, path, answer }))
                 };
-                let waiters = waiting.into_iter().map(|(waiter, at)| (waiter, own(at)));
                 tell(batch, waiters, (answered, true), cx);
                 tell(batch, standing, (|()| Response::Declined(Decline::Busy, status), true), cx);
             }

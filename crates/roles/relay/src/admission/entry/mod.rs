@@ -11,7 +11,7 @@ mod shares;
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::{Decline, Response};
 use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed};
 use lanternwire_signer::{Input, Pile};
@@ -25,6 +25,10 @@ use crate::node::{Cx, Place};
 use crate::room::most_taken;
 use crate::routes::{batches_of, lanes_of};
 use crate::signal::{Body, Requests};
+
+/// Answers are held for seven rounds, for the few phones whose calls broke. Past this many full
+/// parts' worth, the oldest wait on the disk.
+const HELD_PARTS: usize = 10;
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
@@ -207,9 +211,19 @@ impl Entry {
     }
 
     /// Once a round.
-    pub fn renew(&mut self, now: Round) {
+    pub fn renew(&mut self, cx: &mut Cx) {
+        let (now, mut held) = (cx.round, 0);
         self.audiences.retain(|_, audience| audience.is_held(now));
         self.offered.retain(|round, _| now <= Schedule::last_held(*round));
+        let all = self.audiences.iter_mut().filter_map(|(batch, it)| Some((batch, it.answers()?)));
+        for (batch, answers) in all.rev() {
+            held += answers.len();
+            if held > HELD_PARTS * cx.node.part_packets * answer_len(&cx.params(), 0)
+                && !cx.node.disk_failed
+            {
+                cx.node.spilled.save(batch, vec![std::mem::take(answers)]);
+            }
+        }
     }
 
     /// Peels what has come and divides the room anew, once a step at most.
