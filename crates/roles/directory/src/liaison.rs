@@ -211,7 +211,9 @@ impl Liaison {
         let Some(round) = round else { return };
         pleas.setback.into_iter().for_each(|setback| self.offer(Item::Setback(setback)));
         pleas.dispute.into_iter().for_each(|dispute| self.note_dispute(dispute));
-        let is_steady = time.is_some() && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
+        let is_steady = time.is_some()
+            && !pleas.is_unsure
+            && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
         if self.live_since(relay, io.now).is_some() {
             for dispute in self.hearings.hear(relay, round, is_steady) {
                 self.offer(Item::Dispute(dispute));

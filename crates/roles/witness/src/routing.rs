@@ -196,7 +196,7 @@ impl Witness {
                     charges.closures.returned(&batch);
                     self.loops.service.doubt_excuses(&batch);
                 }
-                Event::Lost(account) => station.liaison.note_loss(&account),
+                Event::Lost(account) => station.note_loss(&account),
                 Event::Wanted(batch, job) => events.extend(examiner.want(batch, job)),
                 Event::LoopBack(batch, digest) => examiner.withdraw(&batch, digest),
                 Event::Junk(mailbox) => self.loops.shun(mailbox),

@@ -22,14 +22,15 @@ impl Stalls {
         Self { last_call: now, hindered: Duration::ZERO, ended: now.steady }
     }
 
-    /// Notes a call of any kind.
-    pub fn note(&mut self, now: Now) {
+    /// Notes a call of any kind, and gives the time since the last.
+    pub fn note(&mut self, now: Now) -> Duration {
         let last = std::mem::replace(&mut self.last_call, now);
         let (gap, lost) = (now.steady - last.steady, now.hindered.saturating_sub(last.hindered));
         self.hindered = (self.hindered + lost).saturating_sub(gap / 2).min(STALL);
         if gap > STALL || self.hindered > STALL / 2 {
             self.ended = now.steady;
         }
+        gap
     }
 
     /// The time since the last stall, as of the last call.

@@ -2,19 +2,23 @@
 //! running.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use lanternwire_directory::Liaison;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Duration, Io, Now, Peer};
+use lanternwire_machine::{Awake, Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
-    BatchId, Bulletin, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params, Round,
-    Schedule, Signed, Standing, Trail, codec,
+    Account, BatchId, Bulletin, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params,
+    Round, Schedule, Seen, Signed, Standing, Trail, codec,
 };
 
 use crate::freight::trail_bytes;
 use crate::loops::Loops;
 use crate::stalls::Stalls;
+
+/// No pause of up to this many rounds loses a batch, though every server shares it.
+const FROZEN_ROUNDS: u64 = 3;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
@@ -57,6 +61,11 @@ pub struct Station {
     hears_relays: bool,
     announced: Epoch,
     stalls: Stalls,
+    /// The rounds of its last long pause.
+    frozen: Option<RangeInclusive<Round>>,
+    /// When it started, and when each relay last pinged.
+    started: Awake,
+    last_pings: BTreeMap<NodeId, Awake>,
 }
 
 /// What a witness knows of the present, during one call.
@@ -98,15 +107,20 @@ impl Station {
             hears_relays: false,
             announced: follower.newest().epoch,
             stalls: Stalls::new(io.now),
+            frozen: None,
+            started: io.now.awake,
+            last_pings: BTreeMap::new(),
             follower,
         })
     }
 
     /// Reads the clock. Returns whether the round, or the trust in it, has changed.
     pub fn keep_time(&mut self, now: Now) -> bool {
-        self.stalls.note(now);
-        let clock = self.follower.clock();
+        let (gap, clock) = (self.stalls.note(now), self.follower.clock());
         let read = (clock.round(now), clock.is_settled(now));
+        if gap > self.follower.network().rounds(FROZEN_ROUNDS) {
+            self.frozen = Some(self.round..=read.0);
+        }
         let is_new = read != (self.round, self.settled);
         if is_new {
             (self.round, self.settled) = read;
@@ -114,6 +128,18 @@ impl Station {
             self.take_roll();
         }
         is_new
+    }
+
+    /// Passes a lost batch up, to cut its link, unless this witness stood still while the step was
+    /// owed. If all of them did, so may the relays have.
+    pub fn note_loss(&mut self, account: &Account) {
+        let slept_through = |(frozen, seen): (&RangeInclusive<Round>, &Signed<Seen>)| {
+            let Seen { batch, missing } = seen.body;
+            batch.round <= *frozen.end() && *frozen.start() < Schedule::limit(batch.round, missing)
+        };
+        if !self.frozen.as_ref().zip(account.seen.first()).is_some_and(slept_through) {
+            self.liaison.note_loss(account);
+        }
     }
 
     /// Forgets the servers that have stopped pinging.
@@ -144,12 +170,15 @@ impl Station {
         let roster = self.follower.running(self.round);
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
         let settled = self.liaison.latest().record.rests.settled(from);
+        let last = self.last_pings.insert(from, io.now.awake).unwrap_or(self.started);
+        let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
         let pong = Pong {
             closed: (roster.epoch, closed),
             served: entry.map(|entry| (entry, loops.service.of(entry))),
             bulletin,
             standing: self.standing(from),
-            prompt_ms: self.stalls.since().as_millis().try_into().unwrap_or(u32::MAX),
+            prompt_ms: millis(self.stalls.since()),
+            missed_ms: millis(io.now.awake - last),
             answered: settled.map(|one| one.answered).unwrap_or_default(),
             ..self.follower.pong(from, ping, io.now)
         };

@@ -14,6 +14,8 @@ crate::statements! {
 pub struct Pleas {
     pub dispute: Option<Signed<Dispute>>,
     pub setback: Option<Signed<Setback>>,
+    /// It has lost the witnesses, and has yet to learn whether that was a setback of its own.
+    pub is_unsure: bool,
 }
 
 /// "I can't work with this neighbour." One of the two is at fault and nobody can tell which, so

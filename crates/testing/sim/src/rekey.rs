@@ -38,7 +38,9 @@ impl Simulation {
         let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
         let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
         for (_, witness) in self.nodes.iter().filter(|(node, _)| node.role == Role::Witness) {
-            self.world.with(*witness, |witness, io| witness.handle(input.clone(), io));
+            if !self.world.is_paused(*witness) {
+                self.world.with(*witness, |witness, io| witness.handle(input.clone(), io));
+            }
         }
     }
 

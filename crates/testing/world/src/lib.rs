@@ -149,6 +149,10 @@ impl World {
         self.server(node).process.is_some()
     }
 
+    pub fn is_paused(&self, node: impl Into<Node>) -> bool {
+        self.server(node).process.as_ref().is_some_and(|up| self.now < up.paused_until)
+    }
+
     /// A node's machine, unless it is down.
     pub fn get<M: 'static>(&self, handle: Handle<M>) -> Option<&M> {
         let machine: &dyn Any = &*self.server(handle).process.as_ref()?.machine;

@@ -41,6 +41,8 @@ pub struct Blame {
     spells: Spells,
     /// The last round in which one of its links was late, by its own word or a neighbour's, and that neighbour.
     troubled: Option<(Round, NodeId)>,
+    /// A batch that was late just after a short pause, and when it will be plain whether that was why.
+    napped_on: Option<(BatchId, Awake)>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
@@ -132,7 +134,19 @@ impl Blame {
 
     /// One of its own links is late with a batch, or has lost it. It owns to any strain since.
     fn note_trouble(&mut self, batch: BatchId, with: NodeId, cx: &Cx) {
-        self.troubled = Some((cx.round, with));
+        let earlier = self.troubled.replace((cx.round, with));
+        if self.vitals.napped(batch.round..) {
+            let is_new = self.spells.standing().all(|(one, _)| one.round >= batch.round);
+            match earlier.filter(|(last, other)| *other == with && *last + Tally::ROUNDS > cx.round)
+            {
+                // A second spell brings a dispute at once.
+                Some((last, _)) if is_new && last <= batch.round => {
+                    self.befall(cx.round, Mishap::Paused)
+                }
+                Some(_) => {}
+                None => self.napped_on = Some((batch, cx.io.now.awake + cx.params().round())),
+            }
+        }
         self.company.bad = self.company.bad.max(Some(cx.round));
         self.own_to_strain(batch.round, cx);
     }
@@ -146,9 +160,8 @@ impl Blame {
     }
 
     fn own_to_strain(&mut self, since: Round, cx: &Cx) {
-        let strained = cx.node.strain.was_on(since).then_some(Mishap::Swamped);
-        if let Some(mishap) = self.vitals.faltered(since).or(strained) {
-            self.befall(cx.round, mishap);
+        if self.vitals.was_swamped(since) || cx.node.strain.was_on(since) {
+            self.befall(cx.round, Mishap::Swamped);
         }
     }
 
@@ -174,7 +187,7 @@ impl Blame {
             if !self.was_late_without_it(batch, place.relay(other), cx) {
                 self.note_trouble(batch, place.relay(other), cx);
             }
-            if !self.is_own_doing(batch.round) {
+            if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
                 return self.dispute(place, other, batch.round.min(cx.round), cx);
             }
         }
@@ -201,12 +214,13 @@ impl Blame {
     }
 
     fn is_own_doing(&self, round: Round) -> bool {
-        is_aftermath(self.mishap, round)
+        is_aftermath(self.mishap, round) || self.vitals.doubted(round..=round + 1)
     }
 
     fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
         self.company.bad = self.company.bad.max(Some(round));
-        if !self.is_own_doing(round) {
+        // Every hop must leave out the same rounds, or a further one's tally could fill first.
+        if !is_aftermath(self.mishap, round) && !self.vitals.was_deaf(round) {
             self.company.tallies[side as usize].add(round, trouble);
         }
     }
@@ -272,16 +286,27 @@ impl Blame {
         if is_new {
             self.vitals.forget_old(&cx.node.follower, round);
         }
-        self.pleading.plead(self.excuse(round).map(|one| (one, self.reach(one))), cx);
+        self.pleading.plead(
+            self.excuse(round).map(|one| (one, self.reach(one))),
+            self.vitals.is_unsure(),
+            cx,
+        );
     }
 
     fn mind_spells<'a>(&mut self, scenes: impl Iterator<Item = Scene<'a>> + Clone, cx: &mut Cx) {
+        // A short pause makes a link a little late. It is not why a notice stands for a whole round.
+        if let Some((late, _)) = self.napped_on.take_if(|(_, then)| *then <= cx.io.now.awake)
+            && self.spells.standing().all(|(batch, _)| batch != late)
+        {
+            self.befall(cx.round, Mishap::Paused);
+        }
         if self.spells.standing().next().is_some() && cx.node.strain.is_on() {
             self.befall(cx.round, Mishap::Swamped);
         }
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
         let counts = |batch: &BatchId| {
             !is_aftermath(self.mishap, batch.round)
+                && !self.vitals.doubted(batch.round..=batch.round + 2)
                 && scene(batch).is_some_and(|one| !one.is_convicted)
         };
         for (batch, with) in

@@ -16,7 +16,7 @@ impl Pleading {
     /// Returns whether it signed one. A dispute is never signed again for the same failure, or it
     /// would outlast the setback that answers it.
     pub fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) -> bool {
-        let Pleas { dispute: held, setback } = &self.0;
+        let Pleas { dispute: held, setback, .. } = &self.0;
         // Its own setback would answer for the dispute, and let the other end go. It signs for the
         // first round after that a round early, before a mate whom the setback no longer answers.
         let unspent = setback.as_ref().filter(|own| !is_spent(&own.body, cx));
@@ -45,7 +45,8 @@ impl Pleading {
 
     /// Gives the pings their pleas. `excuse` is the mishap that it answers for, with the rounds for
     /// which a new place may still suffer from it.
-    pub fn plead(&mut self, excuse: Option<((Round, Mishap), u64)>, cx: &mut Cx) {
+    pub fn plead(&mut self, excuse: Option<((Round, Mishap), u64)>, is_unsure: bool, cx: &mut Cx) {
+        self.0.is_unsure = is_unsure;
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
         let setback = |((round, cause), reach): ((Round, Mishap), u64)| {
@@ -61,7 +62,7 @@ impl Pleading {
         };
         let start = ((follower.clock().round_at_start(), Mishap::Restarted), 0);
         let wanted = excuse.and_then(setback).or_else(|| setback(start));
-        let Pleas { dispute, setback } = &mut self.0;
+        let Pleas { dispute, setback, .. } = &mut self.0;
         let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
         // After a start it knows the time before it knows its newest place, and an older one's may be spent.
         if let Some(new) =

@@ -1,9 +1,11 @@
 //! What a relay can tell of its own line and machine: its pauses, and how the witnesses' pongs come.
 //!
 //! Invariant: it goes by most of the witnesses. So hostile ones can't bring it to plead a setback,
-//! and of two relays that a partition parts, at least one knows that it is cut off.
+//! and of two relays that a partition parts, at least one knows that it is cut off. A silence alone
+//! is no setback, since the witnesses may have been away. They say which it was when they are back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
@@ -36,6 +38,12 @@ pub struct Vitals {
     resent: BTreeSet<(Round, NodeId)>,
     /// When it last woke. Pongs to earlier pings say nothing of its line.
     woke: Steady,
+    /// Since when, and until when, it has lately lacked most witnesses without knowing why.
+    doubt: Option<(Awake, Awake)>,
+    /// The rounds in which it did. It may have been cut off in them.
+    doubted: BTreeSet<Round>,
+    /// Those of them in which the silence was so long that no relay could have missed it.
+    deaf: BTreeSet<Round>,
 }
 
 /// A witness's last pong.
@@ -44,6 +52,8 @@ struct Echo {
     came: Awake,
     /// When it ended a silence that was the witness's own. Pongs to earlier pings waited for that.
     woke: Steady,
+    /// When its last silence ended, and whether the witness had been awake for that.
+    silence: (Awake, bool),
     /// The time that a third of its round trips are under, and how many that has been learnt from.
     /// The best would not do: on a path that jitters, most are far over it.
     usual: Duration,
@@ -77,21 +87,27 @@ impl Vitals {
         let is_paused = !nap.is_zero() && lately > length * 3 / 5;
 
         let most = follower.newest().seats.len() / 2 + 1;
-        let is_recent = |then: Awake| {
-            let was_wary = self.wary.is_some_and(|since| since <= then);
-            now.awake - then <= length * if was_wary { 7 } else { 10 } / 8
-        };
-        let is_cut_off = !is_recent(*self.began.get_or_insert(now.awake))
+        let wary = self.wary;
+        let patience =
+            |then: Awake| length * if wary.is_some_and(|since| since <= then) { 7 } else { 10 } / 8;
+        let is_recent = |then: Awake| now.awake - then <= patience(then);
+        let is_silent = !is_recent(*self.began.get_or_insert(now.awake))
             && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
         for (witness, pong) in follower.pongs(now) {
             let sent = Steady(Duration::from_micros(pong.sent));
             let (came, trip) = (now.awake, now.steady - sent);
-            let first = Echo { sent, came, woke: sent, usual: trip, trips: 1, is_slow: false };
+            let missed = Duration::from_millis(pong.missed_ms.into());
+            let silence = (came, missed > patience(came));
+            let first =
+                Echo { sent, came, woke: sent, silence, usual: trip, trips: 1, is_slow: false };
             let echo = self.echoes.entry(witness).or_insert(first);
             if echo.sent != sent {
                 let is_prompt = trip.as_millis() <= pong.prompt_ms.into();
-                if !is_prompt && !is_recent(echo.came) {
-                    echo.woke = now.steady;
+                if !is_recent(echo.came) {
+                    // A ping may have got through at once, and its pong been held up.
+                    let was_held = is_prompt && trip > length / 4;
+                    echo.silence = (came, was_held || missed > patience(echo.came));
+                    echo.woke = if is_prompt { echo.woke } else { now.steady };
                 }
                 (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
                 if sent >= self.woke.max(echo.woke) {
@@ -104,9 +120,24 @@ impl Vitals {
         if self.echoes.values().filter(|echo| echo.is_slow).count() >= most {
             self.swamp(round);
         }
+        if is_silent {
+            self.doubt = Some((self.doubt.map_or(now.awake, |(since, _)| since), now.awake));
+            self.doubted.extend([round - 1, round]);
+            let heard = self.echoes.values().filter(|echo| now.awake - echo.came <= 3 * length);
+            self.deaf.extend((heard.count() < most).then_some(round));
+        }
+        let is_cut_off = self.doubt.is_some_and(|(since, _)| {
+            let (broken, whole): (Vec<_>, Vec<_>) =
+                self.echoes.values().partition(|echo| echo.silence.0 >= since);
+            let heard = whole.iter().filter(|echo| is_recent(echo.came)).count();
+            let missed = broken.iter().filter(|echo| echo.silence.1).count();
+            missed >= heard.max(follower.newest().thresholds().some_honest)
+        });
+        // The witnesses that are back last have a round in which to speak.
+        self.doubt.take_if(|(_, until)| is_cut_off || now.awake - *until > length);
         match () {
             () if is_paused => Some(Mishap::Paused),
-            () if is_cut_off && self.was_swamped(round - 1) => Some(Mishap::Swamped),
+            () if is_silent && self.was_swamped(round - 1) => Some(Mishap::Swamped),
             () if is_cut_off => Some(Mishap::CutOff),
             () => self.is_lossy(most).then_some(Mishap::Swamped),
         }
@@ -129,6 +160,19 @@ impl Vitals {
         rounds.len().min(witnesses.len()) >= most
     }
 
+    /// Whether it may yet learn that it has been cut off.
+    pub fn is_unsure(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    pub fn doubted(&self, rounds: impl RangeBounds<Round>) -> bool {
+        self.doubted.range(rounds).next().is_some()
+    }
+
+    pub fn was_deaf(&self, round: Round) -> bool {
+        self.deaf.contains(&round)
+    }
+
     pub fn swamp(&mut self, round: Round) {
         self.swamped.insert(round);
     }
@@ -136,6 +180,8 @@ impl Vitals {
     pub fn forget_old(&mut self, follower: &Follower, now: Round) {
         self.naps.retain(|round, _| *round + Tally::ROUNDS > now);
         self.swamped.retain(|round| *round + Tally::ROUNDS > now);
+        self.doubted.retain(|round| *round + Tally::ROUNDS > now);
+        self.deaf.retain(|round| *round + Tally::ROUNDS > now);
         self.resent.retain(|(round, _)| *round + Tally::ROUNDS > now);
         self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
     }
@@ -144,11 +190,9 @@ impl Vitals {
         self.swamped.last() >= Some(&since)
     }
 
-    /// The short pause or the full line that may have made a link late, from this round on.
-    pub fn faltered(&self, since: Round) -> Option<Mishap> {
-        let paused =
-            self.naps.range(since..).any(|(_, nap)| *nap > FALTER).then_some(Mishap::Paused);
-        paused.or(self.was_swamped(since).then_some(Mishap::Swamped))
+    /// Whether it has had a short pause, which may have made a busy link late.
+    pub fn napped(&self, rounds: impl RangeBounds<Round>) -> bool {
+        self.naps.range(rounds).any(|(_, nap)| *nap > FALTER)
     }
 
     /// The recent rounds in which it may have made a link look slow, and the likelier cause.

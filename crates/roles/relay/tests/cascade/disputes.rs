@@ -191,6 +191,7 @@ fn hops_that_were_all_cut_off_from_the_witnesses_still_dispute_the_nearest_first
         rig.world.partition(rig.witnesses.iter().map(|one| Node::from(*one)).collect::<Vec<_>>());
         rig.run(3);
         rig.world.heal();
+        rig.run_for(ROUND * 5 / 4);
         rig.corrupt_one(hop, Deaf);
         rig.run(110);
         assert_eq!(rig.tap().setbacks.len(), HOPS);
@@ -311,4 +312,31 @@ fn a_relay_that_is_twice_cut_off_for_under_a_round_pleads_that() {
         rig.run(8);
     }
     assert_eq!((disputes(&rig), setback(&rig, 2)), (vec![(1, 2)], Some(Mishap::CutOff)));
+}
+
+/// A relay whose link is in trouble pings oftener, so it may be the only one that notices.
+#[test]
+fn witnesses_that_are_away_together_bring_no_setback() {
+    for (away, is_paused) in [(ROUND * 3 / 5, false), (ROUND * 5, false), (ROUND * 6, true)] {
+        let mut rig = obstructed(&[2], Deaf, 4);
+        for witness in rig.witnesses.clone() {
+            if is_paused { rig.world.pause(witness, away) } else { rig.world.kill(witness) }
+        }
+        rig.run_for(away);
+        rig.witnesses.clone().into_iter().for_each(|one| rig.world.start(one).unwrap());
+        rig.run(12);
+        assert_eq!(rig.tap().setbacks, [].into(), "{away:?}");
+        assert_only_disputed(&rig, &[2]);
+    }
+}
+
+#[test]
+fn a_short_pause_answers_for_no_batch_that_a_neighbour_has_lost() {
+    at_each(0..8, |round| {
+        let mut rig = obstructed(&[2], Deaf, round as u32);
+        rig.world.pause(rig.at(1), ROUND / 2);
+        rig.run(12);
+        assert_eq!(rig.tap().setbacks, [].into());
+        assert_only_disputed(&rig, &[2]);
+    });
 }

@@ -80,6 +80,8 @@ impl Case {
             }
             // The relays may have forgotten the steps of a batch that came back.
             Turn::Done if self.dossier.has_last_return() && !self.is_answerable(outlook) => false,
+            // Only the entry keeps the last return for long, and may have died since.
+            Turn::Done if missing == Step::LAST && !self.is_prompt(outlook.round) => false,
             Turn::Done => {
                 let seen =
                     Signed::new(Seen { batch: self.dossier.batch, missing }, outlook.identity);

@@ -136,9 +136,8 @@ fn a_relay_cannot_split_the_witnesses_by_showing_its_step_to_some() {
     assert_eq!(net.verdict_now(&inquiry), Some(Outcome::Stalled { batch, blame }));
 }
 
-/// Nobody may sign a step after its limit, so a batch that is in flight is lost, and a loss is a cut.
+/// Nobody may sign a step after its limit, so a batch that is in flight is lost.
 #[test]
-#[should_panic(expected = "sound links are cut")]
 fn a_freeze_of_every_server_cuts_no_link_though_a_batch_is_in_flight() {
     let mut net = Net::start("");
     let (batch, has_left) = (net.batch(), Rc::new(Cell::new(false)));
@@ -161,4 +160,21 @@ fn a_freeze_of_every_server_cuts_no_link_though_a_batch_is_in_flight() {
     });
     assert!(net.sanctioned().is_empty());
     assert!(cuts == 0, "{cuts} sound links are cut");
+}
+
+/// Only the entry keeps the last return for long.
+#[test]
+fn an_old_batch_is_not_taken_for_lost_because_its_entry_has_since_died() {
+    let mut net = Net::start("[params]\nwitness_loops = 0");
+    let batch = net.batch();
+    net.run(40);
+    let entry = net.relay(0);
+    net.sim.world.kill(entry);
+    net.run(30);
+    let before = net.total("cuts");
+    for _ in 0..20 {
+        net.ask(Role::Witness.node(0), &Request::Verdict(batch));
+        net.run(1);
+    }
+    assert_eq!(net.total("cuts"), before);
 }
