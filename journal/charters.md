@@ -21,7 +21,8 @@ The directory that brings a charter in is agreed by the old seats, so it lists t
 
 The plan was to run the founding ceremony again, with fresh sealing keys. That takes three passes over the offline computers, and then a new file on every running authority.
 We seal the shares to the authorities' online keys and put them in the document. An absent seat finds its share there, and nothing restarts.
-A thief who holds a seat's present key gets its share, but that thief already votes for the seat. One who holds only retired keys gets nothing.
+A thief who holds a seat's present key gets its share, but that thief already votes for the seat. One who holds only retired keys gets nothing,
+unless the petition lists those. `endorse` refuses that for its own seat, but an absent seat can't object.
 
 The plan also said to accept a quorum. **That would have let two liars stop the network for good.** A dealer gives bad shares to the three seats that don't sign. Of the six that do, two lie, and four honest shares
 can't make a seed that takes six. No later charter could mend it, since a charter needs a document.
@@ -44,6 +45,8 @@ A holder prefers a later charter to later keys. The other order fails once most 
 A chain that lacks the held charter is refused however long it is, or former seats could capture everyone.
 
 ## Versions
+
+At first a phone that was too old kept its slots and its pace of fetches, and so downloaded directories without end. Now the refusal waits for a valid certificate, which no liar can show early, and then the phone stands down.
 
 The switch needed a small real difference to be tested with. We first thought of binding the seed's message to the last directory. That would turn a thief who can foresee draws into one who can choose among them.
 Version 2 shortens deltas, which every phone must read.

@@ -210,6 +210,9 @@ def change_seats(it: Coalition) -> None:
 
     it.submit(it.propose("tenth.charter", it.newcomer("tenth"), "from 6 of 9 to 7 of 10"))
     it.step("rekey --keys keys-tenth --out moved")
+    it.step(f"amend {GENESIS} --out stale.charter --renew-seed-key")
+    endorse = "coalition endorse --keys keys-tenth stale.charter"
+    assert "you have replaced since" in it.run(endorse, refused=True)
     it.submit("moved/seat.petition")
     it.stop("tenth")
     it.install("moved/authority")

@@ -292,8 +292,6 @@ class Certified:
         directory, count = self.directory, len(self.directory.signers)
         require(directory.network == genesis.id, "the directory is another network's")
         directory.check_seats(genesis)
-        if directory.version > NEWEST_VERSION:
-            raise Unusable("the network has switched to a later version; upgrade this client")
         require(directory.params.rules > SECOND or not directory.unplaced, "a list is unsigned")
         issued = [len(directory.mailboxes(kind)) for kind in (Holder.SEAT, Holder.NEWSROOM)]
         listed = [len(directory.seats), len(directory.newsrooms)]
@@ -305,6 +303,8 @@ class Certified:
             if seat < count and verifies(keys[seat], signature, directory.digest)
         }
         require(len(signers) >= quorum(count), "too few authorities signed the directory")
+        if directory.version > NEWEST_VERSION:
+            raise Unusable("the network has switched to a later version; upgrade this client")
         require(directory.params.rules in RULES, "it follows later rules; upgrade this client")
         return directory
 

@@ -92,10 +92,10 @@ impl Connection {
         }
     }
 
-    /// A refused directory explains a phone that doesn't work. One liar can show it to any other.
+    /// An expired directory explains a phone that doesn't work. One liar can show it to any other.
     pub(crate) fn given(self, refuses: Option<Unusable>) -> Self {
         match (self, refuses) {
-            (Self::Starting | Self::Outage, Some(Unusable::Version)) => Self::Outdated,
+            (_, Some(Unusable::Version)) => Self::Outdated,
             (Self::Starting | Self::Outage, Some(Unusable::Expired)) => Self::Expired,
             _ => self,
         }

@@ -198,7 +198,7 @@ pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
     Ok(lines.join("\n"))
 }
 
-pub(super) fn endorse(keys: &Keys, path: &Path) -> Result<()> {
+pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
     let (network, root, online) = (keys.genesis()?, keys.root()?, keys.authority_keys()?);
     let Petition::Charter(mut motion) = petitions::read(path)? else {
         bail!("{} is no charter; sign it on the authority's server, with --home", path.display())
@@ -206,19 +206,20 @@ pub(super) fn endorse(keys: &Keys, path: &Path) -> Result<()> {
     let has_signed = motion.endorse(&network, (&root, &online), &mut rng());
     let has_signed = has_signed.with_context(|| path.display().to_string())?;
     let told = describe(&network, &motion)?;
-    let own = motion.seats().find(|seat| seat.signer == root.id()).map(|seat| seat.body.clone());
+    if let Some(own) = motion.seats().find(|seat| seat.signer == root.id()) {
+        ensure!(
+            old_keys || online.last().is_some_and(|newest| newest.id() == own.body.authority),
+            "it lists your keys number {}, which you have replaced since, so it would renew them. \
+             Have it proposed again once your `rekey` has taken effect. If they are safe, give \
+             --old-keys",
+            own.body.serial
+        );
+    }
     files::write(path, &codec::encode(&Petition::Charter(motion)))?;
     println!("{}: {told}", path.display());
     match has_signed {
         true => println!("You have signed it."),
         false => println!("You have dealt. Endorse it again, to sign, once the rest have dealt."),
-    }
-    if let Some(own) = own.filter(|own| online.last().is_some_and(|it| it.id() != own.authority)) {
-        println!(
-            "It lists your keys number {}, which are not your newest. If those may be stolen, have \
-             it proposed again once your `rekey` has taken effect.",
-            own.serial
-        );
     }
     Ok(())
 }

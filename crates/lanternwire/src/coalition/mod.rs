@@ -101,6 +101,9 @@ pub enum Command {
         /// For a charter: the seat's private folder, on its offline computer
         #[arg(long, value_name = "DIR")]
         keys: Option<PathBuf>,
+        /// Sign a charter though it lists keys of this seat that `rekey` has replaced
+        #[arg(long, requires = "keys")]
+        old_keys: bool,
         /// Each is signed in place. Read it with `show` first
         #[arg(required = true)]
         files: Vec<PathBuf>,
@@ -194,9 +197,9 @@ impl Command {
             Self::Finish { founder, out } => founder.finish(out.as_deref()),
             Self::Invite { sponsor, operator, days, out } => sponsor.invite(operator, days, &out),
             Self::Newsroom(newsroom) => newsroom.run(),
-            Self::Endorse { keys: Some(keys), files, .. } => {
-                files.iter().try_for_each(|file| charters::endorse(&keys::Keys(&keys), file))
-            }
+            Self::Endorse { keys: Some(keys), files, old_keys, .. } => files
+                .iter()
+                .try_for_each(|file| charters::endorse(&keys::Keys(&keys), file, old_keys)),
             Self::Endorse { home, files, .. } => {
                 Sponsor { home: home.expect("it is required without keys") }.endorse(&files)
             }

@@ -76,8 +76,12 @@ impl Directories {
         self.all().next_back().expect("the founding roster is held until another replaces it")
     }
 
-    /// The directory whose cascades carry `round`.
+    /// The directory whose cascades carry `round`. A phone that is too old has none, or doors would
+    /// send it the new one at every slot.
     pub fn running(&self, round: Round) -> Option<&Roster> {
+        if self.refused == Some(Unusable::Version) {
+            return None;
+        }
         self.all().rfind(|roster| roster.starts <= round).filter(|one| !one.cascades.is_empty())
     }
 
@@ -139,9 +143,10 @@ impl Directories {
     }
 
     fn check(&mut self, new: Certified, network: &Network, now: Now) -> Option<Roster> {
+        let is_ahead = new.directory.has_newer_keys(self.newest());
         self.refused = Some(match new.verify(network) {
             Ok(new) if new.has_lapsed(network, now.wall.0) => Unusable::Expired,
-            Err(BadDirectory::Version(_)) => Unusable::Version,
+            Err(BadDirectory::Version(_)) if is_ahead => Unusable::Version,
             checked => return checked.ok(),
         });
         None

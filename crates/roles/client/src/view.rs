@@ -404,7 +404,10 @@ impl View {
 
     fn fetch_directory(&mut self, io: &mut Io) {
         let gap = self.params().round() / 2;
-        if !self.errands.is_open(Need::Directory) && self.directory.start(gap, 0, io.now.steady) {
+        let doublings = if self.directories.refused.is_some() { 9 } else { 0 };
+        if !self.errands.is_open(Need::Directory)
+            && self.directory.start(gap, doublings, io.now.steady)
+        {
             // A false rumour is cheap, since honest servers have nothing to send.
             let request = Request::DirectoryAfter(self.newest().epoch);
             self.errands.start(Need::Directory, &request, self.sources(io.rng), self.patience());
@@ -421,7 +424,7 @@ impl View {
         let is_unknown = |signer: &NodeId| !self.directories.newest().is_witness(*signer);
         let rivals = self.surveyed.drain(..).filter(|(_, signers)| signers.iter().any(is_unknown));
         let rivals: Vec<_> = rivals.map(|(server, _)| server).collect();
-        if !rivals.is_empty() {
+        if !rivals.is_empty() && self.directories.refused != Some(crate::Unusable::Version) {
             self.errands.start(Need::Rival, &Request::Directory(None), rivals, self.patience());
         }
     }

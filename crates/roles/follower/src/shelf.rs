@@ -80,7 +80,11 @@ impl Shelf {
     pub fn after(&mut self, base: Epoch, round: Round) -> Option<Bytes> {
         let first = self.running(round).epoch.max(Epoch(base.0.checked_add(1)?));
         let (epoch, (new, whole)) = self.held.range(first..).next()?;
-        let old = self.held.get(&base).filter(|_| base > Epoch(0));
+        // A program that lacks the new version could make nothing of its deltas, not even that.
+        let old = self
+            .held
+            .get(&base)
+            .filter(|(old, _)| base > Epoch(0) && old.version() == new.version());
         let Some((old, _)) = old else { return Some(whole.clone()) };
         let delta = || Response::Delta(Box::new(Delta::between(old, new.certified())));
         Some(self.deltas.entry((base, *epoch)).or_insert_with(|| codec::encode(&delta())).clone())

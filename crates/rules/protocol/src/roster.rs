@@ -68,9 +68,6 @@ impl Certified {
             return same.then_some(founding).ok_or(BadDirectory::Network);
         }
         let charter = directory.check_seats(network)?;
-        if charter.version > network.speaks() {
-            return Err(BadDirectory::Version(charter.version));
-        }
         if !directory.params.rules.has_third_layout() && !directory.unplaced.is_empty() {
             return Err(BadDirectory::Unplaced);
         }
@@ -89,6 +86,10 @@ impl Certified {
         }
         if keys.len() < want {
             return Err(BadDirectory::UnderSigned { got: keys.len(), want });
+        }
+        // Only a certificate shows that a signed charter has taken effect.
+        if charter.version > network.speaks() {
+            return Err(BadDirectory::Version(charter.version));
         }
         directory.params.rules.check()?;
         Params { epoch_rounds: charter.params.epoch_rounds, ..directory.params }.check()?;

@@ -1,10 +1,13 @@
 //! Phones follow a coalition that changes, awake or asleep.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternwire_client::Unusable;
 use lanternwire_directory::Authority;
 use lanternwire_founding::Proposal;
 use lanternwire_machine::CallId;
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::*;
 use lanternwire_rig::{add_authority, newcomer, ratify};
 use lanternwire_witness::Witness;
@@ -113,4 +116,17 @@ fn a_phone_that_lacks_the_new_version_knows_it_and_the_rest_get_shorter_deltas()
     assert!(delta(rig.roster(new)).holders.is_empty());
     let refusals = [new, old].map(|phone| rig.phone(phone).phones.refuses());
     assert_eq!(refusals, [None, Some(Unusable::Version)]);
+
+    let (installed, fetched) = (rig.add_phones(1), Rc::new(Cell::new(0)));
+    rig.run(300);
+    for phone in [old, installed] {
+        let fetched = fetched.clone();
+        let count = move |response: &mut Response, _: &[_]| {
+            let is_one = matches!(response, Response::Directory(_) | Response::Delta(_));
+            fetched.set(fetched.get() + usize::from(is_one));
+        };
+        rig.world.with(phone, |one, _| one.forger = Some(Box::new(count)));
+    }
+    rig.run(200);
+    assert!(fetched.get() <= 20, "they went on to download {} directories", fetched.get());
 }
