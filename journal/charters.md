@@ -55,3 +55,13 @@ Version 2 shortens deltas, which every phone must read.
 
 - `max_batch`, `max_in_flight`, the rooms and the periods of keys and storage stay fixed. They size memory at a start, or date what is stored.
 - New keys still join no repair of the epoch that seats them. Nothing in a charter tells new servers from ones that were put back.
+
+## Runs
+
+| Run | Result |
+| --- | --- |
+| Two liars, splits and restarts around adding, removing or replacing one of nine seats, 300 fresh seeds | One document for each epoch, and the charter came in every time |
+| 200 fresh seeds of the whole simulator, which draws no charters | All passed |
+| Ten guards taken out together | Ten tests failed, one for each |
+| Directories that two outdated phones download in 200 rounds | 400 while one kept its slots, and at most 20 now |
+| The year, on real processes with rounds of 1 s | Passed in 193 s |
