@@ -108,6 +108,10 @@ class Network:
                 require_signed(seat, seat.signer)
                 require(seat.serial >= roots[seat.signer], "a retired key is listed")
         seats = former or directory.seats
+        if directory.params.rules > 3 and (old := directory.outgoing[1]):
+            require_signed(old, *chain[-1])
+            require(old.serial >= chain[-1][old.signer], "a retired key has signed")
+            seats = [old if seat.signer == old.signer else seat for seat in seats]
         digest = directory_digest(directory)
         signers = {
             one.seat
