@@ -117,14 +117,15 @@ fn root_of(roster: &Roster, name: &str) -> Result<NodeId> {
     }
 }
 
-/// Each difference between two charters, in a sentence. `seats` has those of both.
-pub fn differences<'a>(
+/// Each thing that a charter changes after a directory, in a sentence.
+pub fn differences(
     network: &Network,
-    (old, new): (&Charter, &Charter),
-    seats: impl Iterator<Item = &'a Signed<Seat>>,
+    last: &Roster,
+    new: &Charter,
+    joining: Option<&Signed<Seat>>,
 ) -> Vec<String> {
-    let mut lines = Vec::new();
-    for Signed { signer: root, body: seat, .. } in seats {
+    let (old, mut lines) = (last.charter(), Vec::new());
+    for Signed { signer: root, body: seat, .. } in last.seats.iter().chain(joining) {
         let name = quoted(&seat.name);
         if !new.has_root(*root) {
             lines.push(format!("It REMOVES the seat {name}, with the root key {root}."));
@@ -146,7 +147,7 @@ pub fn differences<'a>(
     if old.beacon != new.beacon {
         lines.push("It renews the key that draws the cascades.".to_owned());
     }
-    let before = fields(old.params);
+    let before = fields(last.settings());
     for (name, value) in fields(new.params).iter().filter(|(name, new)| before[*name] != **new) {
         lines.push(format!("It changes {name} from {} to {value}.", before[name]));
     }
@@ -170,14 +171,13 @@ pub(super) fn date(network: &Network, round: Round) -> String {
 /// What it asks for, and what to do with it next.
 pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
     let base = motion.check(network)?;
-    let charters = (base.charter(), motion.charter());
     let mut lines = vec![format!(
         "a petition for charter {} of {}, with the id {}.",
         motion.charter().serial,
         quoted(network.name()),
         motion.id()
     )];
-    lines.extend(differences(network, charters, base.seats.iter().chain(motion.joining())));
+    lines.extend(differences(network, &base, motion.charter(), motion.joining()));
     if let Some(threshold) = motion.threshold() {
         lines.push(format!("The new key takes the shares of {threshold} seats."));
     }
@@ -198,7 +198,7 @@ pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
     Ok(lines.join("\n"))
 }
 
-pub(super) fn endorse(keys: &Keys, path: &Path) -> Result<()> {
+pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
     let (network, root, online) = (keys.genesis()?, keys.root()?, keys.authority_keys()?);
     let Petition::Charter(mut motion) = petitions::read(path)? else {
         bail!("{} is no charter; sign it on the authority's server, with --home", path.display())
@@ -206,19 +206,20 @@ pub(super) fn endorse(keys: &Keys, path: &Path) -> Result<()> {
     let has_signed = motion.endorse(&network, (&root, &online), &mut rng());
     let has_signed = has_signed.with_context(|| path.display().to_string())?;
     let told = describe(&network, &motion)?;
-    let own = motion.seats().find(|seat| seat.signer == root.id()).map(|seat| seat.body.clone());
+    if let Some(own) = motion.seats().find(|seat| seat.signer == root.id()) {
+        ensure!(
+            old_keys || online.last().is_some_and(|newest| newest.id() == own.body.authority),
+            "it lists your keys number {}, which you have replaced since, so it would renew them. \
+             Have it proposed again once your `rekey` has taken effect. If they are safe, give \
+             --old-keys",
+            own.body.serial
+        );
+    }
     files::write(path, &codec::encode(&Petition::Charter(motion)))?;
     println!("{}: {told}", path.display());
     match has_signed {
         true => println!("You have signed it."),
         false => println!("You have dealt. Endorse it again, to sign, once the rest have dealt."),
-    }
-    if let Some(own) = own.filter(|own| online.last().is_some_and(|it| it.id() != own.authority)) {
-        println!(
-            "It lists your keys number {}, which are not your newest. If those may be stolen, have \
-             it proposed again once your `rekey` has taken effect.",
-            own.serial
-        );
     }
     Ok(())
 }

@@ -30,6 +30,16 @@ pub struct Shelf {
     forged: Vec<String>,
 }
 
+impl crate::Follower {
+    /// The unchecked directory in one of its files. `disk` is asked for only if the name is such a file's.
+    pub fn stored_directory<D: Disk>(
+        name: &str,
+        disk: impl FnOnce() -> Option<D>,
+    ) -> Option<Certified> {
+        snapshot::load(&mut name.starts_with(FILE).then(disk)??, name, VERSION).ok()?
+    }
+}
+
 impl Shelf {
     /// The files are a cache of signed, public data. One that can't be read is fetched again.
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Self {
@@ -70,7 +80,11 @@ impl Shelf {
     pub fn after(&mut self, base: Epoch, round: Round) -> Option<Bytes> {
         let first = self.running(round).epoch.max(Epoch(base.0.checked_add(1)?));
         let (epoch, (new, whole)) = self.held.range(first..).next()?;
-        let old = self.held.get(&base).filter(|_| base > Epoch(0));
+        // A program that lacks the new version could make nothing of its deltas, not even that.
+        let old = self
+            .held
+            .get(&base)
+            .filter(|(old, _)| base > Epoch(0) && old.version() == new.version());
         let Some((old, _)) = old else { return Some(whole.clone()) };
         let delta = || Response::Delta(Box::new(Delta::between(old, new.certified())));
         Some(self.deltas.entry((base, *epoch)).or_insert_with(|| codec::encode(&delta())).clone())

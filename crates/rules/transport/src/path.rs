@@ -38,6 +38,9 @@ const LOST: Duration = Duration::from_secs(5);
 /// A piece that has been lost once is echoed in under this many round trips.
 const STALLED_TRIPS: u32 = 3;
 
+/// Pieces that wait behind a loss leave room for others, up to this many round trips' worth.
+const REPAIR_TRIPS: u32 = 2;
+
 /// Asks for an [`Echo`] at once. Nobody who has not read it can guess it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Probe(pub u64);
@@ -53,6 +56,9 @@ pub struct Path {
     pub(crate) flying_bytes: usize,
     probed: Option<Duration>,
     sounded: Duration,
+    /// When the newest probe that has been echoed was sent. The line is first come, first served,
+    /// so whatever went before that is waiting in its own connection, most likely behind a loss.
+    passed: Duration,
     least: Option<Least>,
     pub(crate) queue: Queue,
     /// The wait that the last echo on the main connection met on its way back.
@@ -74,6 +80,8 @@ pub(crate) struct Flight {
     pub side: Option<usize>,
     /// Where they belong, if they are a piece.
     pub piece: Option<Mark>,
+    /// The number of the last short message that went ahead of them on their connection.
+    pub behind: u64,
 }
 
 /// The wait that a probe met on its way out.
@@ -140,11 +148,16 @@ impl Path {
         }
         let trip = self.trip();
         let [least, most] = [trip / 4, trip + OVERDUE].map(|time| rate * time.as_secs_f64());
-        self.flying_bytes as f64 <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
+        let overtaken = self.flying.iter().take_while(|(one, _)| one.sent < self.passed);
+        let overtaken = overtaken.map(|(one, _)| one.bytes).sum::<usize>() as f64;
+        let off_line = overtaken.min(rate * (trip * REPAIR_TRIPS).as_secs_f64());
+        self.flying_bytes as f64 - off_line
+            <= self.window.map_or(most, |one| (one as f64).clamp(least, most))
     }
 
-    fn on_side(&self, side: usize) -> impl Iterator<Item = &Flight> {
-        self.flying.iter().map(|(one, _)| one).filter(move |one| one.side == Some(side))
+    fn on_side(&self, side: impl Into<Option<usize>>) -> impl Iterator<Item = &Flight> {
+        let side = side.into();
+        self.flying.iter().map(|(one, _)| one).filter(move |one| one.side == side)
     }
 
     /// The side connection with the least on its way. Equal ones take turns.
@@ -158,8 +171,26 @@ impl Path {
         let has_idle = (0..sides).any(|side| self.on_side(side).next().is_none());
         let is_overdue = |one: &Flight| now > one.sent + self.trip() * STALLED_TRIPS + OVERDUE;
         let behind = (0..sides).filter(|side| has_idle && self.on_side(*side).any(is_overdue));
-        let flights = behind.flat_map(|side| self.on_side(side));
-        flights.filter_map(|one| Some((one.piece?, one.bytes))).collect()
+        behind.flat_map(|side| self.pieces_on(Some(side))).collect()
+    }
+
+    pub(crate) fn pieces_on(&self, side: Option<usize>) -> impl Iterator<Item = (Mark, usize)> {
+        self.on_side(side).filter_map(|one| Some((one.piece?, one.bytes)))
+    }
+
+    /// When the oldest probe on a connection becomes overdue.
+    pub(crate) fn overdue_at(&self, side: Option<usize>) -> Option<Duration> {
+        Some(self.on_side(side).next()?.sent + self.trip() + OVERDUE)
+    }
+
+    pub(crate) fn is_held_up(&self, side: Option<usize>, now: Duration) -> bool {
+        self.overdue_at(side).is_some_and(|at| at <= now)
+    }
+
+    /// The side connection with the least on its way, of those that are not held up.
+    pub(crate) fn spare(&self, sides: usize, now: Duration) -> Option<usize> {
+        let sound = (0..sides).filter(|side| !self.is_held_up(Some(*side), now));
+        sound.min_by_key(|side| self.on_side(*side).map(|one| one.bytes).sum::<usize>())
     }
 
     fn forget_lost(&mut self, now: Duration) {
@@ -208,6 +239,7 @@ impl Path {
         // The round trip alone would count the queue that the echo met on its way back.
         let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
         let delay = out.min(round_trip - least.round_trip);
+        self.passed = self.passed.max(flight.sent);
         if flight.side.is_some() {
             return Some((flight, delay));
         }

@@ -8,7 +8,7 @@ use crate::item::Subject;
 use crate::rest::Quarrel;
 use crate::{Basis, Bits, Item, Ledger};
 
-pub(crate) struct Grounds<'a> {
+pub struct Grounds<'a> {
     /// When the reports were made.
     pub round: Round,
     /// Those that count by then.
@@ -16,7 +16,7 @@ pub(crate) struct Grounds<'a> {
     /// The relays that enough reports list, each with the newest of its descriptors.
     pub live: BTreeMap<NodeId, &'a Descriptor>,
     /// The earliest dispute over each link of which enough reports hold one.
-    pub quarrels: Vec<Quarrel>,
+    pub(crate) quarrels: Vec<Quarrel>,
 }
 
 impl<'a> Grounds<'a> {

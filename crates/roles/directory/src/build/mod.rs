@@ -16,24 +16,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::{
-    Cascade, Certified, Descriptor, Directory, HOPS, NodeId, Params, RelayEntry, Round, Standing,
-    Unplaced,
+    Cascade, Certified, Descriptor, Directory, Epoch, HOPS, NodeId, Params, RelayEntry, Round,
+    Standing, Unplaced,
 };
 
-pub(crate) use charges::apply as charge;
+pub use charges::apply as charge;
 pub(crate) use damage::is_damaged;
-pub(crate) use grounds::Grounds;
+pub use grounds::Grounds;
 pub use parting::draw;
-pub(crate) use parting::{Parting, deal};
+pub use parting::{Parting, deal};
 pub use placement::{Candidate, place};
 pub use repair::repair;
-pub(crate) use repair::spread;
-pub(crate) use rests::Judge;
-pub(crate) use sanctions::{LONGEST, suspend};
+pub use repair::spread;
+pub use rests::Judge;
+pub use sanctions::{LONGEST, suspend};
 
 use crate::{Checked, Document, Ledger, Membership, Record};
-
-const NOISY_LOOPS: u16 = 256;
 
 /// The document that follows `ledger`, without its certificate's signatures.
 pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Document {
@@ -53,12 +51,11 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         params: Params { rules: ledger.rulebook.rules(), ..ledger.roster().settings() },
         ..Directory::clone(last)
     };
-    // Earlier rules had no noise, and sources should not have to wait for a vote on it.
-    if last.epoch.0 > 0
-        && directory.params.rules.has_fifth_layout()
-        && !last.params.rules.has_fifth_layout()
+    // Earlier releases had no noise, so their coalitions have never chosen to do without it.
+    if last.epoch > Epoch(0)
+        && last.params.rules.has_fifth_layout() != directory.params.rules.has_fifth_layout()
     {
-        directory.params.relay_loops = NOISY_LOOPS;
+        directory.params.relay_loops = Params::WITH_NOISE;
     }
     let mut record =
         Record { basis: checked.basis().clone(), beacon, ..Record::following(ledger.record()) };

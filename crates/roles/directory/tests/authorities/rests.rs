@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate};
-use lanternwire_directory::{Cut, Document, Item, Ledger, Rest, audit};
+use lanternwire_auditor::audit;
+use lanternwire_directory::{Cut, Document, Item, Ledger, Rest};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
 
@@ -113,6 +114,17 @@ fn both_ends_rest_for_128_rounds_the_first_time_whatever_two_liars_do() {
     }
     assert!(document.directory().starts < until + 8 && placed(&document).len() == 25);
     assert_audited(&rig);
+}
+
+#[test]
+fn a_pairs_first_rest_lasts_until_the_draw() {
+    let mut rig = started_in_earnest(25);
+    rig.run_to(rig.round() + 4);
+    let [signer, other] = dispute(&rig, 0, 3, 2);
+    let document = rig.next_within(4);
+    let until = document.directory().due();
+    assert!(until > short(&document));
+    assert_eq!(document.standing(signer), Standing::Resting { with: Some(other), until });
 }
 
 #[test]
