@@ -119,7 +119,8 @@ fn a_conversation_whose_newsroom_has_left_the_network_waits_for_nothing() {
     rig.stop();
     let (network, root) = (rig.coalition.network.id(), &rig.coalition.newsrooms[0].root);
     let withdrawal = Withdrawal { network, of: Withdrawn::Newsroom(root.id()) };
-    rig.hand_in(Change::Withdrawal(vec![Signed::new(withdrawal, root)]));
+    let signed = vec![Signed::new(withdrawal, root)];
+    rig.hand_in(Change::Withdrawal { signed, invitations: Vec::new() });
     rig.run(7 * ERA);
     rig.set_offline(false);
     rig.start();
