@@ -194,7 +194,7 @@ impl Inbox {
             Item::Receipt(_) if !has_table => now,
             _ => self.register.era_of(Name::Posted(item.id())).map_or(posted, |it| it.max(posted)),
         };
-        if !era.has_expired(now) && !(has_table && item.is_seen()) {
+        if !(era.has_expired(now) || has_table && item.is_seen()) {
             self.file(thread, era, item);
         }
     }
