@@ -42,7 +42,7 @@ impl Cell {
     }
 
     /// Cells that hold nothing. Each begins with a true X25519 key, as random bytes mostly don't.
-    pub(crate) fn noise(count: usize, rng: &mut Rng) -> Vec<Self> {
+    pub fn noise(count: usize, rng: &mut Rng) -> Vec<Self> {
         let secrets = Vec::from_iter((0..count).map(|_| Secret(rng.random())));
         let offers = Vec::from_iter(secrets.iter().map(|secret| (secret, MixKey::default())));
         let cell = |offer: Ephemeral| {
