@@ -196,9 +196,12 @@ impl Shelf {
         let mut seen = HashSet::new();
         let relays = self.recent().flat_map(|roster| roster.relays());
         let replicas = newest.mailbox_ids().flat_map(|mailbox| newest.replicas(mailbox));
+        // A seat that is leaving still gets the slices of its last epoch.
+        let former = newest.former.iter().map(|seat| &seat.body);
         let addresses: BTreeMap<_, _> = relays
             .filter(|(id, _)| seen.insert(*id))
             .map(|(id, endpoint)| (id, endpoint.peers.clone()))
+            .chain(former.map(|seat| (seat.witness, seat.witness_address.peers.clone())))
             .chain(replicas.map(|replica| (replica.id, replica.address)))
             .collect();
         addresses.into_iter().map(|(id, address)| Peer { id, address: Some(address) }).collect()

@@ -45,7 +45,7 @@ impl Witness {
                     self.take_document(io);
                 }
             }
-            Message::Slice(slice) if station.mailbox() == Some(slice.mailbox) => {
+            Message::Slice(slice) if station.is_for_itself(&slice) => {
                 self.mailbox.offer(from, slice, station, io.now);
             }
             Message::Slice(slice) => {

@@ -10,7 +10,7 @@ use lanternwire_machine::{Awake, Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
     Account, BatchId, Bulletin, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params,
-    Round, Schedule, Seen, Signed, Standing, Trail, codec,
+    Round, Schedule, Seen, Signed, Slice, Standing, Trail, codec,
 };
 
 use crate::freight::trail_bytes;
@@ -220,6 +220,13 @@ impl Station {
 
     pub fn seat(&self) -> Option<usize> {
         self.follower.newest().witnesses().position(|id| id == self.identity.id())
+    }
+
+    /// A seat that is leaving still has its mailbox in the epoch that runs.
+    pub fn is_for_itself(&self, slice: &Slice) -> bool {
+        let roster = self.follower.roster(slice.receipt.body.batch.epoch);
+        let own = roster.and_then(|roster| roster.mailbox_of_witness(self.identity.id()));
+        own.or(self.mailbox()) == Some(slice.mailbox)
     }
 
     pub fn mailbox(&self) -> Option<MailboxId> {

@@ -77,6 +77,18 @@ fn tips_and_replies_flow_while_the_parameters_change() {
 }
 
 #[test]
+fn a_seat_that_leaves_answers_every_packet_of_its_last_epoch() {
+    let mut rig = rig();
+    let crowd = rig.phones(30);
+    rig.run(10);
+    let is_lost = |event: &_| matches!(event, lanternwire_client::Event::Unconfirmed(_));
+    let before = rig.phone(crowd).count(is_lost);
+    replace_first_seat(&mut rig, crowd, 4);
+    rig.run(15);
+    assert_eq!(rig.phone(crowd).count(is_lost), before);
+}
+
+#[test]
 fn a_phone_that_slept_while_every_seat_was_replaced_catches_up() {
     let mut rig = rig();
     let [awake, asleep] = [(); 2].map(|()| rig.phones(1));
