@@ -161,6 +161,7 @@ impl Relay {
     /// Gives each server a share of this relay's time in each round. Otherwise a hostile one could
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
+        self.node.heard.entry(from).and_modify(|last| *last = io.now.awake);
         if !self.allowance.has_room(&from) {
             self.node.totals.ignored_messages += 1;
             return;
@@ -304,6 +305,8 @@ impl Relay {
             if !self.placements.contains_key(&roster.epoch)
                 && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
+                let neighbours = place.previous().into_iter().chain(place.next());
+                cx.node.heard.extend(neighbours.map(|id| (id, cx.io.now.awake)));
                 place.expect(self.placements.is_empty(), cx);
                 self.placements.insert(roster.epoch, Placement::new(place, cx));
             }

@@ -1,9 +1,9 @@
 //! What all of a relay's placements share: its identity, its view of the network, and its disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Action, Bytes, Disk, Io, NodeId, RequestId, Task, Worker};
+use lanternwire_machine::{Action, Awake, Bytes, Disk, Io, NodeId, RequestId, Task, Worker};
 use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
 use lanternwire_protocol::{
@@ -68,6 +68,8 @@ pub struct Node {
     /// The rounds in an open cascade since the public port last had a request.
     pub unreached_rounds: u64,
     pub strain: Strain,
+    /// When each relay that it has had for a neighbour last sent it anything.
+    pub heard: BTreeMap<NodeId, Awake>,
     pub draining: bool,
     /// Whether it means to leave at the next draw.
     pub retiring: bool,
@@ -112,6 +114,7 @@ impl Node {
             part_packets: PART_PACKETS,
             unreached_rounds: 0,
             strain: Strain::default(),
+            heard: BTreeMap::new(),
             draining: false,
             retiring: false,
             disk_failed: false,
@@ -151,6 +154,11 @@ impl Node {
     /// old copy, so its silence on the matter proves nothing.
     pub fn began_before_start(&self, round: Round) -> bool {
         round <= self.follower.clock().round_at_start()
+    }
+
+    /// Whether its own line or host has too much to do, or its door is turning phones away.
+    pub fn is_overloaded(&self) -> bool {
+        self.strain.is_on() || self.room.is_crowded
     }
 
     /// The result of a write. One failure is logged, and no more until the disk has recovered.
@@ -207,6 +215,12 @@ impl<'a, 'b> Cx<'a, 'b> {
 
     pub fn is_witness(&self, id: NodeId) -> bool {
         self.node.follower.newest().is_witness(id)
+    }
+
+    /// Whether the path to a neighbour seems broken. Each sends a grant or a placard every round.
+    pub fn is_unheard(&self, id: NodeId) -> bool {
+        let last = self.node.heard.get(&id);
+        last.is_some_and(|last| self.io.now.awake - *last > self.params().round() * 9 / 8)
     }
 
     pub fn page(&mut self, batch: &BatchId) -> Page {
@@ -390,8 +404,19 @@ impl Place {
         }
     }
 
-    /// Sends a batch's own traffic, which counts towards this position's bytes.
+    /// Sends a batch's own traffic. For a neighbour that has gone quiet it also goes to a mate, and
+    /// to another each round, unless this relay's own line may be full.
     pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
+        let is_neighbour = [self.previous(), self.next()].contains(&Some(to));
+        if is_neighbour && cx.is_unheard(to) && !cx.node.strain.is_on() {
+            let by = self.mates().filter(|mate| *mate != to).nth(cx.round.0 as usize % (HOPS - 2));
+            by.into_iter().for_each(|by| self.send(by, bytes.clone(), cx));
+        }
+        self.send(to, bytes, cx);
+    }
+
+    /// Sends what counts towards this position's bytes.
+    pub fn send(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
         *cx.node.totals.at(self.hop).bytes += bytes.len() as u64;
         cx.io.send(to, bytes);
     }

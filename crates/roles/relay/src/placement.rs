@@ -77,21 +77,25 @@ impl Placement {
     /// Takes a message about one of this cascade's batches.
     pub fn take(&mut self, from: NodeId, batch: BatchId, message: Message, cx: &mut Cx) {
         let Self { place, admission, pipeline, .. } = self;
-        let (upstream, downstream) = (place.previous() == Some(from), place.next() == Some(from));
+        let routed = match place.hop_of(from) {
+            _ if !lists_fit(&message, &place.roster.params) => {
+                return cx.node.totals.bad_messages += 1;
+            }
+            Some(mate) => pipeline.route(mate, message, cx),
+            None => Some(message),
+        };
+        let (Some(message), is_mate) = (routed, place.has(from)) else { return };
         match message {
-            _ if !lists_fit(&message, &place.roster.params) => cx.node.totals.bad_messages += 1,
-            Message::Batch(whole) if upstream => {
+            Message::Batch(whole) if is_mate => {
                 let grants = admission.vouchers(batch.round, &whole.grants, cx);
-                pipeline.take_batch(whole, grants, cx);
+                if grants.is_some() || place.previous() == Some(from) {
+                    pipeline.take_batch(whole, grants, cx);
+                }
             }
-            Message::Progress(progress) if downstream => pipeline.take_progress(progress, cx),
-            Message::Answers(answers) if downstream => pipeline.take_answers(answers, cx),
-            Message::Steps(steps) if place.has(from) => {
-                pipeline.take_steps(from, (*steps, false), cx)
-            }
-            Message::NewestStep(one) if place.has(from) => {
-                pipeline.take_steps(from, (*one, true), cx)
-            }
+            Message::Progress(progress) if is_mate => pipeline.take_progress(progress, cx),
+            Message::Answers(answers) if is_mate => pipeline.take_answers(answers, cx),
+            Message::Steps(steps) if is_mate => pipeline.take_steps(from, (*steps, false), cx),
+            Message::NewestStep(one) if is_mate => pipeline.take_steps(from, (*one, true), cx),
             Message::Slice(slice) => pipeline.pass_slice(from, slice, cx),
             Message::Delivery(one, answers) => pipeline.take_delivery(from, *one, answers, cx),
             Message::Evidence(evidence) => self.take_evidence(from, batch, evidence, cx),
@@ -112,6 +116,7 @@ impl Placement {
             Evidence::Refusal(one) => {
                 return self.pipeline.take_word(batch, Word::Refusal(one), cx);
             }
+            Evidence::Delivery(late) => return self.pipeline.take_late_delivery(*late),
             other => return self.proofs.take(Some(from), other, &self.place, cx),
         }
         self.pipeline.take_steps(from, (step, false), cx);
@@ -167,7 +172,8 @@ impl Placement {
         self.pass_events(blame, cx);
         let mut wait = self.pipeline.poll(cx);
         self.pass_events(blame, cx);
-        let late_with = blame.late_with(&self.place, cx);
+        let late_with =
+            [cx.round, cx.round + 1].map(|round| blame.late_with(&self.place, round, cx));
         let leave = Leave { is_convicted: self.proofs.lie().is_some(), late_with };
         wait = wait.min(self.admission.poll(leave, cx));
         let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();

@@ -88,6 +88,9 @@ impl Witness {
             {
                 cases.hear_account(from, &account, station, events, io);
             }
+            Message::Waiver(batch, step) if accounts.allow(from, Spending::Statements, station) => {
+                cases.hear_waiver(from, (batch, step), station, io.now);
+            }
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
                 charges.closures.hear_drain(&drain, station, io.now);
                 station.liaison.note_lapse(lanternwire_directory::Lapse::Drain(*drain), io.now);

@@ -86,9 +86,14 @@ impl Chain {
     pub(crate) fn push_back(
         &mut self,
         returned: Signed<Return>,
-        start: Option<(Vec<Signed<Delivery>>, Option<List>)>,
+        mut start: Option<(Vec<Signed<Delivery>>, Option<List>)>,
         sealed: Option<List>,
     ) -> Result<(), BadTrail> {
+        let is_late = |one: &mut Signed<Delivery>| returned.body.failed.contains(&one.body.mailbox);
+        let late = match &mut start {
+            Some((deliveries, Some(_))) => deliveries.extract_if(.., is_late).collect(),
+            _ => Vec::new(),
+        };
         let (body, back) = (&returned.body, &self.trail.back);
         let hop = body.hop;
         let receipt = self.receipt(hop).filter(|_| self.receipts().len() == HOPS);
@@ -124,7 +129,27 @@ impl Chain {
         }
         self.trail.back.returns.push(returned);
         self.trail.back.lists.extend(sealed.map(|list| list.digests));
-        Ok(())
+        late.into_iter()
+            .all(|one| self.add_late_delivery(one))
+            .then_some(())
+            .ok_or(BadTrail::Slices)
+    }
+
+    /// Adds a mailbox's signature for a slice that the exit had gone on without, so that a trace
+    /// finds those packets delivered. Returns whether it was new and true.
+    pub fn add_late_delivery(&mut self, late: Signed<Delivery>) -> bool {
+        let Delivery { batch, mailbox, receipt, packets, .. } = late.body;
+        let Some((exit, output)) = self.returned(Hop::EXIT).zip(self.packets(HOPS)) else {
+            return false;
+        };
+        let is_news = exit.body.failed.contains(&mailbox)
+            && self.delivery(mailbox).is_none()
+            && (batch, receipt) == (exit.body.batch, exit.body.receipt)
+            && slices(output)
+                .any(|(of, run)| of == mailbox && packets == Commitment::of(&output[run]))
+            && self.roster.check_delivery(&late).is_ok();
+        self.trail.back.deliveries.extend(is_news.then_some(late));
+        is_news
     }
 
     fn check_deliveries(&self, all: &[Signed<Delivery>], exit: &Return) -> Result<(), BadTrail> {

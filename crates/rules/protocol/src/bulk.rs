@@ -21,10 +21,14 @@ const PRIVATE: u8 = 16;
 /// A link carries a long message in pieces of up to this size.
 pub const PIECE: usize = 256 << 10;
 
+/// Cargo of up to this size goes whole. On a thin line more would hold up what is behind it, and
+/// could be sent again while it still waited.
+pub const SHORT: usize = 32 << 10;
+
 /// Whether an encoded message crosses a link in pieces, so that later ones may overtake it.
 /// Receipts never do, since the answers that follow them can't be checked alone.
 pub fn is_long(bytes: &[u8]) -> bool {
-    bytes.len() > PIECE
+    bytes.len() > SHORT
         && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
 }
 
@@ -45,8 +49,8 @@ impl Urgency {
         match bytes {
             [VERSION, DIRECTORY | KEYS | TRAIL, ..] => Self::Aside,
             [VERSION, BATCH | ANSWERS, ..] if !to_mate => Self::Aside,
+            [VERSION, SLICE, ..] if bytes.len() <= PIECE => Self::Slice,
             _ if is_long(bytes) => Self::Long,
-            [VERSION, SLICE, ..] => Self::Slice,
             _ => Self::Short,
         }
     }

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::bulk::PIECE;
+use crate::bulk::SHORT;
 use crate::{Round, Step};
 
 /// The deadlines of one network. A method that gives a [`Round`] gives the last one in which the
@@ -28,6 +28,8 @@ impl Schedule {
     /// A mailbox takes a slice that is up to this many rounds from its own time. A late one does no
     /// harm there, and a refused one costs a link.
     pub const SLICE_ROUNDS: u64 = 2 * Self::DELIVERY_ROUNDS;
+    /// A link that had under this many rounds for a step is not cut for missing its limit.
+    pub const FAIR_ROUNDS: u64 = 3;
     /// A drain takes effect this many rounds after the one in which it is signed.
     pub const DRAIN_ROUNDS: u64 = 2;
     /// The longest journey that an entry's room implies. It takes no packets while a batch has been
@@ -159,7 +161,7 @@ impl Schedule {
 
     /// How long this many bytes may take to reach a mailbox or a witness. It extends no link's timer.
     pub fn transit(&self, bytes: usize) -> Duration {
-        let ms = (bytes.saturating_sub(PIECE) as u64).saturating_mul(1000 * Self::LINE_SHARES)
+        let ms = (bytes.saturating_sub(SHORT) as u64).saturating_mul(1000 * Self::LINE_SHARES)
             / self.line;
         Duration::from_millis(ms).min(self.round * Self::TRANSIT_ROUNDS as u32)
     }

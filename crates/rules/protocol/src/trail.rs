@@ -21,7 +21,11 @@ pub struct Trail {
 
 impl Trail {
     pub fn without_lists(&self) -> Self {
-        let (deliveries, returns) = (self.back.deliveries.clone(), self.back.returns.clone());
+        let (mut deliveries, returns) = (self.back.deliveries.clone(), self.back.returns.clone());
+        // A late delivery can't be checked without the lists.
+        if let Some(exit) = returns.first().filter(|_| !self.back.lists.is_empty()) {
+            deliveries.retain(|one| !exit.body.failed.contains(&one.body.mailbox));
+        }
         let back = WayBack { deliveries, returns, lists: Vec::new() };
         Self { batch: self.batch, receipts: self.receipts.clone(), lists: Vec::new(), back }
     }
@@ -55,7 +59,7 @@ impl Trail {
 /// The part of a trail that comes back with the answers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WayBack {
-    /// In mailbox order.
+    /// In mailbox order. In a trail with lists, any for the slices that failed follow.
     pub deliveries: Vec<Signed<Delivery>>,
     /// From the exit back.
     pub returns: Vec<Signed<Return>>,

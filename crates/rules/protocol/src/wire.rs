@@ -64,6 +64,9 @@ pub enum Message {
     /// To a batch's mates, while it is open: "this is the newest step that I hold, if any." A mate
     /// that has more replies with `Steps`.
     NewestStep(Box<Trail>),
+    /// To the witnesses, from an end of the link that lost a batch at this step: it came too late
+    /// for that to be the link's fault.
+    Waiver(BatchId, crate::Step),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -55,8 +55,14 @@ pub enum Event {
 pub struct Leave {
     /// One of the five is convicted.
     pub is_convicted: bool,
-    /// The neighbour with which a notice of this relay's stands.
-    pub late_with: Option<Hop>,
+    /// The neighbour with which a notice of this relay's stands, if that closes this round and the next.
+    pub late_with: [Option<Hop>; 2],
+}
+
+impl Leave {
+    fn late_with(&self, round: Round, cx: &Cx) -> Option<Hop> {
+        self.late_with[usize::from(round > cx.round)]
+    }
 }
 
 impl Admission {
@@ -119,7 +125,11 @@ impl Admission {
             return;
         }
         let next = self.place.next().filter(|_| is_narrow(&grant.body, &params));
-        let previous = self.place.previous().filter(|_| hop > self.place.hop);
+        let previous = match hop > self.place.hop {
+            true => self.place.previous(),
+            // The second hop's grant has no other way round a broken path.
+            false => self.place.beyond(hop).filter(|_| hop.previous() == Some(Hop::ENTRY)),
+        };
         for to in previous.into_iter().chain(next).filter(|to| ![from, grant.signer].contains(to)) {
             cx.signal(to, batch, Body::Grant(Box::new(grant.clone())));
         }
@@ -263,7 +273,7 @@ impl Admission {
 
     fn is_willing(&self, round: Round, leave: Leave, cx: &Cx) -> bool {
         !leave.is_convicted
-            && leave.late_with.is_none()
+            && leave.late_with(round, cx).is_none()
             && self.place.has_key(cx)
             && !cx.node.disk_failed
             && !cx.node.began_before_start(round)
@@ -279,7 +289,8 @@ impl Admission {
             // An earlier run may have granted it.
             if held.is_some() || cx.node.began_before_start(round - 1) && self.runs(round) {
                 self.send_grant(round, 0, cx);
-                self.events.extend(leave.late_with.map(|with| Event::Ungranted(round, with)));
+                self.events
+                    .extend(leave.late_with(round, cx).map(|with| Event::Ungranted(round, with)));
             }
             return Duration::MAX;
         }
@@ -326,7 +337,7 @@ impl Admission {
             let later = hop
                 .next()
                 .filter(|_| self.grants.room(round, Hop::all().skip(hop.index() + 1)).is_none());
-            let with = later.or(leave.late_with).filter(|_| self.runs(round));
+            let with = later.or(leave.late_with(round, cx)).filter(|_| self.runs(round));
             self.events.extend(with.map(|with| Event::Ungranted(round, with)));
         }
         wait

@@ -5,7 +5,6 @@
 //! honest neighbour whose link to it works, that neighbour pleads a setback, so they never rest as
 //! a pair.
 
-mod crossings;
 mod neglect;
 mod pleas;
 mod rounds;
@@ -24,7 +23,7 @@ use self::spells::Spells;
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
 use crate::node::{Cx, Place};
-use crate::pipeline::{Loss, Sighting};
+use crate::pipeline::{Cause, Loss, Sighting};
 use crate::{admission, pipeline};
 
 /// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
@@ -95,6 +94,10 @@ impl Blame {
             pipeline::Event::Named(batch, by) => {
                 self.note_trouble(batch, scene.place.relay(by), cx)
             }
+            pipeline::Event::Slow(round) if self.company.relays == scene.place.ids() => {
+                self.company.rounds.note_slow(cx.round);
+                self.note_slow(round);
+            }
             pipeline::Event::Lost(batch, loss) => self.note_loss(batch, loss, scene, cx),
             _ => {}
         }
@@ -116,12 +119,14 @@ impl Blame {
         }
     }
 
-    /// The neighbour for whose sake this relay grants nothing. Under overload links are often a little
-    /// late, and closing for that only sends the same phones to other cascades. So it then lets a
-    /// notice stand for a round first.
-    pub fn late_with(&self, place: &Place, cx: &Cx) -> Option<Hop> {
-        let is_overloaded = cx.node.strain.is_on() || cx.node.room.is_crowded;
-        let grace = if is_overloaded { cx.params().round() } else { Duration::ZERO };
+    /// The neighbour for whose sake this relay doesn't grant a round. Under overload links are often a
+    /// little late, and closing for that only sends the same phones to other cascades. So it then lets
+    /// a notice stand for a round first, or until that round is about to close.
+    pub fn late_with(&self, place: &Place, round: Round, cx: &Cx) -> Option<Hop> {
+        let (length, left) =
+            (cx.params().round(), cx.node.follower.clock().until(round + 1, cx.io.now));
+        let may_wait = cx.node.is_overloaded() && left > length / 8;
+        let grace = if may_wait { length } else { Duration::ZERO };
         let by = Awake(cx.io.now.awake.0.saturating_sub(grace));
         let mut named = self.spells.named_by(by).filter_map(|with| place.hop_of(with));
         named.find(|hop| hop.index().abs_diff(place.hop.index()) == 1)
@@ -169,19 +174,22 @@ impl Blame {
         let (place, [near, far]) =
             (scene.place, [loss.ends[0].min(loss.ends[1]), loss.ends[0].max(loss.ends[1])]);
         let (side, is_company) = (Side::of(far, place.hop), self.company.relays == place.ids());
-        if loss.is_lapse || side == Side::Before {
+        let is_lapse = loss.cause == Cause::Lapse;
+        if is_lapse || side == Side::Before {
             // The entry may have had none of the answers since.
             self.neglect.forget(batch.round - 1..=cx.round);
         }
-        if loss.is_lapse && is_company {
+        if is_lapse && is_company {
             // It is charged to its signer.
             self.company.rounds.note_lapse(batch.round);
         }
-        if loss.is_lapse || scene.is_convicted {
+        if is_lapse || scene.is_convicted {
             return;
         }
         let other = [(near, far), (far, near)].into_iter().find(|(own, _)| *own == place.hop);
-        if let Some((_, other)) = other {
+        if loss.cause == Cause::Inherited {
+            self.spells.void(&batch);
+        } else if let Some((_, other)) = other {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
             if !self.was_late_without_it(batch, place.relay(other), cx) {
@@ -304,8 +312,10 @@ impl Blame {
             self.befall(cx.round, Mishap::Swamped);
         }
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
+        // A crowd makes sound links late. One that stays so still fills the tally, or loses a batch.
         let counts = |batch: &BatchId| {
-            !is_aftermath(self.mishap, batch.round)
+            !cx.node.room.is_crowded
+                && !is_aftermath(self.mishap, batch.round)
                 && !self.vitals.doubted(batch.round..=batch.round + 2)
                 && scene(batch).is_some_and(|one| !one.is_convicted)
         };
@@ -329,14 +339,13 @@ impl Blame {
         let (place, round) = (running.place, cx.round);
         let sightings =
             batches.clone().filter(|one| !one.is_lost && one.batch.epoch == place.roster.epoch);
-        self.mind_entry(place, sightings.clone(), cx);
+        self.mind_entry(place, sightings, cx);
         if self.company.relays != place.ids() {
             self.company = Company { relays: place.ids(), ..Company::default() };
         }
         let company = &mut self.company;
         company.newest = company.newest.max(batches.clone().map(|one| one.batch.round).max());
-        company.rounds.note(batches.map(|one| one.batch.round));
-        let slow = company.rounds.follow(place, sightings, (round, cx.io.now.awake));
+        company.rounds.follow(batches, round);
         if !place.has_key(cx) {
             self.befall(round, Mishap::Disk);
         } else if self.has_forgotten(place, cx)
@@ -344,7 +353,6 @@ impl Blame {
         {
             self.befall(round, Mishap::Restarted);
         }
-        slow.into_iter().for_each(|slow| self.note_slow(slow));
     }
 
     /// Until a batch comes, a relay that has restarted may have forgotten why there is none.
@@ -455,6 +463,7 @@ impl Blame {
             return;
         }
         company.shown = Some(round);
+        company.rounds.write_off(cx.round);
         company.start_afresh();
         // A full line loses an entry's packets and answers without making any link late.
         let since = round - Schedule::SERVED_ROUNDS;

@@ -6,10 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::Awake;
 use lanternwire_protocol::{Hop, Round, Schedule};
 
-use super::crossings::Crossings;
 use crate::node::Place;
 use crate::pipeline::Sighting;
 
@@ -36,7 +34,6 @@ impl Side {
 
 #[derive(Default)]
 pub struct Rounds {
-    crossings: Crossings,
     /// The next round to be judged.
     next: Round,
     /// The rounds of which a batch came in time.
@@ -47,6 +44,8 @@ pub struct Rounds {
     ungranted: BTreeMap<Round, Side>,
     /// The rounds of the batches that a lapse has lost.
     lapses: BTreeSet<Round>,
+    /// A mate's dispute has answered for the rounds before this.
+    first: Round,
 }
 
 impl Rounds {
@@ -54,6 +53,10 @@ impl Rounds {
     pub fn side_of_loss(&self, round: Round, side: Side, is_held: bool) -> Side {
         let was_late = is_held && round < self.next && !self.timely.contains(&round);
         if was_late { Side::Before } else { side }
+    }
+
+    pub fn write_off(&mut self, before: Round) {
+        self.first = before;
     }
 
     pub fn note_lapse(&mut self, round: Round) {
@@ -66,23 +69,18 @@ impl Rounds {
         *held = side.max(*held);
     }
 
-    /// Notes the rounds of the batches that have come.
-    pub fn note(&mut self, rounds: impl Iterator<Item = Round>) {
-        self.timely.extend(rounds.filter(|round| *round >= self.next));
+    /// Notes where this hop's batches stand.
+    pub fn follow(&mut self, batches: impl Iterator<Item = Sighting>, now: Round) {
+        for Sighting { batch, signed, is_lost, .. } in batches {
+            self.timely.extend((batch.round >= self.next).then_some(batch.round));
+            if signed.is_some() && !is_lost && now > batch.round + Schedule::JOURNEY_ROUNDS / 2 {
+                self.note_slow(now);
+            }
+        }
     }
 
-    /// Notes where this hop's batches stand, and gives the rounds that were slow after it.
-    pub fn follow(
-        &mut self,
-        place: &Place,
-        batches: impl Iterator<Item = Sighting>,
-        (round, now): (Round, Awake),
-    ) -> Vec<Round> {
-        let params = &place.roster.params;
-        let slow = self.crossings.follow(batches, (params, place.hop), now);
-        let is_backed_up = self.crossings.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS / 2);
-        self.slowed = self.slowed.max((is_backed_up || !slow.is_empty()).then_some(round));
-        slow
+    pub fn note_slow(&mut self, now: Round) {
+        self.slowed = Some(now);
     }
 
     /// Whether an honest entry would have offered a round its usual room, for all that the second hop sees.
@@ -104,7 +102,11 @@ impl Rounds {
 
         let is_opening = round < starts + OPENING_ROUNDS && self.timely.last() < Some(&starts);
         let has_lapsed = self.lapses.first().is_some_and(|first| *first <= round);
-        if is_excused || has_lapsed || is_opening || round < starts || self.timely.contains(&round)
+        if is_excused
+            || has_lapsed
+            || is_opening
+            || round < starts.max(self.first)
+            || self.timely.contains(&round)
         {
             return None;
         }

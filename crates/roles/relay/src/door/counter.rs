@@ -92,6 +92,11 @@ impl Counter {
         self.open.is_some() && self.closed.is_none()
     }
 
+    /// Whether the entry has too many callers, even if it has closed the round.
+    pub fn is_full(&self) -> bool {
+        self.full.is_some()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.tickets.iter().all(Option::is_none)
     }
@@ -138,7 +143,7 @@ impl Counter {
 
     /// The placard that invites a phone, or that says why it can't be.
     pub fn shown(&self, is_invited: bool) -> Option<Signed<Placard>> {
-        if is_invited { self.open.clone() } else { self.closed.clone().or(self.full.clone()) }
+        if is_invited { self.open.clone() } else { self.full.clone().or(self.closed.clone()) }
     }
 
     pub fn submit(

@@ -144,7 +144,7 @@ impl Door {
             return Ok(false);
         };
         let is_invited = counter.admit(caller, cx);
-        let is_full = !is_invited && counter.is_open();
+        let is_full = !is_invited && (counter.is_open() || counter.is_full());
         // A phone that meets a closed cascade calls a second door, and both calls are new.
         self.refused += u64::from(!is_invited) * if is_full { 1 } else { 2 };
         self.is_crowded |= is_full;

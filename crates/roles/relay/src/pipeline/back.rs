@@ -35,10 +35,6 @@ impl Pipeline {
         let before = held.chain.receipts().len();
         let taken = held.chain.take_progress(progress).map(drop);
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
-            let (params, known) = (&self.place.roster.params, &mut cx.node.room);
-            for _ in before..held.chain.receipts().len() {
-                self.pace.crossed(&batch, params, known, cx.io.now.awake);
-            }
             // The next hop could lose the packets in a restart, until it has passed them on.
             if held.chain.receipts().len() > self.place.hop.index() + 2 {
                 held.onward = None;
@@ -168,6 +164,5 @@ impl Pipeline {
         } else {
             self.events.push(Event::Answered(Box::new(Signed::clone(&returned)), tree, answers));
         }
-        self.pace.ended(&batch);
     }
 }

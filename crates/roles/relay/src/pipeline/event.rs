@@ -3,7 +3,7 @@
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::{
-    BatchId, Evidence, Hop, Reason, Receipt, Refusal, Return, Signed, Verdict,
+    BatchId, Evidence, Hop, Reason, Receipt, Refusal, Return, Round, Signed, Verdict,
 };
 
 pub enum Event {
@@ -14,6 +14,8 @@ pub enum Event {
     /// That neighbour has signed a notice about their link.
     Named(BatchId, Hop),
     Lost(BatchId, Loss),
+    /// A link after this hop took longer with a round than the least line would.
+    Slow(Round),
     /// A lost batch's steps, and the notice or refusal that names its link.
     Verdict(BatchId, Verdict),
     /// At the entry: a new batch's synced receipt, or `None` if it will have none.
@@ -24,19 +26,37 @@ pub enum Event {
     Caught(Evidence),
 }
 
+/// How far a batch that this hop has sent on has got, by the lists that have come back.
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub batch: BatchId,
+    pub packets: usize,
+    /// How many hops have signed for it. `None` once it is back.
+    pub signed: Option<usize>,
+    pub is_lost: bool,
+}
+
 /// Where a batch was lost.
 #[derive(Clone, Copy)]
 pub struct Loss {
     pub ends: [Hop; 2],
-    /// Whether one end has owned to a restart, a lost key or a full disk. Nobody else can provoke
-    /// such a refusal, and it is charged to its signer.
-    pub is_lapse: bool,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    Link,
+    /// One end has owned to a restart, a lost key or a full disk. Nobody else can provoke such a
+    /// refusal, and it is charged to its signer.
+    Lapse,
+    /// Earlier links had used up the batch's time.
+    Inherited,
 }
 
 impl Loss {
     pub fn by_refusal(&Refusal { hop, reason, .. }: &Refusal) -> Self {
         let other = hop.previous().or(hop.next()).expect("a hop has a neighbour");
         let is_lapse = matches!(reason, Reason::Restarted | Reason::NoMixKey | Reason::DiskFull);
-        Self { ends: [hop, other], is_lapse }
+        Self { ends: [hop, other], cause: if is_lapse { Cause::Lapse } else { Cause::Link } }
     }
 }

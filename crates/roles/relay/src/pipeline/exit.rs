@@ -35,7 +35,7 @@ pub struct Mailboxes {
     down: BTreeSet<MailboxId>,
     /// Those that last answered only through a mate.
     detoured: BTreeSet<MailboxId>,
-    /// At any other hop: the bytes that it may still pass on for the exit in this round.
+    /// At any hop: the bytes that it may still pass on for its mates in this round.
     toll: usize,
 }
 
@@ -47,6 +47,10 @@ impl Mailboxes {
     /// Once a round, given the packets of the last one. So no exit can fill a mate's line.
     pub fn renew(&mut self, place: &Place, load: usize) {
         self.toll = SPARE_BYTES + 2 * load * packet_len(&place.roster.params, HOPS);
+    }
+
+    pub fn pay_toll(&mut self, bytes: usize) -> bool {
+        self.toll.checked_sub(bytes).map(|left| self.toll = left).is_some()
     }
 
     /// Sends a mailbox its slice of a batch.
@@ -112,9 +116,8 @@ impl Pipeline {
             && from == place.relay(Hop::EXIT)
             && slice.packets.len() <= most
             && !held.passed.contains_key(&mailbox)
-            && let Some(left) = self.mailboxes.toll.checked_sub(slice.packets.len())
+            && self.mailboxes.pay_toll(slice.packets.len())
         {
-            self.mailboxes.toll = left;
             held.passed.insert(mailbox, false);
             place.carry(replica.id, codec::encode(&Message::Slice(slice)), cx);
         }
@@ -161,7 +164,7 @@ impl Pipeline {
             cx.node.totals.bad_messages += u64::from(!by_mate);
             return;
         };
-        parcel.delivered = Some((delivery, set));
+        parcel.delivered = Some((delivery.clone(), set));
         if let Some(replica) = replica {
             mailboxes.preferred.insert(mailbox, replica);
             mailboxes.down.remove(&mailbox);
@@ -173,6 +176,27 @@ impl Pipeline {
         // A slice that was given up on is kept even now: witnesses will ask for it.
         if is_gathering(held, cx) && !held.parcels.iter().any(|one| one.is_awaited(&self.place)) {
             self.gather(batch, cx);
+        }
+        self.take_late_delivery(delivery);
+    }
+
+    /// Keeps a newsroom's signature for a slice that the exit went on without. No trace of those
+    /// packets then names the mailbox.
+    pub fn take_late_delivery(&mut self, late: Signed<Delivery>) {
+        if let Some(held) = self.batches.get_mut(&late.body.batch)
+            && self.place.roster.newsroom(late.body.mailbox).is_some()
+        {
+            held.is_unsaved |= held.chain.add_late_delivery(late);
+        }
+    }
+
+    /// Shows those to the entry, whose trail a trace asks for first. Its answers may not be back yet.
+    pub(super) fn repeat_late_deliveries(&self, cx: &mut Cx) {
+        for HeldBatch { chain, .. } in self.batches.values().filter(|_| self.place.hop == Hop::EXIT)
+        {
+            for late in chain.failed().iter().filter_map(|mailbox| chain.delivery(*mailbox)) {
+                cx.show(self.place.relay(Hop::ENTRY), Evidence::Delivery(Box::new(late.clone())));
+            }
         }
     }
 

@@ -259,7 +259,6 @@ impl Pipeline {
         let totals = cx.node.totals.at(hop);
         *totals.packets += held.chain.packets(hop.index()).map_or(0, <[_]>::len) as u64;
         *totals.batches += 1;
-        self.pace.sent(batch, held.entered(), &mut cx.node.room, cx.io.now.awake);
         let can_seal = held.pending.is_some();
         self.batches.insert(batch, held);
         can_seal.then_some(()).ok_or(Reason::Restarted)

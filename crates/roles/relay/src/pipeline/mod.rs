@@ -4,6 +4,7 @@
 //! The pipeline decides neither which rounds open nor who is to blame. It reports [`Event`]s.
 
 mod back;
+mod detour;
 mod early;
 mod event;
 mod exit;
@@ -29,7 +30,7 @@ use lanternwire_protocol::{
 };
 
 use self::early::Early;
-pub use self::event::{Event, Loss};
+pub use self::event::{Cause, Event, Loss, Sighting};
 use self::exit::Mailboxes;
 use self::held::HeldBatch;
 pub use self::loops::Loops;
@@ -52,16 +53,6 @@ pub struct Pipeline {
     /// When a long message last moved from (`false`) or to (`true`) each neighbour.
     moving: BTreeMap<(NodeId, bool), Awake>,
     events: Vec<Event>,
-}
-
-/// How far a batch that this hop has sent on has got, by the lists that have come back.
-#[derive(Clone, Copy)]
-pub struct Sighting {
-    pub batch: BatchId,
-    pub packets: usize,
-    /// How many hops have signed for it. `None` once it is back.
-    pub signed: Option<usize>,
-    pub is_lost: bool,
 }
 
 impl Pipeline {
@@ -158,7 +149,8 @@ impl Pipeline {
     }
 
     /// Once a round.
-    pub fn renew(&mut self, cx: &Cx) {
+    pub fn renew(&mut self, cx: &mut Cx) {
+        self.repeat_late_deliveries(cx);
         self.tracker.forget_old(cx.round);
         self.mailboxes.renew(&self.place, cx.node.room.load());
         self.early.tidy(&self.place, cx.round);
@@ -169,6 +161,10 @@ impl Pipeline {
         Vec::from_iter(self.batches.keys().copied())
             .into_iter()
             .for_each(|it| self.send_back(it, cx));
+        let (sightings, at) =
+            (Vec::from_iter(self.sightings()), (&self.place.roster.params, self.place.hop));
+        let slow = self.pace.follow(sightings.into_iter(), at, &mut cx.node.room, cx.io.now.awake);
+        self.events.extend(slow.into_iter().map(Event::Slow));
         let (wanted, mut wait) = self.tracker.poll(cx);
         wanted.into_iter().for_each(|(batch, step)| self.ask(batch, step, cx));
         for batch in Vec::from_iter(self.batches.keys().copied()) {
@@ -184,8 +180,18 @@ impl Pipeline {
         wait
     }
 
-    /// Asks the neighbour for what this relay needs to sign a step.
+    /// Asks the neighbour for what this relay needs to sign a step. If the step is that of a
+    /// neighbour whose questions don't get here, it sends that unasked.
     fn ask(&mut self, batch: BatchId, step: Step, cx: &mut Cx) {
+        if step.signer() != self.place.hop {
+            let to = self.place.relay(step.signer());
+            let owed = if step.is_receipt() { Owed::Batch } else { Owed::Return };
+            let is_cut_off =
+                step != Step::DELIVERED && cx.is_unheard(to) && !cx.node.strain.is_on();
+            return if is_cut_off {
+                self.resend(to, batch, owed, cx)
+            };
+        }
         let held = self.batches.get(&batch);
         let can_seal = held.is_some_and(|held| held.pending.is_some());
         let (from, owed) = match step.is_receipt() {
@@ -218,7 +224,6 @@ impl Pipeline {
         }
         if tracked.is_some_and(Tracked::is_lost) {
             (held.is_lost, held.is_unsaved) = (true, true);
-            self.pace.ended(&batch);
             self.examine_loops(batch, &[]);
         }
     }

@@ -1,32 +1,38 @@
-//! How fast the links after a hop are, from when their receipts come.
+//! How fast the links after a hop are, from when their lists come.
 //!
-//! Batches that need more than a round to cross a link queue there until one is too late. So each
-//! hop times those links, and an entry lets in only what the slowest could carry in time.
+//! Batches that need more than a round to cross a link queue there until one is too late. So an
+//! entry lets in only what the slowest link could carry in time.
+//!
+//! A link that is further away is allowed a little longer before it is slow. So one that is slow for
+//! one hop is slow for every honest hop nearer to it, however finely its delay is chosen.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::{Awake, Duration};
-use lanternwire_protocol::{BatchId, HOPS, Params, Round};
+use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round};
 
-use crate::room::{Room, allowance, least_room};
+use super::event::Sighting;
+use crate::room::{Room, allowance, least_room, way_back};
 
 /// The part of a round, in percent, that its batches may take over their slowest link.
 const TARGET_PERCENT: u128 = 85;
-
 /// How often a queue may cut the room to ⅝, which leaves about a 16th.
 const MOST_CUTS: u128 = 6;
 
 #[derive(Default)]
 pub struct Pace {
     out: BTreeMap<BatchId, Out>,
+    /// By the hop that each leads to.
     links: [Link; HOPS],
 }
 
+#[derive(Clone, Copy)]
 struct Out {
     packets: usize,
     sent: Awake,
-    last_news: Awake,
-    crossed: usize,
+    /// How many hops have signed for it, and since when.
+    signed: usize,
+    since: Awake,
 }
 
 #[derive(Default)]
@@ -37,59 +43,81 @@ struct Link {
     rounds: VecDeque<(Round, usize, Duration)>,
 }
 
-impl Pace {
-    pub fn sent(&mut self, batch: BatchId, packets: usize, room: &mut Room, now: Awake) {
-        self.out.insert(batch, Out { packets, sent: now, last_news: now, crossed: 0 });
-        room.note_load(batch.round, packets);
+impl Link {
+    /// Notes that a batch has crossed, and gives its round's packets and time so far.
+    fn add(&mut self, round: Round, out: Out, now: Awake) -> (usize, Duration) {
+        let time = now - out.since.max(std::mem::replace(&mut self.free, now));
+        let at = self.rounds.iter().position(|(of, ..)| *of == round);
+        let (_, packets, before) = at.and_then(|at| self.rounds.remove(at)).unwrap_or_default();
+        let (packets, time) = (packets + out.packets, before + time);
+        self.rounds.extend((packets > 0).then_some((round, packets, time)));
+        self.rounds.drain(..self.rounds.len().saturating_sub(2));
+        (packets, time)
     }
 
-    /// Notes a later hop's receipt.
-    pub fn crossed(&mut self, batch: &BatchId, params: &Params, room: &mut Room, now: Awake) {
-        let Some(out) = self.out.get_mut(batch) else { return };
-        let link = &mut self.links[out.crossed.min(HOPS - 1)];
-        let free = std::mem::replace(&mut link.free, now);
-        let time = now - std::mem::replace(&mut out.last_news, now).max(free);
-        out.crossed += 1;
-        match link.rounds.back_mut() {
-            _ if out.packets == 0 => return,
-            Some((round, packets, sum)) if *round == batch.round => {
-                (*packets, *sum) = (*packets + out.packets, *sum + time);
-            }
-            _ => link.rounds.push_back((batch.round, out.packets, time)),
-        }
-        link.rounds.drain(..link.rounds.len().saturating_sub(2));
-        let before = room.carried.unwrap_or(usize::MAX);
-        let fits = |(_, packets, time): &(Round, usize, Duration)| {
+    /// What it would carry in time, given what the slowest link would `before`.
+    fn carries(&self, before: usize, params: &Params) -> Option<usize> {
+        let fits = |&(_, packets, time): &(Round, usize, Duration)| {
             let allowed = params.round().as_micros() * TARGET_PERCENT / 100;
-            let fits = (*packets as u128 * allowed / time.as_micros().max(1)) as usize;
+            let fits = (packets as u128 * allowed / time.as_micros().max(1)) as usize;
             // A quick crossing is mostly the link's delay, so it shows no limit.
             // One that no neighbour could dispute leaves the room that hop 2 expects.
-            match *time {
+            match time {
                 quick if quick < params.round() / 8 => fits.max(before).max(least_room(params)),
-                fair if fair <= allowance(params, *packets, HOPS as u32 - 2) => {
+                fair if fair <= allowance(params, packets, HOPS as u32 - 2) => {
                     fits.max(least_room(params))
                 }
                 _ => fits,
             }
         };
-        let best = |link: &Link| {
-            let unconfirmed = (link.rounds.len() == 1).then_some(before);
-            link.rounds.iter().map(fits).chain(unconfirmed).max()
-        };
-        room.carried = self.links.iter().filter_map(best).min();
+        let unconfirmed = (self.rounds.len() == 1).then_some(before);
+        self.rounds.iter().map(fits).chain(unconfirmed).max()
     }
+}
 
-    /// The batch is back, or is lost.
-    pub fn ended(&mut self, batch: &BatchId) {
-        self.out.remove(batch);
+impl Pace {
+    /// Takes where each batch stands, and gives the rounds that have turned out slow.
+    pub fn follow(
+        &mut self,
+        batches: impl Iterator<Item = Sighting>,
+        (params, hop): (&Params, Hop),
+        room: &mut Room,
+        now: Awake,
+    ) -> Vec<Round> {
+        let (before, mut slow) = (std::mem::take(&mut self.out), Vec::new());
+        for Sighting { batch, packets, signed, .. } in batches.filter(|one| !one.is_lost) {
+            let mut out = match (before.get(&batch), signed) {
+                (Some(out), _) => *out,
+                (None, None) => continue,
+                (None, Some(signed)) => {
+                    room.note_load(batch.round, packets);
+                    Out { packets, sent: now, signed, since: now }
+                }
+            };
+            for link in out.signed..signed.unwrap_or(HOPS + 1) {
+                let further = (link - hop.index()).saturating_sub(1) as u32;
+                let is_slow = if link < HOPS {
+                    let (packets, time) = self.links[link].add(batch.round, out, now);
+                    let carries =
+                        |one: &Link| one.carries(room.carried.unwrap_or(usize::MAX), params);
+                    room.carried = self.links.iter().filter_map(carries).min().or(room.carried);
+                    time > allowance(params, packets, further)
+                } else {
+                    now - out.since > way_back(params, packets, further)
+                };
+                slow.extend(is_slow.then_some(batch.round));
+                out.since = now;
+            }
+            self.out.extend(signed.map(|signed| (batch, Out { signed, ..out })));
+        }
+        slow
     }
 
     /// The room to offer. A queue at a link shows in no batch's own time, and would make every round
     /// too late for the hop after it, so the entry lets it drain. Each hop allows a round more.
     pub fn offered(&self, room: usize, params: &Params, now: Awake) -> usize {
-        let lag =
-            |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.crossed as u64 + 1));
-        let on_their_way = self.out.values().filter(|out| out.crossed < HOPS - 1);
+        let lag = |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.signed as u64));
+        let on_their_way = self.out.values().filter(|out| out.signed < HOPS);
         let halves = on_their_way.map(lag).max().unwrap_or_default().as_millis() * 2
             / params.round().as_millis();
         (0..halves.min(MOST_CUTS)).fold(room, |room, _| (room * 5).div_ceil(8))
@@ -104,33 +132,66 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::room::most_room;
 
-    /// The room after rounds of three batches of `packets`, each of which took these times a link.
-    fn room_after(packets: usize, rounds: &[[u64; 4]]) -> usize {
+    fn sighting(round: u64, part: u8, packets: usize, signed: usize) -> Sighting {
+        let batch = BatchId { round: Round(round), part, ..BatchId::default() };
+        Sighting { batch, packets, signed: Some(signed), is_lost: false }
+    }
+
+    /// A hop's room, and whether it found a round slow, after rounds of several batches of `packets`,
+    /// each of which took these times a link.
+    fn after(hop: Hop, (parts, packets): (u8, usize), rounds: &[[u64; 4]]) -> (usize, bool) {
         let (params, mut pace, mut room) = (Params::default(), Pace::default(), Room::default());
+        let mut is_slow = false;
         for (round, links_ms) in (0..).zip(rounds) {
             let start = Awake(params.rounds(10 * round));
-            let mut news = Vec::new();
-            let mut free = [start; 4];
-            for part in 0..3 {
-                let (batch, mut at) =
-                    (BatchId { round: Round(round), part, ..BatchId::default() }, start);
-                pace.sent(batch, packets, &mut room, start);
-                for (free, ms) in free.iter_mut().zip(links_ms) {
+            let (mut news, mut free) = (vec![(start, None)], [start; 4]);
+            for part in 0..parts {
+                let mut at = start;
+                for (free, ms) in free.iter_mut().zip(links_ms).skip(hop.index()) {
                     at = at.max(*free) + Duration::from_millis(*ms);
                     *free = at;
-                    news.push((at, batch));
+                    news.push((at, Some(part)));
                 }
             }
             news.sort();
-            news.into_iter().for_each(|(at, batch)| pace.crossed(&batch, &params, &mut room, at));
+            for (now, _) in &news {
+                let crossed =
+                    |part| news.iter().filter(|one| one.0 <= *now && one.1 == Some(part)).count();
+                let all =
+                    (0..parts).map(|n| sighting(round, n, packets, hop.index() + 1 + crossed(n)));
+                is_slow |= !pace.follow(all, (&params, hop), &mut room, *now).is_empty();
+            }
         }
-        room.packets(&params)
+        (room.packets(&params), is_slow)
+    }
+
+    fn room_after(packets: usize, rounds: &[[u64; 4]]) -> usize {
+        after(Hop::ENTRY, (3, packets), rounds).0
+    }
+
+    /// The hops that find a round of 7 MB batches slow, if its last link takes this long for each.
+    fn finders(parts: u8, last_ms: u64) -> Vec<usize> {
+        let packets = 7_000_000 / lanternwire_protocol::packet::packet_len(&Params::default(), 0);
+        let finds = |hop: &Hop| after(*hop, (parts, packets), &[[1, 1, 1, last_ms]]).1;
+        Hop::all().take(HOPS - 1).filter(finds).map(Hop::index).collect()
+    }
+
+    #[test]
+    fn a_link_is_slow_for_the_hops_nearest_to_it_first() {
+        let found = [900, 1000, 1100, 1300].map(|ms| finders(1, ms));
+        assert_eq!(found, [vec![], vec![3], vec![2, 3], vec![0, 1, 2, 3]]);
+    }
+
+    #[test]
+    fn a_rounds_parts_share_one_delay_and_are_not_charged_for_waiting_in_line() {
+        assert_eq!([450, 900].map(|ms| finders(6, ms).len()), [0, 4]);
     }
 
     #[test]
     fn the_slowest_link_sets_the_room() {
-        let most = crate::room::most_room(&Params::default());
+        let most = most_room(&Params::default());
         assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 8500);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
     }
@@ -138,20 +199,19 @@ mod tests {
     #[test]
     fn an_entry_offers_less_only_while_a_batch_is_late_at_some_link_and_less_the_later_it_is() {
         let (params, mut pace, mut room) = (Params::default(), Pace::default(), Room::default());
-        let at = |quarters| Awake(params.round() * quarters / 4);
-        let offers =
-            |pace: &Pace, times: [u32; 3]| times.map(|now| pace.offered(800, &params, at(now)));
-        pace.sent(BatchId::default(), 800, &mut room, at(0));
-        assert_eq!(offers(&pace, [3, 5, 7]), [800, 800, 500]);
-        pace.crossed(&BatchId::default(), &params, &mut room, at(8));
-        assert_eq!(offers(&pace, [9, 11, 13]), [800, 500, 313]);
-        (0..3).for_each(|_| pace.crossed(&BatchId::default(), &params, &mut room, at(14)));
-        assert_eq!(offers(&pace, [15, 25, 35]), [800; 3]);
+        let mut offer = |(quarters, signed)| {
+            let (now, batch) = (Awake(params.round() * quarters / 4), sighting(0, 0, 800, signed));
+            pace.follow([batch].into_iter(), (&params, Hop::ENTRY), &mut room, now);
+            pace.offered(800, &params, now)
+        };
+        assert_eq!([(0, 1), (3, 1), (5, 1), (7, 1)].map(&mut offer), [800, 800, 800, 500]);
+        assert_eq!([(9, 2), (11, 2), (13, 2)].map(&mut offer), [800, 500, 313]);
+        assert_eq!([(15, 5), (25, 5), (35, 5)].map(&mut offer), [800; 3]);
     }
 
     #[test]
     fn one_slow_round_limits_nothing_and_nor_does_a_light_load() {
-        let most = crate::room::most_room(&Params::default());
+        let most = most_room(&Params::default());
         assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), most);
         assert_eq!(room_after(3, &[[90; 4]; 3]), most);
     }

@@ -14,7 +14,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_signer::Record;
 
-use super::event::{Event, Loss};
+use super::event::{Cause, Event, Loss};
 use crate::node::{Cx, Place};
 
 pub struct Tracked {
@@ -31,6 +31,8 @@ pub struct Tracked {
     own: Option<Signed<Receipt>>,
     /// The step that is owed. `None` before the first and after the last.
     next: Option<Step>,
+    /// When it came to be owed.
+    moved: Awake,
     timer: Option<Timer>,
     repeated: Steady,
     /// For each mate, how many steps it was last brought up to, and when.
@@ -76,6 +78,7 @@ impl Tracked {
             conflict: None,
             own: page.receipt,
             next: None,
+            moved: cx.io.now.awake,
             timer: None,
             repeated: cx.io.now.steady,
             helped: Default::default(),
@@ -201,6 +204,7 @@ impl Tracked {
         let now = cx.io.now;
         if has_moved {
             (self.overdue, self.has_missed_limit, self.repeated) = (None, false, now.steady);
+            self.moved = now.awake;
         }
         if is_timed && self.timer.is_none() {
             let asked = now.awake;
@@ -267,7 +271,7 @@ impl Tracked {
         let (batch, word) = (self.batch(), self.word(place.hop));
         let loss = match word {
             Some(Word::Refusal(one)) => Loss::by_refusal(&one.body),
-            _ if self.has_missed_limit => Loss { ends: step.link(), is_lapse: false },
+            _ if self.has_missed_limit => Loss { ends: step.link(), cause: self.cause(step, cx) },
             _ => return,
         };
         if self.told.as_ref().is_some_and(|told| told.as_ref() == word) {
@@ -276,6 +280,9 @@ impl Tracked {
         let word = word.cloned();
         if !std::mem::replace(&mut self.is_lost, true) {
             events.push(Event::Lost(batch, loss));
+        }
+        if loss.cause == Cause::Inherited && loss.ends.contains(&place.hop) {
+            cx.node.follower.tell_witnesses(&Message::Waiver(batch, step), cx.io);
         }
         if let Some(Word::Notice(notice)) = &word {
             cx.note(Record::Notice(notice.clone()));
@@ -288,6 +295,13 @@ impl Tracked {
         }
         self.told = Some(word);
         events.extend(self.verdict(place.hop).map(|verdict| Event::Verdict(batch, verdict)));
+    }
+
+    /// Whose doing it is that a step has missed its limit. No link comes before the entry's.
+    fn cause(&self, step: Step, cx: &Cx) -> Cause {
+        let had = self.overdue.unwrap_or(self.moved) - self.moved;
+        let is_fair = had >= cx.params().rounds(Schedule::FAIR_ROUNDS);
+        if is_fair || step.previous() == Some(Step::FIRST) { Cause::Link } else { Cause::Inherited }
     }
 
     /// Messages to a peer out of reach are dropped. Past the limit only the ends of the link go on,
@@ -314,11 +328,11 @@ impl Tracked {
         gap
     }
 
-    /// The step that this relay owes, if it should now ask for what it needs to sign it. The answer
-    /// may be a whole batch, so it asks seldom while its own line may be what is slow.
-    pub fn wanted(&mut self, hop: Hop, cx: &Cx) -> Option<Step> {
+    /// The step that one of this relay's links owes, if a reminder is due. That may bring a whole
+    /// batch again, so they are few while its own line may be what is slow.
+    pub fn wanted(&mut self, cx: &Cx) -> Option<Step> {
         let is_held = cx.round <= Schedule::last_held(self.batch().round);
-        let step = self.next.filter(|step| is_held && step.signer() == hop)?;
+        let step = self.next.filter(|_| is_held)?;
         let timer = self.timer.as_mut().filter(|timer| timer.started.is_some() || timer.stands)?;
         let is_slow = cx.node.strain.is_on() || self.has_missed_limit;
         let gap = if is_slow { cx.params().round() } else { cx.params().schedule().nudge() };

@@ -150,13 +150,13 @@ impl Tracker {
         self.events.extend(named.flatten().map(|by| Event::Named(batch, by)));
     }
 
-    /// Runs the timers. Gives the steps that this relay owes and should ask its neighbour about.
+    /// Runs the timers. Gives the steps for which a reminder is due.
     pub fn poll(&mut self, cx: &mut Cx) -> (Vec<(BatchId, Step)>, Duration) {
         self.start_timers(cx);
         let (mut wanted, mut wait) = (Vec::new(), Duration::MAX);
         for (batch, tracked) in &mut self.batches {
             wait = wait.min(tracked.poll(&self.place, &mut self.events, cx));
-            wanted.extend(tracked.wanted(self.place.hop, cx).map(|step| (*batch, step)));
+            wanted.extend(tracked.wanted(cx).map(|step| (*batch, step)));
         }
         (wanted, wait)
     }

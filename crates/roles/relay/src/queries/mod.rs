@@ -132,6 +132,9 @@ impl Queries {
         if !cx.is_witness(from) && !cx.node.place(&batch).is_some_and(|place| place.has(from)) {
             return;
         }
+        // Every witness asks about a batch that is overdue, and the lists would hold it up further.
+        let is_open = placements.get(&batch.epoch).is_some_and(|one| one.pipeline.is_open(&batch));
+        let lists = lists && !(is_open && cx.node.is_overloaded() && cx.is_witness(from));
         if let Some(steps) = recent_steps(placements, &batch).filter(|_| !lists) {
             show_own(from, &batch, steps.steps(), cx);
             return cx.send(from, &Message::Trail(Box::new(steps)));
@@ -155,7 +158,7 @@ impl Queries {
                 |id: &NodeId| self.peer_rates.get(id).is_none_or(|one| one.has_room(now));
             if let Some((from, (batch, lists))) = self.peers.pop(has_room) {
                 let cost = self.answer_peer(placements, from, &batch, lists, cx);
-                self.peer_rates.entry(from).or_insert(PEER_RATE).spend(cost, now);
+                self.peer_rates.entry(from).or_insert(PEER_RATE).spend(cost * dearness(cx), now);
                 served += cost;
             } else if let Some(cost) = self.serve_public(placements, cx) {
                 served += cost;
@@ -208,6 +211,18 @@ impl Queries {
         cost = cost.max(bytes.len());
         cx.io.send(to, bytes);
         cost
+    }
+}
+
+/// How many times over a server is charged for an answer. Under overload the witnesses together get
+/// no more of the line than the public's trails do, or their questions about one lost batch would
+/// lose the next.
+fn dearness(cx: &Cx) -> usize {
+    let all = Params::ANSWER_RATE * cx.node.follower.newest().seats.len() as u64;
+    if cx.node.is_overloaded() {
+        (all * TRAIL_SHARE).div_ceil(cx.params().least_line) as usize
+    } else {
+        1
     }
 }
 

@@ -45,10 +45,14 @@ fn obstructed(hops: &[usize], behaviour: Behaviour, rounds: u32) -> Rig {
 }
 
 #[test]
-fn a_link_that_is_broken_is_disputed_from_both_ends_and_by_nobody_else() {
+fn a_broken_link_that_no_mate_gets_round_is_disputed_from_both_ends_and_by_nobody_else() {
     let mut rig = lone();
     let ends = [1, 2].map(|hop| Node::from(rig.at(hop)));
-    rig.block(move |passing| ends.contains(&passing.from) && ends.contains(&passing.to));
+    rig.block(move |passing| {
+        let is_batch = lanternwire_protocol::bulk::batch_of(passing.bytes).is_some();
+        ends.contains(&passing.from) && ends.contains(&passing.to)
+            || is_batch && passing.to == ends[1]
+    });
     rig.run(30);
     assert_eq!((rig.tap().named(), disputes(&rig)), ([2].into(), vec![(1, 2), (2, 1)]));
 }

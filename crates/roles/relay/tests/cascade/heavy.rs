@@ -8,7 +8,7 @@ use std::rc::Rc;
 use lanternwire_adversary::relay::Behaviour::DropNoAck;
 use lanternwire_machine::{Bytes, Duration, Input, Machine};
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_protocol::{Params, Round, codec};
+use lanternwire_protocol::{Hop, Params, Round, codec};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, params};
@@ -115,9 +115,9 @@ fn reading_slowly_gains_no_time_and_the_batch_waits_on_the_disk() {
     rig.assert_blame_stops_at(&[2]);
 }
 
-/// Each step's limit is only one round after that of the step before.
+/// Each step's limit is only one round after that of the step before, so the batch is lost. The link
+/// that held it up answers for that.
 #[test]
-#[should_panic(expected = "links {2} lost batches")]
 fn a_batch_that_is_sent_at_the_last_moment_cuts_no_later_link_that_needs_over_a_round() {
     let mut rig = heavy();
     let (entry, late) = (rig.at(0).into(), rig.round());
@@ -132,8 +132,13 @@ fn a_batch_that_is_sent_at_the_last_moment_cuts_no_later_link_that_needs_over_a_
     });
     rig.run_for(arrives - ROUND / 4 - rig.world.elapsed());
     crawl_from(&mut rig, &[1], late..late + 1, ROUND * 5 / 4, 2);
-    let lost = rig.tap().lost();
-    assert!(lost.is_empty(), "links {lost:?} lost batches");
+    assert_eq!(rig.tap().lost(), [2].into());
+    let drawn = rig.next_draw();
+    assert_eq!(drawn.record.cuts, []);
+    let disputes = rig.tap().disputes.clone();
+    let across = |hop: usize| (rig.id(hop), Hop::new(1 - hop).unwrap());
+    assert_eq!(disputes, [0, 1].map(across).into());
+    rig.assert_promises();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use lanternwire_adversary::relay::Behaviour::{self, DropNoAck, Withhold};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Evidence, HOPS, Owed, Schedule, Step};
+use lanternwire_protocol::{Evidence, HOPS, Owed, Schedule, Step, Verdict};
 use lanternwire_world::Fate;
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -33,7 +33,8 @@ fn batches_that_stand_for_four_rounds_while_every_hop_is_hindered_cost_no_link()
         run_hindered(&mut rig, &[0, 1, 2, 3, 4], 4);
         rig.run(12);
         rig.assert_only_late();
-        rig.assert_loses_at_most(2);
+        // Three rounds close while the notice stands.
+        rig.assert_loses_at_most(3);
     });
 }
 
@@ -172,19 +173,32 @@ fn a_relay_whose_disk_takes_two_rounds_to_sync_for_a_while_has_no_lapse() {
 }
 
 #[test]
-fn a_strained_relay_grants_a_dropper_one_round_more_and_no_other() {
+fn a_dropper_is_granted_no_round_once_the_notice_stands_though_its_neighbour_is_strained() {
+    let mut rig = Rig::with(1, params(), 5, 12);
+    rig.run_into_round(ROUND / 2);
+    rig.corrupt_one(2, Behaviour::GrantAndStall);
+    for _ in 0..5 * 16 {
+        [1, 3].into_iter().for_each(|hop| rig.world.hinder(rig.at(hop), ROUND / 16));
+        rig.run_for(ROUND / 16);
+    }
+    let tap = rig.tap();
+    let (stood, last) = (*tap.notices.values().min().unwrap(), tap.loaded.last().unwrap().round);
+    assert!(ROUND * (last.0 as u32 + 1) <= stood, "it was granted round {last}, after {stood:?}");
+}
+
+#[test]
+fn strained_relays_grant_a_staller_no_more_than_others_do() {
     let mut rig = Rig::with(1, params(), 5, 12);
     rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
     rig.corrupt_one(2, Behaviour::NoticeAndStall);
     run_hindered(&mut rig, &[0, 1, 2, 3, 4], 12);
     let tap = rig.tap();
     let (first, last) = (tap.notices.keys().next().unwrap().0, tap.loaded.last().unwrap());
-    assert_eq!(last.round, first.round + 2);
+    assert_eq!(last.round, first.round + 1);
 }
 
-/// The exit can't keep every other mailbox's answers waiting for one.
+/// The exit can't keep every other mailbox's answers waiting for one, so it goes on without it.
 #[test]
-#[should_panic(expected = "its slices failed")]
 fn a_mailbox_that_alone_is_overloaded_for_two_rounds_is_not_named() {
     let mut rig = Rig::with(1, params(), 5, 40);
     let (replicas, until) = (rig.mailboxes.clone(), rig.world.elapsed() + ROUND * 3);
@@ -195,5 +209,11 @@ fn a_mailbox_that_alone_is_overloaded_for_two_rounds_is_not_named() {
         _ => Fate::Pass,
     });
     rig.run(8);
-    assert!(rig.tally.slice_failed == 0, "its slices failed");
+    let unanswered = std::mem::take(&mut rig.tally.in_failed_slices);
+    let count = unanswered.len();
+    rig.world.with(rig.phones, |phones, _| unanswered.into_iter().for_each(|it| phones.trace(it)));
+    rig.run(2);
+    let delivered = rig.tally.traced.iter().filter(|one| matches!(one, Verdict::Delivered(_)));
+    assert!(count > 0 && delivered.count() == count, "the mailbox is named");
+    rig.assert_only_late();
 }

@@ -1,6 +1,7 @@
 //! One cascade under a microscope. The simulator draws whole scenarios; these tests put one cheat
 //! or one fault at a chosen position and a chosen moment, and look at every statement signed.
 
+mod detours;
 mod disputes;
 mod doors;
 mod epochs;

@@ -11,8 +11,9 @@ use lanternwire_directory::{Authority, Document};
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Duration, Io};
 use lanternwire_mailbox::Mailbox;
+use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{HOPS, Identity, Network, NodeId, Params, Roster, Round};
+use lanternwire_protocol::{HOPS, Identity, Network, NodeId, Params, Roster, Round, Verdict};
 use lanternwire_rig::{
     Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
 };
@@ -54,6 +55,8 @@ pub struct Tally {
     pub batch_failed: usize,
     pub slice_failed: usize,
     pub unexplained: usize,
+    pub in_failed_slices: Vec<Arc<Sent>>,
+    pub traced: Vec<Verdict>,
 }
 
 pub fn params() -> Params {
@@ -302,14 +305,18 @@ impl Tally {
                 self.unconfirmed += 1;
                 self.lost_rounds.insert(slot.round);
             }
-            Event::Ended { ending, slot, .. } => match ending {
+            Event::Traced { verdict, .. } => self.traced.extend(verdict),
+            Event::Ended { ending, slot, sent, .. } => match ending {
                 Ending::Answered => {}
                 Ending::Damaged(_) => self.damaged += 1,
                 Ending::Batch(_) => {
                     self.batch_failed += 1;
                     self.failed_rounds.insert(slot.round);
                 }
-                Ending::SliceFailed => self.slice_failed += 1,
+                Ending::SliceFailed => {
+                    self.slice_failed += 1;
+                    self.in_failed_slices.push(sent);
+                }
                 Ending::Unexplained => self.unexplained += 1,
             },
             _ => {}

@@ -96,6 +96,14 @@ impl Case {
         }
     }
 
+    /// Whether both ends of the link that lost the batch say that it came too late for them. A cut
+    /// only serves an honest end, so it needs no proof that none is wanted.
+    pub fn is_waived(&self, lost: &Account) -> bool {
+        let by_both =
+            |step: Step| step.link().iter().all(|end| self.waivers.contains(&(step, *end)));
+        lost.trail.next_step().is_some_and(by_both)
+    }
+
     /// Shows the other witnesses all that it has. They may not know that the batch exists, or may
     /// have been shown fewer steps.
     pub(super) fn share(&self, outlook: &Outlook, io: &mut Io) {

@@ -61,6 +61,8 @@ pub struct Case {
     /// past its limit then.
     changed: bool,
     was_overdue: bool,
+    /// The hops that say that their link had too little time for a step.
+    pub waivers: BTreeSet<(Step, Hop)>,
     standstill: Standstill,
     canvass: Canvass,
     errands: BTreeMap<MailboxId, Errand>,
@@ -98,6 +100,7 @@ impl Case {
             changed: false,
             was_overdue: false,
             standstill: Standstill { step: Some(Step::FIRST), ..Standstill::default() },
+            waivers: BTreeSet::new(),
             canvass: Canvass::default(),
             errands: BTreeMap::new(),
             reported: BTreeSet::new(),

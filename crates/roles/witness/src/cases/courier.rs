@@ -7,7 +7,7 @@ use lanternwire_machine::{Bytes, Io, NodeId};
 use lanternwire_protocol::packet::{mailbox_of, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Owed, Signed, Slice,
+    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Owed, Signed, Slice, codec,
 };
 
 use super::Cases;
@@ -73,6 +73,7 @@ impl Cases {
             if from == delivery.signer && !case.roster.is_witness(from) {
                 let shown = Message::Evidence(Evidence::Delivery(delivery));
                 station.follower.tell_witnesses(&shown, io);
+                io.send(case.relay(Hop::EXIT), codec::encode(&shown));
             }
         }
     }

@@ -1,8 +1,8 @@
 //! What servers say, and what the witness's own loops show, as it bears on cases.
 
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Io, NodeId};
-use lanternwire_protocol::{Account, Evidence, Trail, Verdict, codec};
+use lanternwire_machine::{Io, NodeId, Now};
+use lanternwire_protocol::{Account, BatchId, Evidence, Step, Trail, Verdict, codec};
 
 use super::{Cases, Grounds};
 use crate::case::reply;
@@ -47,6 +47,19 @@ impl Cases {
         let outcome = case.add_trail(trail);
         case.hear(hop);
         outcome.is_err().then_some(Event::Forged(from))
+    }
+
+    /// A relay's word that its link had too little time for a step.
+    pub fn hear_waiver(
+        &mut self,
+        from: NodeId,
+        (batch, step): (BatchId, Step),
+        station: &Station,
+        now: Now,
+    ) {
+        if let Some(case) = self.admit(batch, (Grounds::Bare, None), &station.follower, now) {
+            case.waivers.extend(case.hop_of(from).map(|hop| (step, hop)));
+        }
     }
 
     /// What another witness has seen of a batch that is past a limit.

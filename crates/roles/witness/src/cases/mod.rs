@@ -194,7 +194,7 @@ impl Cases {
             events.extend(case.lost_loops.drain(..).map(traced));
             if let Verdict::Steps(account) = &verdict {
                 self.losses += 1;
-                events.push_back(Event::Lost(account.clone()));
+                events.extend((!case.is_waived(account)).then(|| Event::Lost(account.clone())));
             }
         }
         self.record(batch, verdict, station, events, io);

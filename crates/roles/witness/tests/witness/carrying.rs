@@ -11,12 +11,21 @@ use lanternwire_world::Fate;
 
 use crate::network::{Net, ROUND};
 
+/// Breaks the path after this hop, and lets no mate get a batch round it.
+fn break_link(net: &mut Net, sender: usize) {
+    let ends = [sender, sender + 1].map(|hop| net.relay(hop));
+    net.lose(move |from, to, message| {
+        let is_batch = to == ends[1] && matches!(message, Message::Batch(_));
+        ends.contains(&from) && ends.contains(&to) || is_batch
+    });
+}
+
 #[test]
 fn a_batch_on_any_broken_link_gets_its_verdict_and_neither_end_is_sanctioned() {
     for sender in 0..4 {
         let mut net = Net::start("");
         let batch = net.batch();
-        net.sever(vec![net.relay(sender)], vec![net.relay(sender + 1)]);
+        break_link(&mut net, sender);
         net.run(6 + sender as u32);
         let outcome = net.outcome(&Request::Verdict(batch), 1);
         assert!(matches!(outcome, Some(Outcome::Stalled { .. })), "{sender}: {outcome:?}");
@@ -60,7 +69,7 @@ fn a_stalled_batch_costs_its_relays_a_few_questions_and_no_copy() {
 #[test]
 fn a_cascade_is_listed_as_closed_for_as_long_as_a_link_is_broken() {
     let mut net = Net::start("");
-    net.sever(vec![net.relay(1)], vec![net.relay(2)]);
+    break_link(&mut net, 1);
     let mut listed = Vec::new();
     for round in 0..6 {
         if round == 2 {

@@ -73,28 +73,19 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
     let packets = &ORDEAL.packets;
     assert!(packets.named > 0 && packets.delivered > 0, "{packets:?}");
     assert_eq!(packets.silent_losses, 0, "{:#?}", ORDEAL.broken);
-    breaks_nothing_else(&ORDEAL);
 }
 
-/// The known issue is wrong blame, and the late verdicts that come with it.
-fn breaks_nothing_else(report: &Report) {
-    let known = ["verdicts that name sound links", "sound links cut", "late verdicts"];
-    let known = [&known[..], &["verdicts that name untimely links", "untimely links cut"]].concat();
-    let others = report.broken.iter().filter(|one| !known.contains(&Report::kind_of(one)));
-    assert_eq!(Vec::from_iter(others), [""; 0]);
-}
-
-/// Calls fill the lines of batches that are already on their way, until those are too late for the
-/// next hop. A few deals escape, so the first that doesn't ends the test.
+/// When a cascade closes, its phones' calls must not fill the lines of batches that are on their way.
 #[test]
-#[should_panic(expected = "sound links were named")]
 fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
-    let passes = |report: &Report| {
-        breaks_nothing_else(report);
+    let others = std::thread::scope(|scope| {
+        [14000101, 14000102, 14000103]
+            .map(|seed| scope.spawn(move || ordeal(seed)))
+            .map(|run| run.join().unwrap())
+    });
+    for report in others.iter().chain([&*ORDEAL]) {
         let named = report.packets.wrongly_named + report.packets.untimely_named;
         assert_eq!(named, 0, "sound links were named");
-    };
-    passes(&ORDEAL);
-    let others = (14000101..14000104).map(ordeal).inspect(passes);
-    Vec::from_iter(others).iter().chain([&*ORDEAL]).for_each(Report::assert_passed);
+        report.assert_passed();
+    }
 }

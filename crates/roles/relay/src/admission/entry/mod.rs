@@ -107,8 +107,16 @@ impl Entry {
         cx: &mut Cx,
     ) {
         let (round, now) = (posted.body.batch.round, cx.io.now);
+        let is_crowded = self.offered.values().next_back().is_some_and(|last| last.full.is_some());
         let offered = self.offered.get_mut(&round).filter(|_| posted.body.says != Says::Closed);
-        let Some(offered) = offered else { return give_terms(door, posted, 0, cx) };
+        let Some(offered) = offered else {
+            // A phone that is shown a closed round calls other doors, and a crowd's calls would fill the lines.
+            if is_crowded {
+                let full = Placard { batch: place.batch(round), says: Says::Full };
+                give_terms(door, &cx.node.signer.sign(full), 0, cx);
+            }
+            return give_terms(door, posted, 0, cx);
+        };
         let mut is_sent_here = || {
             let order = Order::new(&place.roster, round).expect("this cascade is in it");
             let lanes = lanes_of(door, round, &cx.node.follower);

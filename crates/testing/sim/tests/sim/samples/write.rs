@@ -99,6 +99,7 @@ impl Samples {
             ))),
             Message::NewestStep(Box::new(Trail { batch, ..Trail::default() })),
             Message::Seen(account.clone()),
+            Message::Waiver(batch, Step::DELIVERED),
         ];
         let requests = [
             Request::Collect { batch, packet: batch.directory },

@@ -1,0 +1,58 @@
+//! A mate carries batches round a broken path, and can frame nobody by that.
+
+use lanternwire_machine::{Input, Machine};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{HOPS, bulk, codec};
+
+use crate::rig::{ROUND, Rig, at_each};
+use crate::shortfalls::long_term;
+
+/// Nothing passes between this hop and the next for some rounds.
+fn break_path(rig: &mut Rig, hop: usize, rounds: u32) {
+    let (ends, until) =
+        ([hop, hop + 1].map(|hop| rig.at(hop).0), rig.world.elapsed() + ROUND * rounds);
+    rig.block(move |one| one.at < until && ends.contains(&one.from) && ends.contains(&one.to));
+}
+
+#[test]
+fn honest_relays_whose_path_is_broken_for_ten_rounds_dont_rest() {
+    let mut rig = long_term();
+    break_path(&mut rig, 1, 10);
+    rig.run(24);
+    assert_eq!(rig.document().record.rests.pairs().count(), 0, "an honest pair rests");
+    rig.assert_only_late();
+}
+
+#[test]
+fn a_path_that_stays_broken_loses_no_batch_and_brings_no_dispute() {
+    at_each(0..HOPS - 1, |hop| {
+        let mut rig = long_term();
+        rig.run_into_round(ROUND * hop as u32 * 3 / 10);
+        break_path(&mut rig, hop, 70);
+        rig.run(70);
+        assert_eq!(rig.tap().disputes, [].into());
+        rig.assert_only_late();
+    });
+}
+
+#[test]
+fn a_mate_that_spoils_what_it_carries_brings_no_refusal() {
+    let mut rig = long_term();
+    let (ends, (seen, batches)) = ([1, 2].map(|hop| rig.at(hop).0), std::sync::mpsc::channel());
+    let (spoiler, from) = (rig.at(4).0, rig.id(4));
+    rig.block(move |one| match bulk::decode(one.bytes) {
+        Ok(Message::Batch(batch)) if one.from == spoiler => seen.send(batch).is_ok(),
+        _ => ends.contains(&one.from) && ends.contains(&one.to),
+    });
+    let mut spoilt = 0;
+    for _ in 0..8 * 12 {
+        rig.run_for(ROUND / 8);
+        for mut batch in batches.try_iter() {
+            batch.packets = vec![0; batch.packets.len()].into();
+            let bytes = codec::encode(&Message::Batch(batch));
+            rig.world.with(rig.at(2), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
+            spoilt += 1;
+        }
+    }
+    assert!(spoilt > 0 && rig.tap().refusals.is_empty() && rig.tally.batch_failed == 0);
+}
