@@ -128,6 +128,7 @@ impl Links {
                     net.inputs.push(Input::Peer { from, bytes });
                 }
                 Frame::Numbered(number, bytes) => {
+                    peer.heard_on(slot);
                     let is_new = peer.incoming.is_new(number);
                     net.inputs.extend(is_new.then_some(Input::Peer { from, bytes }));
                 }

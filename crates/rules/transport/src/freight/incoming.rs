@@ -125,7 +125,8 @@ impl Incoming {
             Some(..=0xffff_ffff) => return None,
             _ => {
                 let pace = Pace { moved: now, ..self.pace };
-                *self = Self { pace, mark: Some(Mark { run, at: 0, len: 0 }), ..Self::default() };
+                let mark = Some(Mark { run, at: 0, len: 0 });
+                *self = Self { pace, mark, numbered: self.numbered, ..Self::default() };
             }
         }
         self.mark

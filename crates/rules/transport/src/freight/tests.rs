@@ -89,6 +89,14 @@ fn a_piece_that_comes_twice_counts_once() {
 }
 
 #[test]
+fn a_numbered_message_counts_once_though_a_new_run_begins_between_its_copies() {
+    let ((_, mut out), mut incoming) = (sending([2 * PIECE]), Incoming::default());
+    assert!(incoming.is_new(7));
+    take(&mut incoming, pieces(&mut out)).unwrap();
+    assert_eq!([7, 6, 8].map(|number| incoming.is_new(number)), [false, false, true]);
+}
+
+#[test]
 fn pieces_that_break_a_rule_are_refused() {
     let bytes = Bytes::from(vec![0; PIECE + 1]);
     for pieces in [
