@@ -44,6 +44,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [How much a phone may ask of a network that is slow](retries-under-load.md)
 - [Getting 70 MB across a link without blaming anyone](large-batches.md)
 - [Sharing a line, and TCP against QUIC](sharing-a-line.md)
+- [Long paths that lose packets, and QUIC again](lossy-paths.md)
 - [Lines in the lab and the simulator](lines.md)
 - [A one-shot seal on the phone's link, against TLS](the-seal.md)
 - [When a phone sends, and when it tries again](phones-and-retries.md)
@@ -90,6 +91,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [The baseline](baseline.md)
 - [What a line of 250 Mbit/s and 80 ms allows](roofline.md)
 - [What a packet costs the whole network](cost-of-a-packet.md)
+- [Hashing side by side](hashing-side-by-side.md)
+- [Where a packet's cost goes, and why it has not halved](where-a-packets-cost-goes.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
 - [The siege with doors](the-siege.md)
@@ -97,6 +100,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 ## Testing
 
 - [One interface for every role, with a synchronous disk](machines-without-io.md)
+- [Jobs: taking mixing and syncs off a relay's thread](jobs.md)
 - [What the lab records, and what it takes on trust](lab-record.md)
 - [Running the lab on many machines without a channel for commands](lab-across-machines.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)

@@ -35,3 +35,5 @@ Saving the wall clock's error was not enough for restarts, since the clock can s
 starting witness asks who kept running. Relays and mailboxes don't: a relay's time decides what it may sign again, and
 other relays must not choose that. In 200 scenarios that each put an hour's step next to a restart, two named a link, both
 because a relay or mailbox started on the wrong hour with most witnesses down.
+
+A relay has since moved its syncs and its mixing to other threads: see [jobs](jobs.md).

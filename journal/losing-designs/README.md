@@ -14,6 +14,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |
 | `quic` (a plain diff, for `git apply`: the lab's examples `crossing` and `crossing_quic`) | [sharing-a-line.md](../sharing-a-line.md) |
 | `quic-on-lossy-paths` (a plain diff, for `git apply`: a crate with both senders and a lossy line) | [lossy-paths.md](../lossy-paths.md) |
+| `hashes-in-turn` (a plain diff of the callers, and the hashing function in a comment before it) | [where-a-packets-cost-goes.md](../where-a-packets-cost-goes.md) |
 | `fixed-ends` (a plain diff for `git apply`; environment variables choose the design, and the tests `cutters` and `flooders` measure it) | [cuts-can-choose-the-exit.md](../bugs/cuts-can-choose-the-exit.md), [fishing.md](../fishing.md) |
 | `end-the-seating-epoch` (a plain diff for `git apply`) | [new-keys-sit-out-repairs.md](../bugs/new-keys-sit-out-repairs.md) |
 | `window` (a plain diff for `git apply`) | [a-long-overload-names-sound-links.md](../bugs/a-long-overload-names-sound-links.md) |
