@@ -45,7 +45,7 @@ impl Witness {
                     self.take_document(io);
                 }
             }
-            Message::Slice(slice) if station.mailbox() == Some(slice.mailbox) => {
+            Message::Slice(slice) if station.is_for_itself(&slice) => {
                 self.mailbox.offer(from, slice, station, io.now);
             }
             Message::Slice(slice) => {
@@ -87,6 +87,9 @@ impl Witness {
                     && accounts.allow(from, Spending::Statements, station) =>
             {
                 cases.hear_account(from, &account, station, events, io);
+            }
+            Message::Waiver(batch, step) if accounts.allow(from, Spending::Statements, station) => {
+                cases.hear_waiver(from, (batch, step), station, io.now);
             }
             Message::Drain(drain) if accounts.allow(from, Spending::Statements, station) => {
                 charges.closures.hear_drain(&drain, station, io.now);
