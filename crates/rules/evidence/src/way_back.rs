@@ -91,7 +91,9 @@ impl Chain {
     ) -> Result<(), BadTrail> {
         let is_late = |one: &mut Signed<Delivery>| returned.body.failed.contains(&one.body.mailbox);
         let late = match &mut start {
-            Some((deliveries, Some(_))) => deliveries.extract_if(.., is_late).collect(),
+            Some((all, Some(_))) if returned.body.onward != Delivery::digest_all(all) => {
+                all.extract_if(.., is_late).collect()
+            }
             _ => Vec::new(),
         };
         let (body, back) = (&returned.body, &self.trail.back);
