@@ -66,3 +66,4 @@ Version 2 shortens deltas, which every phone must read.
 | Directories that two outdated phones download in 200 rounds | 400 while one kept its slots, and at most 20 now |
 | The year, on real processes with rounds of 1 s | Passed in 193 s |
 | The same again | Failed in the outside audit, which didn't count the outgoing key of a `rekey`. That was the checker's fault, and is mended |
+| Ten more, four and then six at once on four cores | All passed, in about 220 s and 450 s |

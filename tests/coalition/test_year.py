@@ -11,7 +11,7 @@ import threading
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -27,18 +27,27 @@ GENESIS = "--genesis genesis.bin"
 DESK = "gravel orbit lantern mosaic thistle"
 
 
+def free_ports() -> Iterator[int]:
+    """Claims each block of 50 by listening on its first port, as demos and the lab do."""
+    with ExitStack() as claimed:
+        for block in random.sample(range(10_000, 32_000, 50), 400):
+            with suppress(OSError):
+                claimed.enter_context(socket.create_server(("127.0.0.1", block)))
+                for port in range(block + 1, block + 50):
+                    socket.create_server(("127.0.0.1", port)).close()
+                    yield port
+
+
 class Coalition:
     def __init__(self, folder: Path) -> None:
         self.folder, self.seats = folder, list(FOUNDERS)
         self.servers: dict[str, subprocess.Popen[bytes]] = {}
-        self.ports = random.sample(range(10_000, 20_000), 1000)
+        self.ports = free_ports()
         self.passphrases: dict[str, str] = {}
         self.stored: list[str] = []
 
     def port(self) -> int:
-        while True:
-            with suppress(OSError), socket.create_server(("", port := self.ports.pop())):
-                return port
+        return next(self.ports)
 
     def address(self) -> str:
         return f"127.0.0.1:{self.port()}"
