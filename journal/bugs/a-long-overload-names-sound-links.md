@@ -5,7 +5,7 @@
 - **Cause.** When one cascade closes, its phones leave their kept calls and greet two doors a slot. Their handshakes then take half of every line, or all of it, and no shaper can hold them back.
   The other cascades have up to six full rounds on their way by then, and each link needs two or three rounds for a batch. Their entries went on offering all their room.
 - **Partly fixed.** An entry offers less while a batch is overdue at any link, where it looked only at the first. A door counts the phones that a closed cascade turned away against its room, as it did those that a full one had.
-- **Tests.** `an_entry_offers_less_only_while_a_batch_is_late_at_some_link_…`, `phones_that_a_closed_cascade_turns_away_…`. `a_long_overload_names_no_sound_link_…` is still expected to fail.
+- **Tests.** `an_entry_offers_less_only_while_a_batch_is_late_at_some_link_…`, `phones_that_a_closed_cascade_turns_away_…`. `a_long_overload_names_no_sound_link_…` failed until [the causes below](#three-ways-in-which-trouble-fed-itself) were found.
 - **Cost.** `overload-third` confirms 1,835 a second, against 1,822. But `overload-tenfold` fell from 1,185 to 909, under the 945 that it asks for. That is one run each, with other changes between. We blamed these two rules, and then measured them.
   Without the first it confirms 834, and without the second 961. Another seed confirms 1,028, with or without the second. So the deal moves the figure by more than either rule, and both stay.
   The second did cost the first seed a round: an entry that had closed because it was held up counted its phones twice, and opened with the least room.
@@ -25,7 +25,7 @@ One seed's figure varies tenfold from deal to deal, so only the step from one ch
 
 `siege-fifth` with a 25th of its load and of its lines shows the same kind. Simulated once after the fix, it didn't collapse at the kill, but 16,007 of 568,424 tries named sound links, and 17 were cut.
 
-## What we left out
+## What we left out at first
 
 - **Smaller pieces.** On so thin a line a whole batch or trail is a short message. It overtakes older batches, and is sent again for each reminder. On the 250 Mbit/s that the charter asks by default it takes 8 ms, so
   we didn't change the wire for it.
@@ -33,3 +33,42 @@ One seed's figure varies tenfold from deal to deal, so only the step from one ch
 - **Phones that stay at home.** A hostile home could then keep a phone from sending for eight slots, by showing a closed placard.
 
 No rule at the entry can save a batch that it has already accepted. That needs room kept for the worst crowd of calls, which would be most of the line, or more than ten rounds for a batch.
+
+## Three ways in which trouble fed itself
+
+We expected to need tighter grants. But a print of each line's bytes, by kind and by round, showed that a late link seldom carried mostly batches. A line carries 1,500 KB in a round, and a full batch is 450.
+
+| Cause | What the print showed | Fix |
+| --- | --- | --- |
+| A phone that is shown a closed round calls a second door, and begins its next slot at a third | The crowd's handshakes rose from 1 or 2 MB a round to 9 while cascades were closed | An entry that was last full gives doors a full placard with the closed one. A phone that sees that keeps its call |
+| Answers of 240 KB counted as a short message, which goes whole and is sent again at each reminder | One link took 4.5 rounds for a batch, while its sender put out 650 KB a round | Cargo goes in pieces from 32 KiB, and the exit allows for its slices from that size |
+| Every witness fetches the trail of an overdue or lost batch, and each might have 4 MiB a second on any line | Trails took a third of the line or more. They have the last turn, but get it whenever losses stall the batch's connection | An overloaded relay gives witnesses no lists of an open batch, and an eighth of the line between them |
+
+Each row is the test's four seeds, one run each. Other changes were merged between the last three rows, so those are different deals.
+
+| Change | Tries that name an untimely link | Such links cut |
+| --- | --- | --- |
+| None | 3,373 | 4 |
+| The full placard alone | 1,455 | 2 |
+| Smaller pieces alone | 2,044 | 4 |
+| Both, and an overloaded relay closes at once for any notice | 0 | 0 |
+| Both, and it closes [only when it must](../waivers-and-detours.md#a-dropper-beside-a-strained-relay) | 634 | 1 |
+| That, and no lists of open batches | 295, and none on eight more seeds | 0 |
+| **Chosen:** that, and the eighth of the line | 0 | 0 |
+
+In the last row one seed still rested a sound relay alone: its link was late in two spells, and it pleaded its full line. So lateness adds to no spell while a relay's door is turning phones away.
+A dropper in a crowded network is then disputed when its batch is lost, two to five rounds later than otherwise.
+
+### What lost
+
+| Confirmed a second in the spike, one run each | `overload-third` | `collapse` | Two surges on 18 Mbit/s |
+| --- | --- | --- | --- |
+| Before | 2,293 | 640 | 1,144 |
+| Closing at once for any notice | 2,139 | 626 | 1,064 |
+| That, and at most 3½ full rounds short of the exit (`losing-designs/window.patch`) | 1,959 | 626 | 926 |
+| Closing only when it must | 2,294 | 640 | 1,066 |
+
+The window cost a tenth of the goodput, and there was nothing left for it to save in the runs that had it. Cutting the room for the time that a batch had stood at one link changed almost nothing.
+A link went from 0.7 rounds a batch to 2.7 with no warning, after the next two rounds had been offered, so no rule for the room could have been in time.
+
+A line that carries nothing for long enough still loses its batch, and is then named. The promise of ten rounds requires that.
