@@ -67,17 +67,25 @@ fn a_relay_that_crashes_between_its_return_and_its_trail_is_not_framed() {
     assert!(!is_framed(net, batch));
 }
 
+/// It writes the trail once there is room, unless a crash has taken that first.
 #[test]
 fn a_relay_whose_disk_has_room_for_its_return_and_not_its_trail_is_not_framed() {
-    let mut net = start();
-    let (before, victim) = (run_to_return(&mut net), net.relay(VICTIM));
-    net.sim.world.disk(victim).set_full_for("trail");
-    let batch = run_to_return(&mut net);
-    assert_eq!(batch.round, before.round + 1);
-    net.sim.world.disk(victim).set_full(false);
-    net.run(6);
-    assert!(!has_trail(&mut net, batch));
-    assert!(!is_framed(net, batch));
+    for crashes in [false, true] {
+        let mut net = start();
+        let (before, victim) = (run_to_return(&mut net), net.relay(VICTIM));
+        net.sim.world.disk(victim).set_full_for("trail");
+        let batch = run_to_return(&mut net);
+        assert_eq!(batch.round, before.round + 1);
+        if crashes {
+            net.sim.world.crash(victim);
+            net.sim.world.start(victim).unwrap();
+        }
+        assert!(!has_trail(&mut net, batch));
+        net.sim.world.disk(victim).set_full(false);
+        net.run(6);
+        assert_eq!(has_trail(&mut net, batch), !crashes);
+        assert!(!is_framed(net, batch));
+    }
 }
 
 #[test]
