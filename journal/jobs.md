@@ -35,6 +35,7 @@ machines' threads: 12% on the signer's worker, 10% in the pool and 2% on files. 
 - **The checker timed a crossing from the turn that sent it,** which no longer covers mixing or syncs. A turn that takes a job's result now goes on from the turn that made the job.
 - **Copies of documents that a full disk refused stayed in memory without bound,** and their failure stopped the relay taking batches. Six tests of restored seats showed it. No second file of a kind is taken while one is refused.
 - **A test of reboots wanted a lapse from a restart that, on the new deal, lost nothing.** It now also kills a relay at a moment when a batch is out.
+- **A test wanted a trail that a full disk had refused to stay lost.** It is now written once there is room, so the test also crashes the relay first.
 
 ## What is left
 

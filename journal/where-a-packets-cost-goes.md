@@ -38,6 +38,21 @@ Full noise is 245 packets from each hop, in a batch of 2,600. Building them at 6
 Together they took five relays from 293 µs to 290, which is a tie. We had expected a tenth. Beside a release build of 0.4.0, the dev build took 257 and 262 against 247 and 251.
 A middle relay sent 2,900 and 2,960 bytes a packet against 3,900 and 3,890, and the largest relay held 112 and 120 MiB against 144 and 142.
 
+## Release builds, without AVX-512
+
+Three runs of each in turn, for 28 s with 6 s to settle, on 32 cores with 20,000 descriptors a process. The host was noisy in the second and third.
+
+| One cascade | 0.4.0 | These changes |
+| --- | --- | --- |
+| At 2,000 a second: five relays, µs | 284, 398, 414 | 261, 389, 346 |
+| A phone, µs | 235, 331, 352 | 220, 317, 307 |
+| p99, in rounds | 1.22, 1.41, 1.39 | 1.02, 1.33, 1.10 |
+| At 20,000 a second, on lines of 2 Gbit/s: confirmed | 38%, 32%, 24% | 69%, 30%, 47% |
+| The largest relay, MiB | 537, 397, 269 | 428, 332, 311 |
+
+So `one-cascade.toml` still fails. We did not trace where: the entry's thread and the doors' descriptors are the suspects. The short settling left 30,000 to 40,000 tries without a verdict in each run of
+0.4.0, and 16,000 in our third.
+
 ## Not built
 
 - **Three messages a slot.** It would save two writes and a read, about 40 µs. But the two that would go are the door's refusal before an upload, which keeps an overloaded line usable, and the token that
