@@ -24,7 +24,7 @@ If either state is unreadable, the other may be the older, and all tags count as
 | --- | --- |
 | Before, with pieces in half of the slots (measured) | 11.5 |
 | The state and a piece before each slot (calculated) | 14.7 |
-| And the diary (measured over 400 slots) | IDLE |
+| And the diary (measured over 400 slots) | 16.9 |
 | And a full-size network's directories and keys | 2.1 more |
 
 ## The diary
@@ -38,7 +38,7 @@ An answer is masked under a random label that lies beside its tag. Sealing to a 
 
 | Question | Choice | Rejected |
 | --- | --- | --- |
-| A piece is lost, and the next read lies behind it | The read moves up into that piece | Leaving it. With 40% lost, 1,000 bytes took 6.7 minutes at the median, against LOSSY. If no answer ever came, the read never left |
+| A piece is lost, and the next read lies behind it | The read moves up into that piece | Leaving it. With 40% lost, 1,000 bytes took 6.7 minutes at the median, against 5.7. If no answer ever came, the read never left |
 | What share of slots carry pieces | 40⁄49 on any network | Drawing from the network's own mailboxes. With one newsroom and nine witnesses, a tip would take eight times as long |
 | Which table to assume | One built now, unless the last was stale when it answered | The last one heard. After an hour, a live desk's periods have all lapsed |
 | Which date an open app's own looks take | Periods | Days. They would be gone in ten minutes, and only days outlast a closed app |
@@ -48,9 +48,11 @@ An answer is masked under a random label that lies beside its tag. Sealing to a 
 
 | Minutes, median and p95, of 60 simulated trials at the default settings | Found | Aim |
 | --- | --- | --- |
-| 900 bytes from an open app to an open desk, 5% lost | TIP | 6 |
-| 1,000 bytes to an open app, 5% lost | OPEN | 8, 12 |
-| From an unlock, with the desk 14 days away and 40% lost | AWAY | 6, 14 |
+| 900 bytes from an open app to an open desk, 5% lost | 3.5, 5.3 | 6 |
+| 1,000 bytes to an open app, 5% lost | 4.0, 6.1 | 8, 12 |
+| From an unlock, with the desk 14 days away and 40% lost | 5.7, 9.5 | 6, 14 |
+
+A lost slot there is a lost upload, and the trials came before rides. A day lasts 100 slots, so that weeks can pass. The last row includes a cold start.
 
 ## What went wrong
 

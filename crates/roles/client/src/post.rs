@@ -140,7 +140,7 @@ impl Post {
 
     /// Fills a slot. `None` if no mailbox has a key.
     ///
-    /// One lot gives it to the outbox or to complaints, whatever either holds. So damage can't starve
+    /// One lot says whether complaints win it, whatever the phone holds. So damage can't starve
     /// a tip, and the pace of a complaint can't show a witness that one is waiting.
     pub fn load(&mut self, slot: Slot, is_hurried: bool, cx: &mut Context) -> Option<Cargo> {
         let keyed = cx.view.reachable();

@@ -56,10 +56,20 @@ fn a_phone_takes_a_notice_from_witnesses_only_if_none_shows_that_the_batch_went_
 
 #[test]
 fn a_phone_has_its_verdict_by_the_twelfth_round_though_the_cascade_and_six_witnesses_stand_still() {
+    assert_verdicts_in_time(4);
+}
+
+#[test]
+#[should_panic(expected = "it took")]
+fn it_has_its_verdict_by_then_whichever_round_they_stop_in() {
+    (5..24).for_each(assert_verdicts_in_time);
+}
+
+fn assert_verdicts_in_time(rounds_before: u64) {
     let mut rig = Rig::of(Spec::named(Params { round_ms: 4000, ..params() }, 9, 5, 1), [].into());
     let phone = rig.phones(8);
     let accepted = |phone: &Phone| phone.count(|event| matches!(event, Event::Accepted { .. }));
-    rig.run(4);
+    rig.run(rounds_before);
     let before = accepted(rig.phone(phone));
     while accepted(rig.phone(phone)) == before {
         rig.world.run_for(rig.params.round() / 400);
