@@ -333,6 +333,10 @@ RESPONSE = choice(
         ),
     ),
     Time=record(status=STATUS, bulletins=BULLETINS),
+    # The audit never asks for these two.
+    CaughtUp=None,
+    Versions=None,
+    Stopped=None,
     CaughtUp=many(KEY),
     Versions=many(record(server=KEY, version=U8)),
 )

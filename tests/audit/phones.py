@@ -146,7 +146,7 @@ class Phones:
             begun.append(Try(loop, door.id))
             return door.id, SUBMIT + name + struct.pack("<I", len(packet)) + packet
 
-        hello = HELLO + struct.pack("<QQHB?", directory.epoch, round_, lane, group, False)
+        hello = HELLO + struct.pack("<QQHB?B", directory.epoch, round_, lane, group, False, 0)
         said = await self.call(door.endpoint, hello, ANSWER_ROUNDS, upload)
         if not begun:
             self.record.turned_away += 1

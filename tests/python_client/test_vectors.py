@@ -20,7 +20,7 @@ from lanternwire_client.codec import (
     encode,
 )
 from lanternwire_client.documents import Certified, read_genesis
-from lanternwire_client.lanes import Group, cascade_order, doors_of
+from lanternwire_client.lanes import Group, cascade_order, doors_of, ride_order
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.phone import Thread
@@ -134,6 +134,7 @@ def test_each_group_has_its_order_of_cascades(case):
     own = Group.of(case["lane"], case["lanes"])
     orders = [cascade_order(directory, Group(own.lane, index), case["round"]) for index in range(6)]
     assert (orders, own.index) == (case["by_group"], case["group"])
+    assert [ride_order(directory, own, case["round"], ride) for ride in (1, 2)] == case["rides"]
 
 
 @pytest.mark.parametrize("case", DOORS["doors"])
@@ -150,7 +151,7 @@ def test_each_lane_has_its_doors(case):
 @pytest.mark.parametrize(
     ("name", "make", "fields"),
     [
-        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool]),
+        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool, U8]),
         ("Submit", wire.submit_request, tuple[BatchId, bytes]),
         ("Collect", wire.collect_request, tuple[BatchId, Bytes32]),
     ],

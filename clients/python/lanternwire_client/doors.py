@@ -113,7 +113,7 @@ class Try:
             if self._needs_door or now >= self._due:
                 self._needs_door, self._due = False, last
                 epoch = self.certified.directory.epoch
-                hello = wire.hello_request(epoch, plan.round, plan.group, plan.is_waking)
+                hello = wire.hello_request(epoch, plan.round, plan.group, plan.is_waking, 0)
                 may_call = len(self.called) < self._earned and now < plan.round + 1
                 if may_call and (door := self._dial(hello)):
                     self._greeted.add(door)
@@ -220,7 +220,7 @@ class Try:
     def _take(self, response: object, door: Door) -> bytes | None:
         """Gives the upload that a response invites. Raises `Invalid` if the door has failed."""
         match response:
-            case wire.Status():
+            case wire.Status() | wire.Stopped():
                 pass
             case Certified() | Delta():
                 self.network.take(response)

@@ -8,7 +8,7 @@ from enum import IntEnum
 from typing import Annotated, TypeVar
 
 from .channel import Channel, OtherRelease
-from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
+from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Endpoint
 from .lanes import Group
 from .merkle import Path
@@ -28,8 +28,9 @@ def directory_after_request(epoch: int) -> bytes:
     return b"\x0e" + encode(epoch, U64)
 
 
-def hello_request(epoch: int, round: int, group: Group, is_waking: bool) -> bytes:
-    return b"\x0d" + encode((epoch, round, group, is_waking), tuple[U64, U64, Group, bool])
+def hello_request(epoch: int, round: int, group: Group, is_waking: bool, ride: int) -> bytes:
+    fields = (epoch, round, group, is_waking, ride)
+    return b"\x0d" + encode(fields, tuple[U64, U64, Group, bool, U8])
 
 
 def submit_request(batch: BatchId, packet: bytes) -> bytes:
@@ -74,6 +75,11 @@ class Time:
 
 
 @dataclass(frozen=True)
+class Stopped:
+    pass
+
+
+@dataclass(frozen=True)
 class Judged:
     verdict: Verdict
 
@@ -87,9 +93,9 @@ class Declined:
     status: Status
 
 
-# Responses 7 to 9 answer requests that this client never makes.
+# The other responses answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time}
+RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time, 16: Stopped}
 
 
 def read_response(body: bytes) -> object:

@@ -69,6 +69,8 @@ pub struct Plan {
     /// Whether the sender may have slept through epochs. A door could then give it whichever of them
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
     pub is_waking: bool,
+    /// For a ride, the rounds since its slot's own. Otherwise 0.
+    pub ride: u8,
 }
 
 /// What a try tells its host. Each try ends in one [`Report::Over`].
@@ -83,6 +85,8 @@ pub enum Report {
     /// that is in another cascade than its lane's own.
     Invited(BatchId, Roster, bool),
     Accepted(Accepted, Box<Acceptance>),
+    /// A door says that the batch has stopped moving. The try goes on.
+    Stopped,
     /// It was accepted, and no door has given its answer or a verdict in time. Its calls stay open
     /// until [`Caller::end`]. With whether any still is, and the doors that were asked.
     Overdue(Accepted, bool, Vec<NodeId>),

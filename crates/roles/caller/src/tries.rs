@@ -112,6 +112,10 @@ impl Try {
         let is_token = |token| self.sent.as_ref().is_some_and(|sent| sent.token() == token);
         match response {
             Some(Response::Status(_)) => None,
+            Some(Response::Stopped) if state == State::Open => {
+                (cx.report)(Report::Stopped);
+                None
+            }
             Some(Response::Shown(shown)) => {
                 (cx.report)(Report::Status(shown.status, Some(dialled)));
                 self.read(line, *shown, cx)
@@ -150,12 +154,14 @@ impl Try {
 
     /// Takes the entry's placard, if it is that of the cascade to which this packet must go.
     fn read(&mut self, line: usize, shown: Shown, cx: &mut Cx) -> Option<End> {
-        let Plan { roster, round, group, .. } = &self.plan;
+        let Plan { roster, round, group, ride, .. } = &self.plan;
         let news = cx.checks.bulletins(shown.bulletins, roster);
         news.iter().for_each(|news| (cx.report)(Report::Signed(news.time_ms())));
         let order = cx.checks.order(roster, *round)?;
-        let (own, routed) =
-            (order.route(roster, *group, None), order.route(roster, *group, news.as_ref()));
+        let own = order.route(roster, *group, None);
+        let Some(routed) = order.ride(roster, (*group, *ride), news.as_ref()) else {
+            return Some(End::Lost);
+        };
         let (placard, first) = (shown.placard, self.batch.unwrap_or(routed));
         if placard.body.batch.first() != first.first() || !cx.checks.placard(&placard, roster) {
             return self.fail(line, cx);
@@ -246,8 +252,8 @@ impl Try {
     /// Greets another door, if that is earned and there is still time. Otherwise it waits for the
     /// calls that are open.
     pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
-        let Plan { round, group, is_waking, .. } = self.plan;
-        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group, is_waking };
+        let Plan { round, group, is_waking, ride, .. } = self.plan;
+        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group, is_waking, ride };
         if self.lines.len() < self.earned
             && cx.io.now.steady < self.plan.ends
             && self.dial(&hello, cx)

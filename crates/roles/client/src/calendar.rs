@@ -13,6 +13,7 @@ use rand::Rng as _;
 
 use crate::clock::Clock;
 use crate::cohort::Cohort;
+use crate::rides::Allowance;
 use crate::{PhoneId, Slot};
 
 /// A host that falls further behind than this many rounds has been asleep.
@@ -56,6 +57,7 @@ struct Habit {
     last: Option<u32>,
     /// The slots left in which it is waking.
     waking: u8,
+    rides: Allowance,
 }
 
 impl Calendar {
@@ -111,14 +113,21 @@ impl Calendar {
         };
     }
 
-    /// Notes a slot that the phone takes, and says whether it is waking.
-    pub fn take(&mut self, Slot { round, phone }: Slot) -> bool {
+    /// Notes a slot that the phone takes.
+    pub fn take(&mut self, Slot { round, phone }: Slot) {
         let (habit, round) = (&mut self.habits[phone.0 as usize], round.0 as u32);
         let is_recent =
             |last: u32| u64::from(last.abs_diff(round)) <= SLEPT_SLOTS * self.slot_rounds;
         let has_slept = !habit.last.replace(round).is_some_and(is_recent);
         habit.waking = if has_slept { WAKING_SLOTS } else { habit.waking.saturating_sub(1) };
-        habit.waking > 0
+    }
+
+    pub fn is_waking(&self, phone: PhoneId) -> bool {
+        self.habits[phone.0 as usize].waking > 0
+    }
+
+    pub fn rides(&mut self, phone: PhoneId) -> &mut Allowance {
+        &mut self.habits[phone.0 as usize].rides
     }
 
     pub fn note_invited(&mut self, phone: PhoneId) {

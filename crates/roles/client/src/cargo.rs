@@ -1,6 +1,7 @@
 //! What a slot's packet holds, and whom its answer is for.
 
 use lanternwire_machine::Rng;
+use lanternwire_message::envelope::Piece;
 use lanternwire_message::{Payload, Tag};
 use lanternwire_protocol::MailboxId;
 
@@ -11,12 +12,21 @@ pub struct Cargo {
     pub mailbox: MailboxId,
     pub payload: Vec<u8>,
     pub purpose: Purpose,
+    /// What its cell holds, for a ride to seal afresh.
+    pub piece: Option<Box<Piece>>,
     /// Whether the payload has been put in a packet, and whether an entry has signed for that.
     pub has_left: bool,
     pub is_accepted: bool,
     /// The tag that its piece has spent on this slot, and whether any packet has held that.
     pub query: Option<(Query, Slot)>,
     pub was_shown: bool,
+}
+
+/// What a slot's rides need of its cargo.
+pub struct Spare {
+    pub mailbox: MailboxId,
+    pub purpose: Purpose,
+    pub piece: Option<Box<Piece>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +42,7 @@ impl Cargo {
             mailbox,
             payload: payload.encode(),
             purpose,
+            piece: None,
             has_left: false,
             is_accepted: false,
             query: None,
@@ -52,6 +63,10 @@ impl Cargo {
             }
             self.payload = payload.encode();
         }
+    }
+
+    pub fn spare(&mut self) -> Spare {
+        Spare { mailbox: self.mailbox, purpose: self.purpose, piece: self.piece.take() }
     }
 
     /// Readies it for its packet, given which mailboxes have a key for that round. Cover goes in

@@ -14,7 +14,7 @@ use lanternwire_protocol::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PhoneId(pub u32);
 
-/// One phone's slot. It carries one packet.
+/// One phone's slot. It carries one payload, which may ride in a second packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
     pub round: Round,
@@ -60,7 +60,7 @@ pub enum Event {
     Carries(Slot, MessageId),
     /// The last of a message's pieces is leaving for the first time.
     Left(MessageId),
-    /// An entry signed for the slot's packet. One `Ended` follows.
+    /// An entry signed for one of the slot's packets. One `Ended` follows.
     Accepted {
         slot: Slot,
         sent: Arc<Sent>,
@@ -85,6 +85,7 @@ pub enum Event {
     Confirmed {
         slot: Slot,
         wait: Duration,
+        by_ride: bool,
     },
     /// The slot is over, and didn't bring the mailbox's answer.
     Unconfirmed(Slot),

@@ -1,7 +1,7 @@
-//! A slot's packet, from its call until its answer or its verdict.
+//! One packet, from its call until its answer or its verdict.
 //!
-//! A slot makes one upload. Its payload leaves in the slot's own round and in a batch that its whole
-//! group is in, or else waits for the next slot. Nothing here depends on what the payload is.
+//! A try makes one packet, for the batch that the directory gives its whole group. Nothing here
+//! depends on what the payload is.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -13,10 +13,10 @@ use lanternwire_protocol::packet::{self, Route};
 use lanternwire_protocol::{BatchId, MailboxId, Network, Roster, Round, Schedule, Verdict};
 use rand::Rng as _;
 
-use crate::Slot;
 use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
 use crate::inquiry::{Inquiries, is_sampled};
+use crate::rides::Attempt;
 use crate::saved_flight::{LATE_ROUNDS, Signed};
 use crate::view::View;
 
@@ -24,17 +24,16 @@ use crate::view::View;
 const BUILT_AT_ONCE: usize = 256;
 
 pub struct Flights {
-    pub caller: Caller<Slot>,
+    pub caller: Caller<Attempt>,
     /// Never iterated where the order could matter.
-    open: HashMap<Slot, Flight>,
+    open: HashMap<Attempt, Flight>,
     /// Those whose packets are yet to be built, with whether they have left their lane's own cascade.
-    invited: VecDeque<(Slot, BatchId, Roster, bool)>,
-    timers: Timers<Slot>,
+    invited: VecDeque<(Attempt, BatchId, Roster, bool)>,
+    timers: Timers<Attempt>,
 }
 
 pub struct Flight {
     id: TryId,
-    pub due: Steady,
     pub cargo: Cargo,
     /// Whether its slot went to the outbox.
     pub has_piece: bool,
@@ -54,21 +53,17 @@ impl Flights {
         Self { caller: Caller::new(network), open, invited, timers }
     }
 
-    pub fn len(&self) -> usize {
-        self.open.len()
+    pub fn get(&mut self, attempt: Attempt) -> Option<&mut Flight> {
+        self.open.get_mut(&attempt)
     }
 
-    pub fn get(&mut self, slot: Slot) -> Option<&mut Flight> {
-        self.open.get_mut(&slot)
-    }
-
-    pub fn remove(&mut self, slot: Slot) -> Option<Flight> {
-        self.open.remove(&slot)
+    pub fn remove(&mut self, attempt: Attempt) -> Option<Flight> {
+        self.open.remove(&attempt)
     }
 
     /// The oldest accepted piece whose answer is late.
     pub fn late(&self, now: Round) -> Option<&Signed> {
-        let late = self.open.iter().filter(|(slot, _)| slot.round + LATE_ROUNDS <= now);
+        let late = self.open.iter().filter(|(attempt, _)| attempt.round() + LATE_ROUNDS <= now);
         late.filter_map(|(_, flight)| flight.signed.as_ref()).min_by_key(|one| one.0.batch.round)
     }
 
@@ -77,12 +72,11 @@ impl Flights {
         [building, self.timers.wake(), self.caller.wake()].into_iter().flatten().min()
     }
 
-    pub fn begin(&mut self, slot: Slot, due: Steady, cargo: Cargo, plan: Plan, io: &mut Io) {
-        let id = self.caller.begin(slot, plan, io);
+    pub fn begin(&mut self, attempt: Attempt, cargo: Cargo, plan: Plan, io: &mut Io) {
+        let id = self.caller.begin(attempt, plan, io);
         let has_piece = matches!(cargo.purpose, Purpose::Piece(_));
         let flight = Flight {
             id,
-            due,
             cargo,
             has_piece,
             signed: None,
@@ -90,58 +84,66 @@ impl Flights {
             has_call: true,
             verdict: None,
         };
-        self.open.insert(slot, flight);
+        self.open.insert(attempt, flight);
     }
 
-    pub fn invited(&mut self, slot: Slot, batch: BatchId, roster: Roster, has_moved: bool) {
-        self.invited.push_back((slot, batch, roster, has_moved));
+    pub fn invited(&mut self, attempt: Attempt, batch: BatchId, roster: Roster, has_moved: bool) {
+        self.invited.push_back((attempt, batch, roster, has_moved));
     }
 
     /// A few of a batch's phones ask the witnesses at once, and so does one that has no call left.
     /// The rest spread their questions over the time that leaves each an answer by the tenth round.
     pub fn overdue(
         &mut self,
-        slot: Slot,
+        attempt: Attempt,
         (accepted, has_call): (Accepted, bool),
         clock: &Clock,
         io: &mut Io,
     ) {
-        let Some(flight) = self.open.get_mut(&slot) else { return };
+        let Some(flight) = self.open.get_mut(&attempt) else { return };
         let at = match is_sampled(&accepted.receipt.signed, io.rng) || !has_call {
             true => io.now.steady,
-            false => clock
-                .at(slot.round, io.rng.random_range(Schedule::OVERDUE_FROM..Schedule::ASKED_BY)),
+            false => clock.at(
+                attempt.round(),
+                io.rng.random_range(Schedule::OVERDUE_FROM..Schedule::ASKED_BY),
+            ),
         };
         (flight.overdue, flight.has_call) = (Some(accepted), has_call);
-        self.timers.set(at, slot);
+        self.timers.set(at, attempt);
     }
 
     /// Takes what witnesses have said. If the batch has arrived or come back, its answer may still be
     /// on its way, unless it has no call left, or that is long after doors have given up theirs.
-    pub fn decided(&mut self, slot: Slot, verdict: Option<Arc<Verdict>>, view: &View, io: &mut Io) {
-        let Some(flight) = self.open.get_mut(&slot) else { return };
-        let (now, last) = (io.now.steady, Schedule::last_held(slot.round));
+    pub fn decided(
+        &mut self,
+        attempt: Attempt,
+        verdict: Option<Arc<Verdict>>,
+        view: &View,
+        io: &mut Io,
+    ) {
+        let Some(flight) = self.open.get_mut(&attempt) else { return };
+        let (now, last) = (io.now.steady, Schedule::last_held(attempt.round()));
         let clock = view.clock.filter(|clock| flight.has_call && clock.round(now) <= last);
         let until = match (clock, verdict.as_deref().map(Weight::of)) {
             (Some(_), Some(Weight::Returned)) => {
                 now + view.params().round() * Schedule::LAST_CALL / 100
             }
             (Some(clock), Some(open @ Weight::Open(..))) if open >= Weight::ARRIVED => {
-                clock.at(slot.round, Schedule::SETTLED_BY)
+                clock.at(attempt.round(), Schedule::SETTLED_BY)
             }
             _ => now,
         };
         flight.verdict = verdict;
-        self.timers.set(until, slot);
+        self.timers.set(until, attempt);
     }
 
     pub fn poll(&mut self, view: &View, inquiries: &mut Inquiries, io: &mut Io) {
         self.build(view, io);
         self.caller.poll(io);
-        while let Some(slot) = self.timers.pop(io.now.steady) {
-            let Some(flight) = self.open.get_mut(&slot) else { continue };
+        while let Some(attempt) = self.timers.pop(io.now.steady) {
+            let Some(flight) = self.open.get_mut(&attempt) else { continue };
             match flight.overdue.take() {
-                Some(accepted) => inquiries.ask(slot, &accepted, view, io),
+                Some(accepted) => inquiries.ask(attempt, &accepted, view, io),
                 None => self.caller.end(flight.id, io),
             }
         }
@@ -150,21 +152,21 @@ impl Flights {
     /// Builds the packets that doors are waiting for.
     fn build(&mut self, view: &View, io: &mut Io) {
         let mut leaving = Vec::new();
-        for (slot, batch, roster, has_moved) in
+        for (attempt, batch, roster, has_moved) in
             self.invited.drain(..self.invited.len().min(BUILT_AT_ONCE))
         {
-            let Some(Flight { id, cargo, .. }) = self.open.get_mut(&slot) else { continue };
+            let Some(Flight { id, cargo, .. }) = self.open.get_mut(&attempt) else { continue };
             let key = |mailbox| view.keys.key(mailbox, roster.params.key_period(batch.round));
             let is_keyed = |mailbox: &MailboxId| key(*mailbox).is_some();
             let ready = cargo.ready(has_moved, is_keyed, roster.mailbox_ids(), io.rng);
             match ready.and_then(|()| key(cargo.mailbox)) {
-                Some(key) => leaving.push((*id, slot, batch, roster, key)),
+                Some(key) => leaving.push((*id, attempt, batch, roster, key)),
                 None => self.caller.end(*id, io),
             }
         }
         let mut packets = Vec::new();
-        for (_, slot, batch, roster, key) in &leaving {
-            let cargo = &self.open[slot].cargo;
+        for (_, attempt, batch, roster, key) in &leaving {
+            let cargo = &self.open[attempt].cargo;
             packets.push((Route::whole(roster, *batch, cargo.mailbox, key), &cargo.payload[..]));
         }
         for ((id, ..), sent) in

@@ -18,9 +18,10 @@ use lanternwire_protocol::{
 
 use rand::Rng as _;
 
+use crate::Event;
 use crate::errand::Errands;
+use crate::rides::Attempt;
 use crate::view::View;
-use crate::{Event, Slot};
 
 /// Witnesses are asked in turn, a round apart, this often.
 const ASKS: usize = 30;
@@ -40,11 +41,11 @@ const SAMPLE: u32 = 32;
 
 pub struct Inquiries {
     errands: Errands<(BatchId, Need)>,
-    open: BTreeMap<Slot, Inquiry>,
-    timers: Timers<Slot>,
+    open: BTreeMap<Attempt, Inquiry>,
+    timers: Timers<Attempt>,
     traces: BTreeMap<BatchId, Trace>,
     /// Inquiries that have ended, for the caller to drain.
-    pub decided: Vec<(Slot, Option<Arc<Verdict>>)>,
+    pub decided: Vec<(Attempt, Option<Arc<Verdict>>)>,
 }
 
 struct Inquiry {
@@ -68,13 +69,13 @@ pub fn is_sampled(receipt: &Signed<Receipt>, rng: &mut Rng) -> bool {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    Verdict(Slot),
+    Verdict(Attempt),
     /// The same from one of them, when all are asked at once.
-    LastCall(Slot, usize),
+    LastCall(Attempt, usize),
     /// The same from the entry, for a phone that doors and witnesses have both failed.
-    EntrysVerdict(Slot),
+    EntrysVerdict(Attempt),
     /// A witness must hear of the verdict that the entry gave.
-    Show(Slot),
+    Show(Attempt),
     /// A trace's steps: the batch's directory, its trail and, if that ends early, its verdict.
     Directory,
     Trail,
@@ -99,7 +100,7 @@ impl Inquiries {
 
     /// Asks witnesses for the verdict on a packet's batch. The entry is asked only at the last
     /// moment, since that shows it the phone's address.
-    pub fn ask(&mut self, slot: Slot, packet: &Accepted, view: &View, io: &mut Io) {
+    pub fn ask(&mut self, attempt: Attempt, packet: &Accepted, view: &View, io: &mut Io) {
         let (receipt, batch) = (packet.receipt.signed.clone(), packet.sent.batch);
         let at = |percent| view.clock.map_or(io.now.steady, |clock| clock.at(batch.round, percent));
         // A phone that has slept through all that still gives the witnesses time to find out.
@@ -108,16 +109,21 @@ impl Inquiries {
         let times = [Schedule::ALL_ASKED, Schedule::ENTRY_ASKED];
         let mut all_asked = Vec::from(times.map(|time| at(io.rng.random_range(time))));
         all_asked.retain(|at| *at > io.now.steady);
-        all_asked.iter().chain([&settled_by]).for_each(|at| self.timers.set(*at, slot));
+        all_asked.iter().chain([&settled_by]).for_each(|at| self.timers.set(*at, attempt));
         let (best, has_heard, last_calls) = Default::default();
         let inquiry =
             Inquiry { packet: packet.clone(), best, all_asked, has_heard, last_calls, settled_by };
-        self.open.insert(slot, inquiry);
+        self.open.insert(attempt, inquiry);
         let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
         let request = Request::Inquire(Box::new(receipt));
-        self.errands.start((batch, Need::Verdict(slot)), &request, witnesses, 2 * view.patience());
+        self.errands.start(
+            (batch, Need::Verdict(attempt)),
+            &request,
+            witnesses,
+            2 * view.patience(),
+        );
         if let (Ok(entry), Some(clock)) = (packet.roster.relay(&batch, Hop::ENTRY), view.clock) {
-            let (key, entry) = ((batch, Need::EntrysVerdict(slot)), entry.endpoint.public());
+            let (key, entry) = ((batch, Need::EntrysVerdict(attempt)), entry.endpoint.public());
             self.errands.start(key, &Request::Verdict(batch), vec![entry], 2 * view.patience());
             self.errands
                 .delay(key, clock.at(batch.round, io.rng.random_range(Schedule::ENTRY_ASKED)));
@@ -125,59 +131,59 @@ impl Inquiries {
     }
 
     /// Like [`Inquiries::ask`], for a packet from before the start. Its entry is not asked.
-    pub fn ask_witnesses(&mut self, slot: Slot, packet: &Accepted, view: &View, io: &mut Io) {
-        self.ask(slot, packet, view, io);
-        self.errands.finish((packet.sent.batch, Need::EntrysVerdict(slot)), io);
+    pub fn ask_witnesses(&mut self, attempt: Attempt, packet: &Accepted, view: &View, io: &mut Io) {
+        self.ask(attempt, packet, view, io);
+        self.errands.finish((packet.sent.batch, Need::EntrysVerdict(attempt)), io);
     }
 
-    /// Ends a slot's inquiry, if it has one.
-    pub fn withdraw(&mut self, slot: Slot, io: &mut Io) {
-        let Some(Inquiry { packet, last_calls, .. }) = self.open.remove(&slot) else { return };
-        let last_calls = (0..last_calls).map(|call| Need::LastCall(slot, call));
-        for need in last_calls.chain([Need::Verdict(slot), Need::EntrysVerdict(slot)]) {
+    /// Ends a try's inquiry, if it has one.
+    pub fn withdraw(&mut self, attempt: Attempt, io: &mut Io) {
+        let Some(Inquiry { packet, last_calls, .. }) = self.open.remove(&attempt) else { return };
+        let last_calls = (0..last_calls).map(|call| Need::LastCall(attempt, call));
+        for need in last_calls.chain([Need::Verdict(attempt), Need::EntrysVerdict(attempt)]) {
             self.errands.finish((packet.sent.batch, need), io);
         }
     }
 
-    fn decide(&mut self, slot: Slot, verdict: Option<Arc<Verdict>>, io: &mut Io) {
-        self.withdraw(slot, io);
-        self.decided.push((slot, verdict));
+    fn decide(&mut self, attempt: Attempt, verdict: Option<Arc<Verdict>>, io: &mut Io) {
+        self.withdraw(attempt, io);
+        self.decided.push((attempt, verdict));
     }
 
     /// Takes a verdict from a witness, or from the entry.
     fn weigh(
         &mut self,
-        (slot, is_entrys): (Slot, bool),
+        (attempt, is_entrys): (Attempt, bool),
         verdict: Verdict,
         (view, checks): (&View, &mut Checks),
         events: &mut Vec<Event>,
         io: &mut Io,
     ) -> Option<()> {
-        let Inquiry { packet, best, settled_by, .. } = self.open.get_mut(&slot)?;
+        let Inquiry { packet, best, settled_by, .. } = self.open.get_mut(&attempt)?;
         let checked = checks.verdict(packet.sent.batch, verdict.clone(), &packet.roster)?;
         if checked.failed().contains(&packet.sent.mailbox) {
-            events.push(Event::SliceFailed(slot, packet.sent.clone()));
+            events.push(Event::SliceFailed(attempt.slot, packet.sent.clone()));
         }
         if is_entrys {
             let (packet, failure) = (packet.clone(), checks.failure(packet, verdict)?);
-            self.show(slot, &packet, &failure, view, io);
-            self.decide(slot, Some(failure), io);
+            self.show(attempt, &packet, &failure, view, io);
+            self.decide(attempt, Some(failure), io);
             return Some(());
         }
         let better = best.take().into_iter().chain([checked]).max_by_key(|one| Weight::of(one))?;
         // Once the packets have arrived, it matters little to a phone where their answers stopped.
         if Weight::of(&better) >= Weight::ARRIVED || *settled_by <= io.now.steady {
-            self.decide(slot, Some(better), io);
+            self.decide(attempt, Some(better), io);
         } else {
             *best = Some(better);
-            self.errands.finish((packet.sent.batch, Need::EntrysVerdict(slot)), io);
+            self.errands.finish((packet.sent.batch, Need::EntrysVerdict(attempt)), io);
         }
         Some(())
     }
 
     /// Asks every witness, or takes the best that they have given.
-    fn mind(&mut self, slot: Slot, view: &View, io: &mut Io) {
-        let Some(inquiry) = self.open.get_mut(&slot) else { return };
+    fn mind(&mut self, attempt: Attempt, view: &View, io: &mut Io) {
+        let Some(inquiry) = self.open.get_mut(&attempt) else { return };
         if inquiry.all_asked.pop_if(|at| *at <= io.now.steady).is_some()
             && (inquiry.all_asked.is_empty() || !inquiry.has_heard)
         {
@@ -188,7 +194,7 @@ impl Inquiries {
                 false => Request::Inquire(Box::new(receipt.clone())),
             };
             for witness in view.witnesses(io.rng) {
-                let key = (receipt.body.batch, Need::LastCall(slot, inquiry.last_calls));
+                let key = (receipt.body.batch, Need::LastCall(attempt, inquiry.last_calls));
                 self.errands.start(
                     key,
                     &request,
@@ -200,7 +206,7 @@ impl Inquiries {
         } else if inquiry.settled_by <= io.now.steady
             && let Some(best) = inquiry.best.take()
         {
-            self.decide(slot, Some(best), io);
+            self.decide(attempt, Some(best), io);
         }
     }
 
@@ -208,7 +214,7 @@ impl Inquiries {
     /// packets, excuse that with a notice that nobody else sees, and lose nothing by it.
     pub fn show(
         &mut self,
-        slot: Slot,
+        attempt: Attempt,
         packet: &Accepted,
         verdict: &Verdict,
         view: &View,
@@ -217,7 +223,7 @@ impl Inquiries {
         if is_sampled(&packet.receipt.signed, io.rng)
             && let Some(request) = showing(verdict)
         {
-            let key = (packet.sent.batch, Need::Show(slot));
+            let key = (packet.sent.batch, Need::Show(attempt));
             self.errands.start(key, &request, view.witnesses(io.rng), view.patience());
             let delay = view.params().rounds(SHOWN_WITHIN).mul_f32(io.rng.random());
             self.errands.delay(key, io.now.steady + delay);
@@ -256,15 +262,15 @@ impl Inquiries {
             _ => view.params().round(),
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
-        if let (Need::Verdict(slot), Some(_)) = (need, &response) {
-            self.open.entry(slot).and_modify(|inquiry| inquiry.has_heard = true);
+        if let (Need::Verdict(attempt), Some(_)) = (need, &response) {
+            self.open.entry(attempt).and_modify(|inquiry| inquiry.has_heard = true);
         }
         match (need, response) {
             (
-                Need::Verdict(slot) | Need::LastCall(slot, _) | Need::EntrysVerdict(slot),
+                Need::Verdict(attempt) | Need::LastCall(attempt, _) | Need::EntrysVerdict(attempt),
                 Some(Response::Verdict(verdict)),
             ) => {
-                let from = (slot, need == Need::EntrysVerdict(slot));
+                let from = (attempt, need == Need::EntrysVerdict(attempt));
                 self.weigh(from, verdict, (view, checks), events, io);
             }
             (Need::Show(_), Some(Response::Done)) => self.errands.finish((batch, need), io),
@@ -366,14 +372,14 @@ impl Inquiries {
                 .push((*batch, if trace.roster.is_some() { Need::Trail } else { Need::Directory }));
         }
         fresh.into_iter().for_each(|(batch, need)| self.step(batch, need, view, io));
-        while let Some(slot) = self.timers.pop(io.now.steady) {
-            self.mind(slot, view, io);
+        while let Some(attempt) = self.timers.pop(io.now.steady) {
+            self.mind(attempt, view, io);
         }
         for (batch, need) in self.errands.poll(io) {
             match need {
-                Need::Verdict(slot) => {
-                    let best = self.open.get_mut(&slot).and_then(|one| one.best.take());
-                    self.decide(slot, best, io);
+                Need::Verdict(attempt) => {
+                    let best = self.open.get_mut(&attempt).and_then(|one| one.best.take());
+                    self.decide(attempt, best, io);
                 }
                 Need::LastCall(..) | Need::EntrysVerdict(_) | Need::Show(_) => {}
                 Need::Trail => self.end_pass(batch, view, io),

@@ -25,6 +25,7 @@ mod outage;
 mod outbox;
 mod phones;
 mod post;
+mod rides;
 mod saved_flight;
 mod search;
 mod timekeeper;

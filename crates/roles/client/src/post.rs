@@ -12,7 +12,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 use rand::seq::IndexedRandom;
 
-use crate::cargo::{Cargo, Purpose};
+use crate::cargo::{Cargo, Purpose, Spare};
 use crate::complaint::Complaints;
 use crate::mail::{Context, Mail, Occasion};
 use crate::outbox::{Leaving, Outbox, Outcome, PieceId};
@@ -177,15 +177,9 @@ impl Post {
             cx.events.push(Event::Carries(slot, message));
             cx.events.extend(is_last.then_some(Event::Left(message)));
         }
-        let payload = match open_card(mailbox, cx).filter(|_| is_stored) {
-            Some(card) => {
-                let piece = piece.unwrap_or_else(|| Piece::padding(cx.rng));
-                Payload::Cell { tag, cell: Cell::seal(&piece, card, cx.rng) }
-            }
-            None => Payload::Read(tag),
-        };
+        let piece = is_stored.then(|| piece.unwrap_or_else(|| Piece::padding(cx.rng)).into());
         let query = query.map(|query| (query, slot));
-        Some(Cargo { query, ..Cargo::new(mailbox, Purpose::Piece(id), &payload) })
+        Some(Cargo { query, ..seal((mailbox, tag), id, piece, cx) })
     }
 
     /// Notes that an entry has signed for a slot's packet.
@@ -284,4 +278,29 @@ fn lone_blank(cx: &mut Context) -> Option<Leaving> {
         tip: None,
         query: None,
     })
+}
+
+/// A piece in a fresh cell. One that is not to be stored has none.
+fn seal(
+    (mailbox, tag): (MailboxId, Tag),
+    id: PieceId,
+    piece: Option<Box<Piece>>,
+    cx: &mut Context,
+) -> Cargo {
+    let payload = match piece.as_ref().zip(open_card(mailbox, cx)) {
+        Some((piece, card)) => Payload::Cell { tag, cell: Cell::seal(piece, card, cx.rng) },
+        None => Payload::Read(tag),
+    };
+    Cargo { piece, ..Cargo::new(mailbox, Purpose::Piece(id), &payload) }
+}
+
+/// What a slot's ride carries, to the same mailbox. Only a piece can be sealed so that the mailbox
+/// can't match it with the first, so cover goes in place of anything else.
+pub fn reload(Spare { mailbox, purpose, piece }: &Spare, cx: &mut Context) -> Cargo {
+    match *purpose {
+        Purpose::Piece(id) if open_card(*mailbox, cx).is_some() => {
+            seal((*mailbox, Tag::random(cx.rng)), id, piece.clone(), cx)
+        }
+        _ => Cargo::new(*mailbox, Purpose::Cover, &Payload::cover(cx.rng)),
+    }
 }

@@ -255,7 +255,9 @@ impl Relay {
     fn take_signal(&mut self, from: NodeId, signal: Signal, io: &mut Io) {
         let (cx, batch) = (&mut Cx::new(&mut self.node, io), signal.batch);
         match (&signal.body, self.placements.get_mut(&batch.epoch)) {
-            (Body::Terms(..) | Body::Responses(_), _) => return self.door.hear(from, signal, cx),
+            (Body::Terms(..) | Body::Responses(_) | Body::Moved, _) => {
+                return self.door.hear(from, signal, cx);
+            }
             (_, Some(placement)) if placement.place.carries(&batch) => {
                 placement.take_signal(from, signal, cx)
             }

@@ -172,6 +172,7 @@ impl Placement {
         self.pass_events(blame, cx);
         let mut wait = self.pipeline.poll(cx);
         self.pass_events(blame, cx);
+        self.admission.tell_doors(|batch, step| self.pipeline.has_step(batch, step), cx);
         let late_with =
             [cx.round, cx.round + 1].map(|round| blame.late_with(&self.place, round, cx));
         let leave = Leave { is_convicted: self.proofs.lie().is_some(), late_with };

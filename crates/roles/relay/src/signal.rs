@@ -31,6 +31,8 @@ pub enum Body {
     Requests(Requests),
     /// From the entry to a door.
     Responses(Responses),
+    /// From the entry to a door: one of the round's batches has made another step.
+    Moved,
 }
 
 /// A door's name for one of its open requests.

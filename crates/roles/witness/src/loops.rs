@@ -145,8 +145,17 @@ impl Loops {
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
                 let sender = Sender { number: lane.into(), home: None, strays: false };
-                let plan =
-                    Plan { sender, roster, round, ends, group, path, is_wary, is_waking: false };
+                let plan = Plan {
+                    sender,
+                    roster,
+                    round,
+                    ends,
+                    group,
+                    path,
+                    is_wary,
+                    is_waking: false,
+                    ride: 0,
+                };
                 self.caller.begin(entry.id, plan, io);
                 self.sent += 1;
             }
@@ -282,7 +291,11 @@ impl Loops {
                         End::Lost | End::Full | End::Crowded | End::Left(_) => None,
                     });
                 }
-                Report::Path(_) | Report::Status(..) | Report::Signed(_) | Report::Overdue(..) => {}
+                Report::Stopped
+                | Report::Path(_)
+                | Report::Status(..)
+                | Report::Signed(_)
+                | Report::Overdue(..) => {}
             }
         }
         signs

@@ -37,6 +37,11 @@ impl Schedule {
     pub const JOURNEY_ROUNDS: u64 = 6;
     /// The part of a round, in percent, in which slots fall. The rest leaves time for another door.
     pub const SLOTS: Range<u32> = 15..75;
+    /// A slot that is turned away, or whose batch stops, may ride in this many rounds after its own.
+    pub const RIDE_ROUNDS: u8 = 2;
+    /// When in a round, in percent, a phone rides if its first answer may yet come, and at the latest.
+    pub const RIDES: Range<u32> = 65..75;
+    pub const LAST_RIDE: u32 = 90;
     /// A phone on a slow path may call this many rounds before its own.
     pub const EARLY_ROUNDS: u64 = 4;
     /// A bulletin that an honest server shows is under this many rounds old.
@@ -152,6 +157,12 @@ impl Schedule {
         (path * 3 / 2 + path * u32::from(may_be_dead))
             .saturating_sub(self.round / 8)
             .min(self.round * (Self::EARLY_ROUNDS as u32 - 1))
+    }
+
+    /// How long a door may hear of no new step before it tells a round's phones. An entry tells it
+    /// of one at most four times in as long.
+    pub fn standstill(&self) -> Duration {
+        self.round * 2 / 5
     }
 
     /// The gap between reminders, and between one replica and the next.

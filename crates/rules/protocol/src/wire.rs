@@ -175,6 +175,8 @@ pub enum Request {
         group: Group,
         /// It has slept, and needs bulletins to show that its directory still runs.
         is_waking: bool,
+        /// For a ride, the rounds since its slot's own. Otherwise 0.
+        ride: u8,
     },
     /// The directory that a holder of this epoch's needs: the running one, or else the next.
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
@@ -215,6 +217,8 @@ pub enum Response {
     CaughtUp(Vec<NodeId>),
     /// What each server that it has just heard from speaks.
     Versions(Vec<(NodeId, Version)>),
+    /// A door's word that the packet's batch has stopped moving. The call goes on.
+    Stopped,
 }
 
 /// A door's word on a round. An open placard invites the upload, and any other ends the call.

@@ -58,6 +58,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         scale::repairs::jobs,
         scale::fishing::jobs,
         scale::cutting::jobs,
+        scale::riding::jobs,
     ]
     .into_iter()
     .flat_map(|jobs| jobs(effort))

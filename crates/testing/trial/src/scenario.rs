@@ -282,6 +282,7 @@ words! {
         Smear,
         NoticeAndStall,
         GrantAndStall,
+        ForceRides,
         Obstruct,
         Silent,
         Censor,

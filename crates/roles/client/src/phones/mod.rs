@@ -1,8 +1,9 @@
 //! The machine that joins a phone's public half to its private one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng};
+use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Round, codec};
@@ -15,6 +16,7 @@ use crate::inquiry::Inquiries;
 use crate::outage::Outages;
 use crate::outbox::OutboxFile;
 use crate::post::Post;
+use crate::rides::{Attempt, Journey};
 use crate::saved_flight::SavedFlight;
 use crate::search::{Omitted, Searches};
 use crate::view::View;
@@ -60,6 +62,10 @@ pub struct Phones {
     view: View,
     calendar: Calendar,
     flights: Flights,
+    /// The slots that are not over. Never iterated.
+    journeys: HashMap<Slot, Journey>,
+    /// When each ride begins, and when each try should have its receipt.
+    ride_timers: Timers<Attempt>,
     inquiries: Inquiries,
     searches: Searches,
     exits: ExitChecks,
@@ -80,6 +86,7 @@ pub struct Phones {
 struct Totals {
     offered: u64,
     tries: u64,
+    rides: u64,
     accepted: u64,
     confirmed: u64,
     bytes_received: u64,
@@ -101,6 +108,7 @@ macro_rules! context {
 }
 
 // After the macro, which it uses.
+mod riding;
 mod slots;
 mod writing;
 
@@ -142,6 +150,8 @@ impl Phones {
             outbox_file,
             unsaved: false,
             flights,
+            journeys: HashMap::new(),
+            ride_timers: Timers::default(),
             config,
             view,
             calendar: Calendar::new(cohorts, io.rng),
@@ -225,7 +235,7 @@ impl Phones {
     /// Slots and traces that are not over.
     pub fn in_flight(&self) -> usize {
         let is_resuming = self.saved_flight.as_ref().is_some_and(SavedFlight::is_open);
-        self.flights.len() + self.inquiries.traces() + usize::from(is_resuming)
+        self.journeys.len() + self.inquiries.traces() + usize::from(is_resuming)
     }
 
     /// Complaints that still await a finding.
@@ -328,12 +338,14 @@ impl Machine for Phones {
         if let Some(clock) = self.view.clock {
             self.take_reports(io);
             self.begin_slots(&clock, io);
+            self.mind_rides(&clock, io);
             self.flights.poll(&self.view, &mut self.inquiries, io);
             self.keep_flight(io);
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
             self.save_complaints(io);
             wakes.extend([self.searches.poll(io), self.exits.poll(io), self.flights.wake()]);
+            wakes.push(self.ride_timers.wake());
             wakes.push(self.calendar.wake(&clock, self.view.params()));
         }
         let longest = self.view.params().round() / 2;

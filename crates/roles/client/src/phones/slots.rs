@@ -1,6 +1,6 @@
 //! A slot from end to end: filling it, and acting on what its try brings back.
 
-use lanternwire_caller::{Accepted, End, Plan, Report};
+use lanternwire_caller::{Accepted, End, Report};
 use lanternwire_machine::{CallId, Io};
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{HOPS, Hop, Verdict, Vouchers};
@@ -12,6 +12,7 @@ use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
 use crate::post::Heard;
+use crate::rides::{Attempt, Journey};
 use crate::{Ending, Event, PhoneId, Slot};
 
 impl Phones {
@@ -27,7 +28,7 @@ impl Phones {
             self.view.freshen(now);
             // A clock that was set back far can bring a slot round again while it is in flight.
             let running = self.view.directories.running_for(phone, round).cloned();
-            let Some(roster) = running.filter(|_| self.flights.get(slot).is_none()) else {
+            let Some(roster) = running.filter(|_| !self.journeys.contains_key(&slot)) else {
                 continue;
             };
             let (is_hurried, before) = (self.calendar.hurried.contains(&phone), self.events.len());
@@ -42,12 +43,9 @@ impl Phones {
             self.totals.offered += 1;
             self.unsaved = true;
             self.events.insert(before, Event::Offered(slot));
-            let group = self.calendar.cohort(phone).group(&roster.params);
-            let (path, is_wary) = (self.calendar.path(phone), self.calendar.is_wary(phone));
-            let (ends, is_waking) = (clock.at(round + 1, 0), self.calendar.take(slot));
-            let sender = self.calendar.sender(phone);
-            let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking };
-            self.flights.begin(slot, due, cargo, plan, io);
+            self.calendar.take(slot);
+            self.journeys.insert(slot, Journey::new(due, cargo.spare()));
+            self.begin_try((Attempt::first(slot), cargo), roster, clock, io);
         }
     }
 
@@ -58,7 +56,8 @@ impl Phones {
         let Some(update) = response.take_if(is_update) else {
             return caller.reply(call, response, io);
         };
-        let Some(Slot { round, phone }) = caller.owner(call) else {
+        let Some((round, phone)) = caller.owner(call).map(|one| (one.round(), one.slot.phone))
+        else {
             return caller.reply(call, None, io);
         };
         let is_sound = self.view.take_directory(update, Some(phone), io);
@@ -73,43 +72,48 @@ impl Phones {
         if std::mem::replace(&mut self.round, clock.round(now)) != self.round {
             self.flights.caller.checks.tidy(self.round);
         }
-        for (slot, verdict) in std::mem::take(&mut self.inquiries.decided) {
+        for (attempt @ Attempt { slot, .. }, verdict) in std::mem::take(&mut self.inquiries.decided)
+        {
             if let Some(accepted) = self.saved_flight.as_mut().and_then(|saved| saved.end(slot)) {
                 let sent = accepted.sent.clone();
                 let ending = self.read_verdict(slot, accepted, verdict, io);
                 self.events.push(Event::Ended { slot, sent, ending, at: self.round });
                 self.unsaved = true;
             } else {
-                self.flights.decided(slot, verdict, &self.view, io);
+                self.flights.decided(attempt, verdict, &self.view, io);
             }
         }
-        while let Some((_, slot, report)) = self.flights.caller.report() {
+        while let Some((_, attempt @ Attempt { slot, .. }, report)) = self.flights.caller.report() {
             match report {
                 Report::Path(took) => self.calendar.note_path(slot.phone, took, self.view.params()),
                 Report::Status(status, asked) => self.view.hear(&status, asked, now),
                 Report::Signed(time_ms) => self.view.hear_witnesses(time_ms, now),
                 Report::Invited(batch, roster, has_moved) => {
                     self.calendar.note_invited(slot.phone);
-                    self.flights.invited(slot, batch, roster, has_moved)
+                    self.flights.invited(attempt, batch, roster, has_moved)
                 }
                 Report::Accepted(Accepted { sent, .. }, acceptance) => {
                     self.totals.accepted += 1;
                     let signed =
                         self.saved_flight.as_ref().map(|_| (sent.clone(), acceptance.clone()));
                     self.events.push(Event::Accepted { slot, sent, acceptance });
-                    let Some(flight) = self.flights.get(slot) else { continue };
+                    let newest =
+                        self.journeys.get_mut(&slot).filter(|one| one.newest == attempt.ride);
+                    newest.into_iter().for_each(|journey| journey.is_accepted = true);
+                    let Some(flight) = self.flights.get(attempt) else { continue };
                     flight.signed = signed.filter(|_| flight.has_piece);
                     self.post.accepted(&mut flight.cargo, context!(self, slot.phone, io.rng));
                 }
+                Report::Stopped => _ = self.plan_ride(attempt, io),
                 Report::Overdue(accepted, has_call, doors) => {
                     self.events.push(Event::Overdue { sent: accepted.sent.clone(), doors });
                     // Its verdict may take longer than the next slot can wait.
-                    if let Some(Flight { cargo, .. }) = self.flights.get(slot) {
+                    if let Some(Flight { cargo, .. }) = self.flights.get(attempt) {
                         self.post.settle(cargo, Heard::Nothing, context!(self, slot.phone, io.rng));
                     }
-                    self.flights.overdue(slot, (accepted, has_call), &clock, io);
+                    self.flights.overdue(attempt, (accepted, has_call), &clock, io);
                 }
-                Report::Over(end) => self.close(slot, end, io),
+                Report::Over(end) => self.close(attempt, end, io),
             }
         }
     }
@@ -119,23 +123,30 @@ impl Phones {
         let is_ready = self.ready();
         let Some(saved) = &mut self.saved_flight else { return };
         if is_ready && let Some((slot, accepted)) = saved.begin(&self.view) {
-            self.inquiries.ask_witnesses(*slot, accepted, &self.view, io);
+            self.inquiries.ask_witnesses(Attempt::first(*slot), accepted, &self.view, io);
         }
         saved.keep(self.flights.late(self.round), io.disk);
     }
 
-    fn close(&mut self, slot: Slot, end: End, io: &mut Io) {
-        let Some(mut flight) = self.flights.remove(slot) else { return };
+    fn close(&mut self, attempt @ Attempt { slot, ride }: Attempt, end: End, io: &mut Io) {
+        let Some(mut flight) = self.flights.remove(attempt) else { return };
         (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
-        self.calendar.note_end(slot.phone, &end);
-        self.inquiries.withdraw(slot, io);
+        if ride == 0 {
+            self.calendar.note_end(slot.phone, &end);
+        }
+        let allowance = self.calendar.rides(slot.phone);
+        allowance.note_end(attempt, &end);
+        if self.journeys.get_mut(&slot).is_some_and(|journey| journey.note_end(&end)) {
+            allowance.earn();
+        }
+        self.inquiries.withdraw(attempt, io);
         let ended = match end {
             End::Lost | End::Full | End::Crowded => None,
             End::Answered(one, answered) => {
-                Some((one.sent.clone(), self.open_answer(slot, &mut flight, one, *answered, io)))
+                Some((one.sent.clone(), self.open_answer(attempt, &mut flight, one, *answered, io)))
             }
             End::Failed(one, verdict) => {
-                self.inquiries.show(slot, &one, &verdict, &self.view, io);
+                self.inquiries.show(attempt, &one, &verdict, &self.view, io);
                 Some((one.sent.clone(), self.read_verdict(slot, one, Some(verdict), io)))
             }
             End::Left(one) => {
@@ -147,16 +158,14 @@ impl Phones {
             // On a full disk the outbox goes on from memory.
             self.write_outbox(OutboxFile::slot, io).ok();
         }
-        let is_confirmed = matches!(ended, Some((_, Ending::Answered)));
         self.events.extend(ended.map(|(sent, ending)| Event::Ended {
             slot,
             sent,
             ending,
             at: self.round,
         }));
-        if !is_confirmed {
-            self.events.push(Event::Unconfirmed(slot));
-        }
+        self.plan_ride(attempt, io);
+        self.end_slot(slot);
     }
 
     fn read_verdict(
@@ -181,8 +190,8 @@ impl Phones {
 
     fn open_answer(
         &mut self,
-        slot: Slot,
-        Flight { cargo, due, .. }: &mut Flight,
+        Attempt { slot, ride }: Attempt,
+        Flight { cargo, .. }: &mut Flight,
         Accepted { sent, roster, receipt }: Accepted,
         Answered { returned, answer, .. }: Answered,
         io: &mut Io,
@@ -201,7 +210,7 @@ impl Phones {
         // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
         // could choose for each phone where its next packet goes.
         if !opened.as_ref().is_err_and(|damage| damage.layer < HOPS) {
-            self.outages.note(phone, slot.round, failed.clone());
+            self.outages.note(phone, sent.batch.round, failed.clone());
         }
         let exit = roster.relay(&sent.batch, Hop::EXIT).map(|exit| exit.id);
         let heard = match (&opened, exit) {
@@ -213,8 +222,13 @@ impl Phones {
         self.post.settle(cargo, heard, context!(self, phone, io.rng));
         match opened {
             Ok(_) => {
-                self.totals.confirmed += 1;
-                self.events.push(Event::Confirmed { slot, wait: io.now.steady - *due });
+                if let Some(journey) = self.journeys.get_mut(&slot).filter(|one| !one.is_confirmed)
+                {
+                    (journey.is_confirmed, self.totals.confirmed) =
+                        (true, self.totals.confirmed + 1);
+                    let wait = io.now.steady - journey.due;
+                    self.events.push(Event::Confirmed { slot, wait, by_ride: ride > 0 });
+                }
                 Ending::Answered
             }
             Err(damage) if damage.layer == HOPS && failed.contains(&sent.mailbox) => {

@@ -388,8 +388,13 @@ fn cost_of_tips(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> (usize, f64) {
     }
     let stored = |event: &Event| matches!(event, Event::Message { state: State::Stored, .. });
     assert_eq!(rig.phone(phone).count(stored), 3);
-    let carrying = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
-    (carrying, f64::from(hellos.take()) / (offered(&rig) - before) as f64)
+    let carries =
+        |event: &Event| if let Event::Carries(slot, _) = event { Some(*slot) } else { None };
+    let carrying = rig.phone(phone).all(carries);
+    let rides = rig.phone(phone).count(
+        |event| matches!(event, Event::Confirmed { slot, by_ride: true, .. } if carrying.contains(slot)),
+    );
+    (carrying.len() + rides, f64::from(hellos.take()) / (offered(&rig) - before) as f64)
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod forks;
 mod homes;
 mod messages;
 mod retired;
+mod rides;
 mod rig;
 mod shares;
 mod steering;

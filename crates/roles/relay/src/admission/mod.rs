@@ -208,6 +208,13 @@ impl Admission {
         }
     }
 
+    /// Tells doors that their batches are moving, if this is their entry.
+    pub fn tell_doors(&mut self, has_step: impl Fn(&BatchId, Step) -> bool, cx: &mut Cx) {
+        if let Some(entry) = &mut self.entry {
+            entry.follow(has_step, cx);
+        }
+    }
+
     /// What the entry has said of a round.
     pub fn says(&self, round: Round) -> Option<Says> {
         self.board.placard(round).map(|placard| placard.body.says)

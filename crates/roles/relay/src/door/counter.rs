@@ -2,16 +2,16 @@
 
 use std::collections::{HashMap, HashSet};
 
-use lanternwire_machine::{NodeId, Origin, RequestId, Rng};
+use lanternwire_machine::{Awake, Duration, NodeId, Origin, RequestId, Rng, Steady};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::Decline;
-use lanternwire_protocol::{BatchId, Digest, Placard, Says, Signed};
+use lanternwire_protocol::wire::{Decline, Response};
+use lanternwire_protocol::{BatchId, Digest, Placard, Round, Says, Schedule, Signed, codec};
 use rand::Rng as _;
 
 use super::Caller;
 use crate::node::Cx;
 use crate::room::most_taken;
-use crate::signal::{Requests, Responses, SIGNAL_BYTES, Ticket};
+use crate::signal::{Body, Requests, Responses, SIGNAL_BYTES, Ticket};
 
 /// What the entry may send through a door for one request, besides the answer itself. One head
 /// serves many tickets, so without this a few bytes from the entry could fill the door's line.
@@ -41,6 +41,10 @@ pub struct Counter {
     tickets: Vec<Option<Open>>,
     first_ticket: Ticket,
     gathered: (Requests, Vec<u8>),
+    next_knock: Steady,
+    /// When it last had news of the round's batches, once that is over.
+    moved: Option<Awake>,
+    has_stopped: bool,
 }
 
 struct Open {
@@ -81,11 +85,47 @@ impl Counter {
             // The entry may still hold tickets from before a restart.
             first_ticket: rng.random(),
             gathered: Default::default(),
+            next_knock: Steady::default(),
+            moved: None,
+            has_stopped: false,
         }
     }
 
     pub fn has_terms(&self) -> bool {
         self.open.is_some() || self.closed.is_some()
+    }
+
+    /// Asks the entry for the terms, if it lacks them and has not just asked.
+    pub fn knock(&mut self, batch: BatchId, cx: &mut Cx) {
+        if !self.has_terms() && cx.io.now.steady >= self.next_knock {
+            self.next_knock = cx.io.now.steady + cx.params().schedule().knock_gap() / 2;
+            cx.signal(self.entry, batch, Body::Knock);
+        }
+    }
+
+    pub fn note_news(&mut self, cx: &Cx) {
+        self.moved = self.moved.and(Some(cx.io.now.awake));
+    }
+
+    /// Tells the round's phones, once, if its batches stand still while they could ride. Returns
+    /// when to look again.
+    pub fn mind_standstill(&mut self, round: Round, cx: &mut Cx) -> Duration {
+        let may_ride = round < cx.round && cx.round <= round + u64::from(Schedule::RIDE_ROUNDS);
+        if self.has_stopped || !may_ride {
+            return Duration::MAX;
+        }
+        let (now, standstill) = (cx.io.now.awake, cx.params().schedule().standstill());
+        let left = standstill.saturating_sub(now - *self.moved.get_or_insert(now));
+        if !left.is_zero() {
+            return left;
+        }
+        self.has_stopped = true;
+        let stopped = codec::encode(&Response::Stopped);
+        self.tickets
+            .iter()
+            .flatten()
+            .for_each(|one| cx.respond(one.request, stopped.clone(), false));
+        Duration::MAX
     }
 
     pub fn is_open(&self) -> bool {
@@ -230,6 +270,7 @@ impl Counter {
     }
 
     pub fn hand_over(&mut self, responses: Responses, cx: &mut Cx) {
+        self.note_news(cx);
         let charge = |ticket: Ticket, len: usize| {
             let place = self.tickets.get_mut(ticket.wrapping_sub(self.first_ticket) as usize)?;
             let open = place.as_mut()?;

@@ -63,6 +63,7 @@ struct Hello {
     round: Round,
     group: Group,
     is_waking: bool,
+    ride: u8,
 }
 
 struct Duty {
@@ -77,9 +78,9 @@ impl Door {
     /// phone whose directory is too old to name its doors.
     pub fn take(&mut self, caller: Caller, request: Request, cx: &mut Cx) -> Option<Request> {
         let result = match request {
-            Request::Hello { epoch, round, group, is_waking } => {
+            Request::Hello { epoch, round, group, is_waking, ride } => {
                 let (hello, is_near) =
-                    (Hello { epoch, round, group, is_waking }, Self::is_near(round, cx));
+                    (Hello { epoch, round, group, is_waking, ride }, Self::is_near(round, cx));
                 if is_near && !self.duty(round, cx).lanes.contains(&group.lane) {
                     return Some(request);
                 }
@@ -133,9 +134,17 @@ impl Door {
             return Err(Decline::WrongEpoch);
         }
         let news = cx.node.follower.news(cx.io.now);
-        let batch = order.route(&duty.roster, hello.group, news);
+        let way = |news| order.ride(&duty.roster, (hello.group, hello.ride), news);
+        let batch = way(news).ok_or(Decline::WrongRound)?;
         let is_listed = news.is_some_and(|news| news.lists(&batch));
-        let has_moved = batch != order.route(&duty.roster, hello.group, None);
+        let has_moved = Some(batch) != way(None);
+        let entry =
+            duty.roster.relay(&batch, Hop::ENTRY).expect("the order is that directory's").id;
+        // Most rounds have no rides, so their terms are asked for only when one comes.
+        if hello.ride > 0 && hello.round <= cx.round + 1 {
+            let counter = self.counters.entry(batch);
+            counter.or_insert_with(|| Counter::new(entry, cx.io.rng)).knock(batch, cx);
+        }
         // Bulletins that move the lane come a little after the placard that closes its cascade.
         let settles = cx.params().rounds(hello.round.0) + 2 * cx.params().schedule().listing();
         let is_settled = is_listed || cx.node.follower.clock().time(cx.io.now) >= settles;
@@ -193,7 +202,7 @@ impl Door {
         }
     }
 
-    /// Takes an entry's `Terms` or `Responses`.
+    /// Takes an entry's `Terms`, `Responses` or `Moved`.
     pub fn hear(&mut self, from: NodeId, Signal { batch, body }: Signal, cx: &mut Cx) {
         let Some(counter) = self.counters.get_mut(&batch).filter(|one| one.entry == from) else {
             return;
@@ -207,6 +216,7 @@ impl Door {
                 }
             }
             Body::Responses(responses) => counter.hand_over(responses, cx),
+            Body::Moved => counter.note_news(cx),
             _ => cx.node.totals.bad_messages += 1,
         }
     }
@@ -234,6 +244,7 @@ impl Door {
         let is_due = now >= self.next_step;
         let mut wait = self.next_knock - now;
         for (batch, counter) in &mut self.counters {
+            wait = wait.min(counter.mind_standstill(batch.round, cx));
             if counter.has_news() && (is_due || counter.has_full_signal()) {
                 cx.signal(counter.entry, *batch, Body::Requests(counter.requests()));
                 self.next_step = now + schedule.step() * 3 / 4;
@@ -255,9 +266,7 @@ impl Door {
                 let entry = cx.node.follower.running(round).relay(&batch, Hop::ENTRY);
                 let entry = entry.expect("the order is that directory's").id;
                 let counter = self.counters.entry(batch);
-                if !counter.or_insert_with(|| Counter::new(entry, cx.io.rng)).has_terms() {
-                    cx.signal(entry, batch, Body::Knock);
-                }
+                counter.or_insert_with(|| Counter::new(entry, cx.io.rng)).knock(batch, cx);
             }
         }
         let gap = params.schedule().knock_gap();

@@ -91,6 +91,7 @@ impl Counter {
             round,
             group: Group::default(),
             is_waking: false,
+            ride: 0,
         }
     }
 

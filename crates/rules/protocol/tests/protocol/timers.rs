@@ -23,6 +23,8 @@ fn table() -> String {
         ("door", "The next round's terms", format!("from {} into the round before, every {}", rounds(schedule.knocking()), rounds(schedule.knock_gap())), "Asks the entry"),
         ("port, door, entry", "Gathering work", rounds(schedule.step()).to_string(), "Does it together"),
         ("phone", "An invitation, or the entry's token", "half of what is left of `r`".into(), "Calls another door"),
+        ("door", "News of a step, once `r` is over", format!("{} awake", rounds(schedule.standstill())), "Tells its phones that the batch has stopped"),
+        ("phone", "Its receipt, or the answer of a batch that has stopped", format!("`r` + 1.{} to 1.{}", Schedule::RIDES.start, Schedule::RIDES.end), "[Rides](spec/phones.md#rides)"),
         ("phone", "Any token", format!("`r` + {}", Schedule::GIVEN_UP_BY / 100), "Hangs up"),
         ("door, phone", "The next slot on a kept call", rounds(params.kept_for()).to_string(), "Hangs up"),
         ("entry", "A batch that is still out", Schedule::JOURNEY_ROUNDS.to_string(), "Closes its next round"),

@@ -131,8 +131,13 @@ impl Mob {
         io: &mut Io,
     ) {
         let round = self.round(io.now);
-        let hello =
-            Request::Hello { epoch: self.running(round).epoch, round, group, is_waking: false };
+        let hello = Request::Hello {
+            epoch: self.running(round).epoch,
+            round,
+            group,
+            is_waking: false,
+            ride: 0,
+        };
         self.call(to, codec::encode(&hello), sent, io);
         self.uploads.insert(CallId(self.next_call), (id, bytes));
     }

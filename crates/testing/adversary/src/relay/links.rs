@@ -173,7 +173,10 @@ impl HostileRelay {
         }
         let taken = own.map(|receipt| receipt.body.input.count as usize);
         let acknowledges = |one: &Progress| one.receipts[0].0.body.hop == out.hop;
-        let slowed = self.dawdles(&batch, &message).or(self.holds_back(&batch, &message));
+        let slowed = self
+            .dawdles(&batch, &message)
+            .or(self.holds_back(&batch, &message))
+            .or(self.forces_rides(&batch, &message, io));
         if let Some(wait) = slowed.filter(|_| self.pick(&batch, 0)) {
             self.hold(out, wait, io);
             return false;

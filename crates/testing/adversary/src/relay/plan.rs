@@ -151,6 +151,8 @@ behaviours! {
     NoticeAndStall = "notice_and_stall",
     /// Always grants room, and keeps all that comes for as long and as often as brings no dispute.
     GrantAndStall = "grant_and_stall",
+    /// As an entry, keeps all news from doors until their phones have ridden. It loses nothing.
+    ForceRides = "force_rides",
     /// The most damaging mix that is known. As a door it lies about the time and swallows packets. It
     /// drains whenever that is free, and is otherwise deaf, so that it takes a neighbour with it.
     Obstruct = "obstruct",

@@ -1,8 +1,8 @@
 //! Obstruction by slowness: a cascade that stays open, and carries little or nothing.
 
-use lanternwire_machine::{Bytes, Duration};
+use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Signed};
+use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Schedule, Signed};
 use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_relay::{Tally, least_room};
 
@@ -27,6 +27,20 @@ impl HostileRelay {
         let percent = DAWDLE.1.min(DAWDLE.0 / colluders.map(holds).sum::<u32>());
         let round = self.relay.follower().network().round();
         matches!(message, Message::Batch(_) | Message::Answers(_)).then(|| round * percent / 100)
+    }
+
+    /// How long an entry keeps what it has for a door, so that the door's phones ride.
+    pub(super) fn forces_rides(
+        &self,
+        batch: &BatchId,
+        message: &Message,
+        io: &Io,
+    ) -> Option<Duration> {
+        let body = self.does(ForceRides).then(|| signal(message))??;
+        let (follower, ends) = (self.relay.follower(), batch.round.0 + 1);
+        let since = follower.clock().time(io.now).checked_sub(follower.network().rounds(ends))?;
+        let left = (follower.network().round() * Schedule::LAST_RIDE / 100).checked_sub(since);
+        left.filter(|_| matches!(body, Body::Responses(_) | Body::Moved))
     }
 
     pub(super) fn chokes(&self) -> bool {

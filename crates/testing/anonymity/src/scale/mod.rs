@@ -8,6 +8,7 @@ pub mod hits;
 pub mod intersection;
 pub mod placement;
 pub mod repairs;
+pub mod riding;
 pub mod slices;
 
 use lanternwire_crypto::MixKey;

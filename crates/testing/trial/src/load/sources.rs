@@ -93,7 +93,7 @@ impl Sources {
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
             ended_early: BTreeSet::new(),
-            waits: Waits::new(plan.params.round()),
+            waits: Waits::new(plan.params.round(), plan.params.slot_rounds),
             unanswered,
             part,
             threads: BTreeMap::new(),
@@ -251,11 +251,14 @@ impl Sources {
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
-            Event::Confirmed { slot, wait } => {
-                self.waits.arrived(slot, wait, io.now.steady, record);
+            Event::Confirmed { slot, wait, by_ride } => {
+                self.waits.arrived((slot, by_ride), wait, io.now.steady, record);
             }
             Event::Accepted { slot, sent, .. } => {
-                self.waits.accepted(slot, (&sent.batch).into(), record);
+                match sent.batch.round == slot.round {
+                    true => self.waits.accepted(slot, (&sent.batch).into(), record),
+                    false => record.count("rides accepted", 1),
+                }
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
             Event::SliceFailed(_, sent) => {
@@ -263,7 +266,10 @@ impl Sources {
                     self.account_for(sent, &Ending::SliceFailed, self.round(io), record, io);
                 }
             }
-            Event::Ended { sent, ending, at, .. } => {
+            Event::Ended { slot, sent, ending, at } => {
+                if matches!(ending, Ending::Answered) && sent.batch.round == slot.round {
+                    self.waits.first_try_arrived(slot, record);
+                }
                 if self.ended_early.is_empty() || !self.ended_early.remove(&sent.digest(0)) {
                     self.account_for(sent, &ending, at, record, io);
                 }

@@ -13,18 +13,23 @@ use crate::{BatchKey, Record, SLOW_ROUNDS};
 
 pub struct Waits {
     slow: Duration,
+    /// The least time between a phone's slots. A ride confirms its slot only within that.
+    gap: Duration,
+    /// The slots whose rides were answered later, and which their first tries may yet confirm.
+    late_rides: BTreeSet<Slot>,
     /// When each slot came that has had neither answer.
     waiting: BTreeMap<(PhoneId, Round), Steady>,
-    /// For each slot whose wait is not yet known: its first accepted try, and whether it had another.
-    tries: BTreeMap<Slot, (BatchKey, bool)>,
+    /// For each slot whose wait is not yet known: the batch that took its first try.
+    tries: BTreeMap<Slot, BatchKey>,
     /// The waits of slots that a later one has overtaken. Their own answers may still come.
     overtaken: BTreeMap<Slot, Duration>,
 }
 
 impl Waits {
-    pub fn new(round: Duration) -> Self {
-        let (waiting, tries, overtaken) = Default::default();
-        Self { slow: round.mul_f64(SLOW_ROUNDS), waiting, tries, overtaken }
+    pub fn new(round: Duration, slot_rounds: u64) -> Self {
+        let (late_rides, waiting, tries, overtaken) = Default::default();
+        let gap = round * slot_rounds as u32 - round * Schedule::SLOTS.len() as u32 / 100;
+        Self { slow: round.mul_f64(SLOW_ROUNDS), gap, late_rides, waiting, tries, overtaken }
     }
 
     pub fn offered(&mut self, slot: Slot, now: Steady, record: &mut Record) {
@@ -33,21 +38,29 @@ impl Waits {
     }
 
     pub fn accepted(&mut self, slot: Slot, batch: BatchKey, record: &mut Record) {
-        if let Some((_, has_another)) = self.tries.get_mut(&slot) {
-            *has_another = true;
-        } else {
-            self.tries.insert(slot, (batch, false));
-            let slots = record.slots.entry(slot.round).or_default();
-            slots.batches.entry(batch).or_default().accepted += 1;
-        }
+        self.tries.insert(slot, batch);
+        record.slots.entry(slot.round).or_default().batches.entry(batch).or_default().accepted += 1;
+    }
+
+    pub fn first_try_arrived(&mut self, slot: Slot, record: &mut Record) {
+        let slots = record.slots.entry(slot.round).or_default();
+        slots.first_try += 1;
+        slots.confirmed += u64::from(self.late_rides.remove(&slot));
     }
 
     /// Takes the answer to a slot's own payload, which came `wait` after the slot was due.
-    pub fn arrived(&mut self, slot: Slot, wait: Duration, now: Steady, record: &mut Record) {
+    pub fn arrived(
+        &mut self,
+        (slot, by_ride): (Slot, bool),
+        wait: Duration,
+        now: Steady,
+        record: &mut Record,
+    ) {
         let Slot { phone, round } = slot;
-        let slots = record.slots.entry(round).or_default();
-        slots.confirmed += 1;
-        slots.first_try += u64::from(!matches!(self.tries.get(&slot), Some((_, true))));
+        match by_ride && wait >= self.gap {
+            true => _ = self.late_rides.insert(slot),
+            false => record.slots.entry(round).or_default().confirmed += 1,
+        }
         if self.waiting.remove(&(phone, round)).is_some() || self.overtaken.remove(&slot).is_some()
         {
             self.add(slot, wait, record);
@@ -79,7 +92,7 @@ impl Waits {
         slots.waits.add(wait.as_millis() as u32);
         if wait <= self.slow {
             slots.prompt += 1;
-            first.inspect(|(batch, _)| slots.batches.entry(*batch).or_default().prompt += 1);
+            first.inspect(|batch| slots.batches.entry(*batch).or_default().prompt += 1);
         }
     }
 }
@@ -91,12 +104,12 @@ mod tests {
     /// One phone has a slot in each of rounds 0 to 2, which last 50 ms. Each answer has its slot's
     /// round and its own time. Gives each slot's confirmations and wait.
     fn outcome(answers: &[(u64, u64)]) -> [(u64, Option<u32>); 3] {
-        let (mut waits, mut record) = (Waits::new(Duration::from_millis(50)), Record::default());
+        let (mut waits, mut record) = (Waits::new(Duration::from_millis(50), 1), Record::default());
         let slot = |round| Slot { round: Round(round), phone: PhoneId(7) };
         let at = |ms| Steady(Duration::from_millis(ms));
         (0..3).for_each(|round| waits.offered(slot(round), at(50 * round), &mut record));
         for &(round, ms) in answers {
-            waits.arrived(slot(round), at(ms) - at(50 * round), at(ms), &mut record);
+            waits.arrived((slot(round), false), at(ms) - at(50 * round), at(ms), &mut record);
             waits.close(Round(ms / 50), false, &mut record);
         }
         waits.close(Round(5), true, &mut record);

@@ -5,7 +5,7 @@ use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::{Answered, Decline, Response};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Digest, Receipt, Return, Round, Schedule, Signed, Verdict,
+    Acceptance, BatchId, Digest, Receipt, Return, Round, Schedule, Signed, Step, Verdict,
 };
 
 use super::responses::{Waiter, tell};
@@ -20,6 +20,8 @@ pub struct Audience {
     waiting: Vec<(Waiter, usize)>,
     /// Those past their doors' shares, which get a verdict but no answer.
     standing: Vec<Waiter>,
+    /// The step that the batch was last seen to lack.
+    next: Option<Step>,
     ending: Option<Ending>,
     ended: Option<Round>,
 }
@@ -32,13 +34,23 @@ pub enum Ending {
 impl Audience {
     pub fn new(batch: BatchId, inputs: Tree, waiting: Vec<(Waiter, usize)>) -> Self {
         let (receipt, standing, ending, ended) = Default::default();
-        Self { batch, receipt, inputs, waiting, standing, ending, ended }
+        Self { batch, receipt, inputs, waiting, standing, next: Step::FIRST.next(), ending, ended }
     }
 
     pub fn accept(&mut self, receipt: Signed<Receipt>, cx: &mut Cx) {
         self.receipt = Some(receipt);
         let waiting = std::mem::take(&mut self.waiting);
         self.join(waiting, Vec::new(), cx);
+    }
+
+    /// Whether phones are waiting, and the batch has made a step since the last call.
+    pub fn has_moved(&mut self, has_step: impl Fn(Step) -> bool) -> bool {
+        let before = self.next;
+        while let Some(step) = self.next.filter(|step| !self.waiting.is_empty() && has_step(*step))
+        {
+            self.next = step.next();
+        }
+        self.next != before
     }
 
     pub fn place_of(&self, packet: &Digest) -> Option<usize> {

@@ -13,17 +13,17 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::{Decline, Response};
-use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed};
+use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed, Step};
 use lanternwire_signer::{Input, Pile};
 
 use self::audience::Audience;
 pub use self::audience::Ending;
 use self::intake::{Intake, Kept, News};
 use self::responses::{Waiter, tell};
-use self::shares::{Allowed, Division, Shares, WHOLE};
+use self::shares::{Allowed, Brings, Division, Shares, WHOLE};
 use crate::node::{Cx, Place};
 use crate::room::most_taken;
-use crate::routes::{batches_of, lanes_of};
+use crate::routes::{batches_of, lanes_of, takes_rides};
 use crate::signal::{Body, Requests};
 
 /// Answers are held for seven rounds, for the few phones whose calls broke. Past this many full
@@ -47,6 +47,8 @@ struct Offered {
     is_full: bool,
     full: Option<Signed<Placard>>,
     shares: Shares,
+    /// When it may next tell its doors of a step.
+    next_news: Steady,
     /// `None` once it has closed, or been called off.
     intake: Option<Intake>,
 }
@@ -81,8 +83,14 @@ impl Entry {
     pub fn open(&mut self, open: Signed<Placard>, room: u32, piles: Vec<Pile>, cx: &mut Cx) {
         let batch = open.body.batch;
         let intake = Some(Intake::new(most_taken(room as usize, &cx.params()), piles));
-        let mut offered =
-            Offered { open, full: None, is_full: false, shares: Shares::new(room), intake };
+        let mut offered = Offered {
+            open,
+            full: None,
+            is_full: false,
+            shares: Shares::new(room),
+            next_news: cx.io.now.steady,
+            intake,
+        };
         if self.offered.get(&(batch.round - 1)).is_some_and(|last| last.is_full) {
             offered.fill(cx);
         }
@@ -97,7 +105,8 @@ impl Entry {
         }
     }
 
-    /// Gives a door its terms, if the directory and the bulletins send one of its lanes here.
+    /// Gives a door its terms, if the directory and the bulletins send one of its lanes here, or
+    /// their rides.
     /// `posted` is the round's newest placard.
     pub fn take_knock(
         &mut self,
@@ -117,14 +126,17 @@ impl Entry {
             }
             return give_terms(door, posted, 0, cx);
         };
-        let mut is_sent_here = || {
-            let order = Order::new(&place.roster, round).expect("this cascade is in it");
-            let lanes = lanes_of(door, round, &cx.node.follower);
-            batches_of(&lanes, (&order, &place.roster), &mut cx.node.follower, now)
-                .contains(&place.batch(round))
-        };
-        if offered.shares.of(door).is_some() || is_sent_here() {
-            let share = offered.shares.add(door);
+        let standing =
+            || {
+                let order = Order::new(&place.roster, round).expect("this cascade is in it");
+                let (lanes, batch) = (lanes_of(door, round, &cx.node.follower), place.batch(round));
+                let (order, follower) = ((&order, &place.roster), &mut cx.node.follower);
+                let is_own = batches_of(&lanes, order, follower, now).contains(&batch);
+                (is_own || takes_rides(batch, &lanes, order, follower.news(now)))
+                    .then_some(if is_own { Brings::Slots } else { Brings::Rides })
+            };
+        if let Some(brings) = offered.shares.brings(door).or_else(standing) {
+            let share = offered.shares.add(door, brings);
             let placards = offered.full.iter().chain([&offered.open]);
             placards.for_each(|placard| give_terms(door, placard, share, cx));
             self.has_work = true;
@@ -216,6 +228,23 @@ impl Entry {
     /// Tells them how it has ended.
     pub fn end(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
         self.audiences.entry(batch).and_modify(|audience| audience.end(ending, cx));
+    }
+
+    /// Tells a round's doors when one of its batches has made another step.
+    pub fn follow(&mut self, has_step: impl Fn(&BatchId, Step) -> bool, cx: &mut Cx) {
+        let (now, oldest) = (cx.io.now.steady, cx.round - u64::from(Schedule::RIDE_ROUNDS));
+        for (batch, audience) in self.audiences.iter_mut().filter(|one| one.0.round >= oldest) {
+            if audience.has_moved(|step| has_step(batch, step))
+                && let Some(offered) = self.offered.get_mut(&batch.round)
+                && now >= offered.next_news
+            {
+                offered.next_news = now + cx.params().schedule().standstill() / 4;
+                offered
+                    .shares
+                    .doors()
+                    .for_each(|(door, _)| cx.signal(door, batch.first(), Body::Moved));
+            }
+        }
     }
 
     /// Once a round.

@@ -1,7 +1,8 @@
 //! How an entry divides one round's room among its doors.
 //!
 //! Doors get equal shares, except that what one doesn't need goes to those that do. So a door that
-//! claims more callers than it has can take no more than any other.
+//! claims more callers than it has can take no more than any other. Doors that bring only rides share
+//! what the others leave.
 
 use std::collections::BTreeMap;
 
@@ -19,8 +20,17 @@ pub struct Shares {
     doors: BTreeMap<NodeId, Share>,
 }
 
+/// What a door's lanes send to this entry.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Brings {
+    #[default]
+    Slots,
+    Rides,
+}
+
 #[derive(Default)]
 struct Share {
+    brings: Brings,
     packets: u32,
     /// The phones that it says have asked it.
     callers: u32,
@@ -60,10 +70,16 @@ impl Shares {
         Some(self.doors.get(&door)?.packets)
     }
 
-    /// Gives a new door an equal share, which the others make room for at the next division.
-    pub fn add(&mut self, door: NodeId) -> u32 {
-        let packets = self.room.div_ceil((self.doors.len() + 1).max(Doors::FEWEST) as u32);
-        self.doors.entry(door).or_insert(Share { packets, ..Share::default() }).packets
+    pub fn brings(&self, door: NodeId) -> Option<Brings> {
+        Some(self.doors.get(&door)?.brings)
+    }
+
+    /// Gives a new door an equal share, which the others make room for at the next division. One
+    /// that brings rides has a single group's, so it starts with less.
+    pub fn add(&mut self, door: NodeId, brings: Brings) -> u32 {
+        let equal = self.room.div_ceil((self.doors.len() + 1).max(Doors::FEWEST) as u32);
+        let packets = if brings == Brings::Rides { equal.div_ceil(4) } else { equal };
+        self.doors.entry(door).or_insert(Share { brings, packets, ..Share::default() }).packets
     }
 
     pub fn hear(&mut self, door: NodeId, callers: u32) {
@@ -106,33 +122,44 @@ impl Shares {
         let mut changed = Vec::new();
         if is_tight || given > self.room + self.doors.len() as u32 {
             let needs: Vec<u32> = self.doors.values().map(need).collect();
-            let (level, spare) = fill(self.room, needs.clone());
+            let of = |brings| self.doors.values().filter(move |one| one.brings == brings).map(need);
+            // A door's need is only an estimate, so rides leave it some slack.
+            let kept: u32 = of(Brings::Slots).map(|need| need + need / 8).sum();
+            let for_rides = self.room.saturating_sub(kept);
+            let ride_level = fill(for_rides, of(Brings::Rides).collect());
+            let level = fill(self.room, of(Brings::Slots).collect());
+            let level = |brings| if brings == Brings::Rides { ride_level } else { level };
+            let used: u32 = self.doors.values().map(|one| need(one).min(level(one.brings))).sum();
+            let weight = |brings| if brings == Brings::Rides { 1 } else { 4 };
+            let weights: u32 = self.doors.values().map(|one| weight(one.brings)).sum();
             for ((door, share), need) in self.doors.iter_mut().zip(needs) {
-                let new = (need.min(level) + spare).max(1);
+                let spare = self.room.saturating_sub(used) * weight(share.brings) / weights;
+                let new = (need.min(level(share.brings)) + spare).max(1);
                 if new.abs_diff(share.packets) > share.packets / 32 {
                     share.packets = new;
                     changed.push((*door, new));
                 }
             }
         }
-        let called = self.doors.values().filter(|share| share.callers > 0);
+        let called =
+            self.doors.values().filter(|one| one.callers > 0 && one.brings == Brings::Slots);
         let short = called.clone().filter(|share| need(share) > share.packets).count();
         Division { changed, is_full: 2 * short > called.count().max(Doors::FEWEST - 2) }
     }
 }
 
-/// The highest level up to which all these needs fit the room, and what is then left for each.
-fn fill(room: u32, mut needs: Vec<u32>) -> (u32, u32) {
+/// The highest level up to which all these needs fit the room.
+fn fill(room: u32, mut needs: Vec<u32>) -> u32 {
     needs.sort_unstable();
     let mut left = room;
     for (at, need) in needs.iter().enumerate() {
         let level = left / (needs.len() - at) as u32;
         if *need > level {
-            return (level, 0);
+            return level;
         }
         left -= need;
     }
-    (room, left / needs.len().max(1) as u32)
+    room
 }
 
 #[cfg(test)]
@@ -143,7 +170,7 @@ mod tests {
     fn divided(callers: &[u32]) -> (Vec<u32>, bool) {
         let mut shares = Shares::new(1000);
         for (door, callers) in (0..).map(|n| NodeId([n; 32])).zip(callers) {
-            shares.add(door);
+            shares.add(door, Brings::Slots);
             shares.hear(door, *callers);
         }
         let is_full = shares.divide(WHOLE / 2).is_full;
@@ -154,6 +181,21 @@ mod tests {
     fn what_one_door_does_not_need_goes_to_the_others() {
         assert_eq!(divided(&[10; 5]), (vec![200; 5], false));
         assert_eq!(divided(&[0, 0, 150, 150, 150]), (vec![20, 20, 320, 320, 320], false));
+    }
+
+    #[test]
+    fn doors_that_claim_a_flood_of_rides_take_nothing_that_slots_need() {
+        let mut shares = Shares::new(1000);
+        for n in 0..25 {
+            let (brings, callers) =
+                if n < 5 { (Brings::Slots, 80) } else { (Brings::Rides, u32::MAX) };
+            shares.add(NodeId([n; 32]), brings);
+            shares.hear(NodeId([n; 32]), callers);
+        }
+        assert!(!shares.divide(WHOLE / 2).is_full);
+        let given = Vec::from_iter(shares.doors().map(|(_, share)| share));
+        assert!(given[..5].iter().all(|share| *share >= 160) && given[5] >= 5, "{given:?}");
+        assert!(given.iter().sum::<u32>() <= 1000);
     }
 
     #[test]

@@ -45,6 +45,7 @@ fn order(count: usize) -> Value {
         "lane": cohort.lane,
         "group": own.index,
         "by_group": (0..GROUPS).map(of).collect::<Value>(),
+        "rides": ([1, 2].map(|ride| order.rides(&directory, own, ride).collect::<Value>())),
     })
 }
 

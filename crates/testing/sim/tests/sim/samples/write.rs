@@ -126,6 +126,7 @@ impl Samples {
             Response::CaughtUp(Vec::new()),
             Response::Versions(Vec::new()),
             Response::Done,
+            Response::Stopped,
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
             Response::Verdict(Verdict::Steps(account)),

@@ -1,0 +1,87 @@
+//! A slot's tries: beginning each, and ending the slot once none is left.
+
+use lanternwire_caller::{Plan, Sender};
+use lanternwire_machine::Io;
+use lanternwire_protocol::{Order, Roster, Schedule};
+use rand::Rng as _;
+
+use super::Phones;
+use crate::cargo::Cargo;
+use crate::clock::Clock;
+use crate::mail::Context;
+use crate::post::reload;
+use crate::rides::Attempt;
+use crate::{Event, Slot};
+
+impl Phones {
+    pub(super) fn begin_try(
+        &mut self,
+        (attempt, cargo): (Attempt, Cargo),
+        roster: Roster,
+        clock: &Clock,
+        io: &mut Io,
+    ) {
+        let (Attempt { slot, ride }, round, calendar) = (attempt, attempt.round(), &self.calendar);
+        let Some(journey) = self.journeys.get_mut(&slot) else { return };
+        let (phone, group) = (slot.phone, calendar.cohort(slot.phone).group(&roster.params));
+        let (path, usual) = (calendar.path(phone), calendar.sender(phone));
+        // Its home may be why the try that is still open has brought nothing.
+        let sender = Sender { strays: usual.strays || journey.open_tries > 0, ..usual };
+        journey.is_accepted = false;
+        journey.open_tries += 1;
+        if ride < Order::ride_rounds(&roster) {
+            let overdue = clock.at(round + 1, io.rng.random_range(Schedule::RIDES));
+            self.ride_timers.set(overdue + path / 2, attempt);
+        }
+        let (is_wary, is_waking) = (calendar.is_wary(phone), calendar.is_waking(phone));
+        let ends = clock.at(round + 1, 0);
+        let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking, ride };
+        self.flights.begin(attempt, cargo, plan, io);
+    }
+
+    /// A try has failed or stopped.
+    pub(super) fn plan_ride(&mut self, attempt: Attempt, io: &mut Io) -> Option<()> {
+        let (Slot { phone, round }, clock) = (attempt.slot, self.view.clock?);
+        let last = Order::ride_rounds(self.view.directories.running_for(phone, round + 1)?);
+        let lead = self.view.params().schedule().lead(self.calendar.path(phone), false);
+        let journey = self.journeys.get_mut(&attempt.slot)?;
+        let calls = journey.plan(attempt, (last, lead), (&clock, io.now.steady), io.rng)?;
+        self.ride_timers.set(calls, attempt);
+        Some(())
+    }
+
+    pub(super) fn mind_rides(&mut self, clock: &Clock, io: &mut Io) {
+        while let Some(attempt @ Attempt { slot, .. }) = self.ride_timers.pop(io.now.steady) {
+            let Some(journey) = self.journeys.get_mut(&slot) else { continue };
+            if let Some((ride, _)) = journey.planned.take_if(|(_, calls)| *calls <= io.now.steady) {
+                // A slot that wanted a ride earns none, even if it can't have it.
+                journey.newest = ride;
+                self.ride(Attempt { slot, ride }, clock, io);
+                self.end_slot(slot);
+            } else if !journey.is_accepted {
+                self.plan_ride(attempt, io);
+            }
+        }
+    }
+
+    fn ride(&mut self, attempt: Attempt, clock: &Clock, io: &mut Io) -> Option<()> {
+        let (phone, round) = (attempt.slot.phone, attempt.round());
+        let roster = self.view.directories.running_for(phone, round)?.clone();
+        let is_open = attempt.ride <= Order::ride_rounds(&roster) && self.round <= round;
+        (is_open && self.calendar.rides(phone).spend()).then_some(())?;
+        let cargo = reload(&self.journeys.get(&attempt.slot)?.spare, context!(self, phone, io.rng));
+        self.totals.rides += 1;
+        self.begin_try((attempt, cargo), roster, clock, io);
+        Some(())
+    }
+
+    /// Ends a slot, unless it has a try open or to come.
+    pub(super) fn end_slot(&mut self, slot: Slot) {
+        let journey = self.journeys.get(&slot);
+        if journey.is_some_and(|one| one.open_tries == 0 && one.planned.is_none())
+            && self.journeys.remove(&slot).is_some_and(|one| !one.is_confirmed)
+        {
+            self.events.push(Event::Unconfirmed(slot));
+        }
+    }
+}

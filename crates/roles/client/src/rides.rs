@@ -1,0 +1,128 @@
+//! When a slot rides: sends its piece again through another cascade, before the phone's next slot.
+//! See "Rides" in `docs/spec/phones.md`.
+//!
+//! Invariants: nothing inside an answer brings a ride on or calls one off, and a phone makes no more
+//! rides than it has had slots that needed none.
+
+use lanternwire_caller::End;
+use lanternwire_machine::{Duration, Rng, Steady};
+use lanternwire_protocol::{Round, Schedule};
+use rand::Rng as _;
+
+use crate::Slot;
+use crate::cargo::Spare;
+use crate::clock::Clock;
+
+/// The rides that a phone may save up.
+const MOST_SAVED: u8 = 4;
+
+/// A phone that has found the network full makes no ride until so many slots in a row have had room.
+const CALM_SLOTS: u8 = 4;
+
+/// One of a slot's tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Attempt {
+    pub slot: Slot,
+    /// The rounds since the slot's own, so 0 for its first try.
+    pub ride: u8,
+}
+
+impl Attempt {
+    pub fn first(slot: Slot) -> Self {
+        Self { slot, ride: 0 }
+    }
+
+    pub fn round(self) -> Round {
+        self.slot.round + u64::from(self.ride)
+    }
+}
+
+/// What one phone has earned.
+#[derive(Clone, Copy, Default)]
+pub struct Allowance {
+    saved: u8,
+    /// The slots that must still find room.
+    crowded: u8,
+}
+
+impl Allowance {
+    /// Takes one ride, if the phone may make it.
+    pub fn spend(&mut self) -> bool {
+        let may = self.saved > 0 && self.crowded == 0;
+        self.saved -= u8::from(may);
+        may
+    }
+
+    /// Notes a slot that was answered without a ride.
+    pub fn earn(&mut self) {
+        self.saved = MOST_SAVED.min(self.saved + 1);
+    }
+
+    /// One full cascade is worth a ride. Two mean that the network is full, and rides would feed that.
+    pub fn note_end(&mut self, attempt: Attempt, end: &End) {
+        let is_full = matches!(end, End::Full | End::Crowded);
+        if is_full && (attempt.ride > 0 || self.crowded > 0 || self.saved == 0) {
+            self.crowded = CALM_SLOTS;
+        } else if !is_full && attempt.ride == 0 {
+            self.crowded = self.crowded.saturating_sub(1);
+        }
+    }
+}
+
+/// Where a slot stands, over all of its tries.
+pub struct Journey {
+    pub due: Steady,
+    pub spare: Spare,
+    /// Its newest try, and whether an entry has signed for that.
+    pub newest: u8,
+    pub is_accepted: bool,
+    /// The ride that it will make, and when its phone calls for that.
+    pub planned: Option<(u8, Steady)>,
+    pub open_tries: u8,
+    /// Whether an entry has given an answer, and whether one has opened.
+    pub is_answered: bool,
+    pub is_confirmed: bool,
+}
+
+impl Journey {
+    pub fn new(due: Steady, spare: Spare) -> Self {
+        let (newest, is_accepted, planned, open_tries, is_answered, is_confirmed) =
+            Default::default();
+        Self { due, spare, newest, is_accepted, planned, open_tries, is_answered, is_confirmed }
+    }
+
+    /// Notes how one of its tries has ended. Returns whether that has earned a ride.
+    pub fn note_end(&mut self, end: &End) -> bool {
+        self.open_tries -= 1;
+        if matches!(end, End::Answered(..)) {
+            (self.is_answered, self.planned) = (true, None);
+        }
+        self.is_answered && self.newest == 0
+    }
+
+    /// Plans a ride, since this try has failed or stopped, and gives its time. It falls in the first
+    /// round that a phone which must call `lead` ahead can still make, up to the `last`.
+    ///
+    /// Both rides go to one cascade, so there is no second once that has taken the first.
+    pub fn plan(
+        &mut self,
+        Attempt { slot, ride }: Attempt,
+        (last, lead): (u8, Duration),
+        (clock, now): (&Clock, Steady),
+        rng: &mut Rng,
+    ) -> Option<Steady> {
+        let is_spent = self.is_answered || ride > 0 && self.is_accepted;
+        if is_spent || ride != self.newest || self.planned.is_some() {
+            return None;
+        }
+        let at = |ride, percent| {
+            Steady(clock.at(Attempt { slot, ride }.round(), percent).0.saturating_sub(lead))
+        };
+        let next = (ride + 1..=last).find(|next| now <= at(*next, Schedule::LAST_RIDE))?;
+        // A batch leaves when its round ends, so waiting for a late answer costs nothing.
+        let moments = if self.open_tries > 0 { Schedule::RIDES } else { Schedule::SLOTS };
+        let calls = at(next, rng.random_range(moments)).max(now);
+        self.planned = Some((next, calls));
+        Some(calls)
+    }
+}
