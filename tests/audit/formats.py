@@ -333,12 +333,9 @@ RESPONSE = choice(
         ),
     ),
     Time=record(status=STATUS, bulletins=BULLETINS),
-    # The audit never asks for these two.
-    CaughtUp=None,
-    Versions=None,
-    Stopped=None,
     CaughtUp=many(KEY),
     Versions=many(record(server=KEY, version=U8)),
+    Stopped=None,
 )
 
 # The start of a document: all that comes before its reports.

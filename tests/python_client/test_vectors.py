@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 from lanternwire_client import channel, envelopes, hpke, letters, messages, packet, wire
 from lanternwire_client.codec import (
+    U8,
     U16,
     U64,
     Bytes32,
