@@ -1,13 +1,14 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. Each is true of its own day, so an older one may
-describe a mechanism that has since been replaced. [bugs/](bugs) has a file for each bug, and [losing-designs/](losing-designs) the code that lost.
+describe a mechanism that has since been replaced. [bugs/](bugs) has a file for each bug, and [losing-designs/](losing-designs) the code that lost. [unfinished/](unfinished) has work that is not merged.
 
 ## The packet's path
 
 - [Ten steps, and one timer a link](ten-steps.md)
 - [Verdicts as chains of steps](verdicts-as-chains.md)
 - [Cuts at draws, and pleas that cost a rest](cuts-at-draws.md)
+- [Waivers and detours](waivers-and-detours.md)
 - [Where Lanternwire departs from Miranda](departures-from-miranda.md)
 - [Why nobody honest is expelled: a reader's account](why-nobody-honest-is-expelled.md)
 - [What a proof needs, and what escapes one](what-a-proof-needs.md)
@@ -54,6 +55,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 - [An outbox that sends while the phone is locked](the-outbox.md)
 - [Pools and notes](pools-and-notes.md)
+- [How a phone reads replies from a table](reading-from-a-table.md)
 - [The packet format](packet-format.md)
 - [Packet size and the hybrid layer, against 2 TB a month](packet-size.md)
 - [Replicating a mailbox without showing its tips](mailbox-replication.md)
@@ -67,6 +69,10 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 - [Live settings, and ids that never move](live-settings-and-stable-ids.md)
 - [Withdrawing an invitation or a relay](withdrawals.md)
+- [Closing a newsroom](closing-newsrooms.md)
+- [Charters](charters.md)
+- [Founding at a meeting](founding-meeting.md)
+- [Choosing parameters from the readership](sizing.md)
 - [Agreeing on reports](agreeing-on-reports.md)
 - [Recovering votes after a start](vote-recovery.md)
 - [Bringing closed cascades back within an epoch](repairs.md)
@@ -95,6 +101,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Where a packet's cost goes, and why it has not halved](where-a-packets-cost-goes.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
+- [Where a trip's time goes](the-trip.md)
 - [The siege with doors](the-siege.md)
 
 ## Testing
