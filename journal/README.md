@@ -7,6 +7,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 - [Ten steps, and one timer a link](ten-steps.md)
 - [Verdicts as chains of steps](verdicts-as-chains.md)
+- [Rides](rides.md)
 - [Cuts at draws, and pleas that cost a rest](cuts-at-draws.md)
 - [Waivers and detours](waivers-and-detours.md)
 - [Where Lanternwire departs from Miranda](departures-from-miranda.md)

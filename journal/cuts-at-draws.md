@@ -55,6 +55,10 @@ The thrifty one breaks only cascades with two hostile middle relays and no hosti
 
 ## What we got wrong
 
+**A longer first rest makes it worse.** We had a pair rest until the draw, expecting fewer hostile relays in play, and shipped that before measuring it. Both ends rose from 1.12 to **1.23**, though whole cascades fell from 1.76 to 1.57.
+The likely reason is that a reset puts a drawn cascade back only when all five are there, so the enemy kept its fresh deal for longer. It is undone: [the patch](losing-designs/rest-until-the-draw.patch).
+That suggests a reset which puts the other three back in their drawn positions. We have not tried it.
+
 **An outage of the witnesses freed every obstructor.** A relay can't tell that from being cut off, so it pleads. A late plea ended the pair's rest, which had cost the pleader nothing. Now the honest end
 went on alone, and the hostile one was placed again. A drawn seed showed it in the first sixty. A relay that really was cut off says so before its dispute is heard, so that plea no longer counts once a rest has begun.
 

@@ -79,8 +79,8 @@ impl Rest {
     /// since moved. A setback accounts for disputes until this long after it.
     pub const ROUNDS: u64 = Schedule::RECENT_ROUNDS;
 
-    /// A first rest, though a pair's also lasts until the draw. A relay that lapses twice within this
-    /// many rounds of one term sits out as many, or until the draw, so that its free lapses can't be strung together.
+    /// A first rest. A relay that lapses twice within this many rounds of one term also sits out as
+    /// many, or until the draw, so that its free lapses can't be strung together.
     pub const SHORT_ROUNDS: u64 = 128;
 
     /// Each rest is remembered for this long, two at most at a time. Until then the next is a long one.

@@ -109,9 +109,7 @@ impl Judge<'_> {
             is_first &= *restored <= self.now;
             *restored = (self.now + self.memory()).min(*restored).max(self.now) + self.memory();
         }
-        // A pair that came back within the term could have its cascade dealt afresh for next to nothing.
-        let draw = rest.with.map_or(self.starts, |_| self.ledger.roster().due());
-        let short = is_first.then(|| draw.max(self.starts + Rest::SHORT_ROUNDS));
+        let short = is_first.then(|| self.starts + Rest::SHORT_ROUNDS);
         let until = short.map_or(rest.until, |short| short.min(rest.until));
         record.rests.resting.push(Rest { until, ..rest });
     }

@@ -117,17 +117,6 @@ fn both_ends_rest_for_128_rounds_the_first_time_whatever_two_liars_do() {
 }
 
 #[test]
-fn a_pairs_first_rest_lasts_until_the_draw() {
-    let mut rig = started_in_earnest(25);
-    rig.run_to(rig.round() + 4);
-    let [signer, other] = dispute(&rig, 0, 3, 2);
-    let document = rig.next_within(4);
-    let until = document.directory().due();
-    assert!(until > short(&document));
-    assert_eq!(document.standing(signer), Standing::Resting { with: Some(other), until });
-}
-
-#[test]
 fn a_disputed_cascades_other_relays_are_placed_again_within_four_rounds() {
     let mut rig = started_in_earnest(62);
     rig.run_to(rig.round() + 4);

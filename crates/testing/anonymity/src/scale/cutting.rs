@@ -27,7 +27,7 @@ enum Aim {
     Whole,
 }
 
-/// Every term is its first, so none of its relays has rested.
+/// Every term is its first, so each of its relays has a short rest in hand.
 #[derive(Clone, Copy)]
 struct Enemy {
     aim: Aim,
@@ -41,7 +41,7 @@ struct Enemy {
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let ways = [
-        (false, true, 6, "cut links once each"),
+        (false, true, 6, "cut links while their rests are short"),
         (true, true, 6, "do that and plead"),
         (false, false, 6, "cut six links for each repair"),
         (false, false, usize::MAX, "cut every link that helps"),
@@ -54,7 +54,12 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
             };
             let (rng, enemy) =
                 (&mut Rng::seed_from_u64(effort.seed), Enemy { aim, pleads, is_thrifty, most });
-            let (terms, bound) = (effort.share(TERMS).max(100), Bound::AtMost(bound));
+            // It misses by little, which fewer terms would not show.
+            let misses = aim == Aim::Ends && is_thrifty && !pleads;
+            let (terms, bound) = match misses {
+                true => (TERMS, Bound::Missed { aim: bound, most: 1.2 }),
+                false => (effort.share(TERMS).max(100), Bound::AtMost(bound)),
+            };
             let all = Vec::from_iter((0..terms).flat_map(|_| enemy.term(rng)));
             together(&all, hops, Kind::Limit, bound, &format!("{what}, if they {how}"))
         })
@@ -77,8 +82,8 @@ impl Enemy {
             let lost = if begins_stint { Vec::new() } else { self.losses(&running, &rested) };
             for ends in &lost {
                 let ends = &ends[..2 - usize::from(self.pleads)];
-                let is_short = self.pleads && ends.iter().all(|end| !rested.contains_key(end));
-                let until = if is_short { round + Rest::SHORT_ROUNDS } else { u64::MAX };
+                let is_first = ends.iter().all(|end| !rested.contains_key(end));
+                let until = if is_first { round + Rest::SHORT_ROUNDS } else { u64::MAX };
                 rested.extend(ends.iter().map(|end| (*end, until)));
             }
             let away = rested.iter().filter(|(_, until)| **until > round).map(|one| *one.0);
