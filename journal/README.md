@@ -56,6 +56,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 - [An outbox that sends while the phone is locked](the-outbox.md)
 - [Pools and notes](pools-and-notes.md)
+- [Replies in tables](tables-and-editions.md)
 - [How a phone reads replies from a table](reading-from-a-table.md)
 - [The packet format](packet-format.md)
 - [Packet size and the hybrid layer, against 2 TB a month](packet-size.md)
