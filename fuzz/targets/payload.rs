@@ -4,7 +4,9 @@
 
 use borsh::BorshDeserialize;
 use lanternwire_fuzz::assert_pads;
-use lanternwire_message::{Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tag, ThreadKey, Tip, unpad};
+use lanternwire_message::{
+    Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tag, ThreadKey, Tip, unpad,
+};
 use lanternwire_protocol::{Finding, Params};
 
 const SALT_LEN: usize = 8;
