@@ -89,7 +89,10 @@ def test_a_reply_arrives_in_a_vault_that_takes_no_more_writing(demo, tmp_path):
 
     reply = "z" * 10_000
     answer(demo, "overbrimming", reply)
-    until(lambda: source.check_now() or source.threads()[0].unseen)
+    until(lambda: source.check_now() or source.threads()[0].long_reply)
+    assert not source.threads()[0].unseen
+    source.fetch_long_reply(thread)
+    until(lambda: source.threads()[0].unseen)
     assert source.threads()[0].messages[1].text == reply
 
 
