@@ -76,7 +76,7 @@ impl Parting {
         order.map(|order| order.map(|at| cascade[at].clone())).unwrap_or(cascade)
     }
 
-    /// Leaves out the cascades that still have a cut link, but for the first that make up [`FEWEST`].
+    /// Leaves out the cascades that still have a cut link, but for the first that make up `FEWEST`.
     pub fn sift(&self, mut cascades: Vec<Cascade>) -> Vec<Cascade> {
         let is_sound = |one: &Cascade| self.cuts_in(ids(one)) == 0;
         let mut lacking = cascades.iter().filter(|one| is_sound(one)).count()..FEWEST;
