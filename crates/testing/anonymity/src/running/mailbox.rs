@@ -187,7 +187,9 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
             |one: &_| net.with(*one, |server: &mut Server, _| std::mem::take(&mut server.meter));
         let (meters, links) = (replicas.iter().map(meter).collect(), links.take());
         let each = ends.iter().flat_map(|from| ends.iter().map(move |to| (*from, *to)));
-        let links = each.flat_map(|link| measures(links.get(&link).map_or(&[], |all| all), began));
+        let links = each.flat_map(|link| {
+            measures(links.get(&link).map_or(&[], |all| all), began, setup.params.round())
+        });
         let jitter = net.world.rng().random_range(Duration::ZERO..Duration::from_millis(1));
         samples.push(Sample {
             has_tip,
@@ -202,11 +204,18 @@ fn sample(seed: u64, scored: usize, case: Case) -> Vec<Sample> {
     samples
 }
 
-/// A link's messages, bytes, largest message, and mean and last times.
-fn measures(messages: &[(Duration, usize)], began: Duration) -> [f64; 5] {
+/// A link's messages, bytes, largest message, mean and last times, and bytes in each round.
+fn measures(messages: &[(Duration, usize)], began: Duration, round: Duration) -> Vec<f64> {
     let times = || messages.iter().map(|(at, _)| (*at - began).as_secs_f64());
     let sizes = || messages.iter().map(|(_, len)| *len as f64);
     let count = messages.len() as f64;
     let mean_time = times().sum::<f64>() / count.max(1.0);
-    [count, sizes().sum(), sizes().fold(0.0, f64::max), mean_time, times().fold(0.0, f64::max)]
+    let totals =
+        [count, sizes().sum(), sizes().fold(0.0, f64::max), mean_time, times().fold(0.0, f64::max)];
+    let bytes_in = |number| {
+        let those =
+            times().zip(sizes()).filter(|(at, _)| (at / round.as_secs_f64()) as u64 == number);
+        those.map(|(_, len)| len).sum::<f64>()
+    };
+    totals.into_iter().chain((0..WINDOW_ROUNDS).map(bytes_in)).collect()
 }

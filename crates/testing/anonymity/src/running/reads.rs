@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_machine::Rng;
-use lanternwire_message::{Answer, Payload, Side};
+use lanternwire_message::{Answer, Payload, Side, unpad};
 use lanternwire_protocol::{Share, codec};
 use rand::{Rng as _, SeedableRng};
 
@@ -20,13 +20,13 @@ use crate::report::Score;
 use crate::scale::hits::QUESTION;
 use crate::{Effort, Job, Kind, job};
 
-const HALF_WINDOW: u64 = 6;
+const WINDOW_ROUNDS: u64 = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Case {
     Records,
     Meddles,
-    /// The phone's vault is put back to a copy in each window.
+    /// The phone's vault is put back to a copy before each look.
     Cloned,
 }
 
@@ -69,6 +69,7 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
         forgeries.into_iter().nth(rng.random_range(0..16)).filter(|_| case == Case::Meddles)
     };
     net.with(net.replicas[0], |server, _| server.intruder = Some(Box::new(intruder)));
+    let vault = net.with(phone, |phone, _| codec::bare(phone.phones.mail_of(ME)));
     let mut tags = BTreeSet::new();
     let trial = |_| {
         let truth = net.world.rng().random();
@@ -76,19 +77,15 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
             net.reply();
         }
         net.run(1);
-        let vault = net.with(phone, |phone, _| codec::bare(phone.phones.mail_of(ME)));
-        for half in 0..2 {
-            net.with(phone, |phone, _| {
-                if case == Case::Cloned && half == 1 {
-                    *phone.phones.mail(ME) =
-                        lanternwire_message::unpad(&vault).expect("it is whole");
-                }
-                if truth {
-                    phone.phones.look(ME, None);
-                }
-            });
-            net.run(HALF_WINDOW);
-        }
+        net.with(phone, |phone, _| {
+            if case == Case::Cloned && truth {
+                *phone.phones.mail(ME) = unpad(&vault).expect("it is whole");
+            }
+            if truth {
+                phone.phones.look(ME, None);
+            }
+        });
+        net.run(WINDOW_ROUNDS);
         let payloads = payloads.take();
         let sent = Vec::from_iter(payloads.iter().filter_map(Payload::tag));
         let counts = [

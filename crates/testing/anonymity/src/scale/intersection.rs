@@ -77,7 +77,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let usual = vec![
         mark(SHORT, Kind::Defence, Bound::AtLeast(900.0)),
         Mark { count: Count::Worst, ..limit(SHORT, 850.0) },
-        Mark { count: Count::Weighted, ..limit(SHORT, 600.0) },
+        Mark { count: Count::Weighted, ..limit(SHORT, 400.0) },
         limit(longest, 2.0),
     ];
     let shut = vec![
