@@ -45,6 +45,7 @@ which helps an enemy who has the desk's keys. We lowered that row's bound from 6
 - **Replicas that started together never caught up.** Each waited for a peer that had caught up before it would call its own table current.
 - **A served desk was idle a beat too soon.** It had seen two replicas list the table, but had not yet told its owner, so every `desk reply` exited 1 though the reply arrived. A model tester found that on real processes.
 
-## Not measured
+## At full size
 
-The time to build a table, a desk's catching up on 14 days, and a full table each have an ignored test in `crates/roles/inbox/tests/post/sizes.rs`. None had been run when this was written.
+In one run on a heavily shared core, tables of 16, 128 and 256 MiB took 0.6, 5 and 12 s to build, so that is a job off the desk's thread. A desk read two sleepy hours of cells in 19 s, which makes 52 minutes
+for 14 days. That is close to the aim of an hour, and all on one core: opening pages as jobs is the next step. No real line or disk was in that run.
