@@ -5,7 +5,9 @@ from pathlib import Path
 from support import until
 from terminal import Demo, Phone, found
 
-YEARS_ON = ["faketime", "--exclude-monotonic", "-f", "+3y"]
+[LIBRARY] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+SETTINGS = ["FAKETIME=+3y", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_DISABLE_SHM=1"]
+YEARS_ON = ["env", f"LD_PRELOAD={LIBRARY}", *SETTINGS]
 
 
 def test_it_says_to_check_the_date_and_keeps_the_tip(demo: Demo, tmp_path: Path) -> None:
