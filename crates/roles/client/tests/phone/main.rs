@@ -10,6 +10,7 @@ mod doors;
 mod forks;
 mod homes;
 mod messages;
+mod month;
 mod retired;
 mod rides;
 mod rig;

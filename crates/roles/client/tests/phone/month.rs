@@ -1,0 +1,114 @@
+//! The data that a phone uses when it is awake for 1% of the time, on a network of full size.
+//!
+//! The time for which it sleeps is cut short: an hour is an epoch and a day a key period, as by
+//! default, but each has far fewer rounds. The time for which it is awake is not.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use lanternwire_client::Event;
+use lanternwire_founding::Spec;
+use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::{Params, codec};
+use lanternwire_transport::channel::{request_len, response_len};
+use lanternwire_world::{Fate, Node, Via};
+
+use crate::rig::Rig;
+
+const MOST_MB: f64 = 30.0;
+
+/// Twenty-seven runs of 32 seconds are 1% of a day. Short runs cost the most, since each starts afresh.
+const RUNS: u64 = 27;
+const RUN_ROUNDS: u64 = 8;
+const HOUR_ROUNDS: u64 = 18;
+
+/// What the simulator leaves out. A segment's IPv6 and TCP headers are counted for it and for its
+/// acknowledgement. A connection takes seven segments to open and close, and a look-up of both families.
+const HEADERS: usize = 72;
+const SEGMENT: usize = 1280 - HEADERS;
+const CONNECTION: usize = 7 * HEADERS + 400;
+
+/// What each relay adds to a draw's delta.
+const RELAY_BYTES: usize = 35;
+
+type Bytes = Rc<RefCell<BTreeMap<String, usize>>>;
+
+fn kind(message: &impl std::fmt::Debug) -> String {
+    format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect()
+}
+
+/// Each delta is counted as if it had the `missing` relays too.
+fn count_bytes(rig: &mut Rig, phone: Node, missing: usize) -> Bytes {
+    let (bytes, mut calls) = (Bytes::default(), BTreeSet::new());
+    let counted = bytes.clone();
+    rig.world.watch(move |passing| {
+        let add = |kind: String, len: usize| *counted.borrow_mut().entry(kind).or_default() += len;
+        let on_wire = |len: usize| len + 2 * HEADERS * len.div_ceil(SEGMENT);
+        match passing.via {
+            Via::Request(id) if passing.from == phone => {
+                let request: Request = codec::decode(passing.bytes).unwrap();
+                let (is_first, seals) =
+                    (calls.insert(id), matches!(request, Request::Submit { .. }));
+                add(kind(&request), on_wire(request_len(passing.bytes.len(), is_first, seals)));
+                add("connections".into(), usize::from(is_first) * CONNECTION);
+            }
+            Via::Response(id) if calls.contains(&id) => {
+                let response: Response = codec::decode(passing.bytes).unwrap();
+                let more =
+                    usize::from(matches!(response, Response::Delta(_))) * missing * RELAY_BYTES;
+                let shows_key = matches!(response, Response::Shown(_));
+                add(
+                    kind(&response),
+                    on_wire(response_len(passing.bytes.len() + more, true, shows_key)),
+                );
+            }
+            _ => {}
+        }
+        Fate::Pass
+    });
+    bytes
+}
+
+/// A known issue: each start fetches the whole key ring again and again.
+#[test]
+#[should_panic(expected = "it uses too much data")]
+fn a_phone_that_is_awake_for_one_percent_of_a_month_uses_at_most_30_mb() {
+    check_a_month(10);
+}
+
+#[test]
+#[ignore = "a measurement, which takes minutes"]
+fn and_no_more_with_all_300_relays_running() {
+    check_a_month(300);
+}
+
+/// One newsroom has never opened its desk, as some won't have.
+fn check_a_month(relays: usize) {
+    let day = 24 * HOUR_ROUNDS;
+    let params = Params {
+        epoch_rounds: HOUR_ROUNDS,
+        key_rounds: day,
+        keep_rounds: 30 * day,
+        list_rounds: 2 * HOUR_ROUNDS,
+        slot_rounds: Params::default().slot_rounds,
+        round_ms: Params::default().round_ms,
+        ..crate::rig::params()
+    };
+    let mut rig = Rig::of(Spec::named(params, 9, relays, 40), BTreeMap::new());
+    rig.world.kill(rig.desks[39]);
+    rig.run(4);
+    let phone = rig.phones(1);
+    let (bytes, mut answered) = (count_bytes(&mut rig, phone.0, 300 - relays), 0);
+    for _ in 0..RUNS {
+        rig.world.kill(phone);
+        rig.run(day / RUNS - RUN_ROUNDS);
+        rig.world.start(phone).unwrap();
+        rig.run(RUN_ROUNDS);
+        answered += rig.phone(phone).count(|event| matches!(event, Event::Confirmed { .. }));
+    }
+    let month = 31.0 * bytes.borrow().values().sum::<usize>() as f64 / 1e6;
+    println!("{month:.1} MB a month. A day has {answered} packets, and {:?}", bytes.borrow());
+    assert!(answered >= 9, "a third of its runs must carry a packet");
+    assert!(month <= MOST_MB, "it uses too much data");
+}
