@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
 use lanternwire_message::Payload;
 use lanternwire_message::envelope::Marker;
@@ -21,9 +22,6 @@ use crate::{Bound, Effort, Job, Kind, Row, Suspects, Unit, job};
 const COHORT: usize = 200;
 const PACKETS: usize = 10;
 const AWAKE: f64 = 0.9;
-
-/// The slots that carry a piece, with three newsrooms and one witness.
-const PACE: f64 = 0.75;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     vec![job(move || intersect(effort))]

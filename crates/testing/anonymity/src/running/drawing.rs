@@ -4,6 +4,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use lanternwire_client::PACE;
 use lanternwire_message::{Answer, Payload, Piece};
 
 use super::broken::Forgery;
@@ -17,9 +18,6 @@ const QUESTION: &str =
 
 const PACKETS: usize = 10;
 const SLOTS_A_DAY: usize = 1800;
-
-/// The slots that carry a piece, with one newsroom and one witness.
-const PACE: f64 = 0.5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Conduct {

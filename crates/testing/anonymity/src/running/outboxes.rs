@@ -1,6 +1,7 @@
 //! Shipped phones, each alone in its batches, before the enemy of `scale::counts`. This checks that
 //! the model's phones send what real outboxes do.
 
+use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
 use rand::{Rng as _, SeedableRng};
 
@@ -21,7 +22,7 @@ fn compare(effort: Effort) -> Vec<Row> {
     let newsrooms = NEWSROOMS as f64;
     let setting = Setting {
         newsrooms,
-        pace: newsrooms / (newsrooms + 1.0),
+        pace: PACE,
         reads: false,
         stored: 1.0,
         batch: 0.0,
