@@ -53,6 +53,7 @@ An answer is masked under a random label that lies beside its tag. Sealing to a 
 | From an unlock, with the desk 14 days away and 40% lost | 5.7, 9.5 | 6, 14 |
 
 A lost slot there is a lost upload, and the trials came before rides. A day lasts 100 slots, so that weeks can pass. The last row includes a cold start.
+With rides, that row gave 6.5 and 10.8, which misses the aim. We have not traced whether that is chance: a ride carries a random tag, so it saves no read.
 
 ## What went wrong
 
