@@ -416,7 +416,8 @@ fn close_the_newsroom(it: &Coalition) {
     it.refused(&format!("{source} reply 1 unheard"), "has closed");
     assert!(passes(it.path(), &format!("{desk} status")).contains("can fetch replies until"));
     let threads: Value =
-        serde_json::from_str(&passes(it.path(), &format!("{desk} --json list"))).unwrap();
+        serde_json::from_str(&passes(it.path(), &format!("{desk} --json list afterwards")))
+            .unwrap();
     passes(
         it.path(),
         &format!("{desk} reply {} farewell", threads["threads"][0]["id"].as_str().unwrap()),
