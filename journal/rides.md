@@ -36,6 +36,12 @@ siege-small.toml with a third of its relays, faults and hostile relays, a sixth 
 Both runs were stopped 60 s after the load, with 25 and 23 confirmed messages not yet shown, so they say nothing of that promise.
 The preference was not measured by itself, and **may do harm**: first tries fared a little worse with the two together. Most of what is left falls in the two rounds of the kill, when a ride's cascade is as likely to be dead as any.
 
+| Other single runs | Result |
+| --- | --- |
+| The same size, with room for three lanes, against relays that dawdle, choke, limp or skim | 99.19% confirmed (97.41% by first tries), p99 2.98, 1.20 uploads a slot. Stopped early, with 28 messages unshown |
+| overload-third.toml, before its entries showed `Full` for closed rounds | 2,206 confirmed a second in the spike, and 2,261 without rides: **2.4% fewer**, for 4% more calls. No ride confirmed a slot. The aim is no loss |
+| 10 of 30 relays `force_rides`, with four real phones | Every promise held. 1.36 uploads a slot simulated, and 1.19 in a shorter run on real processes. No such entry rests |
+
 ## What we got wrong
 
 A slot that wanted a ride, had none saved, and was then answered late earned one. Twelve phones whose every batch was slow made 82 rides, where they had saved 48. Such a slot now earns nothing.

@@ -125,9 +125,10 @@ impl Counter {
         )
     }
 
+    /// What a call has been told of its packet.
     fn told(&self, (caller, call): (usize, CallId)) -> Vec<Response> {
         let told = self.rig.world.get(self.callers[caller]).unwrap().0.get(&call);
-        told.cloned().unwrap_or_default()
+        told.into_iter().flatten().filter(|one| **one != Response::Stopped).cloned().collect()
     }
 
     fn is_accepted(&self, call: (usize, CallId)) -> bool {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lanternwire_adversary::relay::{Behaviour, HostileRelay, Plan, Score};
-use lanternwire_client::{Ending, Event, Phones};
+use lanternwire_client::{Ending, Event, Phones, Slot};
 use lanternwire_directory::{Authority, Document};
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Duration, Io};
@@ -40,7 +40,7 @@ pub struct Rig {
     tap: Rc<RefCell<Tap>>,
 }
 
-/// What became of the phones' packets.
+/// What became of the phones' packets. A slot counts by its first try, so that rides hide no loss.
 #[derive(Debug, Default)]
 pub struct Tally {
     pub confirmed: usize,
@@ -57,6 +57,8 @@ pub struct Tally {
     pub unexplained: usize,
     pub in_failed_slices: Vec<Arc<Sent>>,
     pub traced: Vec<Verdict>,
+    /// The accepted first tries that are open, each with whether its ride has overtaken it.
+    open: BTreeMap<Slot, bool>,
 }
 
 pub fn params() -> Params {
@@ -295,15 +297,35 @@ impl Rig {
 }
 
 impl Tally {
+    fn confirm(&mut self, wait: Duration) {
+        self.confirmed += 1;
+        self.longest_wait = self.longest_wait.max(wait);
+    }
+
+    fn lose(&mut self, slot: Slot) {
+        self.unconfirmed += 1;
+        self.lost_rounds.insert(slot.round);
+    }
+
     fn count(&mut self, event: Event) {
-        match event {
-            Event::Confirmed { wait, .. } => {
-                self.confirmed += 1;
-                self.longest_wait = self.longest_wait.max(wait);
+        if let Event::Ended { ending, slot, sent, at } = &event
+            && sent.batch.round == slot.round
+            && self.open.remove(slot) == Some(true)
+        {
+            match ending {
+                Ending::Answered => self.confirm(ROUND * (at.0 - slot.round.0) as u32),
+                _ => self.lose(*slot),
             }
-            Event::Unconfirmed(slot) => {
-                self.unconfirmed += 1;
-                self.lost_rounds.insert(slot.round);
+        }
+        match event {
+            Event::Confirmed { wait, by_ride: false, .. } => self.confirm(wait),
+            Event::Confirmed { slot, .. } => match self.open.get_mut(&slot) {
+                Some(is_overtaken) => *is_overtaken = true,
+                None => self.lose(slot),
+            },
+            Event::Unconfirmed(slot) => self.lose(slot),
+            Event::Accepted { slot, sent, .. } if sent.batch.round == slot.round => {
+                self.open.insert(slot, false);
             }
             Event::Traced { verdict, .. } => self.traced.extend(verdict),
             Event::Ended { ending, slot, sent, .. } => match ending {
