@@ -117,7 +117,9 @@ fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
             report.carriage.calls_per_slot.mean
         };
         // Two wakings a slot lose the time before 18% of slots, and a survey is seven calls.
-        let added = calls(6.0) - calls(1e9);
+        // They also end 86% of the calls that would have been kept, which is no part of that.
+        let awake = calls(1e9);
+        let added = calls(6.0) - awake - 0.86 * (1.0 - awake);
         assert!((0.8..1.8).contains(&added), "{added} with {real_phones} real phones");
     }
 }

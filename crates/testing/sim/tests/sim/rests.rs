@@ -46,6 +46,11 @@ fn as_entry(first: &Directory, is_hostile: &dyn Fn(NodeId) -> bool) -> bool {
     first.cascades.iter().any(|one| is_hostile(one[0].id) && !is_hostile(one[1].id))
 }
 
+/// Two that disputed the same neighbour would make only one pair.
+fn apart(first: &Directory, is_hostile: &dyn Fn(NodeId) -> bool) -> bool {
+    first.cascades.iter().all(|one| one.iter().filter(|relay| is_hostile(relay.id)).count() <= 1)
+}
+
 /// Twelve relays, of which one is a hostile entry.
 fn with_entry(behaviour: &str, rounds: u32, more: &str) -> Report {
     let text = network(12) + more + &hostile(behaviour, 1);
@@ -251,7 +256,7 @@ fn a_pause_of_all_witnesses_lets_no_false_dispute_rest_a_sound_relay_alone() {
             "fault = [{{ at_s = {at}, kind = 'pause', role = 'authority', count = 4, for_s = {pause} }}]
             adversary = [{{ role = 'relay', behaviour = 'quarrel', count = 2, from_s = {at} }}]"
         );
-        let report = run("paused", 20, &(light(15) + &more));
+        let report = finish(placed(scenario("paused", 20, &(light(15) + &more)), apart));
         assert_eq!(report.sanctions.rested.len(), 2);
     }
 }
