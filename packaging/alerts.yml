@@ -78,7 +78,7 @@ groups:
         annotations:
           summary: Too few phones share a batch to hide a source. See "Size it" in the coalition's guide.
       - alert: LanternwireCharterExpiring
-        expr: lanternwire_charter_days_left < 120
+        expr: lanternwire_charter_left_seconds < 120 * 86400
         for: 1h
         labels: { severity: warning }
         annotations:

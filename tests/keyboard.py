@@ -4,6 +4,7 @@ import fcntl
 import os
 import pty
 import select
+import signal
 import subprocess
 import termios
 import time
@@ -16,6 +17,12 @@ CTRL_D = "\x04"
 def pasted(text: str) -> str:
     """As a terminal that marks its pastes gives it."""
     return f"\x1b[200~{text}\x1b[201~"
+
+
+def as_in_the_foreground() -> None:
+    """Tests that run in a shell's background would pass on an ignored Ctrl-C."""
+    fcntl.ioctl(0, termios.TIOCSCTTY, 0)
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
 
 
 def at_terminal(
@@ -37,7 +44,7 @@ def at_terminal(
         stdout=its,
         stderr=its,
         start_new_session=True,
-        preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0),  # noqa: PLW1509
+        preexec_fn=as_in_the_foreground,  # noqa: PLW1509
     )
     keys, end = b"", time.monotonic() + 120
     try:

@@ -14,7 +14,7 @@ tests:
       - { series: lanternwire_epoch, values: 1x59 2x59 3x60 }
       - { series: lanternwire_ready, values: 1x180 }
       - { series: lanternwire_crowd, values: 400x180 }
-      - { series: lanternwire_charter_days_left, values: 700x180 }
+      - { series: lanternwire_charter_left_seconds, values: 60480000x180 }
       - { series: lanternwire_flooded, values: 0x180 }
       - { series: lanternwire_authorities_in_touch, values: 6x180 }
       - { series: lanternwire_quorum, values: 6x180 }
@@ -36,7 +36,7 @@ tests:
       - { series: lanternwire_ready, values: 0x180 }
       - { series: lanternwire_flooded, values: 1x180 }
       - { series: lanternwire_crowd, values: 40x180 }
-      - { series: lanternwire_charter_days_left, values: 100x180 }
+      - { series: lanternwire_charter_left_seconds, values: 8640000x180 }
       - { series: lanternwire_authorities_in_touch, values: 5x180 }
       - { series: lanternwire_quorum, values: 6x180 }
       - { series: lanternwire_closed_cascades, values: 40x180 }

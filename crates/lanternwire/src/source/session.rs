@@ -45,6 +45,15 @@ impl Output {
     }
 }
 
+#[derive(Debug)]
+struct AwaitsDesk;
+
+impl std::fmt::Display for AwaitsDesk {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("the newsroom's desk has yet to learn of this phone; read again later")
+    }
+}
+
 pub struct Session {
     pub source: Source,
     output: Output,
@@ -301,7 +310,7 @@ impl Session {
         if !done {
             self.stuck("the time ran out, so there may be more to come; try again later")?;
         } else if !hindered && threads.iter().any(|one| one.awaits_desk) {
-            self.stuck("the newsroom's desk has yet to learn of this phone; read again later")?;
+            bail!(AwaitsDesk);
         } else if may_exceed == Some(false) && threads.iter().any(|one| !one.looked)
             || threads.iter().any(|one| one.long_reply > 0)
         {
@@ -325,7 +334,10 @@ impl Session {
         self.connect()?;
         let had = self.source.threads()?;
         let id = self.source.restore(phrase)?;
-        self.read(Some(id), false, false)?;
+        match self.read(Some(id), false, false) {
+            Err(why) if why.is::<AwaitsDesk>() => eprintln!("It is restored, but {why}."),
+            read => read?,
+        }
         ensure!(
             had.iter().all(|one| one.id != id || one.cleared_replies == 0),
             "this phone has that conversation already, so the replies that you have cleared don't \

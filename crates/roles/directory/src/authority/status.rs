@@ -42,7 +42,7 @@ pub fn of(authority: &Authority) -> Value {
         "authorities_in_touch": in_touch.len(),
         "quorum": ledger.roster().thresholds().quorum,
         "charter": ledger.roster().charter().serial,
-        "charter_days_left": charter_days_left(authority),
+        "charter_left_ms": charter_days_left(authority) * 86_400_000,
         "out_of_touch": without(&|seat| in_touch.contains(&seat)),
         "missing_reports": without(&|seat| !agreeing || agreement.reports.contains_key(&seat)),
         "missing_votes": without(&|seat| !agreement.has_begun() || voters.contains(&seat)),
