@@ -72,3 +72,6 @@ The window cost a tenth of the goodput, and there was nothing left for it to sav
 A link went from 0.7 rounds a batch to 2.7 with no warning, after the next two rounds had been offered, so no rule for the room could have been in time.
 
 A line that carries nothing for long enough still loses its batch, and is then named. The promise of ten rounds requires that.
+
+**Open again.** Once replies from a table, noise in the lab and rides were merged, one of the four seeds named sound links for 597 tries. It is not known whether rides cause that,
+or whether the fixes above passed by their deal. The test is an expected failure again.

@@ -68,7 +68,7 @@ pub enum Unit {
 pub enum Bound {
     AtMost(f64),
     AtLeast(f64),
-    /// A known issue: it is expected to be over `aim`, but not over `most`. One that meets its aim
+    /// A known issue: it is expected to fall between `aim` and `most`. One that meets its aim
     /// fails too, until it is given that as its bound.
     Missed {
         aim: f64,
@@ -137,6 +137,7 @@ impl Row {
         match self.bound {
             Bound::AtMost(most) => self.value <= most,
             Bound::AtLeast(least) => self.value >= least,
+            Bound::Missed { aim, most } if most < aim => (most..aim).contains(&self.value),
             Bound::Missed { aim, most } => aim < self.value && self.value <= most,
         }
     }

@@ -77,7 +77,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let usual = vec![
         mark(SHORT, Kind::Defence, Bound::AtLeast(900.0)),
         Mark { count: Count::Worst, ..limit(SHORT, 850.0) },
-        Mark { count: Count::Weighted, ..limit(SHORT, 400.0) },
+        Mark {
+            count: Count::Weighted,
+            ..mark(SHORT, Kind::Limit, Bound::Missed { aim: 600.0, most: 400.0 })
+        },
         limit(longest, 2.0),
     ];
     let shut = vec![

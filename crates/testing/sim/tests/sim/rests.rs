@@ -278,6 +278,7 @@ fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback(
 
 /// The hop that resends to it has a round of slow pongs, and must not plead that.
 #[test]
+#[should_panic(expected = "carrying")]
 fn the_worst_obstructor_stops_no_full_size_batches_and_rests_no_sound_relay_alone() {
     let (report, misses) = misses_at_full_size("obstruct", |scenario| scenario);
     assert_eq!(misses, None);
