@@ -8,6 +8,8 @@ mod contents;
 mod diary;
 mod drafts;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod handset;
 mod history;
 mod outlook;

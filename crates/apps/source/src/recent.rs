@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Rng, aead};
+use lanternwire_crypto::{Rng, Secret, aead};
 use lanternwire_machine::Disk;
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -52,6 +52,14 @@ struct Piece {
     index: u16,
     count: u16,
     bytes: Vec<u8>,
+}
+
+impl Piece {
+    fn seal(&self, secret: &Secret, rng: &mut Rng) -> Vec<u8> {
+        let (mut plain, nonce) = (vec![0; PLAIN], rng.random::<Nonce>());
+        self.serialize(&mut &mut plain[..]).expect("a page has room for its piece");
+        [&nonce, &*aead::seal(&secret.0, &nonce, &[], &plain)].concat()
+    }
 }
 
 impl Recent {
@@ -107,7 +115,9 @@ impl Recent {
         (self.needed, self.last) = ([false; PAGES], 0);
         self.unwritten.clear();
         let mut changes = Vec::new();
-        while let Some(change) = after(self.last) {
+        while let Some(change) = after(self.last)
+            && change.first().is_some_and(|(place, _)| !self.needed[*place])
+        {
             change.iter().for_each(|(place, _)| self.needed[*place] = true);
             changes.push(change.iter().flat_map(|(_, piece)| &piece.bytes).copied().collect());
             self.last = change[0].1.change;
@@ -121,10 +131,7 @@ impl Recent {
             (std::mem::replace(&mut self.last, change), bytes.len().div_ceil(ROOM));
         for (index, bytes) in (0..).zip(bytes.chunks(ROOM)) {
             let piece = Piece { after, change, index, count: count as u16, bytes: bytes.to_vec() };
-            let (mut plain, nonce) = (vec![0; PLAIN], rng.random::<Nonce>());
-            piece.serialize(&mut &mut plain[..]).expect("a page has room for its piece");
-            self.unwritten
-                .push_back([&nonce, &*aead::seal(&secret.0, &nonce, &[], &plain)].concat());
+            self.unwritten.push_back(piece.seal(&secret, rng));
         }
     }
 
@@ -161,4 +168,27 @@ fn write(disk: &mut dyn Disk, at: usize, bytes: &[u8]) -> Result<(), Error> {
 
 fn failed(cause: std::io::Error) -> Error {
     Error::Disk { file: FILE.to_owned(), cause }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_store::MemoryDisk;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    fn changes(change: u64, count: u16) -> Vec<Vec<u8>> {
+        let (key, rng) = (Key::quick([0; 16]), &mut Rng::seed_from_u64(0));
+        let mut recent = Recent::read([0; 12], &mut MemoryDisk::new(), rng).unwrap();
+        let piece = Piece { after: 0, change, index: 0, count, bytes: vec![7] };
+        recent.pages[..PAGE].copy_from_slice(&piece.seal(&key.for_pages(recent.follows), rng));
+        recent.resume(&key)
+    }
+
+    #[test]
+    fn a_change_of_no_pieces_is_none_and_one_that_follows_itself_is_read_once() {
+        assert_eq!(changes(1, 1), [[7]]);
+        assert!(changes(1, 0).is_empty());
+        assert_eq!(changes(0, 1), [[7]]);
+    }
 }

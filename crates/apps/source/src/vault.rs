@@ -53,7 +53,7 @@ impl Key {
         Self(key, salt)
     }
 
-    #[cfg(test)]
+    #[cfg(any(test, feature = "fuzzing"))]
     pub fn quick(salt: Salt) -> Self {
         Self(Secret([7; 32]), salt)
     }

@@ -38,6 +38,8 @@ pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadI
 pub use lanternwire_caller::MOST_CALLS;
 pub use mail::{Addressee, Looking, Mail, ReleasedMail, ReleasedSealings};
 pub use outbox::{FILE as OUTBOX_FILE, Label, PieceId, Stub};
+#[cfg(feature = "fuzzing")]
+pub use outbox::{Outbox, OutboxFile, Outcome};
 pub use phones::{Config, Phones};
 pub use post::PACE;
 pub use saved_flight::FILE as FLIGHT_FILE;

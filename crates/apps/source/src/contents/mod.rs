@@ -11,6 +11,7 @@ use lanternwire_crypto::Digest;
 pub use self::released::Released;
 use crate::SourceError;
 use crate::history::{Crossings, History, Notes, Orders};
+use crate::vault::CAPACITY;
 
 /// Versions 0.1.0 to 0.4.0 began with their number of conversations, which was never this.
 const MAGIC: [u8; 4] = *b"LWVC";
@@ -55,5 +56,16 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
 }
 
 fn read<T: BorshDeserialize>(plain: &[u8]) -> Option<T> {
-    T::deserialize_reader(&mut plain.chain(repeat(0))).ok()
+    T::deserialize_reader(&mut plain.chain(repeat(0).take(CAPACITY as u64))).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_more_zeros_follow_the_contents_than_a_vault_holds() {
+        let zeros = |count: usize| read::<Vec<u8>>(&(count as u32).to_le_bytes());
+        assert!(zeros(CAPACITY).is_some() && zeros(CAPACITY + 1).is_none());
+    }
 }

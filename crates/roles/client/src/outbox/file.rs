@@ -13,7 +13,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
-use super::{CAPACITY, Carried, Envelope, Header, Held, Label, Outbox, Query};
+use super::{CAPACITY, Carried, Envelope, Header, Held, Label, Outbox, Query, REFUSALS};
 
 pub const FILE: &str = "outbox";
 const VERSION: u8 = 1;
@@ -139,7 +139,7 @@ impl OutboxFile {
             Some(Some(Held { piece: Some(piece), page: Some(page), is_out: false, carried }))
         };
         let pieces = places.iter().enumerate().map(held).collect::<Option<_>>()?;
-        Some(Envelope { header, pieces, mark: None })
+        (u32::from(header.refusals) < REFUSALS).then_some(Envelope { header, pieces, mark: None })
     }
 
     fn digest(&self, state: &[u8]) -> Digest {

@@ -327,6 +327,19 @@ fn no_tag_leaves_twice_through_power_cuts_failed_writes_and_a_rotten_state() {
 }
 
 #[test]
+fn an_envelope_with_more_refusals_than_any_can_have_is_dropped_as_damaged() {
+    let left = |refusals| {
+        let mut bench = Bench::new(1);
+        bench.add(0, 2);
+        bench.outbox.queue.iter_mut().for_each(|one| one.header.refusals = refusals as u8);
+        bench.save();
+        bench.restart();
+        bench.outbox.queue.len()
+    };
+    assert!(left(REFUSALS - 1) > 0 && left(REFUSALS) == 0);
+}
+
+#[test]
 fn a_read_waits_for_the_vault_and_then_outlasts_a_restart() {
     let mut bench = Bench::new(1);
     let label =

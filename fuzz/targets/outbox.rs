@@ -1,0 +1,59 @@
+//! The outbox's state, changed and given a true digest. Whatever opens can be sent from, and saved.
+#![no_main]
+
+use std::sync::LazyLock;
+
+use lanternwire_client::{MessageId, OUTBOX_FILE, Outbox, OutboxFile, Outcome, PhoneId, ThreadId};
+use lanternwire_crypto::Digest;
+use lanternwire_fuzz::flipped;
+use lanternwire_machine::{Disk, Rng};
+use lanternwire_message::envelope::Piece;
+use lanternwire_protocol::{MailboxId, NodeId};
+use lanternwire_store::MemoryDisk;
+use rand::{Rng as _, SeedableRng};
+
+const PAGE: usize = 4096;
+const NETWORK: Digest = Digest([0; 32]);
+
+/// A file with three tips, whose two states are alike but for their turns.
+static SAMPLE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(0));
+    let (mut file, mut outbox) = OutboxFile::open(NETWORK, disk, rng);
+    for number in 1..=3 {
+        let id = MessageId { phone: PhoneId(0), thread: ThreadId(0), number };
+        outbox.add(id, MailboxId(1), (0..number).map(|_| Piece::padding(rng)).collect(), rng);
+    }
+    outbox.release();
+    (0..2).for_each(|_| file.save(&mut outbox, disk, rng).unwrap());
+    let len = disk.size(OUTBOX_FILE).unwrap().unwrap();
+    disk.read(OUTBOX_FILE, 0, len as usize).unwrap()
+});
+
+fn open(mask: &[u8], disk: &mut MemoryDisk, rng: &mut Rng) -> (OutboxFile, Outbox) {
+    let state = &flipped(&SAMPLE[32..PAGE], mask)[..PAGE - 32];
+    let digest = Digest::of("lanternwire/1/outbox-state", &[&NETWORK.0, &[1], state]);
+    let file = [&digest.0[..], state, &[0; PAGE], &SAMPLE[2 * PAGE..]].concat();
+    disk.write(OUTBOX_FILE, 0, &file).unwrap();
+    OutboxFile::open(NETWORK, disk, rng)
+}
+
+/// Returns how many pieces left.
+fn send(mask: &[u8]) -> usize {
+    let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(1));
+    let (mut file, mut outbox) = open(mask, disk, rng);
+    let mut left = 0;
+    for slot in 0..12 {
+        let outcome = [Outcome::Stored, Outcome::Lost, Outcome::Refused(NodeId(rng.random()))];
+        if let Some(leaving) = outbox.next(|_| true) {
+            outbox.settle(leaving.id, outcome[slot % 3]);
+            left += 1;
+        }
+        file.slot(&mut outbox, disk, rng).unwrap();
+    }
+    file.save(&mut outbox, disk, rng).unwrap();
+    left
+}
+
+libfuzzer_sys::fuzz_target!(init: assert_ne!(send(&[]), 0), |mask: &[u8]| {
+    send(mask);
+});
