@@ -142,7 +142,7 @@ class Try:
         left = max(self.plan.round + 1 - now, 0)
         share = left - min(left, 1) / 2
         if self._kept.has_untried_at(self.called[-1].id):
-            self._due = now + max(min(share, left - 1.5 * path - 1 / 8), path)
+            self._due = now + max(min(share, left - 1.5 * path - 1 / 8), min(path, 1 / 8))
         else:
             self._due = now + max(share, 2 * path)
 

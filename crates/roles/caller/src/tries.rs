@@ -287,14 +287,15 @@ impl Try {
     }
 
     /// A door gets half of the time that the round has left, so that another can have the rest.
-    /// An untried call has no handshake to wait for, and must leave time for a whole new one.
+    /// An untried call has no handshake to wait for, and must leave time for a whole new one. On a
+    /// path that is too slow for one after the other, the two run side by side.
     fn allow_for_door(&mut self, cx: &mut Cx) {
         let (now, round) = (cx.io.now.steady, self.plan.roster.params.round());
         let (left, path) = (self.plan.ends - now, self.plan.path);
         let share = left - left.min(round) / 2;
         let patience = match self.lines.as_slice() {
             [Line { is_untried: true, .. }] => {
-                share.min(left.saturating_sub(path * 3 / 2 + round / 8)).max(path)
+                share.min(left.saturating_sub(path * 3 / 2 + round / 8)).max(path.min(round / 8))
             }
             _ => share.max(2 * path),
         };
