@@ -12,11 +12,12 @@ use serde_json::{Value, json};
 
 use crate::setup::{make_folder, remove_folder};
 
-const FILES: [&str; 7] = [
+const FILES: [&str; 8] = [
     "cast.json",
     "sent.jsonl",
     "shown.jsonl",
     "verdicts.jsonl",
+    "trips.jsonl",
     "genesis",
     "report.json",
     "report.html",
@@ -64,6 +65,7 @@ pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
     write_lines(&out.join("sent.jsonl"), sent)?;
     write_lines(&out.join("shown.jsonl"), shown)?;
     write_lines(&out.join("verdicts.jsonl"), verdicts)?;
+    write_lines(&out.join("trips.jsonl"), run.trips().iter().map(|trip| json!(trip)))?;
     write_documents(&out.join("documents"), run)?;
     write_file(&out.join("cast.json"), format!("{:#}\n", cast_json(run)))?;
     write_file(&out.join("report.html"), crate::page::render(run, report).into_string())?;

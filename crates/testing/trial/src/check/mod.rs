@@ -14,6 +14,7 @@ mod slow;
 mod spikes;
 mod timely;
 mod timing;
+mod trips;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,6 +31,7 @@ pub use sanctions::{Sanction, Sanctions};
 pub use slow::Slowness;
 pub use spikes::Spiked;
 pub use timing::Timing;
+pub use trips::Trip;
 
 use crate::{BatchKey, Cast, Document, Node, Record, Role};
 

@@ -70,7 +70,7 @@ impl Run<'_> {
                 .iter()
                 .map(|(node, all)| (node.to_string(), all.len()))
                 .collect(),
-            trip_rounds: self.trip_rounds(batches.keys()),
+            trip_rounds: self.trip_rounds(),
         }
     }
 
@@ -131,7 +131,7 @@ impl Run<'_> {
     }
 
     /// Each leaving and each arrival, from the entry to the exit and back.
-    fn way(&self, batch: &BatchKey) -> Vec<Sighting> {
+    pub(super) fn way(&self, batch: &BatchKey) -> Vec<Sighting> {
         let relays = Vec::from_iter(self.relays_of(batch));
         let out = relays.windows(2).map(|two| (Cargo::Batch, two[0], two[1]));
         let back = relays.windows(2).rev().map(|two| (Cargo::Answers, two[1], two[0]));
@@ -141,22 +141,5 @@ impl Run<'_> {
             [(from, crossing.handed_ms), (to, crossing.taken_ms)]
         };
         out.chain(back).flat_map(sightings).collect()
-    }
-
-    fn trip_rounds<'a>(&self, batches: impl Iterator<Item = &'a BatchKey>) -> Vec<f64> {
-        let mut times = BTreeMap::<usize, Vec<u64>>::new();
-        for batch in batches {
-            let way = self.way(batch);
-            let points = way.iter().take(1).chain(way.iter().skip(1).step_by(2));
-            for (point, (_, at_ms)) in points.enumerate() {
-                let since = at_ms.map(|ms| ms.saturating_sub(self.cast.start_of(batch.round)));
-                times.entry(point).or_default().extend(since);
-            }
-        }
-        let median = |mut all: Vec<u64>| {
-            all.sort_unstable();
-            Some(*all.get(all.len() / 2)? as f64 / self.cast.plan.params.round_ms as f64)
-        };
-        times.into_values().map_while(median).collect()
     }
 }
