@@ -382,6 +382,7 @@ impl Relay {
         cx.node.unreached_rounds += u64::from(self.door.is_open() && cx.params().witness_loops > 0);
         let running = self.placements.values().find(|placement| placement.admission.runs(cx.round));
         cx.node.hop = running.map(|placement| placement.place.hop);
+        admission::LaneLoad::sample_door(cx);
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_forgotten(cx.round));
         let newest = cx.node.follower.newest().epoch;

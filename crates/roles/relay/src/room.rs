@@ -1,13 +1,13 @@
-//! How many packets a round may take, and in how many batches. See `docs/spec/doors.md`.
+//! How many packets a round may take. See `docs/spec/doors.md`.
 //!
 //! A line that is asked for more than it carries loses everything, receipts too. So the room comes
 //! from the line that the charter promises, and is known before any load has shown what that is.
 
-use std::collections::VecDeque;
-
 use lanternwire_machine::Duration;
 use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{GROUPS, HOPS, Params, Round};
+use lanternwire_protocol::{HOPS, Params, Round};
+
+use crate::admission::LaneLoad;
 
 /// The part of the least line, in percent, that packets may take, and that they and refusals may.
 const PACKETS_PERCENT: u64 = 58;
@@ -23,8 +23,6 @@ const OWN_PROOF_BYTES: usize = 350;
 const SHOWN_BYTES: usize = 2200;
 /// Slow links and refusals can bring the room down to this fraction of the most, and no further.
 const FLOOR: usize = 16;
-/// A round is divided by the least load of this many. One round of extra phones must not halve a crowd.
-const LOAD_ROUNDS: usize = 8;
 
 /// What a link may take whatever its load: a round trip across the world, and a sync.
 const DELAY: Duration = Duration::from_millis(500);
@@ -42,8 +40,9 @@ pub struct Room {
     pub refused: u64,
     /// Whether any of them met a full round, and not a closed one.
     pub is_crowded: bool,
-    /// The packets of the last rounds that had any, the newest first.
-    loads: VecDeque<(Round, usize)>,
+    pub lane: LaneLoad,
+    /// The last round that had any packets at this hop, and how many.
+    load: (Round, usize),
 }
 
 impl Room {
@@ -67,26 +66,16 @@ impl Room {
     }
 
     pub fn note_load(&mut self, round: Round, packets: usize) {
-        match self.loads.front_mut() {
+        match &mut self.load {
             _ if packets == 0 => {}
-            Some((last, load)) if *last == round => *load += packets,
-            _ => self.loads.push_front((round, packets)),
+            (last, load) if *last == round => *load += packets,
+            other => *other = (round, packets),
         }
-        self.loads.truncate(LOAD_ROUNDS);
     }
 
-    /// The packets of the last round that had any.
+    /// The packets that a round will bring this relay, going by the last.
     pub fn load(&self) -> usize {
-        self.loads.front().map_or(0, |(_, load)| *load)
-    }
-
-    /// The most batches of at least `least` packets that every recent round would have filled.
-    pub fn parts(&self, least: usize, params: &Params) -> u8 {
-        let load = self.loads.iter().map(|(_, load)| *load).min().unwrap_or(0);
-        let load = load.min(self.packets(params));
-        let fits =
-            |parts: &u8| GROUPS.is_multiple_of(*parts) && load / usize::from(*parts) >= least;
-        (1..=GROUPS).rfind(fits).unwrap_or(1)
+        self.load.1.max(self.lane.last())
     }
 }
 
@@ -175,17 +164,5 @@ mod tests {
                 assert!(1.5 * HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64);
             }
         }
-    }
-
-    #[test]
-    fn one_round_of_extra_phones_divides_nothing_and_one_thin_round_joins_the_parts() {
-        let (params, mut room) = (Params::default(), Room::default());
-        let mut parts_after = |first: u64, loads: &[usize]| {
-            (first..).zip(loads).for_each(|(round, load)| room.note_load(Round(round), *load));
-            room.parts(2600, &params)
-        };
-        assert_eq!(parts_after(0, &[2700, 2700, 8000]), 1);
-        assert_eq!(parts_after(3, &[8000; LOAD_ROUNDS - 1]), 3);
-        assert_eq!(parts_after(20, &[5300]), 2);
     }
 }

@@ -7,6 +7,7 @@
 mod board;
 mod entry;
 mod grants;
+mod parts;
 mod rounds;
 
 use lanternwire_machine::{Duration, NodeId, Steady};
@@ -19,6 +20,7 @@ use self::board::Board;
 pub use self::entry::Ending;
 use self::entry::Entry;
 use self::grants::{Grants, is_narrow};
+pub use self::parts::LaneLoad;
 pub use self::rounds::Closing;
 use crate::node::{Cx, Place};
 use crate::signal::{Body, Requests};
@@ -262,6 +264,7 @@ impl Admission {
 
     /// Once a round.
     pub fn renew(&mut self, cx: &mut Cx) {
+        self.count_last_round(cx);
         self.board.tidy(cx.round);
         self.grants.forget_old(cx.round);
         self.entry.iter_mut().for_each(|entry| entry.renew(cx));

@@ -68,15 +68,14 @@ impl Admission {
         if !wait.is_zero() {
             return wait;
         }
-        let (batch, parts) =
-            (self.place.batch(round), cx.node.room.parts(cx.node.part_packets, &params));
+        let (batch, room) = (self.place.batch(round), room.min(granted));
+        let parts = self.parts(round, room.unwrap_or(0), cx);
         let pile = |part| cx.node.signer.pile(self.place.layer(self.place.part(round, part)));
         let piles = (0..parts).map(pile).collect::<Option<_>>();
-        let (Some(piles), Some(granted), Some(room)) = (piles, granted, room) else {
+        let (Some(piles), Some(room)) = (piles, room.map(|room| room as u32)) else {
             self.post_closed(batch, cx);
             return Duration::MAX;
         };
-        let room = room.min(granted) as u32;
         let open = self.post(Placard { batch, says: Says::Open(Offer { parts, room }) }, cx);
         if let Some(entry) = &mut self.entry {
             entry.open(open, room, piles, cx);

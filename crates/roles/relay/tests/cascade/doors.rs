@@ -518,7 +518,7 @@ fn a_busy_round_is_divided_into_batches_that_each_hold_the_least_or_more() {
     for (least, parts) in [(400, 1), (130, 2), (80, 3), (30, 6)] {
         let mut rig = Rig::with(1, Params { slot_rounds: 1, ..params() }, 5, 300);
         rig.world.with(rig.at(0), |relay, _| relay.set_part_packets(least));
-        rig.run(3);
+        rig.run(if parts > 3 { 10 } else { 3 });
         let batches = Rc::new(RefCell::new(BTreeSet::<(BatchId, u32)>::new()));
         let seen = batches.clone();
         rig.meddle(move |_, message| {

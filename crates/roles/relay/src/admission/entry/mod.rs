@@ -75,6 +75,11 @@ impl Entry {
         self.intakes().filter_map(|(round, intake)| Some((round, intake.next_part()?))).collect()
     }
 
+    /// The packets that each door of a round's slots has sent.
+    pub fn sent(&self, round: Round) -> Option<impl Iterator<Item = (NodeId, u32)>> {
+        Some(self.offered.get(&round)?.shares.sent())
+    }
+
     fn intakes(&self) -> impl Iterator<Item = (Round, &Intake)> {
         self.offered.iter().filter_map(|(round, one)| Some((*round, one.intake.as_ref()?)))
     }

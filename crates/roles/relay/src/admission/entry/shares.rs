@@ -66,6 +66,12 @@ impl Shares {
         self.doors.iter().map(|(door, share)| (*door, share.packets))
     }
 
+    /// The packets that each door of the round's slots has sent, within its share.
+    pub fn sent(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        let own = self.doors.iter().filter(|(_, share)| share.brings == Brings::Slots);
+        own.map(|(door, share)| (*door, share.submits.min(share.packets)))
+    }
+
     pub fn of(&self, door: NodeId) -> Option<u32> {
         Some(self.doors.get(&door)?.packets)
     }

@@ -1,0 +1,136 @@
+//! In how many batches an entry takes a round. See "Parts" in `docs/spec/doors.md`.
+//!
+//! Each packet is built for its part, so the entry must choose before the round's first slot. It
+//! goes by what one lane has lately brought, and by the lanes that the directory gives it.
+
+use std::collections::VecDeque;
+
+use lanternwire_machine::Duration;
+use lanternwire_protocol::{GROUPS, Group, Order, Round};
+
+use super::Admission;
+use crate::node::Cx;
+use crate::routes::lanes_of;
+
+/// A lane is cut into more than `QUICK_PARTS` only once this many rounds in a row would have filled
+/// them. So a shorter flood leaves every phone a third of its lane.
+const LOAD_ROUNDS: u64 = 8;
+const QUICK_PARTS: usize = 3;
+
+/// About how long after its slot a packet reaches the entry.
+const UPLOAD: Duration = Duration::from_millis(200);
+
+/// The packets that one lane has brought in each recent round. It outlasts placements.
+#[derive(Clone, Default)]
+pub struct LaneLoad {
+    /// The newest first.
+    rounds: VecDeque<(Round, usize)>,
+    /// What its own door had passed on when this round began.
+    door_packets: u64,
+}
+
+impl LaneLoad {
+    pub fn last(&self) -> usize {
+        self.rounds.front().map_or(0, |(_, load)| *load)
+    }
+
+    /// A later word on a round replaces an earlier one.
+    fn note(&mut self, round: Round, load: usize) {
+        self.rounds.retain(|(of, _)| *of < round && round < *of + LOAD_ROUNDS);
+        self.rounds.push_front((round, load));
+    }
+
+    /// Once a round, reckons the last one's from this relay's door, so that a new entry has something
+    /// to go by. An entry then counts for itself.
+    pub fn sample_door(cx: &mut Cx) {
+        let (last, all) = (cx.round - 1, cx.node.totals.door_packets);
+        let packets = all - std::mem::replace(&mut cx.node.room.lane.door_packets, all);
+        let doors = cx.node.follower.running(last).doors();
+        let lanes = doors.lanes_of(cx.node.signer.id());
+        let share: f64 = lanes.map(|lane| 1.0 / doors.of(lane).count() as f64).sum();
+        if packets > 0 && share > 0.0 {
+            cx.node.room.lane.note(last, (packets as f64 / share) as usize);
+        }
+    }
+
+    /// The most parts of `least` packets that these lanes will fill, within `room`. `running` is what
+    /// the round before seems to be bringing, and counts only if it shows a change.
+    fn parts(&self, running: Option<usize>, lanes: usize, room: usize, least: usize) -> u8 {
+        let last = self.last();
+        let load = running.filter(|load| load.abs_diff(last) > last / 8).unwrap_or(last);
+        let lasting = self.rounds.iter().map(|(_, load)| *load).min();
+        let lasting = lasting.filter(|_| self.rounds.len() as u64 == LOAD_ROUNDS).unwrap_or(0);
+        let packets = room.min(lanes * load.min(lasting.max(QUICK_PARTS * least)));
+        let fits =
+            |parts: &u8| GROUPS.is_multiple_of(*parts) && packets / usize::from(*parts) >= least;
+        (1..=GROUPS).rfind(fits).unwrap_or(1)
+    }
+}
+
+impl Admission {
+    /// The parts to offer in a round that has this room.
+    pub(super) fn parts(&self, round: Round, room: usize, cx: &Cx) -> u8 {
+        let (running, lanes) = (self.lane_load(round - 1, cx), self.own_lanes(round).len());
+        cx.node.room.lane.parts(running, lanes, room, cx.node.part_packets)
+    }
+
+    /// Once a round.
+    pub(super) fn count_last_round(&self, cx: &mut Cx) {
+        if let Some(load) = self.lane_load(cx.round - 1, cx) {
+            cx.node.room.lane.note(cx.round - 1, load);
+        }
+    }
+
+    /// What each of this entry's own lanes has brought in a round, or will have at its pace so far.
+    /// Rides and the lanes of closed cascades go elsewhere next time, so their doors are left out.
+    fn lane_load(&self, round: Round, cx: &Cx) -> Option<usize> {
+        let (sent, own) = (self.entry.as_ref()?.sent(round)?, self.own_lanes(round));
+        let is_own =
+            |door| lanes_of(door, round, &cx.node.follower).iter().any(|it| own.contains(it));
+        let packets: u32 = sent.filter(|(door, _)| is_own(*door)).map(|(_, packets)| packets).sum();
+        let (params, time) = (cx.params(), cx.node.follower.clock().time(cx.io.now));
+        let slots = params.schedule().slots();
+        let first = params.rounds(round.0) + slots.start + UPLOAD.min(params.round() / 16);
+        let so_far = time.saturating_sub(first).div_duration_f64(slots.end - slots.start).min(1.0);
+        let is_telling = so_far >= 0.5 && self.board.parts(round) > Some(0);
+        ((f64::from(packets) / so_far) as usize).checked_div(own.len()).filter(|_| is_telling)
+    }
+
+    /// The lanes that this cascade has in a round if none is closed.
+    fn own_lanes(&self, round: Round) -> Vec<u16> {
+        let Some(order) = Order::new(&self.place.roster, round) else { return Vec::new() };
+        let is_own =
+            |lane: &u16| order.cascade(Group { lane: *lane, index: 0 }, 0) == self.place.cascade;
+        (0..self.place.roster.params.lanes).filter(is_own).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(loads: &[usize]) -> LaneLoad {
+        let mut lane = LaneLoad::default();
+        (0..).zip(loads).for_each(|(round, load)| lane.note(Round(round), *load));
+        lane
+    }
+
+    #[test]
+    fn the_round_after_a_change_of_load_follows_it_and_a_rough_count_changes_nothing() {
+        let parts = |last, running| after(&[last]).parts(Some(running), 1, usize::MAX, 2600);
+        assert_eq!([parts(2700, 8000), parts(8000, 7300), parts(8000, 5300)], [3, 3, 2]);
+    }
+
+    #[test]
+    fn a_flood_of_under_eight_rounds_leaves_each_phone_a_third_of_its_lane() {
+        let loads = [[2700; 8], [20_000; 8]].concat();
+        let parts = |rounds| after(&loads[..rounds]).parts(Some(20_000), 1, usize::MAX, 2600);
+        assert_eq!([8, 15, 16].map(parts), [3, 3, 6]);
+    }
+
+    #[test]
+    fn parts_follow_the_lanes_of_their_own_round_and_its_room() {
+        let parts = |(lanes, room)| after(&[8000]).parts(None, lanes, room, 2600);
+        assert_eq!([(2, 24_000), (1, 24_000), (0, 24_000), (2, 6000)].map(parts), [6, 3, 1, 2]);
+    }
+}
