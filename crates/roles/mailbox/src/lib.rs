@@ -256,8 +256,11 @@ impl Machine for Mailbox {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
             Input::Reply { call, bytes } => self.follower.hear_reply(call, &bytes, io),
-            Input::Underway { .. } | Input::Piece { .. } | Input::Done(_) | Input::Ended { .. } => {
-            }
+            Input::Rate { .. }
+            | Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Done(_)
+            | Input::Ended { .. } => {}
         }
     }
 

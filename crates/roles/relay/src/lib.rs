@@ -45,7 +45,7 @@ use lanternwire_protocol::{BatchId, Epoch, Evidence, Params, Round, Schedule, bu
 pub use blame::{Tally, Trouble};
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
 pub use node::{Config, Error};
-pub use room::{allowance, least_room, most_room};
+pub use room::{allowance, least_room, usual_room};
 pub use status::{CascadeState, CascadeStatus, Status, resting};
 pub use totals::Totals;
 
@@ -307,8 +307,7 @@ impl Relay {
             if !self.placements.contains_key(&roster.epoch)
                 && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
-                let neighbours = place.previous().into_iter().chain(place.next());
-                cx.node.heard.extend(neighbours.map(|id| (id, cx.io.now.awake)));
+                cx.node.heard.extend(place.neighbours().map(|id| (id, cx.io.now.awake)));
                 place.expect(self.placements.is_empty(), cx);
                 self.placements.insert(roster.epoch, Placement::new(place, cx));
             }
@@ -385,6 +384,7 @@ impl Relay {
         admission::LaneLoad::sample_door(cx);
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_forgotten(cx.round));
+        cx.node.room.rates.retain(|id, _| self.placements.values().any(|one| one.place.has(*id)));
         let newest = cx.node.follower.newest().epoch;
         // A relay that slept through a directory gets the newest first, and then the one before.
         let awaited = |epoch| epoch + 1 == newest && cx.node.follower.roster(epoch).is_none();
@@ -444,6 +444,9 @@ impl Machine for Relay {
                 for placement in self.placements.values_mut() {
                     placement.pipeline.note_moving(peer, leaving, io.now.awake);
                 }
+            }
+            Input::Rate { peer, bytes_a_second } => {
+                self.node.room.rates.insert(peer, bytes_a_second);
             }
             Input::Piece { from, at, len, bytes } => {
                 let cx = &mut Cx::new(&mut self.node, io);

@@ -374,6 +374,10 @@ impl Place {
         cx.node.signer.holds(self.entry().mix_key)
     }
 
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.previous().into_iter().chain(self.next())
+    }
+
     /// Readies the links to its neighbours, and an exit's to the mailboxes, for as many packets as
     /// the last placement had.
     ///

@@ -1,17 +1,24 @@
 //! How many packets a round may take. See `docs/spec/doors.md`.
 //!
-//! A line that is asked for more than it carries loses everything, receipts too. So the room comes
-//! from the line that the charter promises, and is known before any load has shown what that is.
+//! A line that is asked for more than it carries loses everything, receipts too. So the usual room
+//! comes from the line that the charter promises, and is known before any load has shown what that is.
+//! A relay grants more only as far as the links to its neighbours have each shown a faster line. A
+//! neighbour that lies about its own link can overfill no other.
 
-use lanternwire_machine::Duration;
+use std::collections::BTreeMap;
+
+use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::{HOPS, Params, Round};
 
 use crate::admission::LaneLoad;
 
-/// The part of the least line, in percent, that packets may take, and that they and refusals may.
-const PACKETS_PERCENT: u64 = 58;
+/// The part of a line, in percent, that packets may take, and that they and refusals may.
+const PACKETS_PERCENT: u64 = 68;
 const ALL_PERCENT: u64 = 85;
+/// The first refusals come out of the packets' own part, up to this much of the line. A door that has
+/// any is busy for all of the time in which slots fall, and leaves no slack.
+const SLACK_PERCENT: u64 = 10;
 /// What a connection costs its door's line each way, whatever is said on it.
 const CONNECTION_BYTES: usize = 1000;
 /// The same for a phone that is turned away.
@@ -21,7 +28,7 @@ const PROOF_BYTES: usize = 850;
 const OWN_PROOF_BYTES: usize = 350;
 /// A door's card, and the three statements that it shows a phone.
 const SHOWN_BYTES: usize = 2200;
-/// Slow links and refusals can bring the room down to this fraction of the most, and no further.
+/// Slow links and refusals can bring the room down to this fraction of the usual, and no further.
 const FLOOR: usize = 16;
 
 /// What a link may take whatever its load: a round trip across the world, and a sync.
@@ -41,28 +48,41 @@ pub struct Room {
     /// Whether any of them met a full round, and not a closed one.
     pub is_crowded: bool,
     pub lane: LaneLoad,
+    /// The bytes a second that the link to each of its mates has shown.
+    pub rates: BTreeMap<NodeId, u64>,
     /// The last round that had any packets at this hop, and how many.
     load: (Round, usize),
 }
 
 impl Room {
+    /// What it would offer as an entry on the least line.
     pub fn packets(&self, params: &Params) -> usize {
-        self.own_line(params).min(self.carried.unwrap_or(usize::MAX)).max(floor(params))
+        self.offer([], params)
     }
 
-    /// What it grants: the packets that its own line has room for.
-    pub fn own_line(&self, params: &Params) -> usize {
-        self.left_by_refusals(params).clamp(floor(params), most_room(params))
+    /// What it would offer as an entry with these neighbours, if all the others granted as much.
+    pub fn offer(&self, neighbours: impl IntoIterator<Item = NodeId>, params: &Params) -> usize {
+        self.grant(neighbours, params).min(self.carried.unwrap_or(usize::MAX)).max(floor(params))
     }
 
-    /// Whether the phones that it turns away leave its own line less than half of the most room.
+    /// The packets that its own line has room for, between these neighbours.
+    pub fn grant(&self, neighbours: impl IntoIterator<Item = NodeId>, params: &Params) -> usize {
+        let shown = neighbours.into_iter().map(|id| self.rates.get(&id).copied()).min().flatten();
+        let rate = params.least_line.max(shown.unwrap_or(0));
+        let fits = room_on(rate, params).min(self.carried.unwrap_or(usize::MAX));
+        self.left_by_refusals(rate, params).clamp(floor(params), fits.max(usual_room(params)))
+    }
+
+    /// Whether the phones that it turns away leave the least line under half of the usual room.
     pub fn is_swamped(&self, params: &Params) -> bool {
-        2 * self.left_by_refusals(params) < most_room(params)
+        2 * self.left_by_refusals(params.least_line, params) < usual_room(params)
     }
 
-    fn left_by_refusals(&self, params: &Params) -> usize {
-        let all = line(params) * ALL_PERCENT / 100;
-        all.saturating_sub(self.refused * REFUSAL_BYTES) as usize / cost(params)
+    fn left_by_refusals(&self, rate: u64, params: &Params) -> usize {
+        let [packets, slack, all] = [PACKETS_PERCENT, SLACK_PERCENT, ALL_PERCENT]
+            .map(|percent| in_a_round(rate, params) * percent / 100);
+        let refusals = self.refused * REFUSAL_BYTES;
+        all.saturating_sub(refusals).min(packets - refusals.min(slack)) as usize / cost(params)
     }
 
     pub fn note_load(&mut self, round: Round, packets: usize) {
@@ -79,9 +99,9 @@ impl Room {
     }
 }
 
-/// The bytes that the least line carries in a round.
-fn line(params: &Params) -> u64 {
-    params.least_line * params.round_ms / 1000
+/// The bytes that a line of this rate carries in a round.
+fn in_a_round(rate: u64, params: &Params) -> u64 {
+    rate.saturating_mul(params.round_ms) / 1000
 }
 
 /// What one packet takes of the busiest line, which is the way out of its entry. That relay is also
@@ -92,15 +112,19 @@ fn cost(params: &Params) -> usize {
     packet_len(params, 0) + answer + OWN_PROOF_BYTES + as_door / HOPS
 }
 
-/// The room of a cascade that nothing slows.
-pub fn most_room(params: &Params) -> usize {
-    let fits = (line(params) * PACKETS_PERCENT / 100) as usize / cost(params);
+/// The room of a cascade on the least line that nothing slows.
+pub fn usual_room(params: &Params) -> usize {
+    room_on(params.least_line, params)
+}
+
+fn room_on(rate: u64, params: &Params) -> usize {
+    let fits = (in_a_round(rate, params) * PACKETS_PERCENT / 100) as usize / cost(params);
     fits.clamp(1, params.max_packets(0))
 }
 
 /// No grant and no slow link brings an open round's room under this.
 pub fn floor(params: &Params) -> usize {
-    most_room(params).div_ceil(FLOOR)
+    usual_room(params).div_ceil(FLOOR)
 }
 
 /// What an entry takes at most in a round of this `room`, since its doors can't keep exactly to their shares.
@@ -110,7 +134,7 @@ pub fn most_taken(room: usize, params: &Params) -> usize {
 
 /// An honest entry offers less than this only if a link is slow, or its own door is swamped.
 pub fn least_room(params: &Params) -> usize {
-    most_room(params) / 4
+    usual_room(params) / 4
 }
 
 fn on_the_line(params: &Params, packets: usize) -> Duration {
@@ -141,23 +165,37 @@ mod tests {
 
     #[test]
     fn refusals_and_the_slowest_link_each_take_from_the_room_down_to_a_floor() {
-        let (params, most) = (with_line(50), most_room(&with_line(50)));
+        let (params, most) = (with_line(50), usual_room(&with_line(50)));
         let room = |carried, refused| Room { carried, refused, ..Room::default() }.packets(&params);
-        assert!((4100..4400).contains(&most), "{most}");
-        assert_eq!([room(None, 0), room(None, 2500), room(Some(9000), 0)], [most; 3]);
+        assert!((4900..5100).contains(&most), "{most}");
+        assert_eq!([room(None, 0), room(Some(9000), 0)], [most; 2]);
+        assert!((4100..4400).contains(&room(None, 2500)));
         assert!((most / 2..most * 7 / 8).contains(&room(None, 7000)));
         assert_eq!(room(Some(1000), 7000), 1000);
         assert_eq!([room(Some(1), 0), room(None, 1 << 20)], [most.div_ceil(FLOOR); 2]);
     }
 
     #[test]
+    fn a_grant_grows_only_with_the_slower_of_its_links_and_with_what_later_hops_carry() {
+        let (params, [slow, fast, unknown]) = (with_line(50), [1, 2, 3].map(|n| NodeId([n; 32])));
+        let (usual, rates) =
+            (usual_room(&params), [(slow, 2 * params.least_line), (fast, u64::MAX)]);
+        let grant = |other, carried| {
+            Room { rates: rates.into(), carried, ..Room::default() }.grant([fast, other], &params)
+        };
+        assert_eq!([grant(unknown, None), grant(slow, None) / 2], [usual; 2]);
+        assert_eq!([None, Some(7000), Some(1)].map(|it| grant(fast, it)), [32_000, 7000, usual]);
+    }
+
+    #[test]
     fn a_full_round_gets_through_on_the_least_line_before_any_timer_runs_out() {
         for round_ms in [300, 4000, 60_000] {
             for params in [2, 50, 250, 1000].map(|mbit| Params { round_ms, ..with_line(mbit) }) {
-                let (room, schedule) = (most_room(&params) as u64, params.schedule());
+                let (room, schedule) = (usual_room(&params) as u64, params.schedule());
                 let [out, back] = [packet_len, answer_len].map(|len| room * len(&params, 0) as u64);
                 // Doors may take a third of each line meanwhile.
-                let rounds = |bytes| bytes as f64 / (line(&params) * 2 / 3) as f64;
+                let rounds =
+                    |bytes| bytes as f64 / (in_a_round(params.least_line, &params) * 2 / 3) as f64;
                 assert!(
                     rounds(out) <= schedule.link_time(Step::LAST).div_duration_f64(params.round())
                 );

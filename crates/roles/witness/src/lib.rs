@@ -210,7 +210,7 @@ impl Machine for Witness {
             }
             Input::Ended { call } => self.hear_door(call, None, io),
             Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
-            Input::Underway { .. } | Input::Piece { .. } | Input::Done(_) => {}
+            Input::Rate { .. } | Input::Underway { .. } | Input::Piece { .. } | Input::Done(_) => {}
         }
         self.route(io);
     }

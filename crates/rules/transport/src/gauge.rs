@@ -28,7 +28,7 @@ const TRIAL: Duration = Duration::from_millis(100);
 const TRIALS_KEPT: usize = 64;
 
 /// How far two delays may be out.
-const SLACK: Duration = Duration::from_millis(4);
+pub const SLACK: Duration = Duration::from_millis(4);
 
 /// A proof is forgotten after one to two times this many seconds' worth of bytes have met a
 /// queue that is the line's own. The rate then falls by half at most. Idleness forgets nothing.

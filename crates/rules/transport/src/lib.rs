@@ -9,6 +9,7 @@ pub mod path;
 pub mod shaper;
 pub mod share;
 pub mod tabs;
+mod throughput;
 
 use std::time::Duration;
 

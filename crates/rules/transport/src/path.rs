@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::freight::Mark;
+use crate::throughput::Throughput;
 
 /// The longest queue that a sender keeps up, when the pace alone doesn't shorten it.
 const QUEUE: Duration = Duration::from_millis(50);
@@ -65,6 +66,7 @@ pub struct Path {
     pub(crate) lag: Duration,
     /// Set while that is over [`QUEUE`]: the bytes in flight that would bring it down.
     window: Option<usize>,
+    pub(crate) throughput: Throughput,
 }
 
 /// The bytes that a probe follows.
@@ -207,6 +209,9 @@ impl Path {
 
     pub(crate) fn launch(&mut self, flight: Flight) {
         self.forget_lost(flight.sent);
+        if self.flying_bytes == 0 {
+            self.throughput.begin(flight.sent);
+        }
         self.flying_bytes += flight.bytes;
         self.probed = Some(flight.sent);
         self.sounded = if flight.side.is_some() { self.sounded } else { flight.sent };
@@ -240,6 +245,7 @@ impl Path {
         let out = Duration::from_micros(u64::try_from(one_way - least.one_way).unwrap_or(u64::MAX));
         let delay = out.min(round_trip - least.round_trip);
         self.passed = self.passed.max(flight.sent);
+        self.throughput.arrived(flight.bytes, flight.sent + delay, self.flying_bytes == 0);
         if flight.side.is_some() {
             return Some((flight, delay));
         }

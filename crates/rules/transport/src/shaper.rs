@@ -147,7 +147,6 @@ impl Shaper {
         let landed = outgoing.path.land(echo, self.gauge.rate(Some(peer)), now);
         outgoing.hedge.confirm(landed.map_or(0, |(flight, _)| flight.behind));
         if outgoing.path.is_near() {
-            outgoing.padding.left = 0;
             self.glut.forget(peer);
         } else if let Some((flight, delay)) = landed {
             self.gauge.arrived(peer, flight, delay, outgoing.path.queue, now);
@@ -206,9 +205,12 @@ impl Shaper {
         let size = if is_paced { fits.clamp(LEAST_PIECE, PIECE) } else { PIECE };
         let (side, frame, len) = outgoing.next(sender.sides, size);
         let is_probed = is_paced
+            || side.is_some()
             || matches!(frame, Frame::Numbered(..))
             || !outgoing.path.is_near() && outgoing.path.wants_probe(now);
+        // A near peer's late echo shows that it is busy, and a second copy would not help.
         let piece = if let Frame::Piece(mark, _) = frame { Some(mark) } else { None };
+        let piece = piece.filter(|_| is_paced);
         let probe = is_probed.then(|| self.probe(outgoing, len, (side, piece), now));
         if let Some(trip) = outgoing.path.round_trip().filter(|_| is_probed && side.is_none()) {
             self.glut.probed(peer, trip, now);

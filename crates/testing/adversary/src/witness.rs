@@ -95,7 +95,8 @@ impl HostileWitness {
                 Ok(Request::Proof(_)) => io.finish(*request, codec::encode(&Response::Done)),
                 _ => return false,
             },
-            Input::Underway { .. }
+            Input::Rate { .. }
+            | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)
             | Input::Reply { .. }

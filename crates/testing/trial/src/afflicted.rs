@@ -175,6 +175,7 @@ impl<M: Machine> Machine for Afflicted<M> {
             Input::Peer { bytes, .. } if self.afflictions.withholds(bytes, io.now) => false,
             Input::Peer { from: peer, .. }
             | Input::Piece { from: peer, .. }
+            | Input::Rate { peer, .. }
             | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),
             Input::Request { .. } => self.afflictions.is_open_to_public(io.now),
             Input::Reply { .. } => self.afflictions.reaches(None, io.now),

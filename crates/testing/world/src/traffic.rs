@@ -87,6 +87,7 @@ impl Arrival {
         match self.input {
             Input::Peer { from, .. }
             | Input::Piece { from, .. }
+            | Input::Rate { peer: from, .. }
             | Input::Underway { peer: from, .. } => admitted.contains_key(&from),
             Input::Request { .. } | Input::Done(_) => true,
             Input::Reply { call, .. } | Input::Ended { call } => request_of(call) == self.request,

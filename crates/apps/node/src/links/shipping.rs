@@ -149,7 +149,15 @@ impl Links {
                     echoed = true;
                 }
                 Frame::Padding(_) => {}
-                Frame::Echo(echo) => net.shaper.echoed(from, &mut peer.outgoing, echo, came),
+                Frame::Echo(echo) => {
+                    net.shaper.echoed(from, &mut peer.outgoing, echo, came);
+                    if let Some(rate) = peer.outgoing.take_rate()
+                        && self.reserved.contains(&from)
+                    {
+                        let bytes_a_second = rate.min(net.options.bandwidth.unwrap_or(rate));
+                        net.inputs.push(Input::Rate { peer: from, bytes_a_second });
+                    }
+                }
                 Frame::Piece(mark, piece) => {
                     self.held -= peer.incoming.held();
                     let inputs = &mut net.inputs;

@@ -29,7 +29,7 @@ impl Probe {
     pub fn message(&self, seed: u8) -> Bytes {
         match self.next() {
             Input::Peer { from, bytes } if from == id(seed) => bytes,
-            Input::Underway { .. } | Input::Piece { .. } => self.message(seed),
+            Input::Rate { .. } | Input::Underway { .. } | Input::Piece { .. } => self.message(seed),
             other => panic!("unexpected {other:?}"),
         }
     }

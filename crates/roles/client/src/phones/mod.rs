@@ -318,6 +318,7 @@ impl Machine for Phones {
             }
             Input::Ended { call } => self.reply(call, None, io),
             Input::Peer { .. }
+            | Input::Rate { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

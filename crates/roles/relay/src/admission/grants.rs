@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_protocol::{Grant, HOPS, Hop, Params, Round, Schedule, Signed};
 
-use crate::room::most_room;
+use crate::room::usual_room;
 
 #[derive(Default)]
 pub struct Grants(BTreeMap<Round, [Given; HOPS]>);
@@ -12,14 +12,17 @@ pub struct Grants(BTreeMap<Round, [Given; HOPS]>);
 /// One hop's word on one round.
 #[derive(Default)]
 struct Given {
-    /// Its least grant of any room. That lets the round's batches pass, even if it is taken back.
+    /// Its least grant of any room, which an entry keeps to.
     grant: Option<Signed<Grant>>,
+    /// Its largest, which lets the round's batches pass even if it is taken back. So a hop that tells
+    /// the entry of more room than it tells the others can't have an honest batch refused.
+    widest: Option<Signed<Grant>>,
     is_withdrawn: bool,
 }
 
-/// Whether a grant is of under half of the most room. Only a swamped relay has reason for that.
+/// Whether a grant is of under half of the usual room. Only a swamped relay has reason for that.
 pub fn is_narrow(grant: &Grant, params: &Params) -> bool {
-    2 * (grant.room as usize) < most_room(params)
+    2 * (grant.room as usize) < usual_room(params)
 }
 
 impl Grants {
@@ -38,12 +41,22 @@ impl Grants {
         }
     }
 
-    /// Takes a checked grant that it [wants](Self::wants).
+    /// The same for a grant that comes with a batch.
+    pub fn is_wider(&self, new: &Grant) -> bool {
+        let held = self.of(new.batch.round, new.hop).and_then(|given| given.widest.as_ref());
+        new.room > held.map_or(0, |held| held.body.room)
+    }
+
+    /// Takes a checked grant.
     pub fn note(&mut self, new: Signed<Grant>) {
+        let (is_wider, room) = (self.is_wider(&new.body), new.body.room);
         let given = &mut self.0.entry(new.body.batch.round).or_default()[new.body.hop.index()];
-        match new.body.room {
-            0 => given.is_withdrawn = true,
-            _ => given.grant = Some(new),
+        given.is_withdrawn |= room == 0;
+        if is_wider {
+            given.widest = Some(new.clone());
+        }
+        if room > 0 && given.grant.as_ref().is_none_or(|held| room < held.body.room) {
+            given.grant = Some(new);
         }
     }
 
@@ -63,7 +76,7 @@ impl Grants {
 
     /// What a batch of this round carries: the grants of the four hops after the entry.
     pub fn vouchers(&self, round: Round) -> Option<Vec<Signed<Grant>>> {
-        Hop::all().skip(1).map(|hop| self.grant(round, hop).cloned()).collect()
+        Hop::all().skip(1).map(|hop| self.of(round, hop)?.widest.clone()).collect()
     }
 
     pub fn forget_old(&mut self, now: Round) {
@@ -86,7 +99,7 @@ mod tests {
             is_news.then(|| grants.note(Signed::new(grant, &Identity::from_seed([1; 32]))));
             (is_news, grants.room(round, Hop::all()), grants.vouchers(round).is_some())
         };
-        let most = most_room(&params) as u32;
+        let most = usual_room(&params) as u32;
         Hop::all()
             .take(HOPS - 1)
             .for_each(|hop| assert_eq!(is_news(hop, most), (true, None, false)));

@@ -46,7 +46,7 @@ pub enum Event {
     Posted(Placard),
     /// A round may stay closed, for want of a grant from this hop or from one past it.
     Ungranted(Round, Hop),
-    /// A later hop has granted under half of the most room.
+    /// A later hop has granted under half of the usual room.
     Narrowed(Round),
     /// This relay has signed a drain.
     Draining(Signed<Drain>),
@@ -123,7 +123,7 @@ impl Admission {
         // Without witnesses a clock may be wrong. An entry that is far behind would be late with every batch.
         let time = cx.node.follower.clock().time(cx.io.now) + params.round() * 5 / 8;
         let is_early = self.entry.is_some() && room > 0 && time < params.rounds(batch.round.0);
-        if is_early || !self.note_grant(&grant, cx) {
+        if is_early || !self.grants.wants(&grant.body, &params) || !self.note_grant(&grant, cx) {
             return;
         }
         let next = self.place.next().filter(|_| is_narrow(&grant.body, &params));
@@ -143,11 +143,11 @@ impl Admission {
         }
     }
 
-    /// Returns whether it was new and true.
+    /// Returns whether it was timely and true.
     fn note_grant(&mut self, grant: &Signed<Grant>, cx: &mut Cx) -> bool {
         let round = grant.body.batch.round;
         let is_near = round <= cx.round + 2 && cx.round <= Schedule::last_held(round);
-        if !is_near || !self.grants.wants(&grant.body, &self.place.roster.params) {
+        if !is_near {
             return false;
         }
         let is_true =
@@ -166,8 +166,8 @@ impl Admission {
         brought: &[Signed<Grant>],
         cx: &mut Cx,
     ) -> Option<Vec<Signed<Grant>>> {
-        for grant in brought.iter().filter(|one| one.body.room > 0) {
-            if self.grants.grant(round, grant.body.hop).is_none() {
+        for grant in brought.iter().filter(|one| one.body.batch.round == round) {
+            if self.grants.is_wider(&grant.body) {
                 self.note_grant(grant, cx);
             }
         }
@@ -318,7 +318,8 @@ impl Admission {
         } else if !due.is_zero() {
             return due;
         }
-        let room = held.map_or(cx.node.room.own_line(&params) as u32, |held| held.body.room);
+        let fresh = cx.node.room.grant(self.place.neighbours(), &params) as u32;
+        let room = held.map_or(fresh, |held| held.body.room);
         self.send_grant(round, room, cx);
         schedule.nudge()
     }

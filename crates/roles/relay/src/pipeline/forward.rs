@@ -15,7 +15,7 @@ use super::loops::Loops;
 use super::work::{Work, Working};
 use super::{Event, Pipeline, exit, noise};
 use crate::node::{Cx, Place};
-use crate::room::{most_room, most_taken};
+use crate::room::{most_taken, usual_room};
 
 /// A checked batch, and what came with it.
 pub struct Arrival {
@@ -105,7 +105,7 @@ impl Pipeline {
             Err(_) => return self.refuse(id, Reason::Invalid, cx),
         };
         self.tracker.adopt(&chain, cx);
-        let objection = self.objection(id, cx).or_else(|| self.excess(&chain));
+        let objection = self.objection(id, cx).or_else(|| self.excess(&chain, grants.as_ref()?));
         // Only the first honest hop after a hostile one ever finds a grant missing.
         let objection = objection.or(grants.is_none().then_some(Reason::Invalid));
         let (None, Some(input)) = (objection.filter(|_| page.receipt.is_none()), input) else {
@@ -160,15 +160,16 @@ impl Pipeline {
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
 
-    /// More in one round would let an entry overfill sound links further on, and set their ends
+    /// More in one round than all the hops have granted would let an entry overfill sound links further on, and set their ends
     /// against each other.
-    fn excess(&self, new: &Chain) -> Option<Reason> {
+    fn excess(&self, new: &Chain, grants: &[Signed<Grant>]) -> Option<Reason> {
         let params = &self.place.roster.params;
         let all = self.batches.iter().map(|(batch, held)| (*batch, held.entered()));
         let of_round = all.chain(self.unmixed()).filter(|(it, _)| it.round == new.batch().round);
         let earlier: usize = of_round.map(|(_, entered)| entered).sum();
         let packets = earlier + new.packets(0).map_or(0, <[_]>::len);
-        (packets > most_taken(most_room(params), params)).then_some(Reason::TooLarge)
+        let granted = grants.iter().map(|one| one.body.room as usize).min()?;
+        (packets > most_taken(granted.max(usual_room(params)), params)).then_some(Reason::TooLarge)
     }
 
     fn is_in_time(&self, round: Round, cx: &Cx) -> bool {

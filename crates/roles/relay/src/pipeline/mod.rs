@@ -303,6 +303,7 @@ impl Pipeline {
         let rounds = BTreeSet::from_iter(out.map(|(batch, _)| batch.round).chain(unmixed)).len();
         let is_held_up = self.pace.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS)
             || rounds >= params.max_in_flight.into();
-        (!is_held_up).then(|| self.pace.offered(cx.node.room.packets(params), params, now))
+        let room = cx.node.room.offer(self.place.neighbours(), params);
+        (!is_held_up).then(|| self.pace.offered(room, params, now))
     }
 }

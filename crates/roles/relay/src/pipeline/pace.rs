@@ -132,7 +132,7 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::room::most_room;
+    use crate::room::usual_room;
 
     fn sighting(round: u64, part: u8, packets: usize, signed: usize) -> Sighting {
         let batch = BatchId { round: Round(round), part, ..BatchId::default() };
@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn the_slowest_link_sets_the_room() {
-        let most = most_room(&Params::default());
+        let most = usual_room(&Params::default());
         assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 8500);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
     }
@@ -211,7 +211,7 @@ mod tests {
 
     #[test]
     fn one_slow_round_limits_nothing_and_nor_does_a_light_load() {
-        let most = most_room(&Params::default());
+        let most = usual_room(&Params::default());
         assert_eq!(room_after(2500, &[[200; 4], [200, 2200, 200, 200]]), most);
         assert_eq!(room_after(3, &[[90; 4]; 3]), most);
     }

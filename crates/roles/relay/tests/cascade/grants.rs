@@ -27,8 +27,8 @@ fn grant_in(message: &Message) -> Option<Signed<Grant>> {
 }
 
 /// The refusals that follow if the entry sends a batch of so many packets for a round that the exit
-/// has not granted, or has.
-fn refusals(packets: u32, is_granted: bool) -> Vec<Reason> {
+/// has not granted, or has. The batch brings second grants of 250 packets from the `wider` hops.
+fn refusals(packets: u32, is_granted: bool, wider: &[usize]) -> Vec<Reason> {
     let mut rig = lone(Params { least_line: 125_000, ..params() });
     rig.world.kill(rig.at(0));
     let exit = rig.id(HOPS - 1);
@@ -50,7 +50,12 @@ fn refusals(packets: u32, is_granted: bool) -> Vec<Reason> {
         output: List::new(Vec::new()).commitment(),
     };
     let (receipts, lists) = (vec![Signed::new(body, &rig.identities[&from])], vec![list]);
-    let whole = Batch { receipts, lists, grants: Vec::new(), packets: Bytes::new() };
+    let grant = |hop: &usize| {
+        let grant = Grant { batch, hop: Hop::new(*hop).unwrap(), room: 250 };
+        Signed::new(grant, &rig.identities[&rig.id(*hop)])
+    };
+    let whole =
+        Batch { receipts, lists, grants: wider.iter().map(grant).collect(), packets: Bytes::new() };
     let bytes = codec::encode(&Message::Batch(whole));
     rig.world.with(rig.at(1), |relay, io| relay.handle(Input::Peer { from, bytes }, io));
     rig.run(1);
@@ -60,12 +65,22 @@ fn refusals(packets: u32, is_granted: bool) -> Vec<Reason> {
 
 #[test]
 fn the_second_hop_refuses_a_round_that_the_least_line_has_no_room_for() {
-    assert_eq!([100, 250].map(|packets| refusals(packets, true)), [vec![], vec![Reason::TooLarge]]);
+    assert_eq!(
+        [100, 250].map(|packets| refusals(packets, true, &[])),
+        [vec![], vec![Reason::TooLarge]]
+    );
+}
+
+/// The second hop holds the usual grants, so each of these signers has told the entry something else.
+#[test]
+fn it_takes_a_larger_round_only_if_every_hop_has_granted_that_much_to_anyone() {
+    assert_eq!(refusals(250, true, &[1, 2, 3, 4]), []);
+    assert_eq!(refusals(250, true, &[1, 2, 4]), [Reason::TooLarge]);
 }
 
 #[test]
 fn the_second_hop_refuses_a_round_that_a_later_hop_has_not_granted() {
-    assert_eq!(refusals(100, false), [Reason::Invalid]);
+    assert_eq!(refusals(100, false, &[]), [Reason::Invalid]);
 }
 
 #[test]

@@ -127,7 +127,7 @@ impl Outgoing {
 
     /// Messages of this size will soon come, for a peer that has no side connections yet.
     pub fn expect(&mut self, len: usize, now: Awake) {
-        if self.long.is_empty() && !self.path.is_near() {
+        if self.long.is_empty() && (len > WORTH_SIDES || !self.path.is_near()) {
             self.padding = Padding::new(len, len > WORTH_SIDES);
             self.pace.moved = now;
         }
@@ -148,6 +148,11 @@ impl Outgoing {
     pub fn take_short(&mut self) -> impl Iterator<Item = Bytes> + use<> {
         self.short_len = 0;
         std::mem::take(&mut self.short).into_iter().map(|(_, message)| message)
+    }
+
+    /// The link's bytes a second, if a burst has ended since the last call.
+    pub fn take_rate(&mut self) -> Option<u64> {
+        self.path.throughput.take_news()
     }
 
     /// Whether a message is about to begin that is worth side connections.

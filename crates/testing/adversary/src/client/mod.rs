@@ -248,6 +248,7 @@ impl Machine for Mob {
             Input::Reply { call, bytes } => self.hear(call, codec::decode(&bytes).ok(), io),
             Input::Ended { call } => drop((self.calls.remove(&call), self.uploads.remove(&call))),
             Input::Peer { .. }
+            | Input::Rate { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

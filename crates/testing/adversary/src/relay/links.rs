@@ -72,7 +72,8 @@ impl HostileRelay {
                 }
                 _ => true,
             },
-            Input::Underway { .. }
+            Input::Rate { .. }
+            | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Reply { .. }
             | Input::Ended { .. }

@@ -108,6 +108,7 @@ impl Machine for Observer {
             Input::Reply { call, bytes } => (call, codec::decode(&bytes).ok()),
             Input::Ended { call } => (call, None),
             Input::Peer { .. }
+            | Input::Rate { .. }
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

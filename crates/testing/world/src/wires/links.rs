@@ -194,9 +194,11 @@ impl Wires {
                 self.ship(to);
             }
             Frame::Echo(echo) => {
-                let Links { shaper, to: links, .. } = &mut self.end(to).links;
+                let Links { shaper, to: links, mates, .. } = &mut self.end(to).links;
                 let Some(link) = links.get_mut(&from) else { return };
                 shaper.echoed(peer, &mut link.outgoing, echo, now.0);
+                let rate = link.outgoing.take_rate().filter(|_| mates.contains(&peer));
+                inputs.extend(rate.map(|bytes_a_second| Input::Rate { peer, bytes_a_second }));
                 if !link.outgoing.is_empty() {
                     self.ship(to);
                 }
