@@ -23,6 +23,9 @@ const LEAST: f64 = 250e3;
 /// would otherwise bring the rate down and down on a line that has room.
 const LEAST_PART: f64 = 1.0 / 8.0;
 
+/// The part of a line that headers leave.
+const PAYLOAD: f64 = 0.965;
+
 /// A trial covers what is sent in this time without a pause.
 const TRIAL: Duration = Duration::from_millis(100);
 const TRIALS_KEPT: usize = 64;
@@ -70,6 +73,8 @@ pub struct Gauge {
     best: [Best; 2],
     queued_bytes: usize,
     least: f64,
+    /// What the charter's line carries, less headers.
+    promised: f64,
     guess: f64,
     /// For the best rate, and for the one that counts for all.
     searches: [Search; 2],
@@ -89,6 +94,8 @@ struct Trial {
     /// What has arrived, and by when it had all left the line.
     bytes: usize,
     end: Duration,
+    /// When the newest of it was sent.
+    newest: Duration,
     peers: BTreeSet<NodeId>,
     least_queue: Duration,
 }
@@ -114,7 +121,8 @@ impl Gauge {
         let best = [first / 2.0, first].map(Best::of);
         let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
         let least = (least_line as f64 * LEAST_PART).clamp(LEAST, FIRST);
-        Self { trials, begun, best, queued_bytes, least, guess, searches, eased, echoes }
+        let promised = least_line as f64 * PAYLOAD;
+        Self { trials, begun, best, queued_bytes, least, promised, guess, searches, eased, echoes }
     }
 
     /// In bytes a second, for what goes to this peer or to the public.
@@ -123,6 +131,11 @@ impl Gauge {
             if peer.is_some() && peer == best.peer { best.first } else { best.second }
         };
         self.best.iter().map(shown).fold(self.guess.max(self.least), f64::max)
+    }
+
+    /// The rate that rests on no one peer's word.
+    pub fn sure_rate(&self) -> f64 {
+        self.rate(None).max(self.promised)
     }
 
     /// How fast to send, in the same terms.
@@ -145,7 +158,8 @@ impl Gauge {
         if after_pause || self.trials.back().is_none_or(|last| now >= last.start + TRIAL) {
             self.trials.drain(..self.trials.len().saturating_sub(TRIALS_KEPT));
             let (peers, least_queue) = (BTreeSet::new(), Duration::MAX);
-            self.trials.push_back(Trial { start: now, bytes: 0, end: now, peers, least_queue });
+            let [start, end, newest] = [now; 3];
+            self.trials.push_back(Trial { start, bytes: 0, end, newest, peers, least_queue });
             self.begun += 1;
         }
         self.begun
@@ -195,6 +209,11 @@ impl Gauge {
         if is_wide && is_empty && self.eased.is_none_or(|at| now > at + CAUTION) {
             let guess = trial.bytes as f64 / (takes - trial.least_queue).as_secs_f64();
             self.guess = self.guess.max(guess);
+        }
+        // An echo vouches only for what went ahead of its probe.
+        trial.newest = trial.newest.max(flight.sent);
+        if flight.sent < trial.newest {
+            return;
         }
         let best = &mut self.best[0];
         if best.peer == Some(peer) {

@@ -32,6 +32,10 @@ const PIECE_TIME: f64 = 0.008;
 const CREDIT: Duration = Duration::from_millis(8);
 const DEBT: Duration = Duration::from_millis(250);
 
+/// How far one peer's echoes can take a burst ahead of the line's sure rate. So false ones can't
+/// fill its buffer, and true ones can still show that it is faster.
+const AHEAD: Duration = Duration::from_millis(70);
+
 const FAIR_TURN: u64 = 16;
 
 /// A response of this size costs less than the connection that asked for it.
@@ -49,6 +53,8 @@ pub struct Shaper {
     turns: u64,
     /// When the line will have carried what it has been given.
     free_at: Duration,
+    /// The same at its sure rate.
+    surely_free_at: Duration,
     /// Whether a peer is waiting for that, and if so whether with the cascade's traffic.
     waiting: Option<bool>,
     /// When a main connection that has a second way will next be overdue.
@@ -81,7 +87,7 @@ impl Shaper {
     pub fn new(secret: u64, limits: &Limits) -> Self {
         let (gauge, (glut, probes, turns, waiting, hedges_at)) =
             (Gauge::new(limits.least_line), Default::default());
-        let [free_at, public_at, busy_until] = [Duration::ZERO; 3];
+        let [free_at, surely_free_at, public_at, busy_until] = [Duration::ZERO; 4];
         Self {
             gauge,
             glut,
@@ -89,6 +95,7 @@ impl Shaper {
             probes,
             turns,
             free_at,
+            surely_free_at,
             waiting,
             hedges_at,
             public_at,
@@ -231,6 +238,9 @@ impl Shaper {
     ) -> Duration {
         let takes = Duration::from_secs_f64(len as f64 / self.gauge.pace(peer, queue)).min(DEBT);
         self.free_at = self.free_at.max(now.saturating_sub(CREDIT)) + takes;
+        let at_most = Duration::from_secs_f64(len as f64 / self.gauge.sure_rate()).min(DEBT);
+        self.surely_free_at = self.surely_free_at.max(now) + at_most;
+        self.free_at = self.free_at.max(self.surely_free_at.saturating_sub(AHEAD));
         takes
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternwire_machine::{Awake, Bytes, NodeId};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Batch, bulk};
+use lanternwire_protocol::{Batch, Params, bulk};
 use lanternwire_transport::freight::{Frame, Incoming, Outgoing, SIDES};
 use lanternwire_transport::path::{Echo, Probe};
 use lanternwire_transport::shaper::{Held, Release, Sender, Shaper};
@@ -42,10 +42,11 @@ fn batch(len: usize) -> Bytes {
 }
 
 impl Net {
-    /// A sender that has learned its line.
+    /// A sender that has learned its line, which is twice as fast as the charter's.
     fn new(lie: Lie) -> Self {
         let (links, now, line_free, longest_queue, replies, serial) = Default::default();
-        let shaper = Shaper::new(1, &lanternwire_transport::Limits::new(&Default::default()));
+        let params = Params { least_line: BYTES_A_SECOND as u64 / 2, ..Params::default() };
+        let shaper = Shaper::new(1, &lanternwire_transport::Limits::new(&params));
         let mut net = Self { shaper, links, lie, now, line_free, longest_queue, replies, serial };
         for peer in 0..3 {
             let probe = net.shaper.greet(&mut net.links[peer].0, net.now);
@@ -139,7 +140,6 @@ fn a_peer_that_echoes_late_or_never_slows_no_other() {
 fn a_peer_that_claims_a_faster_line_lengthens_no_queue_for_others() {
     let mut net = Net::new(|sent, came| (came, sent + ONE_WAY));
     (0..4).for_each(|_| _ = net.cross(LIAR, 4 * BATCH));
-    assert!(net.longest_queue > 100 * MS, "the lie is believed of its own link");
     net.longest_queue = Duration::ZERO;
     let took = net.cross(0, BATCH);
     assert!(
@@ -149,9 +149,8 @@ fn a_peer_that_claims_a_faster_line_lengthens_no_queue_for_others() {
     );
 }
 
-/// While its own message goes, that queue is in the way of every other peer's.
+/// While its own message goes, its queue is in the way of every other peer's.
 #[test]
-#[should_panic(expected = "the lie filled the line")]
 fn a_peer_that_claims_a_faster_line_is_paced_all_the_same() {
     let mut net = Net::new(|sent, came| (came, sent + ONE_WAY));
     (0..4).for_each(|_| _ = net.cross(LIAR, 4 * BATCH));
