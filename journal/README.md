@@ -93,6 +93,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [The desk's store](desk-store.md)
 - [Search for words as people paste them](desk-search.md)
 - [A desk for a team](desk-team.md)
+- [A library that a phone can run](the-phone-library.md)
+- [Pictures](pictures.md)
 
 ## Speed
 

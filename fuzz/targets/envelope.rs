@@ -25,6 +25,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         lapses: Round(0),
         work_bits: 0,
         desks: Vec::new(),
+        hand_over: String::new(),
     };
     let (mut opener, mut rest) = (Piece::blank(&card, rng), bytes);
     let Ok(flips) = <[u8; 16]>::deserialize(&mut rest) else { return };

@@ -99,6 +99,13 @@ def signed(label: str, **fields: Shape) -> Shape:
     return lambda reader: Value(**vars(shape(reader)), label=label, signature=reader.take(64))
 
 
+def card_terms(reader: Reader) -> Value:
+    """The top bit of a card's work says that words about larger files follow its desks."""
+    has_words, work_bits = divmod(U8(reader), 128)
+    desks = many(KEY)(reader)
+    return Value(work_bits=work_bits, desks=desks, hand_over=blob(reader) if has_words else b"")
+
+
 def decode(shape: Shape, message: bytes) -> Any:
     reader = Reader(message)
     require(U8(reader) == 1, "an unknown version")
@@ -211,8 +218,7 @@ BUNDLE = record(
             serial=U32,
             reading_key=fixed(1216),
             lapses=U64,
-            work_bits=U8,
-            desks=many(KEY),
+            terms=card_terms,
         )
     ),
 )

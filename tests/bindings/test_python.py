@@ -1,16 +1,19 @@
 """The generated Python bindings, on a running network."""
 
+import io
+import json
 import re
 import socket
 import subprocess
 from pathlib import Path
 
 import pytest
-from lanternwire import Connection, Draft, Progress, Source, SourceError, new_passphrase
+from lanternwire import Connection, Draft, Picture, Progress, Source, SourceError, new_passphrase
+from PIL import Image
 
 from proxies import proxy
 from support import AWKWARD, PROGRAM, ROOT, until
-from terminal import answer
+from terminal import answer, at_desk, found
 
 
 def start(demo, folder):
@@ -96,6 +99,39 @@ def test_a_reply_arrives_in_a_vault_that_takes_no_more_writing(demo, tmp_path):
     assert source.threads()[0].messages[1].text == reply
 
 
+def test_pictures_arrive_with_or_without_a_text_and_the_vault_holds_two_of_the_largest(
+    demo, tmp_path
+):
+    def noise(side):
+        Image.effect_noise((side, side), 90).save(file := io.BytesIO(), "PNG")
+        return Picture.prepare(file.getvalue())
+
+    with pytest.raises(SourceError.BadPicture, match="not a picture"):
+        Picture.prepare(b"some text")
+    source, passphrase, small = start(demo, tmp_path), new_passphrase(), noise(40)
+    source.create(passphrase)
+    thread = source.send_picture(source.newsrooms()[0].id, "", small)
+    source.reply_picture(thread, AWKWARD, small)
+    code = source.hand_over(thread).code
+    source.lock()
+    until(lambda: [one["messages"] for one in found(demo, code)] == [2])
+    read = json.loads(at_desk(demo, "read", "--json", found(demo, code)[0]["id"]))["messages"]
+    assert [(one["text"], one["picture"]["size"]) for one in read] == [
+        ("", [40, 40]),
+        (AWKWARD, [40, 40]),
+    ]
+
+    source.unlock(passphrase)
+    assert [one.has_picture for one in source.threads()[0].messages] == [True, True]
+    largest = noise(900)
+    assert 50 << 10 < len(largest.jpeg()) <= 60 << 10
+    with pytest.raises(SourceError.Full):
+        for _ in range(4):
+            source.reply_picture(thread, "", largest)
+    assert len(source.threads()[0].messages) >= 4
+    source.wipe()
+
+
 def test_the_library_has_no_web_server():
     tree = "cargo tree --locked --package lanternwire-source --features bindings --edges normal"
     crates = subprocess.check_output([*tree.split(), "--prefix", "none"], cwd=ROOT, text=True)
@@ -114,7 +150,7 @@ def test_an_app_gives_a_proxy_and_the_phone_stops_when_that_does(demo, tmp_path)
 
 
 def test_the_guides_sample_runs_on_a_first_start_with_no_network(demo, tmp_path, capsys):
-    [sample] = re.findall(r"```python\n(.*?)```", (ROOT / "docs/source.md").read_text(), re.DOTALL)
+    [sample] = re.findall(r"```python\n(.*?)```", (ROOT / "docs/apps.md").read_text(), re.DOTALL)
     ports = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
     one, two, public = (port.getsockname()[1] for port in ports)
     places = f"--authority 127.0.0.1:{one} --witness 127.0.0.1:{two} --public-port {public}"

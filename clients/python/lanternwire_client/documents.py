@@ -384,8 +384,17 @@ class NewsroomCard:
     serial: U32
     reading_key: Annotated[bytes, 1216]
     lapses: U64
-    work_bits: U8
+    terms: U8
     desks: list[Bytes32]
+    hand_over: str = field(default="", metadata={"present": lambda card: card.terms >= 128})
+
+    def __post_init__(self) -> None:
+        is_sound = self.terms < 128 or 0 < len(self.hand_over.encode()) <= 500
+        require(is_sound, "a card's words are empty or too long")
+
+    @property
+    def work_bits(self) -> int:
+        return self.terms % 128
 
 
 @dataclass(frozen=True)

@@ -82,6 +82,10 @@ pub struct Text {
 }
 
 impl Text {
+    pub fn is_given(&self) -> bool {
+        self.text.is_some() || self.file.is_some()
+    }
+
     pub fn read(self) -> Result<String> {
         match self.text.filter(|text| text != DASH) {
             Some(text) => Ok(text),

@@ -154,6 +154,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
         lapses: Round(0),
         work_bits: 0,
         desks: vec![],
+        hand_over: String::new(),
     };
     let (words, mut bytes, mut puts): (Vec<&str>, _, _) = (WORDS.split(' ').collect(), 0, 0);
     for first in (0..threads).step_by(2000) {

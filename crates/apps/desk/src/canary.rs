@@ -126,7 +126,7 @@ impl Canary {
         phone.forget(PHONE, io);
         let thread = phone.open_thread(PHONE, self.conversation.clone());
         self.flying = thread
-            .and_then(|thread| phone.follow_up(PHONE, thread, &now.to_string(), io))
+            .and_then(|thread| phone.follow_up(PHONE, thread, now.to_string(), io))
             .ok()
             .map(|_| now);
         wait

@@ -35,7 +35,8 @@ impl Thread {
     pub(crate) fn print(&self) -> Option<u64> {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
         let [only] = &self.messages[..] else { return None };
-        (!self.is_tended()).then(|| *self.print.get_or_init(|| KEY.hash_one(only.text.trim())))
+        let print = || KEY.hash_one((only.text.trim(), only.text.picture()));
+        (!self.is_tended()).then(|| *self.print.get_or_init(print))
     }
 }
 

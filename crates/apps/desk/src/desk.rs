@@ -103,6 +103,7 @@ pub(crate) struct LaterSettings {
     pub(crate) closes: Later<Option<Round>>,
     /// The first directory with the present seats, unless those are the genesis's.
     checkpoint: Later<Option<Certified>>,
+    hand_over: Later<String>,
 }
 
 /// What the mailbox has yet to be told. The inbox holds it in memory only.
@@ -461,6 +462,7 @@ impl Desk {
 
     pub(crate) fn note_keys(&mut self) {
         self.settings.keys = self.inbox.keys().clone();
+        *self.settings.hand_over_mut() = self.inbox.hand_over().to_owned();
         (self.settings.work_bits, self.unsaved.settings) = (self.inbox.work_bits(), true);
     }
 
@@ -510,6 +512,10 @@ impl Settings {
         &self.later.0.team.0
     }
 
+    pub(crate) fn hand_over_mut(&mut self) -> &mut String {
+        &mut self.later.0.hand_over.0
+    }
+
     pub(crate) fn team_mut(&mut self) -> &mut Team {
         &mut self.later.0.team.0
     }
@@ -522,10 +528,8 @@ impl Settings {
     fn inbox(&self, network: &Network, io: &mut Io) -> Result<Inbox, lanternwire_store::Error> {
         let (newsroom, keys) = (self.newsroom.clone(), self.keys.clone());
         let Self { mailbox, work_bits, .. } = *self;
-        Inbox::open(
-            inbox::Config { network: network.clone(), mailbox, newsroom, keys, work_bits },
-            io,
-        )
+        let (network, hand_over) = (network.clone(), self.later.0.hand_over.0.clone());
+        Inbox::open(inbox::Config { network, mailbox, newsroom, keys, work_bits, hand_over }, io)
     }
 
     pub(crate) fn network(&self) -> Result<Network, Error> {

@@ -125,6 +125,15 @@ pub enum Error {
     Unsaved(lanternwire_store::Error),
     #[error("only some of those threads were changed, because {0}, then try again")]
     PartlySaved(lanternwire_store::Error),
+    #[error(
+        "that picture is not shown, because {}; ask the source to send it again",
+        crate::evidence::REFUSED
+    )]
+    BadPicture,
+    #[error("those threads have {0} pictures, and an export takes {most}; export fewer at a time", most = crate::export::MAX_PICTURES)]
+    ManyPictures(usize),
+    #[error("those words take {0} bytes, and the limit is {most}; shorten them", most = lanternwire_protocol::NewsroomCard::MAX_HAND_OVER)]
+    LongHandOver(usize),
     #[error(transparent)]
     Text(#[from] BadText),
     #[error(transparent)]

@@ -1,13 +1,20 @@
 //! Threads as files. JSON is exact; text and CSV disarm what would command a terminal or a
-//! spreadsheet. No export holds a thread's key.
+//! spreadsheet. Only a ZIP holds pictures, and the others name them. No export holds a thread's key.
+
+use std::io::{Cursor, Write as _};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
+use zip::write::{SimpleFileOptions, ZipWriter};
 
+use crate::evidence::REFUSED;
 use crate::{Act, Day, Desk, Error, Login, MessageView, State, ThreadId, ThreadView};
 
 pub(crate) const CROSSED: &str = "written before the source had the reply above";
+
+/// In one ZIP. Each takes up to 12 MB of memory.
+pub(crate) const MAX_PICTURES: usize = 100;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, serde::Deserialize, BorshSerialize, BorshDeserialize,
@@ -17,6 +24,7 @@ pub enum Format {
     Txt,
     Json,
     Csv,
+    Zip,
 }
 
 impl Desk {
@@ -46,6 +54,7 @@ impl Format {
             Self::Txt => "txt",
             Self::Json => "json",
             Self::Csv => "csv",
+            Self::Zip => "zip",
         }
     }
 
@@ -53,15 +62,20 @@ impl Format {
     pub(crate) fn file_name(self, threads: &[ThreadView], asked: usize, today: Day) -> String {
         let what = match threads {
             fewer if fewer.len() < asked => format!("{}-of-{asked}-threads", fewer.len()),
-            [only] => only.name.to_lowercase().replace(' ', "-"),
+            [only] => slug(&only.name),
             several => format!("{}-threads", several.len()),
         };
         format!("{what}-{today}.{}", self.extension())
     }
 
+    pub fn file(self, threads: &[ThreadView]) -> Result<Vec<u8>, Error> {
+        if self == Self::Zip { zip(threads) } else { Ok(self.write(threads).into_bytes()) }
+    }
+
+    /// The file's text.
     pub fn write(self, threads: &[ThreadView]) -> String {
         match self {
-            Self::Txt => threads.iter().map(text).collect::<Vec<_>>().join("\n"),
+            Self::Txt | Self::Zip => threads.iter().map(text).collect::<Vec<_>>().join("\n"),
             Self::Json => {
                 inert::json(&serde_json::to_string_pretty(threads).expect("views are plain values"))
                     + "\n"
@@ -75,10 +89,10 @@ impl std::str::FromStr for Format {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, &'static str> {
-        let found = [Self::Txt, Self::Json, Self::Csv]
+        let found = [Self::Txt, Self::Json, Self::Csv, Self::Zip]
             .into_iter()
             .find(|one| one.extension().eq_ignore_ascii_case(name));
-        found.ok_or("the formats are txt, json and csv")
+        found.ok_or("the formats are txt, json, csv and zip")
     }
 }
 
@@ -99,7 +113,45 @@ impl State {
 impl MessageView {
     fn remarks(&self) -> String {
         let remarks = [self.state.describe()].into_iter().chain(self.crossed.then_some(CROSSED));
-        Vec::from_iter(remarks).join(", ")
+        let picture = self.picture.as_ref().map(|one| match one.size {
+            Some(_) => format!("with the picture {}", one.file),
+            None => format!("with a picture that is refused because {REFUSED}"),
+        });
+        Vec::from_iter(remarks.chain(picture.as_deref())).join(", ")
+    }
+}
+
+pub(crate) fn slug(name: &str) -> String {
+    name.to_lowercase().replace(' ', "-")
+}
+
+/// The text, and a new file of each picture's pixels. A note stands in for one that is refused.
+fn zip(threads: &[ThreadView]) -> Result<Vec<u8>, Error> {
+    let messages = threads.iter().flat_map(|thread| &thread.messages);
+    let named = messages.filter_map(|one| one.picture.as_ref()).map(|one| (&one.file, one));
+    let pictures = std::collections::BTreeMap::from_iter(named);
+    if pictures.len() > MAX_PICTURES {
+        return Err(Error::ManyPictures(pictures.len()));
+    }
+    let files = pictures.into_iter().map(|(name, one)| match one.png() {
+        Ok(png) => (name.clone(), png),
+        Err(_) => (format!("{name}.refused.txt"), format!("Refused, because {REFUSED}.\n").into()),
+    });
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, bytes) in
+        [("threads.txt".into(), Format::Txt.file(threads)?)].into_iter().chain(files)
+    {
+        let private = SimpleFileOptions::default().unix_permissions(0o600);
+        zip.start_file(name, private).map_err(std::io::Error::from)?;
+        zip.write_all(&bytes)?;
+    }
+    Ok(zip.finish().map_err(std::io::Error::from)?.into_inner())
+}
+
+impl ThreadView {
+    /// As it is shown in a terminal.
+    pub fn transcript(&self) -> String {
+        format!("{}\nHand-over code: {}\n", text(self), self.hand_over_code)
     }
 }
 

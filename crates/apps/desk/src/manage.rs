@@ -35,6 +35,8 @@ pub struct Report {
     pub mailbox_keys_until: Option<Day>,
     pub retention_days: u32,
     pub work_bits: u8,
+    /// What sources are told about sending larger files.
+    pub hand_over: String,
     pub backed_up: Option<Day>,
     /// Each name, and whether that member is an administrator.
     pub staff: Vec<(String, bool)>,
@@ -75,6 +77,7 @@ impl Desk {
             mailbox_keys_until: inbox.keys_until.map(|round| self.day_of(round)),
             retention_days: settings.retention_days,
             work_bits: settings.work_bits,
+            hand_over: self.inbox.hand_over().to_owned(),
             backed_up: settings.backed_up,
             staff: settings.staff.iter().map(|one| (one.name.clone(), one.admin)).collect(),
             admin: self.member(login)?.admin,

@@ -251,10 +251,14 @@ impl Desk {
                 || word.is_in(thread.folded.get_or_init(|| words::folded(texts(thread))))
                 || word.is_in(&thread.name.to_string())
         };
+        let code = crate::evidence::code_in(&query.search);
+        let has_code = |thread: &Thread| {
+            code.as_ref().is_some_and(|code| thread.key.hand_over_code().replace(' ', "") == *code)
+        };
         Ok(self.store.filter(|thread| {
             query.folder.holds(thread, me)
                 && query.grouping.admits(thread)
-                && words.all().iter().all(|word| has(thread, word))
+                && (words.all().iter().all(|word| has(thread, word)) || has_code(thread))
         }))
     }
 }
@@ -280,7 +284,8 @@ pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
         Some((text, _)) => inert::line(text, PREVIEW),
         None => {
             let unread = thread.messages.iter().rfind(|one| one.is_unread());
-            inert::line(&unread.unwrap_or(thread.last()).text, PREVIEW)
+            let body = &unread.unwrap_or(thread.last()).text;
+            body.picture().map_or("", |_| "[Picture] ").to_owned() + &inert::line(body, PREVIEW)
         }
     };
     Row {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{MessageId, ThreadId, ThreadKey, Tip};
+use lanternwire_message::{Body, MessageId, ThreadId, ThreadKey, Tip};
 use serde::Serialize;
 
 use crate::copies::Print;
 use crate::crossing::Crossings;
 use crate::draft::Draft;
+use crate::evidence::PictureView;
 use crate::pseudonym::Pseudonym;
 use crate::search::Folded;
 
@@ -72,7 +73,7 @@ pub(crate) struct Message {
     pub(crate) day: Day,
     pub(crate) from: Author,
     pub(crate) state: State,
-    pub(crate) text: String,
+    pub(crate) text: Body,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -124,6 +125,8 @@ pub struct ThreadView {
     pub deleted_on: Option<Day>,
     /// [`Day::ZONE`].
     pub zone: &'static str,
+    /// Its source sees the same, and gives it with files that come another way.
+    pub hand_over_code: String,
     pub messages: Vec<MessageView>,
 }
 
@@ -139,6 +142,8 @@ pub struct MessageView {
     /// A tip whose source had not received the reply above it.
     pub crossed: bool,
     pub text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub picture: Option<PictureView>,
 }
 
 impl Thread {
@@ -252,6 +257,11 @@ impl Thread {
         self.junk &= older.junk;
     }
 
+    pub(crate) fn picture_of(&self, message: &Message) -> Option<PictureView> {
+        let sent = message.text.picture()?;
+        Some(PictureView::new(&self.name.to_string(), message.id, sent))
+    }
+
     pub(crate) fn view(&self, deleted_on: Option<Day>) -> ThreadView {
         let message = |one: &Message| MessageView {
             id: one.id,
@@ -260,7 +270,8 @@ impl Thread {
             by: one.by().map(str::to_owned),
             state: one.state,
             crossed: self.crossings.is_blind(one.id),
-            text: one.text.clone(),
+            text: one.text.to_string(),
+            picture: self.picture_of(one),
         };
         ThreadView {
             id: self.id,
@@ -275,6 +286,7 @@ impl Thread {
             deleted: self.deleted,
             deleted_on,
             zone: Day::ZONE,
+            hand_over_code: self.key.hand_over_code(),
             messages: self.messages.iter().map(message).collect(),
         }
     }
@@ -392,7 +404,7 @@ mod tests {
                 day: Day(0),
                 from: Author::Source(*number),
                 state: State::Unread,
-                text: String::new(),
+                text: Body::default(),
             };
             place_of(number, Day(0), &Vec::from_iter(held.iter().map(tip)))
         };

@@ -148,7 +148,7 @@ impl Desk {
                 let open = self.undeleted(thread)?;
                 sight.map_or(Ok(()), |sight| open.check_not_answered(login.name(), sight))?;
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
-                new.push((thread, Message { id, day, from, state, text }));
+                new.push((thread, Message { id, day, from, state, text: text.into() }));
                 let next = self.next_turn(self.undeleted(thread)?.key.id(), thread);
                 turns.extend(next.map(|next| (id, next + turns.len() as u64)));
             }

@@ -81,6 +81,14 @@ impl Calls {
         !self.ready.is_empty()
     }
 
+    pub fn is_dialling(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn forget_contact(&mut self, now: Awake) {
+        self.contact = Contact::since(now);
+    }
+
     pub fn has_unread(&self) -> bool {
         let mut ready = self.ready.iter().filter_map(|slot| self.lines.get(*slot));
         ready.any(|line| line.readable && line.stream.is_some())

@@ -2,7 +2,7 @@
 //!
 //! A running node reads its clock at least once a tick. So any longer gap between two readings is
 //! time in which it wasn't listening, whether it was stopped, swapped out or stuck on its disk,
-//! and the awake clock leaves it out.
+//! and the awake clock leaves it out. A phone sleeps for longer, and says for how long it meant to.
 
 use std::time::{Duration, SystemTime};
 
@@ -53,6 +53,12 @@ impl Clock {
         self.now =
             Now { steady, awake: self.now.awake + step.min(self.longest_step), wall, ..self.now };
         self.now
+    }
+
+    /// Counts as awake a time since the last reading for which the node chose to wait.
+    pub fn allow(&mut self, waited: Duration) {
+        let waited = waited.min(Steady(reading(self.source) - self.start) - self.now.steady);
+        (self.now.steady, self.now.awake) = (self.now.steady + waited, self.now.awake + waited);
     }
 
     /// Adds to [`Now::hindered`].

@@ -23,6 +23,7 @@ pub enum Command<M> {
     Run(Work<M>),
     Count(mpsc::SyncSender<Traffic>),
     Reach(mpsc::SyncSender<Reach>),
+    ForgetNetwork,
     Stop,
 }
 
@@ -81,6 +82,11 @@ impl<M: Machine + 'static> Handle<M> {
         let (answer, result) = mpsc::sync_channel(1);
         self.send(Command::Reach(answer))?;
         result.recv().map_err(|_| Stopped)
+    }
+
+    /// Forgets the names that were looked up, and the [`Reach`], which may not hold on another network.
+    pub fn forget_network(&self) -> Result<(), Stopped> {
+        self.send(Command::ForgetNetwork)
     }
 
     /// Has the status show this under `"cap"`, from now on.

@@ -27,6 +27,8 @@ use crate::{Error, Handle, Listening, Options, Running};
 
 const SWEEP: Duration = Duration::from_secs(1);
 
+const LONGEST_SLEEP: Duration = Duration::from_secs(86_400);
+
 /// How long a stopping node goes on sending.
 const LINGER: Duration = Duration::from_secs(1);
 
@@ -209,11 +211,10 @@ impl<M: Machine + 'static> Node<M> {
         let public = self.public.as_ref().map_or(Duration::MAX, |one| one.idle_for(&self.net));
         let capped = if self.net.may_send() { Duration::MAX } else { self.net.options.gather() };
         let shaped = self.net.shaper.wakes_at().unwrap_or(Duration::MAX);
-        let waits = [public, capped, shaped.saturating_sub(self.net.line_time())];
-        waits
-            .into_iter()
-            .fold(self.poll_at - self.net.now.steady, Ord::min)
-            .min(self.net.options.tick())
+        let may_sleep = self.net.options.sleeps && !self.calls.is_dialling();
+        let tick = if may_sleep { LONGEST_SLEEP } else { self.net.options.tick() };
+        let waits = [public, capped, shaped.saturating_sub(self.net.line_time()), tick];
+        waits.into_iter().fold(self.poll_at - self.net.now.steady, Ord::min)
     }
 
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.
@@ -232,7 +233,10 @@ impl<M: Machine + 'static> Node<M> {
     /// The same, but for the public port.
     fn hear_servers(&mut self, timeout: Duration) -> Result<(), Error> {
         let before = self.lent.clock.read().steady;
-        match self.poller.poll(&mut self.events, Some(timeout)) {
+        let slept = self.net.options.sleeps.then(Instant::now);
+        let polled = self.poller.poll(&mut self.events, Some(timeout));
+        slept.inspect(|since| self.lent.clock.allow(since.elapsed().min(timeout)));
+        match polled {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
             _ => self.read_clock(),
         }
@@ -313,6 +317,11 @@ impl<M: Machine + 'static> Node<M> {
                 Ok(Command::Count(answer)) => drop(answer.send(self.traffic())),
                 Ok(Command::Reach(answer)) => {
                     drop(answer.send(self.calls.reach(self.net.now.awake)))
+                }
+                Ok(Command::ForgetNetwork) => {
+                    self.net.names =
+                        Names::new(self.handle.waker.clone(), self.net.options.resolver);
+                    self.calls.forget_contact(self.net.now.awake);
                 }
                 Ok(Command::Stop) => self.stopping = true,
                 Err(_) => return,

@@ -46,6 +46,9 @@ pub struct Options {
     /// saves a third of a crowd's CPU (`journal/kept-calls.md`). It is off because it delays every
     /// response, and one phone has nothing to gather. Turn it on in a process that plays many phones.
     pub naps: bool,
+    /// Sleeps until the machine or a call has work, which spares a phone's battery. Any other node
+    /// wakes at each tick, since a server must know how long it was paused (`journal/the-phone-library.md`).
+    pub sleeps: bool,
     pub origins: Origins,
     /// Looks up host names. It is called on other threads.
     pub resolver: Resolver,
@@ -105,6 +108,7 @@ impl Options {
             small_segments: false,
             spread_sources: None,
             naps: false,
+            sleeps: false,
             origins: Origins::default(),
             resolver: names::resolve,
             limits: Limits::new(params),

@@ -32,6 +32,7 @@ pub struct Regained {
 /// What a [`Reach`] is read from.
 #[derive(Default)]
 pub(crate) struct Contact {
+    began: Awake,
     answered: Option<Awake>,
     regained: Option<(Awake, Duration, Failure)>,
     failures: BTreeMap<Failure, u32>,
@@ -111,10 +112,14 @@ fn is_run(failures: &BTreeMap<Failure, u32>) -> bool {
 }
 
 impl Contact {
+    pub fn since(began: Awake) -> Self {
+        Self { began, ..Self::default() }
+    }
+
     pub fn reach(&self, now: Awake) -> Reach {
         Reach {
             answered: self.answered.is_some(),
-            quiet: now - self.answered.unwrap_or_default(),
+            quiet: now - self.answered.unwrap_or(self.began),
             failures: self.failures.clone(),
             regained: self.regained.map(|(at, quiet, failure)| Regained {
                 since: now - at,
@@ -127,7 +132,7 @@ impl Contact {
     pub fn answered(&mut self, now: Awake) {
         let failures = std::mem::take(&mut self.failures);
         if let Some((failure, _)) = commonest(&failures).filter(|_| is_run(&failures)) {
-            self.regained = Some((now, now - self.answered.unwrap_or_default(), failure));
+            self.regained = Some((now, now - self.answered.unwrap_or(self.began), failure));
         }
         self.answered = Some(now);
     }

@@ -95,6 +95,25 @@ sent-already = That text has been sent already.
 bad-form = That form was not understood; try again.
 no-page = There is no such page.
 
+## Pictures and larger files
+
+picture = Picture
+picture-add = Add a picture
+picture-advice = This phone makes a small new picture from yours, without its place, date, camera or file name. For a document, photograph one page at a time, and fill the frame with it.
+picture-file = A photograph or a screenshot
+picture-preview = Show what would be sent
+picture-enlarge = Show the picture at full size
+picture-result = This is just what the newsroom will see. Tap it to check that it can be read. If the page locks before you send it, you must add it again.
+picture-wait = It takes { $size } KiB, and about { $count } min to send while this program runs.
+picture-risk = What a picture shows can identify you: a name, a watermark, a reflection or a room. It also hides among far fewer phones than a short text, if someone both watches the network and has broken into the newsroom's mailbox. Typing out what matters is safer.
+picture-remove = Remove the picture
+unsent-picture = Nothing was sent, because the picture on that screen is no longer attached; look again.
+hand-over = Larger files
+hand-over-words = Larger files must go another way. { $name } says:
+hand-over-none = Larger files must go another way. Ask { $name } how, in this conversation.
+hand-over-advice = Give this code with the files, so that the newsroom knows that they are from you. It opens nothing.
+hand-over-risk = Lanternwire doesn't protect that other way, or clean those files. If it shows who you are, the code ties you to this conversation.
+
 ## A conversation
 
 write-again = Write again
@@ -166,6 +185,7 @@ script-seconds = { $count } s
 script-minutes = { $count } min
 script-too-long = Too long by { $bytes } bytes. Send it in parts.
 script-no-room = The vault has room to send only { $most } bytes now. Clear old messages once they are read.
+script-no-room-picture = The vault has no room for this picture until an earlier message has been read.
 script-deleted = This conversation has been deleted.
 
 ## What the library reports, and vaults hold, in English. The English must match it to the letter.
@@ -184,6 +204,11 @@ said-disk = The disk failed on { $a }; check its free space and permissions.
 said-other-network = This vault was made under another genesis, whose newsrooms are not these; put that genesis back, or make a new phone for this one.
 said-empty = The message is empty; write something first.
 said-too-long = The message takes { $a } bytes and the limit is { $b }; send it in several parts.
+said-no-picture = That file is not a picture; choose a JPEG, PNG, WebP, GIF or BMP.
+said-picture-format = That file is in the { $a } format; save it as a JPEG or PNG, or take a screenshot of it.
+said-picture-damaged = That picture is damaged or incomplete; copy it again, or take a screenshot of it.
+said-picture-large = That file is over { $a } MiB; crop the picture, or save a smaller copy.
+said-picture-pixels = That picture has over { $a } million pixels; crop it, or save a smaller copy.
 said-threads = This phone has { $a } conversations, which is the limit; delete one first.
 said-no-newsroom = There is no such newsroom; list the newsrooms and pick one.
 said-no-thread = There is no such conversation.

@@ -97,6 +97,25 @@ sent-already = Ese texto ya se ha enviado.
 bad-form = No se entendió ese formulario; inténtalo de nuevo.
 no-page = Esa página no existe.
 
+## Pictures and larger files
+
+picture = Imagen
+picture-add = Añadir una imagen
+picture-advice = Este teléfono crea una imagen nueva y pequeña a partir de la tuya, sin su lugar, fecha, cámara ni nombre de archivo. Si es un documento, fotografía una página cada vez y llena el encuadre con ella.
+picture-file = Una foto o una captura de pantalla
+picture-preview = Mostrar lo que se enviaría
+picture-enlarge = Mostrar la imagen a tamaño completo
+picture-result = Esto es exactamente lo que verá la redacción. Tócala para comprobar que se puede leer. Si la página se bloquea antes de enviarla, tendrás que añadirla de nuevo.
+picture-wait = Ocupa { $size } KiB y tarda unos { $count } min en enviarse mientras este programa esté en marcha.
+picture-risk = Lo que muestra una imagen puede identificarte: un nombre, una marca de agua, un reflejo o una habitación. Además, se oculta entre muchos menos teléfonos que un texto corto, si alguien vigila la red y también ha entrado en el buzón de la redacción. Es más seguro escribir lo que importa.
+picture-remove = Quitar la imagen
+unsent-picture = No se envió nada, porque la imagen de esa pantalla ya no está adjunta; vuelve a mirar.
+hand-over = Archivos más grandes
+hand-over-words = Los archivos más grandes deben ir por otra vía. { $name } dice:
+hand-over-none = Los archivos más grandes deben ir por otra vía. Pregunta a { $name } cómo, en esta conversación.
+hand-over-advice = Entrega este código con los archivos, para que la redacción sepa que son tuyos. No abre nada.
+hand-over-risk = Lanternwire no protege esa otra vía ni limpia esos archivos. Si revela quién eres, el código te vincula a esta conversación.
+
 ## A conversation
 
 write-again = Escribir de nuevo
@@ -168,6 +187,7 @@ script-seconds = { $count } s
 script-minutes = { $count } min
 script-too-long = Sobran { $bytes } bytes. Envíalo por partes.
 script-no-room = Ahora solo hay sitio en la caja fuerte para enviar { $most } bytes. Borra los mensajes antiguos cuando los hayan leído.
+script-no-room-picture = La caja fuerte no tiene espacio para esta imagen hasta que se lea un mensaje anterior.
 script-deleted = Esta conversación se ha eliminado.
 
 ## What the library reports, and vaults hold, in English. The English must match it to the letter.
@@ -186,6 +206,11 @@ said-disk = El disco falló en { $a }; revisa su espacio libre y sus permisos.
 said-other-network = Esta caja fuerte se creó con otro archivo génesis, cuyas redacciones no son estas; repón ese archivo o crea un teléfono nuevo para este.
 said-empty = El mensaje está vacío; escribe algo primero.
 said-too-long = El mensaje ocupa { $a } bytes y el límite es { $b }; envíalo en varias partes.
+said-no-picture = Ese archivo no es una imagen; elige un JPEG, PNG, WebP, GIF o BMP.
+said-picture-format = Ese archivo está en formato { $a }; guárdalo como JPEG o PNG, o haz una captura de pantalla.
+said-picture-damaged = Esa imagen está dañada o incompleta; cópiala de nuevo o haz una captura de pantalla.
+said-picture-large = Ese archivo supera los { $a } MiB; recorta la imagen o guarda una copia más pequeña.
+said-picture-pixels = Esa imagen tiene más de { $a } millones de píxeles; recórtala o guarda una copia más pequeña.
 said-threads = Este teléfono tiene { $a } conversaciones, que es el límite; elimina una primero.
 said-no-newsroom = Esa redacción no existe; elige una de la lista.
 said-no-thread = Esa conversación no existe.

@@ -97,6 +97,25 @@ sent-already = Ce texte a déjà été envoyé.
 bad-form = Ce formulaire n’a pas été compris ; réessayez.
 no-page = Cette page n’existe pas.
 
+## Pictures and larger files
+
+picture = Image
+picture-add = Ajouter une image
+picture-advice = Ce téléphone crée une nouvelle petite image à partir de la vôtre, sans son lieu, sa date, son appareil ni son nom de fichier. Pour un document, photographiez une page à la fois, en plein cadre.
+picture-file = Une photo ou une capture d’écran
+picture-preview = Voir ce qui serait envoyé
+picture-enlarge = Afficher l’image en taille réelle
+picture-result = Voici exactement ce que verra la rédaction. Touchez l’image pour vérifier qu’elle est lisible. Si la page se verrouille avant l’envoi, il faudra l’ajouter de nouveau.
+picture-wait = Elle pèse { $size } Kio, et son envoi prend environ { $count } min de fonctionnement de ce programme.
+picture-risk = Ce que montre une image peut vous identifier : un nom, un filigrane, un reflet ou une pièce. Elle se cache aussi parmi bien moins de téléphones qu’un texte court, si quelqu’un surveille le réseau et s’est introduit dans la boîte de la rédaction. Il est plus sûr de recopier l’essentiel.
+picture-remove = Retirer l’image
+unsent-picture = Rien n’a été envoyé, car l’image de cet écran n’est plus jointe ; vérifiez de nouveau.
+hand-over = Fichiers plus gros
+hand-over-words = Les fichiers plus gros doivent passer par une autre voie. { $name } indique :
+hand-over-none = Les fichiers plus gros doivent passer par une autre voie. Demandez laquelle à { $name }, dans cette conversation.
+hand-over-advice = Joignez ce code aux fichiers, pour que la rédaction sache qu’ils viennent de vous. Il n’ouvre rien.
+hand-over-risk = Lanternwire ne protège pas cette autre voie et ne nettoie pas ces fichiers. Si elle révèle qui vous êtes, le code vous relie à cette conversation.
+
 ## A conversation
 
 write-again = Écrire à nouveau
@@ -168,6 +187,7 @@ script-seconds = { $count } s
 script-minutes = { $count } min
 script-too-long = { $bytes } octets de trop. Envoyez-le en plusieurs fois.
 script-no-room = Le coffre ne permet d’envoyer que { $most } octets pour l’instant. Effacez les anciens messages une fois lus.
+script-no-room-picture = Le coffre n’a pas de place pour cette image tant qu’un message précédent n’a pas été lu.
 script-deleted = Cette conversation a été supprimée.
 
 ## What the library reports, and vaults hold, in English. The English must match it to the letter.
@@ -186,6 +206,11 @@ said-disk = Le disque a échoué sur { $a } ; vérifiez son espace libre et ses
 said-other-network = Ce coffre a été créé avec un autre fichier de genèse, dont les rédactions ne sont pas celles-ci ; remettez ce fichier ou créez un nouveau téléphone pour celui-ci.
 said-empty = Le message est vide ; écrivez d’abord quelque chose.
 said-too-long = Le message fait { $a } octets et la limite est de { $b } ; envoyez-le en plusieurs fois.
+said-no-picture = Ce fichier n’est pas une image ; choisissez un JPEG, PNG, WebP, GIF ou BMP.
+said-picture-format = Ce fichier est au format { $a } ; enregistrez-le en JPEG ou PNG, ou faites-en une capture d’écran.
+said-picture-damaged = Cette image est endommagée ou incomplète ; copiez-la de nouveau, ou faites-en une capture d’écran.
+said-picture-large = Ce fichier dépasse { $a } Mio ; recadrez l’image, ou enregistrez une copie plus petite.
+said-picture-pixels = Cette image a plus de { $a } millions de pixels ; recadrez-la, ou enregistrez une copie plus petite.
 said-threads = Ce téléphone a { $a } conversations, ce qui est la limite ; supprimez-en une d’abord.
 said-no-newsroom = Cette rédaction n’existe pas ; choisissez-en une dans la liste.
 said-no-thread = Cette conversation n’existe pas.

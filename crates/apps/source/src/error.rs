@@ -47,9 +47,14 @@ pub enum SourceError {
          back, or make a new phone for this one"
     )]
     OtherNetwork,
+    #[error(transparent)]
+    BadPicture(#[from] lanternwire_picture::BadPicture),
 }
 
 impl SourceError {
+    pub(crate) const UNCONNECTED: Self =
+        Self::NoTrace("the phone is not connected; try again when it is");
+
     pub(crate) fn system(cause: impl std::fmt::Display) -> Self {
         Self::System(cause.to_string())
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_client::{MessageId, State, ThreadId};
-use lanternwire_message::Order;
+use lanternwire_message::{Body, Order};
 use lanternwire_protocol::packet::Sent;
 use zeroize::Zeroize;
 
@@ -97,7 +97,7 @@ impl Thread {
     }
 }
 
-#[derive(Clone, serde::Serialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, serde::Serialize)]
 #[cfg_attr(feature = "bindings", derive(uniffi::Record))]
 pub struct Message {
     pub text: String,
@@ -105,6 +105,25 @@ pub struct Message {
     /// What stopped the last packet that failed, until the message is stored. After that, why it
     /// failed or has no text. For a reply, that it came after a later one.
     pub hindrance: Option<String>,
+    /// The picture itself is kept only to be sent again, and only until a journalist has read it.
+    pub has_picture: bool,
+}
+
+impl BorshSerialize for Message {
+    fn serialize<W: std::io::Write>(&self, to: &mut W) -> std::io::Result<()> {
+        match self.has_picture {
+            true => Body::with_lost_picture(self.text.clone()).serialize(to)?,
+            false => self.text.serialize(to)?,
+        }
+        (self.state, &self.hindrance).serialize(to)
+    }
+}
+
+impl BorshDeserialize for Message {
+    fn deserialize_reader<R: std::io::Read>(from: &mut R) -> std::io::Result<Self> {
+        let (body, state, hindrance): (Body, _, _) = BorshDeserialize::deserialize_reader(from)?;
+        Ok(Self { hindrance, ..Self::new(body, state) })
+    }
 }
 
 /// How far a message has come. See [`State`] for what each step rests on.
@@ -153,8 +172,14 @@ impl From<State> for Progress {
 }
 
 impl Message {
-    pub(crate) fn new(text: String, state: Progress) -> Self {
-        Self { text, state, hindrance: None }
+    pub(crate) fn new(body: impl Into<Body>, state: Progress) -> Self {
+        let body = body.into();
+        Self {
+            text: body.to_string(),
+            state,
+            hindrance: None,
+            has_picture: body.picture().is_some(),
+        }
     }
 
     pub(crate) fn is_own(&self) -> bool {
@@ -172,7 +197,7 @@ impl Message {
 
     /// A cleared message keeps its place, since messages are found by their numbers.
     pub(crate) fn is_cleared(&self) -> bool {
-        self.text.is_empty()
+        self.text.is_empty() && !self.has_picture
     }
 
     pub(crate) fn reach(&mut self, state: State) {
@@ -203,7 +228,10 @@ impl Record {
         let (replies, own): (Vec<_>, Vec<_>) =
             self.messages.iter_mut().partition(|message| message.state == Progress::Received);
         let read = own.into_iter().filter(|one| one.state == Progress::Read);
-        read.chain(replies.into_iter().take(seen)).for_each(|one| one.text.zeroize());
+        for one in read.chain(replies.into_iter().take(seen)) {
+            one.text.zeroize();
+            one.has_picture = false;
+        }
     }
 }
 

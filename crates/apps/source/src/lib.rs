@@ -1,6 +1,6 @@
-//! What a news app embeds. See `docs/source.md`.
+//! What a news app embeds. See `docs/apps.md`.
 //!
-//! A [`Source`] runs a phone on a thread of its own and sends cover for as long as it lives. All
+//! A [`Source`] runs a phone on a thread of its own and sends cover whenever its app lets it. All
 //! that would show it had been used is in the vault, which every phone has and writes alike.
 
 mod connection;
@@ -8,10 +8,12 @@ mod contents;
 mod diary;
 mod drafts;
 mod error;
+mod events;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handset;
 mod history;
+mod hosted;
 mod outlook;
 #[cfg(feature = "page")]
 pub mod page;
@@ -27,13 +29,15 @@ mod wipe;
 pub use connection::Connection;
 pub use drafts::Draft;
 pub use error::SourceError;
-pub use handset::{Handset, Newsroom, Status, check_message};
+pub use events::{Event, Listener};
+pub use handset::{Handset, Newsroom, Status, check_body, check_message};
 pub use history::{Message, Progress, Thread};
-pub use lanternwire_message::MAX_TEXT;
+pub use lanternwire_message::{Body, MAX_TEXT};
+pub use lanternwire_picture::{BadPicture, MAX_FILE};
 pub use outlook::{LONG_TEXT, Outlook, outlook, seconds_for};
 pub use phrase::new_passphrase;
 pub use proxy::{Route, forget_proxy, proxy_of};
-pub use source::Source;
+pub use source::{HandOver, Picture, Source};
 pub use trace::{HopReceipt, Trace};
 pub use wipe::wipe_folder;
 

@@ -4,6 +4,9 @@
 //! One that changes the vault returns once the change is on disk, which takes up to a second, and
 //! one more for each 2 KiB of a message. Only `keep_draft` and `mark_seen` don't wait for that.
 
+mod evidence;
+mod lifecycle;
+
 use std::panic::resume_unwind;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use lanternwire_client::ThreadId;
 use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
-use lanternwire_message::Conversation;
+use lanternwire_message::{Body, Conversation};
 use lanternwire_node::{Handle, Node, Options, Running, files};
 use lanternwire_protocol::{GenesisFile, MailboxId, Network};
 use lanternwire_store::FileDisk;
@@ -19,8 +22,10 @@ use rand::TryRngCore;
 use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
+pub use self::evidence::{HandOver, Picture};
 use crate::drafts::Place;
 use crate::handset::forget;
+use crate::hosted::Hosted;
 use crate::phrase::{Seed, check_generated, normalised, spellings};
 use crate::vault::Key;
 use crate::{Draft, Handset, Newsroom, Route, SourceError, Status, Thread, Trace};
@@ -30,7 +35,7 @@ use crate::{Draft, Handset, Newsroom, Route, SourceError, Status, Thread, Trace}
 pub struct Source {
     network: Network,
     proxy: Option<String>,
-    node: Running<Handset>,
+    node: Running<Hosted>,
 }
 
 #[cfg_attr(feature = "bindings", uniffi::export)]
@@ -50,13 +55,12 @@ impl Source {
         genesis: Vec<u8>,
         proxy: String,
     ) -> Result<Self, SourceError> {
-        let bad = |why| SourceError::Proxy(format!("the proxy's address can't be used: {why}"));
-        Self::open_with(folder, &genesis, Route::Through(proxy.parse().map_err(bad)?))
+        Self::open_with(folder, &genesis, route_through(&proxy)?)
     }
 
     pub fn status(&self) -> Result<Status, SourceError> {
         let reach = self.node.reach().map_err(SourceError::system)?;
-        let status = self.with(move |phone, io| Ok(phone.report(&reach, io.now.awake)))?;
+        let status = self.hosted(move |hosted, io| hosted.report(reach, io.now.awake))?;
         Ok(Status { proxy: self.proxy.clone(), ..status })
     }
 
@@ -110,32 +114,13 @@ impl Source {
     /// Queues a first contact, and returns its conversation. It needs no network. The newsroom's
     /// work takes about a second on a phone.
     pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
-        let place = Place::Tip { newsroom };
-        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
-        let thread = leaving_no_trace(|| {
-            let seed = Seed::draw(MailboxId(newsroom));
-            let conversation = self.worked(seed.conversation())?;
-            self.start(seed, conversation)
-        })?;
-        let written = self.with(move |phone, io| phone.write(id(thread), place, text, io));
-        written.inspect_err(|_| drop(self.delete(thread)))?;
-        self.await_message().map(|()| thread)
+        self.send_body(newsroom, text.into())
     }
 
     /// Queues a further message in a conversation. If the newsroom now asks for more work, it takes
     /// as long as a first contact.
     pub fn reply(&self, thread: u32, text: String) -> Result<(), SourceError> {
-        let place = Place::Thread(thread);
-        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
-        leaving_no_trace(|| {
-            let copy = self.with(move |phone, _| phone.conversation(id(thread)).cloned())?;
-            let copy = self.worked(copy)?;
-            self.with(move |phone, io| {
-                phone.conversation(id(thread))?.take_work(&copy);
-                phone.write(id(thread), place, text, io)
-            })
-        })?;
-        self.await_message()
+        self.reply_body(thread, text.into())
     }
 
     pub fn threads(&self) -> Result<Vec<Thread>, SourceError> {
@@ -236,15 +221,60 @@ impl Source {
     }
 
     /// For a caller that has locked the folder itself.
-    pub fn open_on(mut disk: FileDisk, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
+    pub fn open_on(disk: FileDisk, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
+        Self::spawn(disk, genesis, route, true)
+    }
+
+    fn spawn(
+        mut disk: FileDisk,
+        genesis: &[u8],
+        route: Route,
+        is_resumed: bool,
+    ) -> Result<Self, SourceError> {
         let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
         let signed: GenesisFile = files::decode_value(genesis).map_err(|cause| bad(&cause))?;
         let network = signed.verify().map_err(|cause| bad(&cause))?;
         let (offline, proxy) = (matches!(route, Route::Offline), route.settle(&mut disk)?);
-        let options = Options { offline, proxy, small_segments: true, ..Options::new(&network) };
+        let options = Options {
+            offline,
+            proxy,
+            small_segments: true,
+            sleeps: true,
+            ..Options::new(&network)
+        };
         let (proxy, own) = (options.proxy.as_ref().map(ToString::to_string), network.clone());
-        let node = Node::spawn(options, disk, |io| Handset::open(own, io));
+        let host = move |phone| Hosted::new(phone, is_resumed);
+        let node = Node::spawn(options, disk, move |io| Handset::open(own, io).map(host));
         Ok(Self { network, proxy, node: node.map_err(SourceError::system)? })
+    }
+
+    /// Like [`Source::send`], with or without a picture.
+    pub fn send_body(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
+        let place = Place::Tip { newsroom };
+        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
+        let thread = leaving_no_trace(|| {
+            let seed = Seed::draw(MailboxId(newsroom));
+            let conversation = self.worked(seed.conversation())?;
+            self.start(seed, conversation)
+        })?;
+        let written = self.with(move |phone, io| phone.write(id(thread), place, text, io));
+        written.inspect_err(|_| drop(self.delete(thread)))?;
+        self.await_message().map(|()| thread)
+    }
+
+    /// Like [`Source::reply`], with or without a picture.
+    pub fn reply_body(&self, thread: u32, text: Body) -> Result<(), SourceError> {
+        let place = Place::Thread(thread);
+        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
+        leaving_no_trace(|| {
+            let copy = self.with(move |phone, _| phone.conversation(id(thread)).cloned())?;
+            let copy = self.worked(copy)?;
+            self.with(move |phone, io| {
+                phone.conversation(id(thread))?.take_work(&copy);
+                phone.write(id(thread), place, text, io)
+            })
+        })?;
+        self.await_message()
     }
 
     /// Like [`Source::on_screen`], for a host that isn't told when its screen is left.
@@ -257,7 +287,11 @@ impl Source {
 
     /// Like [`Source::trace`], and gives up after `limit`.
     pub fn trace_within(&self, thread: u32, limit: Duration) -> Result<Trace, SourceError> {
-        let why = match self.with(move |phone, _| phone.trace(id(thread)))?.recv_timeout(limit) {
+        let asked = self.hosted(move |hosted, _| match hosted.is_running() {
+            true => hosted.phone.trace(id(thread)),
+            false => Err(SourceError::UNCONNECTED),
+        })?;
+        let why = match asked?.recv_timeout(limit) {
             Ok(Some(trace)) => return Ok(trace),
             Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
             Err(RecvTimeoutError::Disconnected) => "it was called off by a lock or a deletion",
@@ -270,8 +304,8 @@ impl Source {
 
     /// For a program that does nothing else: on SIGINT, SIGTERM or SIGHUP, writes the vault and exits.
     pub fn exit_on_signal(&self) -> Result<(), SourceError> {
-        let exit = |node: &Handle<Handset>| {
-            let saved = matches!(node.with(Handset::stop), Ok(Ok(())));
+        let exit = |node: &Handle<Hosted>| {
+            let saved = matches!(node.with(|hosted, io| hosted.phone.stop(io)), Ok(Ok(())));
             std::process::exit(i32::from(!saved));
         };
         self.node.stop_on_signal(exit).map_err(SourceError::system)
@@ -305,7 +339,19 @@ impl Source {
         &self,
         work: impl FnOnce(&mut Handset, &mut Io) -> Result<R, SourceError> + Send + 'static,
     ) -> Result<R, SourceError> {
-        self.node.with(work).map_err(SourceError::system)?
+        self.hosted(|hosted, io| work(&mut hosted.phone, io))?
+    }
+
+    fn hosted<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Hosted, &mut Io) -> R + Send + 'static,
+    ) -> Result<R, SourceError> {
+        let watched = |hosted: &mut Hosted, io: &mut Io| {
+            let result = work(hosted, io);
+            hosted.nudge();
+            result
+        };
+        self.node.with(watched).map_err(SourceError::system)
     }
 
     /// The second job runs where the first one's frames were.
@@ -368,6 +414,11 @@ fn leaving_no_trace<R: Send>(work: impl FnOnce() -> R + Send) -> R {
     let wiped = || wiping(Box::new(work));
     std::thread::scope(|scope| scope.spawn(wiped).join())
         .unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn route_through(proxy: &str) -> Result<Route, SourceError> {
+    let bad = |why| SourceError::Proxy(format!("the proxy's address can't be used: {why}"));
+    proxy.parse().map(Route::Through).map_err(bad)
 }
 
 /// People count conversations from 1.

@@ -100,8 +100,16 @@ mod tests {
         let dated = MailboxKey { network, mailbox, period: 0, serial: 0, key: key.clone() };
         let card = |serial: u32| {
             let (reading_key, lapses, desks) = (key.clone(), Round(serial.into()), Vec::new());
-            let card =
-                NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits: 0, desks };
+            let card = NewsroomCard {
+                network,
+                mailbox,
+                serial,
+                reading_key,
+                lapses,
+                work_bits: 0,
+                desks,
+                hand_over: String::new(),
+            };
             vec![Signed::new(card, root)]
         };
         for (cards, has_key) in [(Vec::new(), false), (card(0), false), (card(100), true)] {

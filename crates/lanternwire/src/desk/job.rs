@@ -41,7 +41,7 @@ pub enum Action {
     Erase(Vec<String>, bool),
     Export(Vec<String>, Format),
     Status,
-    Set(Option<u32>, Option<u8>),
+    Set(Option<u32>, Option<u8>, Option<String>),
     Rotate(bool),
     TakeOver,
     AddStaff(Member, Rights),
@@ -299,15 +299,14 @@ impl Action {
             }
             Self::Read(name) => {
                 let thread = desk.read(login, desk.find(&name)?, io)?;
-                say(json, &thread, Format::Txt.write(std::slice::from_ref(&thread)))
+                say(json, &thread, thread.transcript())
             }
             Self::Reply(name, text) => {
                 let thread = desk.find(&name)?;
                 match desk.reply(login, thread, &text, io) {
                     Err(Error::Answered(_)) => {
                         let theirs = desk.hold_reply(login, thread, &text, io)?;
-                        let output =
-                            say(json, &theirs, Format::Txt.write(std::slice::from_ref(&theirs)));
+                        let output = say(json, &theirs, theirs.transcript());
                         return Ok((output, Sequel::Unfinished(ANSWERED.into())));
                     }
                     sent => sent?,
@@ -369,7 +368,7 @@ impl Action {
                     find(desk, &names)?;
                 }
                 let output = (if json { Format::Json } else { format })
-                    .write(&desk.export(login, &ids, io)?);
+                    .file(&desk.export(login, &ids, io)?)?;
                 let lacks = missing.iter().filter_map(|(name, why)| {
                     Some(format!("{}: {}", inert::line(name, 40), why.as_ref().err()?))
                 });
@@ -379,14 +378,15 @@ impl Action {
                 } else {
                     Sequel::Unfinished(format!("the export lacks {lacks}"))
                 };
-                return Ok((output.into_bytes(), sequel));
+                return Ok((output, sequel));
             }
             Self::Digest => {
                 let text = desk.digest(login)?;
                 say(json, &json!({ "digest": text }), text.clone())
             }
             Self::Status => desk.report(login).map(|report| say(json, &report, status(&report)))?,
-            Self::Set(days, bits) => {
+            Self::Set(days, bits, hand_over) => {
+                hand_over.map_or(Ok(()), |words| desk.set_hand_over(login, &words, io))?;
                 let now = desk.report(login)?;
                 let days = days.unwrap_or(now.retention_days);
                 let past = desk.plan_retention(login, days)?;

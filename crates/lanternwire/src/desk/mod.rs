@@ -168,19 +168,22 @@ enum Command {
     Export {
         #[arg(required = true)]
         threads: Vec<String>,
-        /// txt, json or csv
+        /// txt, json, csv, or zip for the text and the pictures
         #[arg(long, default_value = "txt")]
         format: Format,
     },
     /// Show the mailbox's health, the keys' dates, the staff and any warnings
     Status,
-    /// Change how long threads are kept, or what a first contact costs
+    /// Change how long threads are kept, what a first contact costs, or how to send larger files
     #[command(arg_required_else_help = true)]
     Set {
         #[arg(long)]
         retention_days: Option<u32>,
         #[arg(long)]
         work_bits: Option<u8>,
+        /// How sources can send larger files, in up to 500 bytes. It is public
+        #[arg(long, value_name = "WORDS")]
+        hand_over: Option<String>,
     },
     /// Replace the reading key now. Tips sealed to the old one still open
     Rotate {
@@ -374,9 +377,18 @@ impl Command {
             Self::Link { bookmark } => Action::Link(bookmark),
             Self::Digest => Action::Digest,
             Self::Team(command) => Action::Team(command),
-            Self::Export { threads, format } => Action::Export(threads, format),
+            Self::Export { threads, format } => {
+                let is_shown = std::io::IsTerminal::is_terminal(&std::io::stdout());
+                ensure!(
+                    format != Format::Zip || !is_shown,
+                    "a ZIP is no text; end the command with `> FILE.zip`"
+                );
+                Action::Export(threads, format)
+            }
             Self::Status => Action::Status,
-            Self::Set { retention_days, work_bits } => Action::Set(retention_days, work_bits),
+            Self::Set { retention_days, work_bits, hand_over } => {
+                Action::Set(retention_days, work_bits, hand_over)
+            }
             Self::Rotate { cut_off_backups } => Action::Rotate(cut_off_backups),
             Self::TakeOver => Action::TakeOver,
             Self::AddStaff { colleague, admin, no_export, no_erase, their_passphrase_file } => {

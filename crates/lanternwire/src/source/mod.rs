@@ -1,6 +1,7 @@
 //! `lanternwire source`: the phone from a terminal, and its page.
 
 mod session;
+mod writing;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use lanternwire_web::Private;
 use serde_json::json;
 
 use self::session::{Output, Session};
+use self::writing::Writing;
 use crate::typed::{Passphrase, Text};
 
 const GENESIS: &str = "genesis";
@@ -69,14 +71,24 @@ enum Command {
         #[arg(long, value_name = "NEWSROOM")]
         to: String,
         #[command(flatten)]
-        text: Text,
+        writing: Writing,
     },
     /// Write again in a conversation, and wait until that is stored
     Reply {
         thread: u32,
         #[command(flatten)]
-        text: Text,
+        writing: Writing,
     },
+    /// Write what would be sent of a picture, and say how long that takes. Nothing is sent
+    Picture {
+        /// A JPEG, PNG, WebP, GIF or BMP
+        file: PathBuf,
+        /// The new JPEG
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show how the newsroom takes larger files, and the code to give with them
+    HandOver { thread: u32 },
     /// List conversations as last seen, without using the network
     #[command(visible_alias = "status")]
     List,
@@ -133,7 +145,12 @@ impl Args {
         let output = Output { json };
         let is_local = matches!(
             command,
-            Command::List | Command::Phrase { .. } | Command::Clear { .. } | Command::Delete { .. }
+            Command::List
+                | Command::Phrase { .. }
+                | Command::Clear { .. }
+                | Command::Delete { .. }
+                | Command::Picture { .. }
+                | Command::HandOver { .. }
         );
         let locked = || {
             let source = if is_local { open(&home, Route::Offline) } else { online(&home, output) };
@@ -151,8 +168,16 @@ impl Args {
                 serve(online(&home, output)?, listen, Duration::from_secs(lock_after), output)
             }
             Command::Newsrooms => locked()?.newsrooms(),
-            Command::Send { to, text } => unlocked(passphrase)?.send(&to, text),
-            Command::Reply { thread, text } => unlocked(passphrase)?.reply(thread, text),
+            Command::Send { to, writing } => {
+                writing.prepare().and_then(|text| unlocked(passphrase)?.send(&to, text))
+            }
+            Command::Reply { thread, writing } => {
+                writing.prepare().and_then(|text| unlocked(passphrase)?.reply(thread, text))
+            }
+            Command::Picture { file, out } => {
+                writing::preview(&locked()?.source, &file, &out, output)
+            }
+            Command::HandOver { thread } => unlocked(passphrase)?.hand_over(thread),
             Command::List => unlocked(passphrase)?.list(),
             Command::Read { thread, wait, yes } => unlocked(passphrase)?.read(thread, wait, yes),
             Command::Trace { thread, out } => unlocked(passphrase)?.trace(thread, out.as_deref()),
@@ -187,7 +212,7 @@ fn open(home: &Path, route: Route) -> Result<Source> {
         || format!("your messages are safe; copy the genesis file to {}", genesis.display());
     match Source::open_with(folder(home)?, &files::read(&genesis).with_context(advice)?, route) {
         Err(error @ SourceError::Genesis(_)) => Err(error).with_context(advice),
-        opened => Ok(opened?),
+        opened => Ok(opened.and_then(|source| source.watch_for_wipes().map(|()| source))?),
     }
 }
 

@@ -10,13 +10,13 @@ use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
 use lanternwire_source::{
-    Connection, LONG_TEXT, Newsroom, Progress, Source, SourceError, Thread, check_message, outlook,
-    seconds_for,
+    Body, Connection, LONG_TEXT, Newsroom, Progress, Source, SourceError, Thread, check_body,
+    outlook, seconds_for,
 };
 use lanternwire_web::inert;
 use serde_json::json;
 
-use crate::typed::Text;
+use super::writing::{PICTURE_RISK, Prepared};
 
 const GLANCE: Duration = Duration::from_millis(25);
 
@@ -157,35 +157,37 @@ impl Session {
     }
 
     /// The text is read only once it has somewhere to go, and is then queued whatever the network does.
-    pub fn send(mut self, to: &str, text: Text) -> Result<()> {
+    pub fn send(mut self, to: &str, text: Prepared) -> Result<()> {
         let connected = self.connect().and_then(|()| self.await_key(to));
         let Ok(newsroom) = self.newsroom(to) else {
             return connected.and(self.newsroom(to)).map(drop).context("the message was not taken");
         };
-        let is_kept = Self::was_kept(self.source.send(newsroom.id, self.weigh(text)?))?;
+        let is_kept = Self::was_kept(self.source.send_body(newsroom.id, self.weigh(text)?))?;
         let newest = self.source.threads()?.iter().map(|one| one.id).max();
         self.see_off(newest.context("the message is gone")?, connected, is_kept)
     }
 
-    pub fn reply(mut self, id: u32, text: Text) -> Result<()> {
+    pub fn reply(mut self, id: u32, text: Prepared) -> Result<()> {
         self.thread(id)?;
         let connected = self.connect().and_then(|()| self.await_key(&self.thread(id)?.newsroom));
-        let is_kept = Self::was_kept(self.source.reply(id, self.weigh(text)?))?;
+        let is_kept = Self::was_kept(self.source.reply_body(id, self.weigh(text)?))?;
         self.see_off(id, connected, is_kept)
     }
 
     /// Reads a text, and says what sending it will cost.
-    fn weigh(&self, text: Text) -> Result<String> {
+    fn weigh(&self, text: Prepared) -> Result<Body> {
         let text = text.read()?;
-        check_message(&text)?;
+        check_body(&text)?;
         let outlook = outlook(text.len() as u32, self.source.status()?.slot_ms);
         if !self.output.json {
             eprintln!("This takes about {} min to send.", outlook.seconds.div_ceil(60));
         }
-        if outlook.thins_the_crowd {
+        let undo = "To call it off, press Ctrl-C and run `lanternwire source delete N --yes`.";
+        if text.picture().is_some() {
+            eprintln!("{PICTURE_RISK} {undo}");
+        } else if outlook.thins_the_crowd {
             eprintln!(
-                "A text of over {LONG_TEXT} bytes hides among fewer phones, if {ENEMY}. To call it \
-                 off, press Ctrl-C and run `lanternwire source delete N --yes`."
+                "A text of over {LONG_TEXT} bytes hides among fewer phones, if {ENEMY}. {undo}"
             );
         }
         Ok(text)
@@ -233,6 +235,21 @@ impl Session {
         }
         let words = format!("Conversation {id}: the newsroom has stored your message.");
         self.output.print(&json!({ "thread": id, "state": last()?.state }), &words)
+    }
+
+    pub fn hand_over(&self, id: u32) -> Result<()> {
+        let (newsroom, found) = (self.thread(id)?.newsroom, self.source.hand_over(id)?);
+        let how = match &found.words {
+            Some(words) => format!("{newsroom} says:\n{}", indented(words)),
+            None => format!("Ask {newsroom} how, in this conversation.\n"),
+        };
+        let words = format!(
+            "Larger files must go another way. {how}Give this code with them: {}\nLanternwire \
+             doesn't protect that way, or clean those files. If it shows who you are, the code ties \
+             you to this conversation.",
+            found.code
+        );
+        self.output.print(&found, &words)
     }
 
     pub fn list(&self) -> Result<()> {
@@ -349,7 +366,9 @@ impl Session {
     pub fn clear(&self, id: u32) -> Result<()> {
         let texts = || {
             let messages = self.thread(id)?.messages;
-            anyhow::Ok(messages.iter().filter(|one| !one.text.is_empty()).count())
+            anyhow::Ok(
+                messages.iter().filter(|one| !one.text.is_empty() || one.has_picture).count(),
+            )
         };
         let before = texts()?;
         self.source.clear(id)?;
@@ -407,13 +426,19 @@ fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
         let why = message.hindrance.as_deref().unwrap_or_default();
         let heading = match message.state {
             Progress::Received => format!("{newsroom}: {why}"),
+            state if message.has_picture => {
+                format!("You, with a picture ({}): {why}", state.label())
+            }
             state => format!("You ({}): {why}", state.label()),
         };
         words += &format!("\n{}\n", heading.trim_end());
-        let text = inert::with_line_feeds(&message.text);
-        words.extend(text.lines().map(|line| format!("    {line}\n")));
+        words += &indented(&message.text);
     }
     words + "\n"
+}
+
+fn indented(text: &str) -> String {
+    inert::with_line_feeds(text).lines().map(|line| format!("    {line}\n")).collect()
 }
 
 #[cfg(test)]
@@ -426,7 +451,12 @@ mod tests {
     fn a_wait_for_a_reply_ends_when_one_comes_though_it_stands_above_the_sources_last_message() {
         use Progress::{Read, Received, Stored};
         let ends_wait = |states: &[Progress]| {
-            let message = |&state| Message { text: "text".into(), state, hindrance: None };
+            let message = |&state| Message {
+                text: "text".into(),
+                state,
+                hindrance: None,
+                has_picture: false,
+            };
             let thread = Thread {
                 id: 1,
                 newsroom: String::new(),

@@ -190,8 +190,25 @@ impl Calendar {
     }
 
     pub fn wake(&self, clock: &Clock, params: &Params) -> Option<Steady> {
+        self.wake_for(self.next_round, clock, params)
+    }
+
+    /// Like [`Calendar::wake`], but it passes over the rounds that have no slot.
+    pub fn next_slot(&self, clock: &Clock, params: &Params) -> Option<Steady> {
+        let has_slot = |round: &Round| {
+            !self.hurried.is_empty() || self.by_phase.contains_key(&(round.0 % self.slot_rounds))
+        };
+        let first = self.next_round?;
+        self.wake_for(
+            (0..self.slot_rounds).map(|ahead| first + ahead).find(has_slot),
+            clock,
+            params,
+        )
+    }
+
+    fn wake_for(&self, round: Option<Round>, clock: &Clock, params: &Params) -> Option<Steady> {
         let lead = params.schedule().lead(self.slowest, true);
-        let next = self.next_round.map(|round| Steady(clock.at(round, 1).0.saturating_sub(lead)));
+        let next = round.map(|round| Steady(clock.at(round, 1).0.saturating_sub(lead)));
         self.calls.wake().into_iter().chain(next).min()
     }
 }

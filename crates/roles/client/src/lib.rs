@@ -40,7 +40,7 @@ pub use mail::{Addressee, Looking, Mail, ReleasedMail, ReleasedSealings};
 pub use outbox::{FILE as OUTBOX_FILE, Label, PieceId, Stub};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};
-pub use phones::{Config, Phones};
+pub use phones::{Config, Lull, Phones};
 pub use post::PACE;
 pub use saved_flight::FILE as FLIGHT_FILE;
 pub use view::SURVEYED;

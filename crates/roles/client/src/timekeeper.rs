@@ -91,6 +91,11 @@ impl Timekeeper {
         self.survey.is_some()
     }
 
+    /// Whether no survey is running, or waiting for its time.
+    pub fn is_settled(&self) -> bool {
+        self.trusted.is_some() && !self.wanted && self.contrary < CONTRARY && !self.is_surveying()
+    }
+
     pub fn want(&mut self) {
         self.wanted = true;
     }

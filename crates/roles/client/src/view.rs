@@ -53,6 +53,8 @@ pub struct View {
     /// The mailboxes that a loop may go to, and the key period for which that holds.
     reachable: (Option<u64>, Vec<MailboxId>),
     stored_keys: Option<Bundle>,
+    /// It started with no keys on its disk.
+    is_new: bool,
     pub keys_digest: [u8; 8],
     currency: Currency,
     /// How many statuses in a row have named another key ring, and how many fetches such runs have
@@ -124,6 +126,7 @@ impl View {
             directory_taken: io.now.awake,
             keys,
             reachable: (None, Vec::new()),
+            is_new: stored_keys.is_none(),
             stored_keys,
             keys_digest: [0; 8],
             currency: Currency::default(),
@@ -157,6 +160,11 @@ impl View {
     /// Whether its clock and its cards have been borne out since it last started, slept or lost touch.
     pub fn is_current(&self) -> bool {
         self.time.trusted.is_some() && self.currency.is_current()
+    }
+
+    /// Whether it has no survey or fetch to make until it next hears from a door.
+    pub fn is_settled(&self) -> bool {
+        self.time.is_settled() && !self.directory.wanted && !self.keys_pace.wanted
     }
 
     /// The card that a tip would be sealed to now, which may turn out to have been replaced.
@@ -435,8 +443,9 @@ impl View {
         // a long run, and can't hold up the fetch after a real change either.
         let told = self.other_keys >= 3 << self.false_alarms.min(10);
         let is_behind = !self.time.is_surveying() && self.currency.judge(self.keys_digest);
-        // A network that is just starting is asked a few times unprompted.
-        let starting = misses < 8 && !self.has_every_key();
+        // A network that is just starting is asked a few times unprompted. Were that done at every
+        // start, one newsroom without keys would cost each short run several whole rings.
+        let starting = self.is_new && misses < 8 && !self.has_every_key();
         let keyless = self.reachable().is_empty();
         self.keys_pace.wanted = told || is_behind || starting || keyless;
         let (gap, doublings) = if keyless { (round / 2, 2) } else { (round, 5) };

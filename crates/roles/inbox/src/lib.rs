@@ -70,6 +70,8 @@ pub struct Config {
     pub keys: DeskKeys,
     /// What the card asks of a first contact.
     pub work_bits: u8,
+    /// What it says about larger files.
+    pub hand_over: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -130,7 +132,7 @@ pub struct Shown {
     /// The id that another sealing of it would have, if that differs.
     pub alias: Option<MessageId>,
     pub thread: ThreadKey,
-    pub text: String,
+    pub text: lanternwire_message::Body,
     /// False if it was marked before, and so may have been shown. It is then a recovery, not news.
     pub fresh: bool,
     /// Whether its sender did the work that was asked on the card which it wrote to.
@@ -203,6 +205,7 @@ impl Config {
             newsroom: newsroom.clone(),
             keys,
             work_bits: DEFAULT_WORK_BITS,
+            hand_over: String::new(),
         })
     }
 }
@@ -291,6 +294,14 @@ impl Inbox {
 
     pub fn set_work_bits(&mut self, bits: u8) {
         self.config.work_bits = bits;
+    }
+
+    pub fn set_hand_over(&mut self, words: String) {
+        self.config.hand_over = words;
+    }
+
+    pub fn hand_over(&self) -> &str {
+        &self.config.hand_over
     }
 
     pub fn work_bits(&self) -> u8 {

@@ -59,6 +59,7 @@ impl Publisher {
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
             config.work_bits = card.body.work_bits;
+            config.hand_over.clone_from(&card.body.hand_over);
         }
         restored || inherited
     }
@@ -185,7 +186,17 @@ impl Publisher {
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
         let serial = self.next_serial(config);
         let (reading_key, desks) = (config.keys.issue(lapses, work_bits, rng), Vec::new());
-        let card = NewsroomCard { network, mailbox, serial, reading_key, lapses, work_bits, desks };
+        let hand_over = config.hand_over.clone();
+        let card = NewsroomCard {
+            network,
+            mailbox,
+            serial,
+            reading_key,
+            lapses,
+            work_bits,
+            desks,
+            hand_over,
+        };
         Signed::new(card, &config.keys.root())
     }
 
@@ -271,5 +282,7 @@ fn is_recall_due(
 
 /// Whether a card is as the desk's owner wants it.
 fn is_wanted(card: &NewsroomCard, config: &Config) -> bool {
-    config.keys.is_newest(&card.reading_key) && card.work_bits == config.work_bits
+    config.keys.is_newest(&card.reading_key)
+        && card.work_bits == config.work_bits
+        && card.hand_over == config.hand_over
 }

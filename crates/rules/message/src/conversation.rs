@@ -81,6 +81,11 @@ impl Conversation {
         self.key.id()
     }
 
+    /// See [`ThreadKey::hand_over_code`].
+    pub fn hand_over_code(&self) -> String {
+        self.key.hand_over_code()
+    }
+
     /// Spends up to `hashes` more on the work that the card asks for, and says whether it is done.
     /// It is done once for a conversation, and [`Conversation::write`] finishes what is left.
     pub fn work(&mut self, card: &NewsroomCard, hashes: u64) -> bool {
@@ -172,12 +177,12 @@ impl Conversation {
         params: &Params,
         card: &NewsroomCard,
         Heading { rank, written, number, stamp, former }: Heading,
-        text: &str,
+        text: impl Into<crate::Body>,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
-        Tip { thread, nonce, written, number, seen, text: text.to_owned(), stamp, former, rank }
+        Tip { thread, nonce, written, number, seen, text: text.into(), stamp, former, rank }
             .seal(params, card, rng)
     }
 

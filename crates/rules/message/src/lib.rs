@@ -7,6 +7,7 @@
 //! | Phone and desk | [`Conversation`], [`SealedTip`], [`Cell`] | [`envelope::Envelope`], [`Tip`], [`ThreadKey`], [`Letter`], [`Table`] |
 //! | Phone and witness | [`Filing`] | [`Docket`] |
 
+mod body;
 mod cell;
 mod complaint;
 mod conversation;
@@ -24,6 +25,7 @@ mod tag;
 mod thread;
 mod tip;
 
+pub use body::Body;
 pub use cell::Cell;
 pub use complaint::{Docket, Filing, Progress};
 pub use conversation::Conversation;

@@ -43,6 +43,13 @@ impl ThreadKey {
         ThreadId(short("lanternwire/1/thread-id", &[&self.0.0]))
     }
 
+    /// Fifteen digits, in three groups of five, by which a source shows on another channel that it is this one.
+    pub fn hand_over_code(&self) -> String {
+        let number = u128::from_le_bytes(short("lanternwire/1/hand-over", &[&self.0.0]));
+        let digits = format!("{:015}", number % 10_u128.pow(15));
+        [&digits[..5], &digits[5..10], &digits[10..]].join(" ")
+    }
+
     /// The id of every later sealing of the tip with no stamp that had this name. Replicas know the
     /// name, so with that for an id one of them could have the true tip dropped as a copy.
     pub(crate) fn later_id(&self, name: MessageId) -> MessageId {

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::envelope::{self, Content, PIECE_LEN, PIECE_ROOM, Piece, newsroom_info};
 use crate::payload::{short, unpad};
-use crate::{Era, MessageId, ThreadKey};
+use crate::{Body, Era, MessageId, ThreadKey};
 
 /// The longest tip or reply, in bytes of UTF-8.
 pub const MAX_TEXT: usize = 64 * 1024;
@@ -32,7 +32,7 @@ pub struct Tip {
     pub number: u32,
     pub seen: Seen,
     /// Empty in a tip that only tells the desk of its phone's series, and is never shown.
-    pub text: String,
+    pub text: Body,
     /// 0, which is what padding reads as, if it is only ever sealed once.
     pub stamp: u64,
     /// The name of its first sealing, if an earlier release made that, with no stamp.
@@ -81,11 +81,7 @@ pub fn take_overs(serial: u32) -> u32 {
 }
 
 pub fn check_text(text: &str) -> Result<(), BadText> {
-    match text.len() {
-        0 => Err(BadText::Empty),
-        1..=MAX_TEXT => Ok(()),
-        len => Err(BadText::TooLong(len)),
-    }
+    crate::body::check_len(text.len())
 }
 
 impl Heading {
@@ -178,7 +174,7 @@ impl Tip {
         let (thread, nonce, written, number, last, text): (_, _, _, _, Option<_>, String) =
             unpad(&plain)?;
         check_text(&text).ok()?;
-        let seen = Seen::of(last);
+        let (seen, text) = (Seen::of(last), text.into());
         Some(Self { thread, nonce, written, number, seen, text, stamp: 0, former: None, rank: 0 })
     }
 

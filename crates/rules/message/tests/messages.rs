@@ -32,6 +32,7 @@ fn pair() -> Pair {
         lapses: NOW + 1,
         work_bits: 12,
         desks: vec![],
+        hand_over: String::new(),
     };
     let phone = Conversation::new(&Secret([3; 32]), mailbox, 0);
     Pair { params: Params::default(), reading, card, phone, rng: Rng::seed_from_u64(1) }

@@ -2,6 +2,7 @@
 //! they go on rolling while an epoch runs over.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridKey, NodeId, Signature};
@@ -24,7 +25,7 @@ pub struct MailboxKey {
 }
 
 /// How to write to a newsroom's desk. A higher serial replaces a lower.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewsroomCard {
     pub network: Digest,
     pub mailbox: MailboxId,
@@ -35,6 +36,8 @@ pub struct NewsroomCard {
     pub work_bits: u8,
     /// The desks that may read the mailbox.
     pub desks: Vec<NodeId>,
+    /// How a source can send larger files, in the newsroom's words. It may be empty.
+    pub hand_over: String,
 }
 
 /// Keys and cards as they travel. A phone always fetches every newsroom's.
@@ -53,6 +56,39 @@ pub struct KeyRing {
 
 impl NewsroomCard {
     pub const MAX_DESKS: usize = 16;
+
+    /// In bytes. Every phone fetches every newsroom's.
+    pub const MAX_HAND_OVER: usize = 500;
+
+    /// Added to the bits of work if words follow, so that a card without any keeps its signature.
+    const HAS_HAND_OVER: u8 = 0x80;
+}
+
+impl BorshSerialize for NewsroomCard {
+    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
+        let Self { network, mailbox, serial, reading_key, lapses, work_bits, desks, hand_over } =
+            self;
+        let words = Some(hand_over).filter(|words| !words.is_empty());
+        let terms =
+            (*work_bits).min(!Self::HAS_HAND_OVER) | words.map_or(0, |_| Self::HAS_HAND_OVER);
+        (network, mailbox, serial, reading_key, lapses, terms, desks).serialize(to)?;
+        words.map_or(Ok(()), |words| words.serialize(to))
+    }
+}
+
+impl BorshDeserialize for NewsroomCard {
+    fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
+        let (network, mailbox, serial, reading_key, lapses, terms, desks): (_, _, _, _, _, u8, _) =
+            BorshDeserialize::deserialize_reader(from)?;
+        let (work_bits, mut hand_over) = (terms & !Self::HAS_HAND_OVER, String::new());
+        if terms != work_bits {
+            hand_over = String::deserialize_reader(from)?;
+            if !(1..=Self::MAX_HAND_OVER).contains(&hand_over.len()) {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+        }
+        Ok(Self { network, mailbox, serial, reading_key, lapses, work_bits, desks, hand_over })
+    }
 }
 
 impl KeyRing {

@@ -40,7 +40,8 @@ pub fn add_later_desk(
     world.add(Place::server(root.id()), move |io| {
         let (network, newsroom, keys) =
             (network.clone(), newsroom.clone(), DeskKeys::from_root(&root));
-        let config = Config { network, mailbox, newsroom, keys, work_bits: 0 };
+        let config =
+            Config { network, mailbox, newsroom, keys, work_bits: 0, hand_over: String::new() };
         Inbox::open(config, io).map(|inbox| Desk(inbox, shown.clone()))
     })
 }

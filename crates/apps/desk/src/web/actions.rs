@@ -244,8 +244,7 @@ fn export(visit: &Visit, threads: Vec<ThreadId>, format: Format) -> Result<Respo
     let asked = threads.len();
     let (views, today) =
         visit.with(move |desk, login, io| Ok((desk.export(login, &threads, io)?, desk.today)))?;
-    let mut file =
-        download(&format.file_name(&views, asked, today), format.write(&views).into_bytes());
+    let mut file = download(&format.file_name(&views, asked, today), format.file(&views)?);
     if views.len() < asked {
         let notice =
             format!("The export lacks {}, erased meanwhile.", parts::threads(asked - views.len()));

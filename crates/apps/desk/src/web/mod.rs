@@ -12,6 +12,7 @@ mod late;
 mod log;
 mod mail;
 mod parts;
+mod picture;
 mod reader;
 mod settings;
 mod visit;
@@ -71,6 +72,7 @@ pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
         .route("/confirm", get(confirm::page).post(confirm::answer))
         .route("/settings", get(settings::page).post(settings::change))
         .route("/factor", get(factor::page).post(factor::change))
+        .route("/picture", get(picture::png))
         .route("/log", get(log::page))
         .route("/desk.css", asset("text/css", include_str!("desk.css")))
         .route("/desk.js", asset("text/javascript", SCRIPT))

@@ -37,7 +37,7 @@ pub(super) fn thread(place: Place, open: &Open, report: &Report, me: &str) -> Ma
                         button name="verb" value="not-junk" formnovalidate { "Not junk" }
                     }
                 }
-                @for one in &thread.messages { (message(one, &thread.name, me)) }
+                @for one in &thread.messages { (message(one, thread, me)) }
             }
             footer #boxes {
                 input type="hidden" name="page" value=(typed.page);
@@ -82,6 +82,7 @@ fn head(place: Place, thread: &ThreadView, report: &Report) -> Markup {
                         Some(day) => { "Will be erased on " (day.in_words()) @if !thread.deleted { " unless held" } }
                         None => "On hold: kept until the hold is lifted",
                     }
+                    " · Hand-over code " span #code { (thread.hand_over_code) }
                 }
             }
             #tools {
@@ -128,6 +129,7 @@ pub(super) fn menus(open: Option<&ThreadView>, report: &Report) -> Markup {
     };
     let formats = html! {
         (item("txt", "Plain text", true)) (item("json", "JSON", false)) (item("csv", "Spreadsheet", false))
+        (item("zip", "ZIP, with pictures", false))
         small.muted { "An export is logged, and is not encrypted." }
     };
     html! {
@@ -177,7 +179,7 @@ fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
     }
 }
 
-fn message(message: &MessageView, source: &str, me: &str) -> Markup {
+fn message(message: &MessageView, thread: &ThreadView, me: &str) -> Markup {
     let tone = match message.state {
         State::Unread | State::Recovered | State::Queued | State::Expired => "warn",
         State::Seen => "good",
@@ -186,12 +188,13 @@ fn message(message: &MessageView, source: &str, me: &str) -> Markup {
     html! {
         article.(message.from) data-id=(hex::encode(message.id.0)) data-mine[message.by.as_deref() == Some(me)] {
             header {
-                b dir="auto" { (message.by.as_deref().unwrap_or(source)) }
+                b dir="auto" { (message.by.as_deref().unwrap_or(&thread.name)) }
                 span.muted { (message.day.in_words()) }
                 @if message.state != State::Read { span.badge.(tone) { (message.state.describe()) } }
                 @if message.crossed { span.crossed.muted { (CROSSED) } }
             }
             (lanternwire_web::text(&message.text))
+            @if let Some(one) = &message.picture { (super::picture::figure(thread.id, message.id, one)) }
         }
     }
 }

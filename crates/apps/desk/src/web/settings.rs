@@ -26,6 +26,7 @@ pub(super) struct Refused {
     name: String,
     admin: bool,
     rights: Rights,
+    hand_over: String,
 }
 
 pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Error> {
@@ -37,7 +38,7 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
     let content = move |report: &Report| {
         html! { #settings {
             h1 { "Settings" }
-            .cards { (line(report)) (keys(report)) (rules(report)) (backup(report)) (staff(report, &refused)) .stack { (access(report, &me, bookmark)) (passphrase()) } }
+            .cards { (line(report)) (keys(report)) (rules(report)) (hand_over(report, &refused)) (backup(report)) (staff(report, &refused)) .stack { (access(report, &me, bookmark)) (passphrase()) } }
         } }
     };
     blocking(move || parts::wide_page(&visit, content)).await
@@ -58,6 +59,7 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
                         name,
                         admin: form.has("admin"),
                         rights: rights_in(&form),
+                        hand_over: form.text("hand_over"),
                     });
                 })
             }),
@@ -87,6 +89,11 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         "rotate" => {
             visit.with(|desk, login, io| desk.rotate(login, io))?;
             "A new reading key is being published."
+        }
+        "hand-over" => {
+            let words = form.text("hand_over");
+            visit.with(move |desk, login, io| desk.set_hand_over(login, &words, io))?;
+            "Saved. Phones get those words with the newsroom's next key, which is being published."
         }
         "remove" => {
             visit.check(form.get("current"))?;
@@ -216,6 +223,18 @@ fn rules(report: &Report) -> Markup {
             label { "Bits of work for a first contact: 22 is about a second on a phone, and each more doubles it"
                 input #bits type="number" name="work_bits" value=(report.work_bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
             button #rules name="verb" value="rules" disabled[!report.admin] { "Save" }
+        }
+    }
+}
+
+fn hand_over(report: &Report, refused: &Refused) -> Markup {
+    let words = if refused.verb == "hand-over" { &refused.hand_over } else { &report.hand_over };
+    html! {
+        form #larger.card method="post" action=(HERE) {
+            h2 { "Larger files" } (parts::fresh())
+            label { "How a source can send them, such as your SecureDrop or postal address. These words are public, and are shown beside each source's hand-over code"
+                textarea #hand-over name="hand_over" rows="4" dir="auto" { "\n" (words) } }
+            button #publish name="verb" value="hand-over" disabled[!report.admin] { "Publish" }
         }
     }
 }

@@ -230,7 +230,7 @@ fn whatever_is_deleted_and_brought_back_a_sources_messages_end_up_in_the_order_i
                         id: MessageId(rng.random()),
                         alias: None,
                         thread: key.clone(),
-                        text: text.clone(),
+                        text: (&text).into(),
                         fresh: true,
                         worked: true,
                         written: Default::default(),

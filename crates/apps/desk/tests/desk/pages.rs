@@ -1,6 +1,6 @@
 //! The desk's pages over HTTP, with no network behind them.
 
-use lanternwire_message::MAX_TEXT;
+use lanternwire_message::{Body, MAX_TEXT};
 
 use crate::site::{PASSPHRASE, TIP, is_login, site, site_with};
 
@@ -362,4 +362,34 @@ fn a_reply_waits_until_its_writer_has_seen_a_colleagues_and_stands_ahead_of_an_u
     let sent = ada.submit(&held, "reader", &send);
     let messages = sent.split("id=\"messages\"").nth(1).unwrap();
     assert!(messages.find("Do not come").unwrap() < messages.find("May I bring it?").unwrap());
+}
+
+#[test]
+fn what_a_hostile_source_sends_as_a_picture_is_refused_and_is_in_no_page_or_export() {
+    let site = site();
+    let (mut ada, _) = site.sign_in("Ada", PASSPHRASE);
+    let dot = b"GIF89a\x01\0\x01\0\x80\0\0\0\0\0\0\0\0,\0\0\0\0\x01\0\x01\0\0\x02\x02\x44\x01\0;";
+    let sound = [lanternwire_picture::prepare(dot).unwrap().jpeg(), b"PAYLOAD"].concat();
+    let mut huge = sound.clone();
+    let frame = huge.windows(2).position(|marker| marker == [0xff, 0xc2]).unwrap();
+    huge[frame + 5..][..4].fill(0x30);
+    for (number, sent) in (5..).zip([&sound[..], &huge, b"\xffPAYLOAD", &sound[..frame + 30]]) {
+        site.follow_up(number, Body::with_picture(format!("Caption {number}"), sent));
+    }
+    let page = ada.open();
+    assert_eq!(page.matches("That picture is not shown").count(), 3);
+    assert_eq!((page.matches("./picture?").count(), page.contains("Caption 7")), (1, true));
+    for number in 5..9 {
+        let path = format!("/picture?thread={}&message=0{number}{}", site.thread, "01".repeat(15));
+        let file = ada.get(&path);
+        assert!(
+            file.contains(if number == 5 { "IDAT" } else { "damaged" })
+                && !file.contains("PAYLOAD")
+        );
+    }
+    for verb in ["txt", "json", "csv", "zip"] {
+        let file = ada.submit(&page, "reader", &[("verb", verb)]);
+        assert!(file.contains("Caption 7") && file.contains(".png") && !file.contains("PAYLOAD"));
+        assert_eq!(file.matches("Refused, because").count(), if verb == "zip" { 3 } else { 0 });
+    }
 }

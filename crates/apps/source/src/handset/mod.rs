@@ -3,6 +3,7 @@
 mod first_roots;
 mod keeping;
 mod news;
+mod resting;
 mod room;
 mod writing;
 
@@ -21,7 +22,7 @@ use rand::SeedableRng;
 
 use self::first_roots::FirstRoots;
 use self::keeping::Waiter;
-pub use self::writing::check_message;
+pub use self::writing::{check_body, check_message};
 use crate::connection::Signs;
 use crate::contents::{self, Contents, Decoded, Papers};
 use crate::diary::{Diary, Entry};
@@ -394,7 +395,7 @@ impl Handset {
         let sent = self.record(thread)?.last_packet.clone().ok_or(nothing)?;
         // It would otherwise be made whenever and wherever a network next appeared.
         if !self.phones.ready() {
-            return Err(SourceError::NoTrace("the phone is not connected; try again when it is"));
+            return Err(SourceError::UNCONNECTED);
         }
         let (answer, result) = mpsc::channel();
         self.tracing.push((sent.clone(), answer));
@@ -525,10 +526,7 @@ impl Machine for Handset {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.heed_wipe(io);
-        let wait = self.phones.poll(io);
-        let wait = if self.phones.seal_next(ME, io) { wait.min(BREATH) } else { wait };
-        self.take_events(io);
-        wait.min(self.keep_beat(io))
+        self.use_network(true, io).min(self.keep_house(io))
     }
 
     fn status(&self) -> serde_json::Value {

@@ -129,8 +129,16 @@ fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
             (|salt| Key::derive(&normalised("six words"), salt), phone.network.id());
         let reading_key = lanternwire_crypto::HybridSecret::from_seed([2; 32]).public();
         let (mailbox, lapses, desks) = (MailboxId(1), Default::default(), Vec::new());
-        let card =
-            NewsroomCard { network, mailbox, serial: 0, reading_key, lapses, work_bits: 12, desks };
+        let card = NewsroomCard {
+            network,
+            mailbox,
+            serial: 0,
+            reading_key,
+            lapses,
+            work_bits: 12,
+            desks,
+            hand_over: String::new(),
+        };
         if names_it {
             disk.lend(|io| phone.save(io)).unwrap();
         } else {
@@ -295,7 +303,7 @@ fn nothing_is_confirmed_or_sent_on_a_full_disk() {
     disk.disk.set_full(true);
     disk.lend(|io| phone.save(io)).unwrap_err();
     assert!(phone.when_kept().try_recv().unwrap().is_some_and(|why| why.contains("free space")));
-    assert!(phone.check_room(Place::Thread(1), "more").is_err());
+    assert!(phone.check_room(Place::Thread(1), &"more".into()).is_err());
 }
 
 #[test]
@@ -363,7 +371,7 @@ fn write_sample() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
     begin_conversation(&mut disk, &mut phone);
-    let reply = Message::new("Thank you.".into(), Progress::Received);
+    let reply = Message::new("Thank you.", Progress::Received);
     phone.record(ThreadId(0)).unwrap().messages.push(reply);
     disk.lend(|io| phone.save(io)).unwrap();
     let len = disk.disk.size("vault").unwrap().unwrap() as usize;

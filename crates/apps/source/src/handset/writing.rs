@@ -2,7 +2,7 @@
 
 use lanternwire_client::{Refused, ThreadId};
 use lanternwire_machine::Io;
-use lanternwire_message::{BadText, Conversation, check_text};
+use lanternwire_message::{BadText, Body, Conversation, check_text};
 use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
 
 use super::room::MESSAGE_COST;
@@ -18,6 +18,14 @@ pub fn check_message(text: &str) -> Result<(), SourceError> {
     if is_blank(text) { Err(Refused::from(BadText::Empty).into()) } else { Ok(()) }
 }
 
+/// The same, but a picture needs no text.
+pub fn check_body(body: &Body) -> Result<(), SourceError> {
+    match body.picture() {
+        Some(_) => Ok(body.check().map_err(Refused::from)?),
+        None => check_message(body),
+    }
+}
+
 fn is_blank(text: &str) -> bool {
     text.chars().all(|c| c.is_control() || c.is_whitespace() || fold(&c.to_string()).is_empty())
 }
@@ -25,8 +33,8 @@ fn is_blank(text: &str) -> bool {
 impl Handset {
     /// A phone that can't keep a message's keys must not send it. A draft gives its room to the
     /// message that it becomes.
-    pub(crate) fn check_room(&mut self, place: Place, text: &str) -> Result<(), SourceError> {
-        check_message(text)?;
+    pub(crate) fn check_room(&mut self, place: Place, text: &Body) -> Result<(), SourceError> {
+        check_body(text)?;
         let mailbox = match place {
             Place::Tip { newsroom } => MailboxId(newsroom),
             Place::Thread(thread) => self.record(ThreadId(thread.wrapping_sub(1)))?.seed.mailbox,
@@ -36,7 +44,9 @@ impl Handset {
         if let Some(problem) = &self.problem {
             return Err(SourceError::system(format!("nothing can be sent, since {problem}")));
         }
-        (text.len() <= self.room_for(draft)).then_some(()).ok_or(SourceError::Full)
+        // A text is kept twice, and a picture only to be sent again.
+        let len = text.len() - text.picture().map_or(0, |picture| picture.len() / 2);
+        (len <= self.room_for(draft)).then_some(()).ok_or(SourceError::Full)
     }
 
     /// The longest text that there is room to send in place of that draft.
@@ -92,11 +102,11 @@ impl Handset {
         &mut self,
         id: ThreadId,
         place: Place,
-        text: String,
+        text: Body,
         io: &mut Io,
     ) -> Result<(), SourceError> {
         self.check_room(place, &text)?;
-        self.phones.follow_up(ME, id, &text, io)?;
+        self.phones.follow_up(ME, id, text.clone(), io)?;
         let draft = self.draft_of(place, &text)?;
         self.record(id)?.messages.push(Message::new(text, Progress::Queued));
         self.discard_drafts(draft);

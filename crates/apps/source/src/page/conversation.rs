@@ -159,6 +159,10 @@ pub async fn fetch(visit: SignedIn, Path(id): Path<u32>) -> Reply {
     visit.page.source.fetch_long_reply(id).map(|()| go(&format!("thread-{id}")))
 }
 
+pub async fn hand_over(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Screen {
+    Ok(views::hand_over(t, &visit.thread(id)?, &visit.page.source.hand_over(id)?))
+}
+
 pub async fn ask_clear(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Screen {
     Ok(views::ask_clear(t, &visit.thread(id)?, visit.page.take_notice()))
 }

@@ -17,6 +17,7 @@ use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
+use super::pictures::{Attached, Attachments};
 use super::returned::{Returned, is_blank};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
 use crate::drafts::MAX_DRAFTS;
@@ -31,6 +32,7 @@ pub struct Editors {
     vault: u64,
     all: VecDeque<Editor>,
     pub returned: Returned,
+    pub attached: Attachments,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,6 +68,7 @@ pub struct Sheet {
     pub room: u32,
     /// The phone has all the drafts that it may, and this is none of them.
     pub is_one_too_many: bool,
+    pub attached: Option<Attached>,
 }
 
 #[derive(Deserialize)]
@@ -87,6 +90,8 @@ pub struct Written {
     salt: String,
     newsroom: Option<u16>,
     text: String,
+    /// The picture that its screen showed.
+    picture: Option<u64>,
     #[serde(default)]
     then: Then,
     /// Without scripts: the reply at which the screen opened, and the last that it had.
@@ -105,6 +110,9 @@ enum Then {
     Look,
     Fetch,
     Seen,
+    Attach,
+    Detach,
+    Files,
     Phrase,
     Receipts,
     Clear,
@@ -135,7 +143,8 @@ impl Page {
         let before = (newest, own.flat_map(sent_texts).count());
         editors.put(Editor { ticket, thread, draft: id, mark, before, ..Editor::default() });
         let (room, is_one_too_many) = (self.source.room_to_send(id)?, has_most && id.is_none());
-        Ok(Sheet { ticket, vault: editors.vault, salt, draft, others, room, is_one_too_many })
+        let (vault, attached) = (editors.vault, editors.attached.get(&thread).cloned());
+        Ok(Sheet { ticket, vault, salt, draft, others, room, is_one_too_many, attached })
     }
 
     /// The longest text that an editor could send now.
@@ -148,6 +157,7 @@ impl Page {
     /// Closes the vault. A locked phone takes any text as a draft, sealed until the next unlock.
     pub(super) fn close_vault(&self, editors: &mut Editors) -> Result<(), SourceError> {
         let locked = self.source.lock();
+        editors.attached.clear();
         for (draft, replaces) in editors.returned.take_all() {
             let is_text = !is_blank(&draft.text);
             let kept = self.source.keep_draft(draft, replaces).map_err(not_kept);
@@ -245,9 +255,15 @@ impl Page {
             (false, false, _) => {}
         }
         let draft = written.draft(editor);
+        let place = editor.thread;
+        let body = match (written.picture, editors.attached.get(&place)) {
+            (None, _) => text.into(),
+            (Some(shown), Some(one)) if one.id == shown => one.picture.with_text(text),
+            (Some(_), _) => return Err(Notice::refused("unsent-picture")),
+        };
         let sent = match (editor.thread, written.newsroom) {
-            (Some(thread), _) => self.source.reply(thread, text),
-            (None, Some(to)) => self.source.send(to, text).map(|id| editor.thread = Some(id)),
+            (Some(thread), _) => self.source.reply_body(thread, body),
+            (None, Some(to)) => self.source.send_body(to, body).map(|id| editor.thread = Some(id)),
             (None, None) => Err(Refused::UnknownNewsroom.into()),
         };
         // One that the disk has refused is on its way all the same.
@@ -256,6 +272,7 @@ impl Page {
             editors.showing(editor.draft).for_each(spend);
             spend(editor);
             editor.sent = Some(written.mark());
+            editors.detach(written);
             editors.returned.release(editor.ticket, &draft);
             editors.put(*editor);
         }
@@ -265,17 +282,28 @@ impl Page {
 
 impl Default for Editors {
     fn default() -> Self {
-        Self { vault: rand::random(), all: VecDeque::new(), returned: Returned::default() }
+        let (all, returned, attached) = Default::default();
+        Self { vault: rand::random(), all, returned, attached }
     }
 }
 
 impl Editors {
     /// A conversation has been deleted with its drafts. Whatever is typed there now is a new tip.
     pub fn end(&mut self, thread: u32) {
+        self.attached.remove(&Some(thread));
         for editor in self.all.iter_mut().filter(|editor| editor.thread == Some(thread)) {
             (editor.thread, editor.spent, editor.went_to) = (None, true, None);
             editor.mark = editor.replaced.take().or(editor.mark);
         }
+    }
+
+    /// An editor's conversation and its screen.
+    pub fn place_of(&self, ticket: u64) -> Option<(Option<u32>, String)> {
+        self.all.iter().find(|one| one.ticket == ticket).map(|one| (one.thread, one.place()))
+    }
+
+    fn detach(&mut self, written: &Written) {
+        self.attached.retain(|_, one| Some(one.id) != written.picture);
     }
 
     fn find(&self, written: &Written, signed_in: bool) -> Option<Editor> {
@@ -463,7 +491,8 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
     }
     if !signed_in {
         let late = refused("unsent-locked");
-        let is_unsent = !written.text.is_empty() && editor.sent != Some(written.mark());
+        let is_something = !written.text.is_empty() || written.picture.is_some();
+        let is_unsent = is_something && editor.sent != Some(written.mark());
         let notice = late.notice.filter(|_| is_unsent);
         return Ok(Outcome { notice, draft: editor.draft, ..late });
     }
@@ -472,14 +501,20 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         Then::Send => page.send(&mut editors, &mut editor, written).err(),
         _ => None,
     };
+    if written.then == Then::Detach {
+        editors.detach(written);
+    }
     // A blank text is no draft, but its choice of newsroom must stay made.
-    if matches!(written.then, Then::Stay | Then::Send) && is_blank(&written.text) {
+    let comes_back = matches!(written.then, Then::Stay | Then::Send | Then::Attach | Then::Detach);
+    if comes_back && is_blank(&written.text) {
         editors.returned.hold(editor.ticket, written.draft(&editor), editor.draft);
     }
     let about = |verb: &str| editor.thread.map_or(String::new(), |id| format!("{verb}-{id}"));
     let next = match written.then {
         Then::Home | Then::Lock => String::new(),
-        Then::Stay | Then::Send | Then::Seen => editor.place(),
+        Then::Stay | Then::Send | Then::Seen | Then::Detach => editor.place(),
+        Then::Attach => format!("picture?ticket={}", editor.ticket),
+        Then::Files => about("files"),
         Then::Look => {
             editor.thread.map_or(Ok(()), |id| page.source.check_thread(id))?;
             editor.place()

@@ -8,6 +8,7 @@ mod conversation;
 mod editor;
 mod entry;
 mod oversized;
+mod pictures;
 mod returned;
 mod views;
 mod words;
@@ -133,6 +134,9 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
             "/editor",
             post(editor::submit).layer(from_fn_with_state(page.clone(), oversized::guard)),
         )
+        .route("/picture", get(pictures::ask).post(pictures::attach))
+        .route("/picture-{id}", get(pictures::show))
+        .route("/files-{id}", get(conversation::hand_over))
         .route("/restore", get(conversation::ask_restore).post(conversation::restore))
         .route("/thread-{id}", get(conversation::thread))
         .route("/phrase-{id}", get(conversation::show_phrase).post(conversation::phrase))

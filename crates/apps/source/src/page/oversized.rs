@@ -16,16 +16,21 @@ use super::{MAX_FORM, Reply, Shared, Words, held, views};
 
 const SAID_FOR: Duration = Duration::from_secs(15);
 
-/// Reads every form to its end, since a browser that is cut off shows an error in the screen's place.
-pub async fn guard(State(page): Shared, request: Request, next: Next) -> Reply {
-    let ((parts, mut body), mut form) = (request.into_parts(), Vec::new());
-    while let Some(frame) = body.frame().await {
-        let Ok(frame) = frame else { return Ok(StatusCode::BAD_REQUEST.into_response()) };
-        if let Some(bytes) = frame.data_ref().filter(|_| form.len() <= MAX_FORM) {
+/// A form, or `None` if it is over the limit. It reads to the end all the same, since a browser that
+/// is cut off shows an error in the screen's place.
+pub async fn read(mut body: Body, limit: usize) -> Result<Option<Vec<u8>>, axum::Error> {
+    let mut form = Vec::new();
+    while let Some(frame) = body.frame().await.transpose()? {
+        if let Some(bytes) = frame.data_ref().filter(|_| form.len() <= limit) {
             form.extend_from_slice(bytes);
         }
     }
-    if form.len() <= MAX_FORM {
+    Ok(Some(form).filter(|form| form.len() <= limit))
+}
+
+pub async fn guard(State(page): Shared, request: Request, next: Next) -> Reply {
+    let (parts, body) = request.into_parts();
+    if let Some(form) = read(body, MAX_FORM).await.map_err(crate::SourceError::system)? {
         return Ok(next.run(Request::from_parts(parts, Body::from(form))).await);
     }
     // Nothing may keep a text on the screen against a lock.

@@ -10,13 +10,14 @@ function duration(ms) {
 }
 
 function measure(field) {
-  const { limit, room, overhead, packetMs } = field.dataset;
+  const { limit, room, overhead, packetMs, picture } = field.dataset;
   const bytes = new TextEncoder().encode(field.value).length;
   const packets = Math.ceil((bytes + Number(overhead)) / room);
-  const most = Math.min(limit, document.getElementById("room")?.dataset.bytes ?? field.dataset.fits);
+  const fits = document.getElementById("room")?.dataset.bytes ?? field.dataset.fits;
+  const most = Math.min(limit, fits - Math.ceil(picture / 2));
   const length = document.getElementById("length");
   length.textContent = bytes > limit ? say("too-long", { bytes: bytes - limit })
-    : say(bytes > most ? "no-room" : "length", { bytes, most, time: duration(packets * packetMs) });
+    : say(most < 0 ? "no-room-picture" : bytes > most ? "no-room" : "length", { bytes, most, time: duration(packets * packetMs) });
   length.classList.toggle("over", bytes > most);
   // It turns amber above `low`, and red above `high`.
   Object.assign(document.getElementById("meter"), { max: most + 1, high: most, low: 0.9 * most, value: bytes });

@@ -5,6 +5,7 @@
 
 mod conversation;
 mod entry;
+mod evidence;
 mod writing;
 
 use lanternwire_web::{Language, unrecorded};
@@ -12,6 +13,7 @@ use maud::{Markup, html};
 
 pub use self::conversation::*;
 pub use self::entry::*;
+pub use self::evidence::*;
 pub use self::writing::*;
 use super::words::{LANGUAGES, Words};
 use super::{Notice, Tone};

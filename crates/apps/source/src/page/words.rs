@@ -161,7 +161,7 @@ mod tests {
     use lanternwire_message::BadText;
 
     use super::*;
-    use crate::Connection;
+    use crate::{BadPicture, Connection};
 
     #[test]
     fn every_language_has_every_message_with_the_same_gaps() {
@@ -197,6 +197,7 @@ mod tests {
             include_str!("views.rs"),
             include_str!("views/conversation.rs"),
             include_str!("views/entry.rs"),
+            include_str!("views/evidence.rs"),
             include_str!("views/writing.rs"),
         ];
         let (code, ids) = (code.concat(), BTreeSet::from_iter(LANGUAGES[0].ids()));
@@ -241,6 +242,11 @@ mod tests {
             SourceError::TooManyDrafts(64),
             SourceError::Damaged,
             SourceError::OtherNetwork,
+            BadPicture::Unknown.into(),
+            BadPicture::Format("HEIC").into(),
+            BadPicture::Damaged.into(),
+            BadPicture::LargeFile(50).into(),
+            BadPicture::ManyPixels(70).into(),
             SourceError::NotWiped(std::io::ErrorKind::Other.into()),
             SourceError::NotKept("why".into()),
             SourceError::SentNotKept("why".into()),

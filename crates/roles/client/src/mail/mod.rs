@@ -158,7 +158,7 @@ impl Mail {
     pub(crate) fn write(
         &mut self,
         thread: ThreadId,
-        text: &str,
+        text: impl Into<lanternwire_message::Body>,
         now: Wall,
         cx: &mut Context,
     ) -> Result<MessageId, Refused> {

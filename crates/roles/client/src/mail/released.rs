@@ -104,7 +104,7 @@ impl ReleasedMail {
                 }
                 let unread = Unread {
                     state,
-                    text: text.map(|text| (heading, text)),
+                    text: text.map(|text| (heading, text.into())),
                     expires: (!is_new).then(|| tip.expires(params)),
                     tip,
                     addressee,

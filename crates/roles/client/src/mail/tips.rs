@@ -6,7 +6,7 @@
 //! only [`RESENDS`] times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Conversation, Era, Heading, SealedTip, Tip, take_overs};
+use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Tip, take_overs};
 use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round};
 
 use super::{Context, Mail};
@@ -32,7 +32,7 @@ pub struct Addressee {
 pub(super) struct Unread {
     pub state: State,
     /// `None` if an earlier release cleared the text, or once the tip has expired.
-    pub text: Option<(Heading, String)>,
+    pub text: Option<(Heading, Body)>,
     /// Its id, once it has been sealed. It has bytes only where those are all that is left of a text.
     pub tip: SealedTip,
     /// Whom its latest envelope is for, what is kept of that, and how far it has come.
@@ -86,10 +86,10 @@ fn week(params: &Params) -> u64 {
 }
 
 impl Unread {
-    pub fn new(heading: Heading, text: &str) -> Self {
+    pub fn new(heading: Heading, text: impl Into<Body>) -> Self {
         Self {
             state: State::Queued,
-            text: Some((heading, text.to_owned())),
+            text: Some((heading, text.into())),
             tip: SealedTip { id: Default::default(), send_by: Round(0), bytes: Vec::new() },
             addressee: Addressee::default(),
             stub: None,
@@ -223,7 +223,7 @@ impl Unread {
                 if is_first {
                     heading.written = Era::of(params, cx.view.confirmed.round());
                 }
-                let sealed = conversation.seal(params, card, *heading, text, cx.rng);
+                let sealed = conversation.seal(params, card, *heading, text.clone(), cx.rng);
                 self.tip.id = if is_first { sealed.id } else { self.tip.id };
                 Some(sealed)
             }

@@ -34,6 +34,7 @@ impl Bench {
             lapses,
             work_bits: 0,
             desks,
+            hand_over: String::new(),
         };
         let mut bench = Self { outbox, file, disk, rng, card };
         bench.stock();

@@ -76,6 +76,8 @@ pub struct Phones {
     saved_flight: Option<SavedFlight>,
     /// A slot has begun, or a try or a search has ended, since the complaints were saved.
     unsaved: bool,
+    /// At the last poll, it was waiting for a server about something other than a slot.
+    is_asking: bool,
     awake: Box<dyn FnMut(Slot, bool) -> bool + Send>,
     events: Vec<Event>,
     round: Round,
@@ -108,9 +110,12 @@ macro_rules! context {
 }
 
 // After the macro, which it uses.
+mod lull;
 mod riding;
 mod slots;
 mod writing;
+
+pub use lull::Lull;
 
 impl Phones {
     /// The disk holds each phone's cohort, the newest directory and keys, and the outbox and
@@ -149,6 +154,7 @@ impl Phones {
             post: Post::open(outbox, config.has_vault, io.disk)?,
             outbox_file,
             unsaved: false,
+            is_asking: false,
             flights,
             journeys: HashMap::new(),
             ride_timers: Timers::default(),
@@ -345,9 +351,9 @@ impl Machine for Phones {
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
             self.save_complaints(io);
-            wakes.extend([self.searches.poll(io), self.exits.poll(io), self.flights.wake()]);
-            wakes.push(self.ride_timers.wake());
-            wakes.push(self.calendar.wake(&clock, self.view.params()));
+            wakes.extend([self.searches.poll(io), self.exits.poll(io), self.ride_timers.wake()]);
+            self.is_asking = wakes.iter().any(Option::is_some);
+            wakes.extend([self.flights.wake(), self.calendar.wake(&clock, self.view.params())]);
         }
         let longest = self.view.params().round() / 2;
         match wakes.into_iter().flatten().min().map(|wake| wake - io.now.steady) {

@@ -2,7 +2,7 @@
 
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Disk, Io, Rng};
-use lanternwire_message::{Answer, Conversation, check_text};
+use lanternwire_message::{Answer, Body, Conversation};
 use lanternwire_protocol::{MailboxId, NodeId, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -85,7 +85,7 @@ impl Phones {
         text: &str,
         io: &mut Io,
     ) -> Result<MessageId, Refused> {
-        self.check_room(phone, text)?;
+        self.check_room(phone, &text.into())?;
         let mut conversation = Conversation::new(&Secret(io.rng.random()), mailbox, 0);
         conversation.work(self.card(mailbox)?, u64::MAX);
         let thread = self.open_thread(phone, conversation)?;
@@ -98,10 +98,11 @@ impl Phones {
         &mut self,
         phone: PhoneId,
         thread: ThreadId,
-        text: &str,
+        text: impl Into<Body>,
         io: &mut Io,
     ) -> Result<MessageId, Refused> {
-        self.check_room(phone, text)?;
+        let text = text.into();
+        self.check_room(phone, &text)?;
         let conversation = self.mail(phone).conversation(thread).ok_or(Refused::UnknownThread)?;
         let mailbox = conversation.mailbox();
         self.likely_card(mailbox)?;
@@ -117,8 +118,8 @@ impl Phones {
         self.post.tend(context!(self, phone, io.rng))
     }
 
-    fn check_room(&self, phone: PhoneId, text: &str) -> Result<(), Refused> {
-        check_text(text)?;
+    fn check_room(&self, phone: PhoneId, text: &Body) -> Result<(), Refused> {
+        text.check()?;
         match self.mail_of(phone).unstored() {
             waiting if waiting >= self.config.outbox => Err(Refused::OutboxFull(waiting)),
             _ => Ok(()),

@@ -23,6 +23,9 @@ const RUNS: u64 = 27;
 const RUN_ROUNDS: u64 = 8;
 const HOUR_ROUNDS: u64 = 18;
 
+/// Forty newsrooms that each sign a card a month make 1.3 a day. This day has two, before these runs.
+const NEW_CARDS_BEFORE: [u64; 2] = [6, 14];
+
 /// What the simulator leaves out. A segment's IPv6 and TCP headers are counted for it and for its
 /// acknowledgement. A connection takes seven segments to open and close, and a look-up of both families.
 const HEADERS: usize = 72;
@@ -70,9 +73,7 @@ fn count_bytes(rig: &mut Rig, phone: Node, missing: usize) -> Bytes {
     bytes
 }
 
-/// A known issue: each start fetches the whole key ring again and again.
 #[test]
-#[should_panic(expected = "it uses too much data")]
 fn a_phone_that_is_awake_for_one_percent_of_a_month_uses_at_most_30_mb() {
     check_a_month(10);
 }
@@ -97,18 +98,26 @@ fn check_a_month(relays: usize) {
     };
     let mut rig = Rig::of(Spec::named(params, 9, relays, 40), BTreeMap::new());
     rig.world.kill(rig.desks[39]);
-    rig.run(4);
+    // The day that is counted must have a midnight, when every mailbox's key changes.
+    rig.run(3 * HOUR_ROUNDS);
     let phone = rig.phones(1);
     let (bytes, mut answered) = (count_bytes(&mut rig, phone.0, 300 - relays), 0);
-    for _ in 0..RUNS {
+    let (keys, mut fetched) = (|| bytes.borrow().get("Keys").copied(), Vec::new());
+    for run in 0..RUNS {
+        if NEW_CARDS_BEFORE.contains(&run) {
+            rig.world.with(rig.desks[run as usize], |desk, _| desk.0.keys_mut().rotate());
+        }
         rig.world.kill(phone);
         rig.run(day / RUNS - RUN_ROUNDS);
         rig.world.start(phone).unwrap();
+        let before = keys();
         rig.run(RUN_ROUNDS);
+        fetched.extend((keys() > before).then_some(run));
         answered += rig.phone(phone).count(|event| matches!(event, Event::Confirmed { .. }));
     }
     let month = 31.0 * bytes.borrow().values().sum::<usize>() as f64 / 1e6;
     println!("{month:.1} MB a month. A day has {answered} packets, and {:?}", bytes.borrow());
     assert!(answered >= 9, "a third of its runs must carry a packet");
-    assert!(month <= MOST_MB, "it uses too much data");
+    assert!(fetched.len() > NEW_CARDS_BEFORE.len(), "keys came only in runs {fetched:?}");
+    assert!(month <= MOST_MB);
 }

@@ -170,7 +170,7 @@ impl Rig {
     }
 
     pub fn texts(&self) -> Vec<String> {
-        self.shown.borrow().iter().map(|tip| tip.text.clone()).collect()
+        self.shown.borrow().iter().map(|tip| tip.text.to_string()).collect()
     }
 
     /// Reads the first tip, and answers it.

@@ -278,7 +278,8 @@ fn junk_and_skipped_work_hide_no_tip() {
     assert!(rig.store(0, &unworked));
     rig.tip(0, "work");
     rig.run(3);
-    let mut tips: Vec<_> = desk.tips().into_iter().map(|tip| (tip.text, tip.worked)).collect();
+    let mut tips: Vec<_> =
+        desk.tips().into_iter().map(|tip| (tip.text.to_string(), tip.worked)).collect();
     tips.sort();
     assert_eq!(tips, [("no work".to_owned(), false), ("work".to_owned(), true)]);
     assert!(rig.world.get(desk.node).unwrap().inbox.is_idle());

@@ -91,8 +91,12 @@ impl Desk {
 
     /// The texts shown as new, sorted.
     fn shown(&self) -> Vec<String> {
-        let mut texts: Vec<String> =
-            self.tips().into_iter().filter(|tip| tip.fresh).map(|tip| tip.text).collect();
+        let mut texts: Vec<String> = self
+            .tips()
+            .into_iter()
+            .filter(|tip| tip.fresh)
+            .map(|tip| tip.text.to_string())
+            .collect();
         texts.sort();
         texts
     }

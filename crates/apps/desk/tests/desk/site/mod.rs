@@ -8,7 +8,7 @@ use lanternwire_desk::{DeskKeys, Service, Setup, ThreadId, web};
 use lanternwire_forget::scan::Sought;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_inbox::{Event, Shown};
-use lanternwire_message::{Era, MessageId, ThreadKey};
+use lanternwire_message::{Body, Era, MessageId, ThreadKey};
 use lanternwire_protocol::Params;
 use rand::SeedableRng;
 
@@ -75,13 +75,13 @@ pub fn site_with(tips: &[&str]) -> Site {
     }
 }
 
-fn tip(source: u8, number: u8, text: &str) -> Event {
+fn tip(source: u8, number: u8, text: impl Into<Body>) -> Event {
     Event::Tip(Shown {
         rank: 0,
         id: MessageId(std::array::from_fn(|at| if at == 0 { number } else { source })),
         alias: None,
         thread: ThreadKey(Secret([source; 32])),
-        text: text.to_owned(),
+        text: text.into(),
         fresh: true,
         worked: true,
         written: Era(0),
@@ -105,7 +105,7 @@ impl Site {
     }
 
     /// The first thread's source writes again, to an unlocked desk.
-    pub fn follow_up(&self, number: u8, text: &str) {
+    pub fn follow_up(&self, number: u8, text: impl Into<Body>) {
         let tips = [tip(1, number, text)];
         self.service.with(move |desk, io| desk.take(&tips, io)).unwrap();
     }

@@ -177,7 +177,7 @@ impl Rig {
     }
 
     fn tips(&self) -> Vec<String> {
-        self.shown.borrow().iter().map(|tip| tip.text.clone()).collect()
+        self.shown.borrow().iter().map(|tip| tip.text.to_string()).collect()
     }
 
     fn thread(&self, number: usize) -> Thread {

@@ -110,14 +110,14 @@ impl Rig {
             conversation.begin(Default::default(), 0, io.rng);
             let (thread, text) = (ThreadKey(Secret([1; 32])), text.to_owned());
             let (nonce, written, number, seen, stamp, former) = Default::default();
-            let shown = Message::new(if is_cleared { "" } else { &text }.into(), Progress::Stored);
+            let shown = Message::new(if is_cleared { "" } else { &text }, Progress::Stored);
             let plain = codec::bare(&Tip {
                 thread,
                 nonce,
                 written,
                 number,
                 seen,
-                text,
+                text: text.into(),
                 stamp,
                 former,
                 rank: 0,

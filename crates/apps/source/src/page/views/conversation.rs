@@ -64,7 +64,9 @@ pub fn thread_list(
                         span.badge.(tone) { (label) }
                     }
                 }
-                @if let Some(last) = last { (preview(&last.text)) }
+                @if let Some(last) = last {
+                    @if last.has_picture && last.text.is_empty() { (preview(&t.say("picture"))) } @else { (preview(&last.text)) }
+                }
             }
         }
     }
@@ -101,6 +103,7 @@ pub fn thread(
     let actions = html! {
         footer {
             (then("look", &t.say("look"), "link"))
+            (then("files", &t.say("hand-over"), "link"))
             (then("phrase", &t.say("phrase"), "link"))
             (then("receipts", &t.say("receipts"), "link"))
             (then("clear", &t.say("clear"), "link"))
@@ -150,6 +153,7 @@ fn messages(t: Words, status: &Status, thread: &Thread, focus: bool) -> Markup {
             @let theirs = is_reply(&place);
             article.theirs[theirs].mine[!theirs] data-state=(message.state.label()) {
                 @if first_new == Some(place) { (here) }
+                @if message.has_picture { p { span.badge { (t.say("picture")) } } }
                 (text(&message.text))
                 @if theirs { p.from data-unseen=[new.get(&place)] { bdi { (thread.newsroom) } } } @else { (steps(t, message)) }
                 @if let Some(late) = message.hindrance.as_ref().filter(|_| theirs) { p.notice.warn.small { (t.report(late)) } }

@@ -62,6 +62,8 @@ fn choices(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
 
 /// A text field with its length meter. There is no `maxlength`, which would cut a pasted text.
 pub(super) fn editor(t: Words, status: &Status, label: &str, sheet: &Sheet, rows: u8) -> Markup {
+    let picture = sheet.attached.as_ref().map_or(0, |one| one.picture.jpeg().len());
+    let rows = if picture > 0 { rows.min(3) } else { rows };
     html! {
         input type="hidden" name="ticket" value=(sheet.ticket);
         input type="hidden" name="vault" value=(sheet.vault);
@@ -70,14 +72,19 @@ pub(super) fn editor(t: Words, status: &Status, label: &str, sheet: &Sheet, rows
         @if sheet.is_one_too_many { p.notice.warn { (t.say("one-too-many")) } }
         label for="text" { (label) }
         // A browser drops one line break after the opening tag.
-        textarea #text name="text" rows=(rows) dir="auto" required autocomplete="off"
-            spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT) data-fits=(sheet.room) data-room=(PIECE_ROOM)
-            data-overhead=(SealedTip::OVERHEAD) data-packet-ms=(status.slot_ms as f64 / PACE) {
+        textarea #text name="text" rows=(rows) dir="auto" required[picture == 0] data-picture=(picture) autocomplete="off"
+            spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT - picture) data-fits=(sheet.room) data-room=(PIECE_ROOM)
+            data-overhead=(SealedTip::OVERHEAD + picture) data-packet-ms=(status.slot_ms as f64 / PACE) {
             "\n" (sheet.draft.text)
         }
         div.meter hidden { meter #meter optimum="0" value="0" aria-label=(t.say("length")) {} output #length for="text" {} }
         // Without scripts it is always there.
         p #long-text .notice.warn.small data-over=(LONG_TEXT) { (t.count("long-text", &[("count", LONG_TEXT)])) }
+        @if let Some(attached) = &sheet.attached {
+            (super::evidence::attachment(t, status, attached))
+        } @else {
+            (then("attach", &t.say("picture-add"), "link"))
+        }
         button #send .primary.wide name="then" value="send" { (t.say("send")) }
     }
 }

@@ -1,0 +1,29 @@
+# What the scripts in this folder share. They run from the repository's root.
+# shellcheck shell=bash disable=SC2034
+
+profile=${PROFILE:-release}
+options=(--locked --quiet --package lanternwire-source --profile "$profile")
+built=${CARGO_TARGET_DIR:-target}
+version=$(sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+
+# Usage: library cdylib|staticlib [TARGET]    Builds it, and prints its path.
+library() {
+  local ending=so
+  [[ $1 == staticlib ]] && ending=a
+  [[ $# == 1 && $OSTYPE == darwin* ]] && ending=dylib
+  cargo rustc "${options[@]}" --features bindings --lib --crate-type "$1" ${2:+--target "$2"} || return
+  echo "$built/${2:+$2/}${profile/dev/debug}/liblanternwire_source.$ending"
+}
+
+# Usage: generate LANGUAGE FOLDER    They are read from this machine's library, and suit every target.
+generate() {
+  local own
+  own=$(library cdylib)
+  cargo run "${options[@]}" --features bindgen --bin uniffi-bindgen -- \
+    generate "$own" --language "$1" --no-format --out-dir "$2"
+  # Python loads the library from beside its module.
+  [[ $1 != python ]] || cp "$own" "$2"
+}

@@ -1,0 +1,115 @@
+use image::codecs::jpeg::JpegEncoder;
+use image::{DynamicImage, GrayImage, ImageEncoder, Rgb, RgbImage, Rgba, RgbaImage};
+
+use super::*;
+
+fn saved(pixels: impl Into<DynamicImage>, format: ImageFormat) -> Vec<u8> {
+    let mut file = Cursor::new(Vec::new());
+    pixels.into().write_to(&mut file, format).unwrap();
+    file.into_inner()
+}
+
+fn noise(width: u32, height: u32) -> RgbImage {
+    let mut state = 1_u64;
+    RgbImage::from_fn(width, height, |_, _| {
+        state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        Rgb([63, 62, 61].map(|bit| (state >> bit & 1) as u8 * 255))
+    })
+}
+
+fn at_the_desk(file: &[u8]) -> RgbImage {
+    let picture = prepare(file).unwrap();
+    assert!(picture.jpeg().len() <= MAX_BYTES);
+    assert_eq!(measure(picture.jpeg()), Ok(picture.size()));
+    image::load_from_memory(&safe_copy(picture.jpeg()).unwrap()).unwrap().into_rgb8()
+}
+
+/// It is 64 by 32, and dark only at the top left as it is stored.
+fn from_a_camera(orientation: u8, secret: &[u8]) -> Vec<u8> {
+    let pixels = RgbImage::from_fn(64, 32, |x, y| Rgb([if x < 16 && y < 16 { 0 } else { 255 }; 3]));
+    let entry = [b"II*\0\x08\0\0\0\x01\0\x12\x01\x03\0\x01\0\0\0", &[orientation][..], &[0; 7]];
+    let mut file = Vec::new();
+    let mut encoder = JpegEncoder::new(&mut file);
+    encoder.set_exif_metadata([&entry.concat(), secret].concat()).unwrap();
+    encoder.set_icc_profile(secret.to_vec()).unwrap();
+    encoder.encode_image(&pixels).unwrap();
+    [&file, secret].concat()
+}
+
+#[test]
+fn whatever_its_shape_or_its_noise_a_picture_fits_and_the_desk_takes_it() {
+    for (width, height) in [(1, 1), (7, 9), (40_000, 3), (3, 40_000), (900, 700)] {
+        at_the_desk(&saved(noise(width, height), ImageFormat::Png));
+    }
+    let plain = at_the_desk(&saved(GrayImage::new(2100, 2100), ImageFormat::Png));
+    assert!(plain.width() >= SIDE - 1);
+}
+
+#[test]
+fn a_grainy_picture_is_shrunk_no_further_than_it_must_be() {
+    let picture = prepare(&saved(noise(1200, 900), ImageFormat::Bmp)).unwrap();
+    assert!(picture.jpeg().len() > MAX_BYTES * 9 / 10, "{}", picture.jpeg().len());
+}
+
+#[test]
+fn each_of_the_eight_orientations_is_turned_upright() {
+    let corners = [(0, 0), (1, 0), (1, 1), (0, 1), (0, 0), (1, 0), (1, 1), (0, 1)];
+    for (orientation, (right, down)) in (1..).zip(corners) {
+        let shown = at_the_desk(&from_a_camera(orientation, b""));
+        assert_eq!(shown.dimensions(), if orientation <= 4 { (64, 32) } else { (32, 64) });
+        let corner = shown[(right * (shown.width() - 1), down * (shown.height() - 1))];
+        assert!(corner[0] < 50, "orientation {orientation}");
+    }
+}
+
+#[test]
+fn nothing_but_the_pixels_that_show_has_any_effect() {
+    assert_eq!(
+        prepare(&from_a_camera(1, b"serial 1")).unwrap(),
+        prepare(&from_a_camera(1, b"another")).unwrap()
+    );
+    let erased = |hidden: u8| {
+        let pixel = |x, _| if x < 20 { Rgba([hidden, 0, 0, 0]) } else { Rgba([0, 0, 0, 255]) };
+        saved(RgbaImage::from_fn(40, 40, pixel), ImageFormat::Png)
+    };
+    assert_eq!(prepare(&erased(0)), prepare(&erased(200)));
+    assert!(at_the_desk(&erased(0))[(0, 0)][1] > 240);
+}
+
+#[test]
+fn a_file_of_any_format_that_is_cut_short_is_refused() {
+    use ImageFormat::{Bmp, Gif, Jpeg, Png, WebP};
+    for format in [Bmp, Gif, Jpeg, Png, WebP] {
+        let file = saved(noise(64, 64), format);
+        assert_eq!(at_the_desk(&file).dimensions(), (64, 64));
+        for len in [20, file.len() / 2, file.len() * 9 / 10] {
+            assert_eq!(
+                prepare(&file[..len]),
+                Err(BadPicture::Damaged),
+                "{len} bytes of {format:?}"
+            );
+        }
+    }
+    let with_thumbnail = from_a_camera(1, b"\xff\xd8\xff\xda\xff\xd9");
+    assert_eq!(prepare(&with_thumbnail[..with_thumbnail.len() - 20]), Err(BadPicture::Damaged));
+}
+
+#[test]
+fn a_small_file_that_claims_too_many_pixels_is_refused_at_both_ends() {
+    let claiming = |side: u16| {
+        let mut file = saved(noise(8, 8), ImageFormat::Jpeg);
+        let frame = file.windows(2).position(|marker| marker == [0xff, 0xc0]).unwrap();
+        file[frame + 5..][..4].copy_from_slice(&side.to_be_bytes().repeat(2));
+        file
+    };
+    assert_eq!(prepare(&claiming(60_000)), Err(BadPicture::ManyPixels(70)));
+    assert_eq!(measure(&claiming(2049)), Err(BadPicture::ManyPixels(4)));
+    assert_eq!(safe_copy(&claiming(2049)), Err(BadPicture::ManyPixels(4)));
+}
+
+#[test]
+fn the_desk_decodes_nothing_but_a_jpeg_and_passes_on_nothing_but_pixels() {
+    assert!(safe_copy(&saved(noise(8, 8), ImageFormat::Png)).is_err());
+    let [plain, loaded] = [&b""[..], b"<script>"].map(|extra| safe_copy(&from_a_camera(1, extra)));
+    assert_eq!(plain.unwrap(), loaded.unwrap());
+}

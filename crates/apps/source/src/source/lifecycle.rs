@@ -1,0 +1,104 @@
+//! The calls with which an app says when its phone runs. See `docs/apps.md`.
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use lanternwire_machine::Io;
+use lanternwire_store::FileDisk;
+
+use super::{Source, route_through};
+use crate::hosted::Hosted;
+use crate::{Listener, Route, SourceError, Status, events};
+
+/// A longer run is cut to this.
+const LONGEST_RUN: Duration = Duration::from_secs(86_400);
+
+/// Well within the time for which `wipe_folder` waits.
+const WIPE_CHECK: Duration = Duration::from_millis(500);
+
+#[cfg_attr(feature = "bindings", uniffi::export)]
+impl Source {
+    /// Like `open`, or `open_through` if there is a `proxy`, but it makes no connection until `resume`
+    /// or `run_for`. An app that the system may start in the background opens its phone so.
+    #[cfg_attr(feature = "bindings", uniffi::constructor)]
+    pub fn open_suspended(
+        folder: String,
+        genesis: Vec<u8>,
+        proxy: Option<String>,
+    ) -> Result<Self, SourceError> {
+        let route = proxy.as_deref().map_or(Ok(Route::Usual), route_through)?;
+        Self::spawn(FileDisk::open(folder).map_err(SourceError::system)?, &genesis, route, false)
+    }
+
+    /// Runs the phone until `suspend`. Call it whenever the app comes on screen, used or not. It
+    /// includes `on_screen`.
+    pub fn resume(&self) -> Result<(), SourceError> {
+        self.afresh(|hosted, io| {
+            hosted.is_resumed = true;
+            hosted.phone.show(Duration::MAX, io);
+        })
+    }
+
+    /// Saves, closes every connection and stops waking. Call it whenever the app leaves the screen.
+    /// It doesn't lock the vault, or end a `run_for`.
+    pub fn suspend(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.is_resumed = false)?;
+        self.save()
+    }
+
+    /// Runs the phone for the system's scheduler, and sends what is in the outbox, with no passphrase.
+    /// It returns by the deadline, or as soon as no further slot fits before that.
+    pub fn run_for(&self, milliseconds: u64) -> Result<Status, SourceError> {
+        let time = Duration::from_millis(milliseconds).min(LONGEST_RUN);
+        let over = self.afresh(move |hosted, io| hosted.run_for(time, io))?;
+        over.recv().map_err(SourceError::system)??;
+        self.status()
+    }
+
+    /// Makes any `run_for` that has begun return now, as when the system takes its time back.
+    pub fn end_run(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, io| hosted.end_runs(io))
+    }
+
+    /// Call it when the device changes its network, loses it or gets one. The phone drops its
+    /// connections and what it knew of the old one. Without a network it doesn't wake.
+    pub fn network_changed(&self, available: bool) -> Result<(), SourceError> {
+        self.hosted(move |hosted, io| hosted.change_network(false, io))?;
+        self.afresh(move |hosted, io| hosted.change_network(available, io))
+    }
+
+    /// Tells `listener` of every change from now on, in place of any other. The first events say
+    /// that everything has changed.
+    pub fn listen(&self, listener: Box<dyn Listener>) -> Result<(), SourceError> {
+        let ((watcher, nudges), node) = (mpsc::sync_channel(1), self.node.handle());
+        let watch = move || events::watch(&node, &nudges, &*listener);
+        std::thread::Builder::new()
+            .name("events".into())
+            .spawn(watch)
+            .map_err(SourceError::system)?;
+        self.hosted(|hosted, _| hosted.watcher = Some(watcher))
+    }
+
+    /// Lets go of the listener, which may still be told of what has changed already.
+    pub fn stop_listening(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.watcher = None)
+    }
+}
+
+impl Source {
+    /// For a host whose folder another process may wipe: wakes often enough to see the request.
+    pub fn watch_for_wipes(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.longest_sleep = WIPE_CHECK)
+    }
+
+    /// A phone that is off the network may come back on another.
+    fn afresh<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Hosted, &mut Io) -> R + Send + 'static,
+    ) -> Result<R, SourceError> {
+        if !self.hosted(|hosted, _| hosted.is_running())? {
+            self.node.forget_network().map_err(SourceError::system)?;
+        }
+        self.hosted(work)
+    }
+}

@@ -1,0 +1,176 @@
+"""A phone as an app runs it: on screen, suspended, in the background and between networks."""
+
+import queue
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from lanternwire import Connection, Event, Listener, Progress, Source, SourceError, new_passphrase
+
+from support import until
+from terminal import answer, found
+
+
+class Told(Listener):
+    def __init__(self, source):
+        self.events = queue.Queue[Event]()
+        source.listen(self)
+
+    def on_event(self, event):
+        self.events.put(event)
+
+    def wait_for(self, event, then=lambda: True):
+        while not (self.events.get(timeout=60) == event and then()):
+            pass
+
+
+def threads():
+    return set(Path("/proc/self/task").iterdir())
+
+
+def sockets():
+    links = set()
+    for descriptor in Path("/proc/self/fd").iterdir():
+        with suppress(FileNotFoundError):
+            links.add(str(descriptor.readlink()))
+    return {link for link in links if link.startswith("socket:")}
+
+
+class App:
+    """A suspended phone, and what the kernel sees of it."""
+
+    def __init__(self, demo, folder):
+        others, self.others_sockets = threads(), sockets()
+        self.source = Source.open_suspended(str(folder), Path(demo["genesis"]).read_bytes(), None)
+        self.threads = threads() - others
+        self.slot = self.source.status().slot_ms / 1000
+
+    def sockets(self):
+        return sockets() - self.others_sockets
+
+    def wakings(self):
+        each = ((thread / "status").read_text() for thread in self.threads)
+        return sum(int(one.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for one in each)
+
+    def check_is_still(self):
+        until(lambda: not self.sockets(), 5)
+        slots = self.source.status().slots
+        time.sleep(0.5)
+        wakings = self.wakings()
+        time.sleep(4 * self.slot)
+        assert (self.wakings(), self.source.status().slots) == (wakings, slots)
+
+    def see_a_packet_answered(self):
+        answered = self.source.status().answered
+        until(lambda: self.source.status().answered > answered)
+
+    def write(self, text):
+        """On screen, and with no network by the time that it is written."""
+        self.source.resume()
+        until(lambda: self.source.status().ready and self.source.newsrooms()[0].open)
+        self.source.network_changed(False)
+        self.source.create(passphrase := new_passphrase())
+        self.source.send(self.source.newsrooms()[0].id, text)
+        return passphrase
+
+
+@pytest.fixture
+def app(demo, tmp_path):
+    app = App(demo, tmp_path)
+    yield app
+    app.source.stop_listening()
+    app.source.suspend()
+
+
+def test_a_suspended_phone_has_no_connection_and_never_wakes(app):
+    app.check_is_still()
+    for _ in range(2):
+        app.source.resume()
+        assert app.source.status().trouble is None
+        app.see_a_packet_answered()
+        app.source.suspend()
+        app.check_is_still()
+
+
+def test_background_runs_keep_their_deadlines_and_send_with_no_passphrase(app, demo):
+    passphrase = app.write("Left in the backgrounding " * 100)
+    app.source.lock()
+    app.source.suspend()
+    app.source.network_changed(True)
+
+    def run():
+        began = time.monotonic()
+        assert not app.source.run_for(3000).unlocked
+        assert time.monotonic() - began < 4
+        return found(demo, "backgrounding")
+
+    until(run)
+    app.check_is_still()
+    app.source.unlock(passphrase)
+    assert app.source.threads()[0].messages[0].state in (Progress.ACCEPTED, Progress.STORED)
+    with pytest.raises(SourceError.NoTrace, match="not connected"):
+        app.source.trace(1)
+
+
+@pytest.mark.parametrize("end", [Source.end_run, lambda source: source.network_changed(False)])
+def test_a_run_outlasts_a_suspension_and_ends_when_its_time_or_network_is_taken(app, end):
+    with ThreadPoolExecutor() as scheduler:
+        run = scheduler.submit(app.source.run_for, 100_000)
+        app.see_a_packet_answered()
+        app.source.resume()
+        app.source.suspend()
+        app.see_a_packet_answered()
+        end(app.source)
+        assert run.result(timeout=5).answered >= 2
+    app.check_is_still()
+
+
+def test_a_phone_keeps_no_connection_from_an_earlier_network_and_rests_without_one(app):
+    app.source.resume()
+    app.see_a_packet_answered()
+    until(app.sockets)
+    old = app.sockets()
+    app.source.network_changed(True)
+    until(lambda: not old & app.sockets(), 1)
+    app.see_a_packet_answered()
+
+    app.source.save()
+    app.source.network_changed(False)
+    assert app.source.status().connection == Connection.OFFLINE
+    app.check_is_still()
+    app.source.network_changed(True)
+    assert app.source.status().trouble is None
+    app.see_a_packet_answered()
+
+
+def test_a_tip_arrives_once_though_the_network_keeps_changing(app, demo):
+    app.write("On a commuter's train " * 300)
+    for tenths in range(1, 16):
+        app.source.network_changed(True)
+        time.sleep(app.slot * tenths / 10)
+    until(lambda: found(demo, "commuter"))
+    until(lambda: app.source.threads()[0].messages[0].state == Progress.STORED)
+    assert [thread["messages"] for thread in found(demo, "commuter")] == [1]
+
+
+def test_an_app_that_only_listens_follows_a_tip_its_reply_and_a_lock(app, demo):
+    source, told = app.source, Told(app.source)
+    app.write("An eventful tip")
+    told.wait_for(Event.NEWSROOMS_CHANGED())
+    source.network_changed(True)
+    stored = Progress.STORED
+    told.wait_for(Event.THREAD_CHANGED(1), lambda: source.threads()[0].messages[0].state == stored)
+    answer(demo, "eventful", "Go on")
+    source.check_now()
+    told.wait_for(Event.REPLY_ARRIVED(1))
+    assert source.threads()[0].messages[1].text == "Go on"
+
+    source.lock()
+    told.wait_for(Event.STATUS_CHANGED())
+    time.sleep(app.slot)
+    told.events = queue.Queue()
+    for _ in range(3):
+        app.see_a_packet_answered()
+    assert told.events.empty()
