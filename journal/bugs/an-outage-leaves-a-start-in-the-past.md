@@ -13,4 +13,4 @@ and outlast that start. A certified directory now exists, and anybody may hold i
 
 The harm is bounded. The old epoch carries tips until relays hear of the new one, a repair mends what the old reports missed, and if the next draw is due it follows at once.
 
-**Test.** `a_basis_that_was_locked_before_an_outage_makes_an_epoch_that_is_still_to_come` is expected to fail.
+**Test.** `a_basis_that_was_locked_before_an_outage_is_followed_at_once_by_an_epoch_still_to_come` shows this limit.

@@ -4,7 +4,7 @@
 
 **Cause.** New keys join no repair of the epoch that seats them. That is how their servers know, with nobody to vouch for them, that they have no vote to forget.
 
-**Fixed** is only the status, which now says what it waits for. The wait is a known issue, shown by `new_servers_that_start_with_no_seat_to_spare_join_a_repair`.
+**Fixed** is only the status, which now says what it waits for. The wait is a limit, shown by `new_servers_that_start_with_no_seat_to_spare_vote_for_the_next_draw_and_no_sooner`.
 
 **Why not more.** Servers that have just started can't be told from ones that have voted and been put back, by the proof in `../vote-recovery.md`. Ones that have heard from all their peers could vote safely.
 But any later start in that epoch could then have voted, so a rekey with one seat down would stop agreement until that seat returned, where now it only waits for the draw.

@@ -143,6 +143,7 @@ fn reseated_with_none_to_spare() -> Rig {
     rig
 }
 
+/// They can't be told from servers that have voted and been put back. See `journal/vote-recovery.md`.
 #[test]
 fn new_servers_that_start_with_no_seat_to_spare_vote_for_the_next_draw_and_no_sooner() {
     let mut rig = reseated_with_none_to_spare();
@@ -162,16 +163,6 @@ fn a_stand_ins_mark_that_is_left_in_the_folder_does_not_silence_the_new_keys() {
     rig.world.disk(rig.authorities[4]).write(&mark, 0, b"").unwrap();
     rig.start([4]);
     next(&mut rig);
-}
-
-/// They can't be told from servers that have voted and been put back. See `journal/vote-recovery.md`.
-#[test]
-#[should_panic(expected = "stuck after epoch 2")]
-fn new_servers_that_start_with_no_seat_to_spare_join_a_repair() {
-    let mut rig = reseated_with_none_to_spare();
-    let stopped = rig.place(2).2.id();
-    rig.relays.borrow_mut().down.insert(stopped);
-    rig.next_within(2);
 }
 
 #[test]

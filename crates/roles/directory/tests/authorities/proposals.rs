@@ -39,13 +39,16 @@ fn a_proposer_can_not_fill_a_quorum_with_reports_from_when_the_relays_were_away(
 
 /// Some authority may have decided on it, so the others can take no newer one.
 #[test]
-#[should_panic(expected = "it starts in the past")]
-fn a_basis_that_was_locked_before_an_outage_makes_an_epoch_that_is_still_to_come() {
+fn a_basis_that_was_locked_before_an_outage_is_followed_at_once_by_an_epoch_still_to_come() {
     let mut rig = Rig::new(1, spec(4, 10), &[]);
     rig.next();
     rig.world.watch(|one| if has_precommits(one.bytes) { Fate::Lose } else { Fate::Pass });
     rig.run(EPOCH * 4);
     let healed = rig.round();
     rig.world.watch(|_| Fate::Pass);
-    assert!(rig.next_within(3).directory().starts >= healed, "it starts in the past");
+    let locked = rig.next_within(3);
+    assert!(locked.directory().starts < healed);
+    let decided = rig.round();
+    assert!(rig.next_within(1).directory().starts >= decided);
+    assert!(rig.round() <= decided + 4, "{decided} and {}", rig.round());
 }
