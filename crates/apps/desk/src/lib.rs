@@ -44,7 +44,7 @@ pub use error::Error;
 pub use evidence::PictureView;
 pub use export::Format;
 pub use health::Line;
-pub use lanternwire_inbox::{DeskKeys, Recovery};
+pub use lanternwire_inbox::{DeskKeys, Recovery, hourly_upload};
 pub use lanternwire_message::{DEFAULT_WORK_BITS, ThreadId};
 pub use manage::Report;
 pub use search::{Counts, Folder, Listing, Query, Row};

@@ -8,6 +8,9 @@ use lanternwire_source::outlook;
 /// The median slots for which a reply of 1,000 bytes takes to reach an open app.
 const REPLY_SLOTS: u64 = 8;
 
+/// A month's, at 40 a week.
+const WORKING_HOURS: f64 = 170.0;
+
 #[derive(clap::Args)]
 pub struct Size {
     /// How many people use the members' apps on a usual day
@@ -57,6 +60,9 @@ impl Size {
         println!(
             "A newsroom    fetches {desk} a month at its desk, and sends {replica} from each replica"
         );
+        let upload =
+            volume(Readership::REPLICAS * lanternwire_desk::hourly_upload(&params) * WORKING_HOURS);
+        println!("Its desk      sends {upload} a month, if it is open for {WORKING_HOURS} hours");
         if readership.is_too_small(&params) {
             println!(
                 "\nTHE CROWD IS TOO SMALL. In quiet hours under {} phones will share a batch, and no setting\n\

@@ -17,7 +17,7 @@ use rand::SeedableRng;
 
 use crate::feed::Feed;
 use crate::letters::Letters;
-use crate::{Config, sealed};
+use crate::{Config, notes, sealed};
 
 const PURPOSE: &str = "letters";
 
@@ -234,6 +234,13 @@ impl Editions {
             }
         }
     }
+}
+
+/// The least that an open desk sends to one replica in an hour, in tables and notes.
+pub fn hourly_upload(params: &Params) -> f64 {
+    let period = params.rounds(period_rounds(params));
+    let [rows, note] = [least_len(params), notes::least_len(period)].map(usize::next_power_of_two);
+    (rows + rows / ROWS_TO_LETTERS + note) as f64 * 3600.0 / period.as_secs_f64()
 }
 
 fn least_len(params: &Params) -> usize {

@@ -48,6 +48,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 
 use beat::{Beat, Phase};
+pub use editions::hourly_upload;
 use feed::Feed;
 pub use intake::Intake;
 use keys::Mark;

@@ -21,6 +21,10 @@ const PURPOSE: &str = "note";
 /// A note is padded to this much for each second of a period: 1 MiB by default.
 const BYTES_A_SECOND: u64 = 5000;
 
+pub(crate) fn least_len(period: Duration) -> usize {
+    (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(1 << 20) as usize
+}
+
 /// A mark, and the era by which the register keeps it.
 type Entry = (MessageId, u32);
 
@@ -135,8 +139,7 @@ impl Notes {
             && (!more || now - self.written >= params.round())
         {
             self.is_due = false;
-            let least = (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(1 << 20);
-            let bytes = self.write(config, marks, least as usize, io.rng);
+            let bytes = self.write(config, marks, least_len(period), io.rng);
             replicas.for_each(|replica| io.send(replica, bytes.clone()));
             (self.written, self.out) =
                 (now, Some(Out { bytes, synced: BTreeSet::new(), sent: now }));

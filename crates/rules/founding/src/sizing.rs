@@ -46,6 +46,9 @@ pub struct Forecast {
 }
 
 impl Readership {
+    /// How many a newsroom usually runs.
+    pub const REPLICAS: f64 = 3.0;
+
     /// Large crowds come first, and then the least traffic.
     pub fn params(&self) -> Params {
         let usual = Params::proposed();
@@ -84,7 +87,7 @@ impl Readership {
             crowd: slots / used,
             relay_bytes: rounds * carried / self.cascades(),
             desk_bytes: rounds * cells / self.mailboxes(),
-            replica_bytes: rounds * served / self.mailboxes() / 3.0,
+            replica_bytes: rounds * served / self.mailboxes() / Self::REPLICAS,
         }
     }
 
