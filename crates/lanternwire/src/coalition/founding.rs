@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use lanternwire_crypto::Signature;
-use lanternwire_founding::{BeaconShare, Card, Ceremony, Charter};
+use lanternwire_founding::{BeaconShare, Card, Ceremony, FoundingCharter};
 use lanternwire_node::{Home, files};
 use lanternwire_protocol::{
     Address, Digest, Endpoint, Genesis, Identity, Network, Signed, SignedGenesis, codec,
@@ -49,7 +49,8 @@ impl Begin {
                 toml::to_string(&meeting)?.as_bytes(),
             )?;
         }
-        let charter = Charter { name: self.name, start_ms: now_ms(), params: self.size.choose() };
+        let charter =
+            FoundingCharter { name: self.name, start_ms: now_ms(), params: self.size.choose() };
         files::write(&path, toml::to_string(&charter)?.as_bytes())?;
         println!("\nWrote {}.", path.display());
         println!("Next: each founder runs `lanternwire coalition join` on this folder.");
@@ -62,14 +63,14 @@ impl Begin {
     }
 }
 
-pub fn read_charter(ceremony: &Path) -> Result<Charter> {
+pub fn read_charter(ceremony: &Path) -> Result<FoundingCharter> {
     let path = ceremony.join(CHARTER);
     let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
     checked(charter).with_context(|| format!("{} is wrong", path.display()))
 }
 
 /// The name and the start can never change, so a charter is held to all that `begin` would write.
-fn checked(charter: Charter) -> Result<Charter> {
+fn checked(charter: FoundingCharter) -> Result<FoundingCharter> {
     let name = super::name(&charter.name).map_err(|advice| anyhow!("for its name, {advice}"))?;
     let (start_ms, now) = (charter.start_ms, now_ms());
     ensure!(
@@ -78,7 +79,7 @@ fn checked(charter: Charter) -> Result<Charter> {
          and by this machine's clock now is {now}"
     );
     charter.params.check()?;
-    Ok(Charter { name, ..charter })
+    Ok(FoundingCharter { name, ..charter })
 }
 
 impl Founder {

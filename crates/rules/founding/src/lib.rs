@@ -12,7 +12,7 @@ mod sharing;
 mod sizing;
 
 pub use beacon::{BadBeacon, Beacon, BeaconShare, SeedSignature};
-pub use ceremony::{BadCeremony, Card, Ceremony, Charter, Deal};
+pub use ceremony::{BadCeremony, Card, Ceremony, Deal, FoundingCharter};
 pub use coalition::{AuthorityKeys, Coalition, NewsroomKeys, NewsroomSpec, SeatSpec, Spec};
 pub use motion::{BadMotion, Motion, Proposal, Wants};
 pub use petition::{Petition, Ticket};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_founding::{Beacon, BeaconShare, Ceremony, Charter};
+use lanternwire_founding::{Beacon, BeaconShare, Ceremony, FoundingCharter};
 use lanternwire_protocol::{Epoch, Identity, Network, SignedGenesis, codec};
 use serde_json::Value;
 
@@ -41,7 +41,7 @@ fn founders_who_deal_again_with_proofs_reach_the_same_genesis_and_shares() {
     let (name, start_ms, params) =
         (network.name().to_owned(), network.start_ms(), network.genesis().params);
     let cards = founders.iter().map(|one| file(&one["card"])).collect();
-    let ceremony = Ceremony::new(Charter { name, start_ms, params }, cards).unwrap();
+    let ceremony = Ceremony::new(FoundingCharter { name, start_ms, params }, cards).unwrap();
     let root = |one: &Value| Identity::from_seed(unhex(&one["root_secret"]).try_into().unwrap());
     let deals: Vec<_> = founders.iter().map(|one| ceremony.deal(&root(one)).unwrap()).collect();
     for one in &founders {

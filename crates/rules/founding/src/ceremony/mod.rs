@@ -38,7 +38,7 @@ lanternwire_protocol::statements! {
     serde::Deserialize,
 )]
 #[serde(deny_unknown_fields)]
-pub struct Charter {
+pub struct FoundingCharter {
     pub name: String,
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
@@ -57,7 +57,7 @@ pub struct Card {
 /// One founder's secret, shared out. It repeats what the dealer took the ceremony to be.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Deal {
-    charter: Charter,
+    charter: FoundingCharter,
     cards: Digest,
     commitment: Vec<u8>,
     /// That the dealer knows the commitment's constant term.
@@ -68,7 +68,7 @@ pub struct Deal {
 
 /// A charter and its founders' cards, checked and in order of name.
 pub struct Ceremony {
-    charter: Charter,
+    charter: FoundingCharter,
     cards: Vec<Signed<Card>>,
 }
 
@@ -109,9 +109,12 @@ impl Card {
 }
 
 impl Ceremony {
-    pub fn new(charter: Charter, mut cards: Vec<Signed<Card>>) -> Result<Self, BadCeremony> {
+    pub fn new(
+        charter: FoundingCharter,
+        mut cards: Vec<Signed<Card>>,
+    ) -> Result<Self, BadCeremony> {
         charter.params.check()?;
-        let charter = Charter { params: charter.params.stated(), ..charter };
+        let charter = FoundingCharter { params: charter.params.stated(), ..charter };
         if !(1..=MAX_AUTHORITIES).contains(&cards.len()) {
             return Err(BadCeremony::Size(cards.len()));
         }
@@ -145,7 +148,7 @@ impl Ceremony {
         Ok(Self { charter, cards })
     }
 
-    pub fn charter(&self) -> &Charter {
+    pub fn charter(&self) -> &FoundingCharter {
         &self.charter
     }
 
@@ -218,7 +221,7 @@ impl Ceremony {
     }
 
     fn difference(&self, deal: &Deal) -> Option<String> {
-        let fields = |charter: &Charter| {
+        let fields = |charter: &FoundingCharter| {
             let mut fields = serde_json::json!(charter.params);
             fields["name"] = charter.name.clone().into();
             fields["start_ms"] = charter.start_ms.into();
