@@ -39,8 +39,8 @@ pub struct Flight {
     pub has_piece: bool,
     /// Its packet, if that is such a slot's, and its phone is alone.
     pub signed: Option<Signed>,
-    /// An overdue packet, until witnesses are asked about it.
-    overdue: Option<Accepted>,
+    /// An overdue packet, until witnesses are asked about it, and whether it is in the sample.
+    overdue: Option<(Accepted, bool)>,
     /// Whether a call might still have brought its answer then.
     has_call: bool,
     /// What they have said.
@@ -101,14 +101,15 @@ impl Flights {
         io: &mut Io,
     ) {
         let Some(flight) = self.open.get_mut(&attempt) else { return };
-        let at = match is_sampled(&accepted.receipt.signed, io.rng) || !has_call {
+        let is_sampled = is_sampled(&accepted.receipt.signed, io.rng);
+        let at = match is_sampled || !has_call {
             true => io.now.steady,
             false => clock.at(
                 attempt.round(),
                 io.rng.random_range(Schedule::OVERDUE_FROM..Schedule::ASKED_BY),
             ),
         };
-        (flight.overdue, flight.has_call) = (Some(accepted), has_call);
+        (flight.overdue, flight.has_call) = (Some((accepted, is_sampled)), has_call);
         self.timers.set(at, attempt);
     }
 
@@ -143,7 +144,9 @@ impl Flights {
         while let Some(attempt) = self.timers.pop(io.now.steady) {
             let Some(flight) = self.open.get_mut(&attempt) else { continue };
             match flight.overdue.take() {
-                Some(accepted) => inquiries.ask(attempt, &accepted, view, io),
+                Some((packet, is_sampled)) => {
+                    inquiries.ask(attempt, (&packet, is_sampled), view, io)
+                }
                 None => self.caller.end(flight.id, io),
             }
         }

@@ -26,6 +26,9 @@ use crate::view::View;
 /// Witnesses are asked in turn, a round apart, this often.
 const ASKS: usize = 30;
 
+/// A witness that hears no relays needs this many calls, a round apart, to know that its own line works.
+const SAMPLES_CALLS: usize = 3;
+
 /// The least time for which a phone holds out for a final verdict.
 const LEAST_ROUNDS: u64 = 2;
 
@@ -52,9 +55,8 @@ struct Inquiry {
     packet: Accepted,
     /// The weightiest verdict so far, which is not final.
     best: Option<Arc<Verdict>>,
-    /// When it may ask every witness at once, the latest first. At the earlier time it does so only
-    /// if none has responded, and asks each again a round later.
-    all_asked: Vec<Steady>,
+    /// When it asks every witness at once, and in how many rounds running. The latest first.
+    all_asked: Vec<(Steady, usize)>,
     has_heard: bool,
     /// How many calls it has made in that way.
     last_calls: usize,
@@ -100,16 +102,28 @@ impl Inquiries {
 
     /// Asks witnesses for the verdict on a packet's batch. The entry is asked only at the last
     /// moment, since that shows it the phone's address.
-    pub fn ask(&mut self, attempt: Attempt, packet: &Accepted, view: &View, io: &mut Io) {
+    pub fn ask(
+        &mut self,
+        attempt: Attempt,
+        (packet, is_sampled): (&Accepted, bool),
+        view: &View,
+        io: &mut Io,
+    ) {
         let (receipt, batch) = (packet.receipt.signed.clone(), packet.sent.batch);
         let at = |percent| view.clock.map_or(io.now.steady, |clock| clock.at(batch.round, percent));
         // A phone that has slept through all that still gives the witnesses time to find out.
         let least = io.now.steady + view.params().rounds(LEAST_ROUNDS);
         let settled_by = at(Schedule::SETTLED_BY).max(least);
-        let times = [Schedule::ALL_ASKED, Schedule::ENTRY_ASKED];
-        let mut all_asked = Vec::from(times.map(|time| at(io.rng.random_range(time))));
-        all_asked.retain(|at| *at > io.now.steady);
-        all_asked.iter().chain([&settled_by]).for_each(|at| self.timers.set(*at, attempt));
+        let mut all_asked = vec![(at(io.rng.random_range(Schedule::ALL_ASKED)), 1)];
+        if is_sampled && view.newest().seats.len() > 1 {
+            all_asked.push((at(io.rng.random_range(Schedule::SAMPLE_ASKED)), SAMPLES_CALLS));
+        }
+        all_asked.retain(|(at, _)| *at > io.now.steady);
+        all_asked
+            .iter()
+            .map(|(at, _)| *at)
+            .chain([settled_by])
+            .for_each(|at| self.timers.set(at, attempt));
         let (best, has_heard, last_calls) = Default::default();
         let inquiry =
             Inquiry { packet: packet.clone(), best, all_asked, has_heard, last_calls, settled_by };
@@ -132,7 +146,7 @@ impl Inquiries {
 
     /// Like [`Inquiries::ask`], for a packet from before the start. Its entry is not asked.
     pub fn ask_witnesses(&mut self, attempt: Attempt, packet: &Accepted, view: &View, io: &mut Io) {
-        self.ask(attempt, packet, view, io);
+        self.ask(attempt, (packet, false), view, io);
         self.errands.finish((packet.sent.batch, Need::EntrysVerdict(attempt)), io);
     }
 
@@ -184,23 +198,16 @@ impl Inquiries {
     /// Asks every witness, or takes the best that they have given.
     fn mind(&mut self, attempt: Attempt, view: &View, io: &mut Io) {
         let Some(inquiry) = self.open.get_mut(&attempt) else { return };
-        if inquiry.all_asked.pop_if(|at| *at <= io.now.steady).is_some()
-            && (inquiry.all_asked.is_empty() || !inquiry.has_heard)
-        {
+        if let Some((_, rounds)) = inquiry.all_asked.pop_if(|(at, _)| *at <= io.now.steady) {
             let receipt = &inquiry.packet.receipt.signed;
             // Witnesses serve more of these, and one that has responded has shown them the receipt.
-            let request = match inquiry.has_heard {
+            let request = match inquiry.has_heard && inquiry.all_asked.is_empty() {
                 true => Request::Verdict(receipt.body.batch),
                 false => Request::Inquire(Box::new(receipt.clone())),
             };
             for witness in view.witnesses(io.rng) {
                 let key = (receipt.body.batch, Need::LastCall(attempt, inquiry.last_calls));
-                self.errands.start(
-                    key,
-                    &request,
-                    vec![witness; 1 + inquiry.all_asked.len()],
-                    2 * view.patience(),
-                );
+                self.errands.start(key, &request, vec![witness; rounds], 2 * view.patience());
                 inquiry.last_calls += 1;
             }
         } else if inquiry.settled_by <= io.now.steady

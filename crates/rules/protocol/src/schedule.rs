@@ -52,6 +52,8 @@ impl Schedule {
     pub const GIVEN_UP_BY: u32 = 300;
     pub const COLLECTED_FROM: u32 = 100 * (1 + Self::JOURNEY_ROUNDS as u32);
     pub const OVERDUE_FROM: u32 = Self::COLLECTED_FROM + 125;
+    /// A sample of those with no final verdict by then ask every witness, and twice more a round apart.
+    pub const SAMPLE_ASKED: Range<u32> = Self::OVERDUE_FROM + 10..Self::OVERDUE_FROM + 25;
     /// By then every phone that has neither an answer nor a verdict has asked a witness.
     pub const ASKED_BY: u32 = Self::OVERDUE_FROM + 75;
     /// One that still has neither then asks the entry itself.

@@ -60,7 +60,6 @@ fn a_phone_has_its_verdict_by_the_twelfth_round_though_the_cascade_and_six_witne
 }
 
 #[test]
-#[should_panic(expected = "it took")]
 fn it_has_its_verdict_by_then_whichever_round_they_stop_in() {
     (5..24).for_each(assert_verdicts_in_time);
 }

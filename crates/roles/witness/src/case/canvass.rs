@@ -9,8 +9,8 @@ use lanternwire_protocol::{HOPS, Hop, Round};
 /// The questions that a quiet relay gets, a tick apart. The first may have overtaken a step that was
 /// signed at the last moment.
 const QUESTIONS: u32 = 2;
-/// The same while most relays are quiet, and the ticks from the first of them. After an outage, links
-/// take longer to come back than the public does.
+/// While most relays are quiet: the ticks at which the public must have been heard, and the ticks
+/// from the first of them. After an outage, links take longer to come back than the public does.
 const OUT_OF_TOUCH: (u32, u32) = (3, 4);
 
 #[derive(Default)]
@@ -18,9 +18,10 @@ pub struct Canvass {
     /// The round of its first question. It speaks for every limit up to that.
     began: Option<Round>,
     ticks: u32,
-    /// The questions that have counted, and the ticks since the first of them.
+    /// The questions that have counted.
     questions: u32,
-    span: u32,
+    /// Its progress towards [`OUT_OF_TOUCH`], which may begin before the limit.
+    alone: (u32, u32),
     answered: [bool; HOPS],
     is_done: bool,
     /// [`Line::signs_of_life`], as of the last tick.
@@ -61,22 +62,27 @@ impl Canvass {
         let Line { signs_of_life, hears_most_relays, is_behind } = line;
         let works =
             self.signs_of_life.replace(signs_of_life).map_or(needs, |last| last != signs_of_life);
+        let (calls, span) = self.alone;
+        let calls = calls + u32::from(works && !is_behind);
+        self.alone = if hears_most_relays { (0, 0) } else { (calls, span + u32::from(calls > 0)) };
         if now < limit {
             return Turn::Wait;
         }
         if self.began.is_none_or(|began| began < limit) {
-            *self = Self { began: Some(now), signs_of_life: self.signs_of_life, ..Self::default() };
+            let Self { signs_of_life, alone, .. } = *self;
+            *self = Self { began: Some(now), signs_of_life, alone, ..Self::default() };
         }
         let has_asked = |enough: u32| !is_behind && self.questions >= enough.max(least);
-        self.is_done |= self.ticks >= QUESTIONS && self.answered == [true; HOPS]
-            || hears_most_relays && works && has_asked(QUESTIONS)
-            || needs && has_asked(OUT_OF_TOUCH.0) && self.span >= OUT_OF_TOUCH.1;
+        let is_alone = needs && calls >= OUT_OF_TOUCH.0 && span >= OUT_OF_TOUCH.1;
+        self.is_done |= self.ticks >= QUESTIONS
+            && (self.answered == [true; HOPS]
+                || hears_most_relays && works && has_asked(QUESTIONS)
+                || is_alone && has_asked(1));
         if self.is_done {
             return Turn::Done;
         }
         self.ticks += 1;
         self.questions += u32::from(works && !is_behind);
-        self.span += u32::from(self.questions > 0);
         Turn::Ask
     }
 }
