@@ -10,3 +10,12 @@ its own setback. A plea now rests the pleader alone, so the sound relay rested a
 **Not tried.** Resending less often to a link that is late, which would remove the cause of the slow round too.
 
 **Test.** `the_worst_obstructor_stops_no_full_size_batches_and_rests_no_sound_relay_alone`.
+
+## It came back by another way
+
+The same test later left 1.59 cascades carrying, and that figure hid the real failure: a sound relay had rested alone again. The exception covered a lost batch, but the slow round was also pleaded when a closed round was judged.
+The relay's line was 6% used. Its ping merely left just behind 5.7 MB.
+
+One round trip can't tell a burst from a full line. A line now counts as full only when the queue stands, so that every pong is slow for about a round. The exception is gone.
+
+**Test.** `a_relay_pleads_a_queue_in_its_line_only_if_that_stands`.

@@ -14,8 +14,6 @@ So a short outage was noticed only by the three or so relays that were about to 
 
 The first ping after a cut can then carry no plea. So it says that the relay is unsure, and a witness gives it the hearing that a newcomer gets.
 
-**Still so.** Witnesses that are partitioned, and not stopped, were awake. A relay then pleads as before.
-
 **A wrong lead.** Seed 61000658 failed after the cure too, with `Swamped`. The simulator had been handing petitions to paused witnesses, so they never saw that they had stood still.
 
 **Our first cure rested an honest pair** in seed 72000148, whose witnesses blink all the time. Each hop left the rounds in which it was unsure out of its tally, and the one nearest the obstructor left out most.
@@ -23,3 +21,21 @@ The first ping after a cut can then carry no plea. So it says that the relay is 
 **Short pauses.** A pause of 0.1 s also made a relay plead for any batch that was late or missing since, so one beside an obstructor could rest in its place. It now answers only for lateness that ends within a round, or that begins a second spell.
 
 **Tests.** `witnesses_that_are_away_together_bring_no_setback`, `a_short_pause_answers_for_no_batch_that_a_neighbour_has_lost`, and the four seeds.
+
+## Witnesses that stall together, or are cut off
+
+**Seed 73000149.** Eight witnesses paused for under half a round. Their pongs said that they had stalled, but the relay heeded that only for the rule on lossy lines, and took the late pongs for a full line.
+No rule now counts a trip in which the witness stalled, which also made one exception needless.
+
+**A partition.** Witnesses that are cut off were awake, so they bore out every relay's `CutOff`.
+
+| Cure, all by argument but the last | Why, or why not |
+| --- | --- |
+| A witness that misses most relays bears out none | When nine relays of fifteen are cut off, those nine must plead, or honest pairs rest |
+| A relay pleads only if it lost a neighbour too | A dead or hostile neighbour supplies that |
+| All relays ping at the same moments, so that all plead or none | None of them could then dispute for 32 rounds |
+| **A witness counts only the time in which it heard other relays** | Chosen. A cut of ¾ of a round must still be borne out by a single neighbour's pings, so a relay in trouble pings four times a round, where it pinged twice |
+
+The exception by which a `CutOff` reached no later place went with it.
+
+**Tests.** `witnesses_that_stall_together_bring_no_setback`, `a_partition_of_the_witnesses_brings_no_setback_however_short`. Two older tests used a partition of the witnesses to make relays plead, and now pause the relays.

@@ -17,7 +17,9 @@ use crate::port::Waiting;
 impl Witness {
     pub(crate) fn take_message(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
         let Self { station, accounts, cases, charges, freight, events, .. } = self;
-        station.signs_of_life += u64::from(station.standing(from) != Standing::Unknown);
+        if station.standing(from) != Standing::Unknown {
+            station.note_relay(io.now);
+        }
         // No strike for one that doesn't decode: it may come from a newer version.
         let Some(Ok(message)) = accounts.may_decode(from, &bytes).then(|| bulk::decode(&bytes))
         else {

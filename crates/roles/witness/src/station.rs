@@ -63,9 +63,11 @@ pub struct Station {
     stalls: Stalls,
     /// The rounds of its last long pause.
     frozen: Option<RangeInclusive<Round>>,
-    /// When it started, and when each relay last pinged.
-    started: Awake,
-    last_pings: BTreeMap<NodeId, Awake>,
+    /// When it last heard from any relay, and for how long in all it has been hearing them.
+    last_heard: Awake,
+    listened: Duration,
+    /// That total as of each server's last ping.
+    last_pings: BTreeMap<NodeId, Duration>,
 }
 
 /// What a witness knows of the present, during one call.
@@ -108,7 +110,8 @@ impl Station {
             announced: follower.newest().epoch,
             stalls: Stalls::new(io.now),
             frozen: None,
-            started: io.now.awake,
+            last_heard: io.now.awake,
+            listened: Duration::ZERO,
             last_pings: BTreeMap::new(),
             follower,
         })
@@ -128,6 +131,14 @@ impl Station {
             self.take_roll();
         }
         is_new
+    }
+
+    /// Notes any message from a relay. While it hears from none, it may itself be cut off.
+    pub fn note_relay(&mut self, now: Now) {
+        let quiet = now.awake - std::mem::replace(&mut self.last_heard, now.awake);
+        let schedule = self.follower.newest().params.schedule();
+        self.listened += quiet.min(schedule.nudge() * 5 / 4);
+        self.signs_of_life += 1;
     }
 
     /// Passes a lost batch up, to cut its link, unless this witness stood still while the step was
@@ -170,7 +181,7 @@ impl Station {
         let roster = self.follower.running(self.round);
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
         let settled = self.liaison.latest().record.rests.settled(from);
-        let last = self.last_pings.insert(from, io.now.awake).unwrap_or(self.started);
+        let last = self.last_pings.insert(from, self.listened).unwrap_or_default();
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
         let pong = Pong {
             closed: (roster.epoch, closed),
@@ -178,7 +189,7 @@ impl Station {
             bulletin,
             standing: self.standing(from),
             prompt_ms: millis(self.stalls.since()),
-            missed_ms: millis(io.now.awake - last),
+            missed_ms: millis(self.listened - last),
             answered: settled.map(|one| one.answered).unwrap_or_default(),
             ..self.follower.pong(from, ping, io.now)
         };

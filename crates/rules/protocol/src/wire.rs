@@ -109,7 +109,7 @@ pub struct Pong {
     pub is_unbroken: bool,
     /// For how long it has read its messages at once. A longer round trip may be its own doing.
     pub prompt_ms: u32,
-    /// For how long it had been awake without a ping from the sender. A longer silence was its own doing.
+    /// For how long it had heard other relays, and no ping from the sender. A longer silence was its own.
     pub missed_ms: u32,
     /// The sender's setbacks of this epoch or an earlier one are spent.
     pub answered: Epoch,

@@ -17,7 +17,7 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Mishap, Round, Schedule, Signed};
 
 use self::neglect::Neglect;
-use self::pleas::{Pleading, show};
+use self::pleas::{AFTERMATH_ROUNDS, Pleading, show};
 use self::rounds::{Rounds, Side};
 use self::spells::Spells;
 pub use self::tally::{Tally, Trouble};
@@ -25,12 +25,6 @@ use self::vitals::Vitals;
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
 use crate::{admission, pipeline};
-
-/// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
-/// line that was full this long before.
-const AFTERMATH_ROUNDS: u64 = 4;
-/// A batch is sent again every round, so fewer bad rounds than this lose none.
-const FALTERS_TO_LOSE: u32 = 3;
 
 #[derive(Default)]
 pub struct Blame {
@@ -42,6 +36,8 @@ pub struct Blame {
     troubled: Option<(Round, NodeId)>,
     /// A batch that was late just after a short pause, and when it will be plain whether that was why.
     napped_on: Option<(BatchId, Awake)>,
+    /// The newest round in which a link was late or nothing was carried, whoever's doing that was.
+    last_bad: Option<Round>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
@@ -70,8 +66,6 @@ struct Company {
     drain: Option<Signed<Drain>>,
     /// The last round that it missed through a mishap.
     missed: Option<Round>,
-    /// The newest bad round, whoever's doing it was.
-    bad: Option<Round>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
 }
@@ -152,16 +146,8 @@ impl Blame {
                 None => self.napped_on = Some((batch, cx.io.now.awake + cx.params().round())),
             }
         }
-        self.company.bad = self.company.bad.max(Some(cx.round));
+        self.last_bad = Some(cx.round);
         self.own_to_strain(batch.round, cx);
-    }
-
-    /// Whether a link was already late, and this relay has since faltered too seldom to have lost
-    /// the batch. Its own resends slow a pong now and then, and a plea would free an obstructor.
-    fn was_late_without_it(&self, batch: BatchId, with: NodeId, cx: &Cx) -> bool {
-        self.was_late_with(batch.round + 1) == Some(with)
-            && self.vitals.falters().0 < FALTERS_TO_LOSE
-            && !cx.node.strain.was_on(batch.round)
     }
 
     fn own_to_strain(&mut self, since: Round, cx: &Cx) {
@@ -192,9 +178,7 @@ impl Blame {
         } else if let Some((_, other)) = other {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
-            if !self.was_late_without_it(batch, place.relay(other), cx) {
-                self.note_trouble(batch, place.relay(other), cx);
-            }
+            self.note_trouble(batch, place.relay(other), cx);
             if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
                 return self.dispute(place, other, batch.round.min(cx.round), cx);
             }
@@ -226,7 +210,7 @@ impl Blame {
     }
 
     fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
-        self.company.bad = self.company.bad.max(Some(round));
+        self.last_bad = self.last_bad.max(Some(round).filter(|_| trouble == Trouble::Lost));
         // Every hop must leave out the same rounds, or a further one's tally could fill first.
         if !is_aftermath(self.mishap, round) && !self.vitals.was_deaf(round) {
             self.company.tallies[side as usize].add(round, trouble);
@@ -253,13 +237,6 @@ impl Blame {
         }
     }
 
-    /// For how many rounds after a mishap a new place may still suffer from it. Witnesses that fall
-    /// silent while the cascade has no bad round have harmed nothing, and a second plea costs a rest.
-    fn reach(&self, (round, cause): (Round, Mishap)) -> u64 {
-        let is_unharmed = self.company.bad.is_none_or(|bad| bad + Tally::ROUNDS <= round);
-        if cause == Mishap::CutOff && is_unharmed { 0 } else { AFTERMATH_ROUNDS }
-    }
-
     /// Notes this relay's own mishaps, judges the round that is due, and gives the pings its pleas. It
     /// comes before the follower's poll, so that the first ping after a mishap has the setback.
     ///
@@ -276,7 +253,7 @@ impl Blame {
             *self = Self::default();
         }
         let is_new = std::mem::replace(&mut self.round, round) != round;
-        let is_at_stake = self.troubled.is_some_and(|(last, _)| last + Tally::ROUNDS > round);
+        let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);
         if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Mishap::Disk)) {
@@ -294,11 +271,7 @@ impl Blame {
         if is_new {
             self.vitals.forget_old(&cx.node.follower, round);
         }
-        self.pleading.plead(
-            self.excuse(round).map(|one| (one, self.reach(one))),
-            self.vitals.is_unsure(),
-            cx,
-        );
+        self.pleading.plead(self.excuse(round), self.vitals.is_unsure(), cx);
     }
 
     fn mind_spells<'a>(&mut self, scenes: impl Iterator<Item = Scene<'a>> + Clone, cx: &mut Cx) {
@@ -424,7 +397,7 @@ impl Blame {
             2 * packets < cx.node.room.packets(params) && company.rounds.was_clear(round)
         };
         neglect.follow(batches, has_room, (params, round, now.steady));
-        if vitals.was_swamped(round) {
+        if vitals.was_swamped(round) || vitals.is_unsure() {
             neglect.forget(round - AFTERMATH_ROUNDS..=round + 1);
         }
         let is_found = neglect.is_found(&cx.node.follower, now);

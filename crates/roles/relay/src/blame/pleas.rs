@@ -9,6 +9,10 @@ use lanternwire_protocol::{
 use super::tally::Tally;
 use crate::node::{Cx, Node, Place};
 
+/// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
+/// line that was full this long before.
+pub const AFTERMATH_ROUNDS: u64 = 4;
+
 #[derive(Default)]
 pub struct Pleading(Pleas);
 
@@ -43,9 +47,8 @@ impl Pleading {
         own.for_each(|own| show(place, own, None, cx));
     }
 
-    /// Gives the pings their pleas. `excuse` is the mishap that it answers for, with the rounds for
-    /// which a new place may still suffer from it.
-    pub fn plead(&mut self, excuse: Option<((Round, Mishap), u64)>, is_unsure: bool, cx: &mut Cx) {
+    /// Gives the pings their pleas. `excuse` is the mishap that it answers for.
+    pub fn plead(&mut self, excuse: Option<(Round, Mishap)>, is_unsure: bool, cx: &mut Cx) {
         self.0.is_unsure = is_unsure;
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
@@ -61,7 +64,8 @@ impl Pleading {
             Some(Setback { batch: roster.batch(cascade, roster.starts.max(round)), hop, cause })
         };
         let start = ((follower.clock().round_at_start(), Mishap::Restarted), 0);
-        let wanted = excuse.and_then(setback).or_else(|| setback(start));
+        let wanted =
+            excuse.and_then(|one| setback((one, AFTERMATH_ROUNDS))).or_else(|| setback(start));
         let Pleas { dispute, setback, .. } = &mut self.0;
         let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
         // After a start it knows the time before it knows its newest place, and an older one's may be spent.

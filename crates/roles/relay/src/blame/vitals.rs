@@ -2,7 +2,7 @@
 //!
 //! Invariant: it goes by most of the witnesses. So hostile ones can't bring it to plead a setback,
 //! and of two relays that a partition parts, at least one knows that it is cut off. A silence alone
-//! is no setback, since the witnesses may have been away. They say which it was when they are back.
+//! is no setback, since the witnesses may have been away or cut off. They say which when they are back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -28,15 +28,14 @@ pub struct Vitals {
     naps: BTreeMap<Round, Duration>,
     /// When it first listened for pongs.
     began: Option<Awake>,
-    /// Since when it has pinged twice a round.
+    /// Since when it has pinged four times a round.
     wary: Option<Awake>,
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
-    /// The pongs that may have been sent twice, each by its round and its witness. None of those
-    /// witnesses had stalled since the ping was sent.
-    resent: BTreeSet<(Round, NodeId)>,
-    /// When it last woke. Pongs to earlier pings say nothing of its line.
+    /// The witnesses whose first pong of each round may have been sent twice.
+    resent: BTreeMap<Round, BTreeSet<NodeId>>,
+    /// When it last woke, or lacked most witnesses. Pongs to earlier pings say nothing of its line.
     woke: Steady,
     /// Since when, and until when, it has lately lacked most witnesses without knowing why.
     doubt: Option<(Awake, Awake)>,
@@ -50,21 +49,21 @@ pub struct Vitals {
 struct Echo {
     sent: Steady,
     came: Awake,
-    /// When it ended a silence that was the witness's own. Pongs to earlier pings waited for that.
-    woke: Steady,
-    /// When its last silence ended, and whether the witness had been awake for that.
+    /// When the last ping was sent that met no queue in this relay's line.
+    unhindered: Steady,
+    /// When its last silence ended, and whether the witness had heard others meanwhile.
     silence: (Awake, bool),
     /// The time that a third of its round trips are under, and how many that has been learnt from.
     /// The best would not do: on a path that jitters, most are far over it.
     usual: Duration,
     trips: u32,
-    is_slow: bool,
 }
 
 impl Echo {
     fn learn(&mut self, trip: Duration) {
-        (self.trips, self.is_slow) = (self.trips.saturating_add(1), trip > self.usual + FALTER);
-        let step = if self.is_slow { CREEP } else { CREEP.max(FALTER / 4 / self.trips) };
+        self.trips = self.trips.saturating_add(1);
+        let step =
+            if trip > self.usual + FALTER { CREEP } else { CREEP.max(FALTER / 4 / self.trips) };
         self.usual = match trip > self.usual {
             true => (self.usual + step).min(trip),
             false => self.usual.saturating_sub(2 * step).clamp(trip, trip + FALTER),
@@ -88,39 +87,48 @@ impl Vitals {
 
         let most = follower.newest().seats.len() / 2 + 1;
         let wary = self.wary;
-        let patience =
-            |then: Awake| length * if wary.is_some_and(|since| since <= then) { 7 } else { 10 } / 8;
+        let is_wary = |then: Awake| wary.is_some_and(|since| since <= then);
+        let patience = |then: Awake| length * if is_wary(then) { 7 } else { 10 } / 8;
         let is_recent = |then: Awake| now.awake - then <= patience(then);
         let is_silent = !is_recent(*self.began.get_or_insert(now.awake))
             && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
         for (witness, pong) in follower.pongs(now) {
             let sent = Steady(Duration::from_micros(pong.sent));
             let (came, trip) = (now.awake, now.steady - sent);
-            let missed = Duration::from_millis(pong.missed_ms.into());
-            let silence = (came, missed > patience(came));
-            let first =
-                Echo { sent, came, woke: sent, silence, usual: trip, trips: 1, is_slow: false };
+            // A witness that was cut off counts the gaps between pings on both sides of that.
+            let is_missed = |since| {
+                let slack = if is_wary(since) { Duration::ZERO } else { length / 2 };
+                Duration::from_millis(pong.missed_ms.into()) > patience(since) + slack
+            };
+            let silence = (came, is_missed(came));
+            let first = Echo { sent, came, unhindered: sent, silence, usual: trip, trips: 1 };
             let echo = self.echoes.entry(witness).or_insert(first);
             if echo.sent != sent {
+                // A trip in which the witness stalled says nothing of the line.
                 let is_prompt = trip.as_millis() <= pong.prompt_ms.into();
                 if !is_recent(echo.came) {
                     // A ping may have got through at once, and its pong been held up.
                     let was_held = is_prompt && trip > length / 4;
-                    echo.silence = (came, was_held || missed > patience(echo.came));
-                    echo.woke = if is_prompt { echo.woke } else { now.steady };
+                    echo.silence = (came, was_held || is_missed(echo.came));
                 }
-                (echo.sent, echo.came, echo.is_slow) = (sent, came, false);
-                if sent >= self.woke.max(echo.woke) {
-                    let is_resent = is_prompt && trip > echo.usual + RESENT;
-                    self.resent.extend(is_resent.then_some((round, witness)));
-                    echo.learn(trip);
+                let counts = is_prompt && sent >= self.woke;
+                let delay = if counts { trip.saturating_sub(echo.usual) } else { Duration::ZERO };
+                let beat = |at: Steady| at.0.as_micros() / length.as_micros();
+                if delay > RESENT && beat(sent) != beat(echo.sent) {
+                    self.resent.entry(round).or_default().insert(witness);
                 }
+                (echo.sent, echo.came) = (sent, came);
+                echo.unhindered = if delay > FALTER { echo.unhindered } else { sent };
+                counts.then(|| echo.learn(trip));
             }
         }
-        if self.echoes.values().filter(|echo| echo.is_slow).count() >= most {
+        // One batch fills any line for a moment. Only a queue that stands makes a link late.
+        let is_queued = |echo: &&Echo| echo.sent - echo.unhindered > patience(echo.came);
+        if self.echoes.values().filter(is_queued).count() >= most {
             self.swamp(round);
         }
         if is_silent {
+            self.woke = now.steady;
             self.doubt = Some((self.doubt.map_or(now.awake, |(since, _)| since), now.awake));
             self.doubted.extend([round - 1, round]);
             let heard = self.echoes.values().filter(|echo| now.awake - echo.came <= 3 * length);
@@ -144,20 +152,20 @@ impl Vitals {
     }
 
     /// A cut of three quarters of a round can fail a link, and fall between two pings. So it pings
-    /// twice as often while a failure would bring a dispute.
-    pub fn mind_cuts(&mut self, is_at_stake: bool, follower: &mut Follower, now: Now) {
+    /// oftener while a failure would bring a dispute, and after it has lacked the witnesses.
+    pub fn mind_cuts(&mut self, is_troubled: bool, follower: &mut Follower, now: Now) {
+        let is_at_stake = is_troubled || !self.doubted.is_empty();
         self.wary = is_at_stake.then(|| self.wary.unwrap_or(now.awake));
         if is_at_stake {
-            follower.ping_by(now.steady + follower.network().round() / 2);
+            follower.ping_by(now.steady + follower.newest().params.schedule().nudge());
         }
     }
 
     /// Whether its line loses packets, which slows every long message and few short ones. The pongs
-    /// of `most` witnesses then come late, in as many different rounds.
+    /// of `most` witnesses then come late, a few at a time and in as many different rounds.
     fn is_lossy(&self, most: usize) -> bool {
-        let apart = self.resent.iter().filter(|(round, _)| !self.swamped.contains(round));
-        let (rounds, witnesses): (BTreeSet<_>, BTreeSet<_>) = apart.copied().unzip();
-        rounds.len().min(witnesses.len()) >= most
+        let apart = self.resent.values().filter(|late| late.len() < most);
+        apart.clone().count().min(BTreeSet::from_iter(apart.flatten()).len()) >= most
     }
 
     /// Whether it may yet learn that it has been cut off.
@@ -182,7 +190,7 @@ impl Vitals {
         self.swamped.retain(|round| *round + Tally::ROUNDS > now);
         self.doubted.retain(|round| *round + Tally::ROUNDS > now);
         self.deaf.retain(|round| *round + Tally::ROUNDS > now);
-        self.resent.retain(|(round, _)| *round + Tally::ROUNDS > now);
+        self.resent.retain(|round, _| *round + Tally::ROUNDS > now);
         self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
     }
 

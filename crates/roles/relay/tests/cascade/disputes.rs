@@ -189,13 +189,11 @@ fn a_relay_that_was_paused_cut_off_or_restarted_pleads_that_and_disputes_nobody(
 
 /// Their setbacks keep all five from disputing until the same round, and every tally fills meanwhile.
 #[test]
-fn hops_that_were_all_cut_off_from_the_witnesses_still_dispute_the_nearest_first() {
+fn hops_that_were_all_paused_still_dispute_the_nearest_first() {
     at_each([3, 4], |hop| {
         let mut rig = lone();
-        rig.world.partition(rig.witnesses.iter().map(|one| Node::from(*one)).collect::<Vec<_>>());
+        (0..HOPS).for_each(|hop| rig.world.pause(rig.at(hop), ROUND * 3));
         rig.run(3);
-        rig.world.heal();
-        rig.run_for(ROUND * 5 / 4);
         rig.corrupt_one(hop, Deaf);
         rig.run(110);
         assert_eq!(rig.tap().setbacks.len(), HOPS);
@@ -261,6 +259,22 @@ fn a_relay_whose_line_loses_packets_pleads_that_before_it_is_disputed_and_disput
         assert!(!rig.tap().disputes.contains_key(&rig.id(hop)));
         assert_eq!(rig.document().record.rests.pairs().count(), 0);
     });
+}
+
+/// Its own resends to the obstructor fill its line for a moment in each round.
+#[test]
+fn a_relay_pleads_a_queue_in_its_line_only_if_that_stands() {
+    for (share, plea) in [(0.4, None), (1.0, Some(Mishap::Swamped))] {
+        let mut rig = obstructed(&[2], Deaf, 3);
+        let relay = Node::from(rig.at(1));
+        rig.meddle(move |passing, message| {
+            let is_full = passing.at.div_duration_f64(ROUND).fract() < share;
+            let waits = is_full && passing.from == relay && matches!(message, Message::Ping(_));
+            if waits { Fate::Delay(ROUND / 12) } else { Fate::Pass }
+        });
+        rig.run(12);
+        assert_eq!(setback(&rig, 1), plea);
+    }
 }
 
 #[test]
@@ -332,6 +346,36 @@ fn witnesses_that_are_away_together_bring_no_setback() {
         assert_eq!(rig.tap().setbacks, [].into(), "{away:?}");
         assert_only_disputed(&rig, &[2]);
     }
+}
+
+/// They were awake, and heard from no other relay either.
+#[test]
+fn a_partition_of_the_witnesses_brings_no_setback_however_short() {
+    at_each([2, 4, 5, 7, 10, 24], |eighths| {
+        for mut rig in [lone(), obstructed(&[2], Deaf, 4)] {
+            for _ in 0..5 {
+                rig.world
+                    .partition(Vec::from_iter(rig.witnesses.iter().map(|one| Node::from(*one))));
+                rig.run_for(ROUND * eighths as u32 / 8);
+                rig.world.heal();
+                rig.run_for(ROUND * 17 / 10);
+            }
+            assert_eq!(rig.tap().setbacks, [].into(), "{eighths}");
+        }
+    });
+}
+
+/// Their pongs are all late at once, as if the relay's line were full.
+#[test]
+fn witnesses_that_stall_together_bring_no_setback() {
+    let mut rig = obstructed(&[2], Deaf, 0);
+    for _ in 0..12 {
+        rig.witnesses.clone().into_iter().for_each(|one| rig.world.pause(one, ROUND / 5));
+        rig.run_for(ROUND * 3 / 7);
+    }
+    rig.run(8);
+    assert_eq!(rig.tap().setbacks, [].into());
+    assert_only_disputed(&rig, &[2]);
 }
 
 #[test]

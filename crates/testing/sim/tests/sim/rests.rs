@@ -248,7 +248,6 @@ fn pauses_restarts_and_partitions_that_break_link_after_link_make_no_pair_rest()
     }
 }
 
-/// Every relay pleads, since none can tell the witnesses' pause from a cut in its own line.
 #[test]
 fn a_pause_of_all_witnesses_lets_no_false_dispute_rest_a_sound_relay_alone() {
     for (at, pause) in [(4, 10), (6, 10), (5, 7), (7, 18)] {
@@ -265,8 +264,7 @@ fn a_pause_of_all_witnesses_lets_no_false_dispute_rest_a_sound_relay_alone() {
 #[test]
 #[should_panic(expected = "the dispute was free")]
 fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback() {
-    let more =
-        "fault = [{ at_s = 4, kind = 'partition', role = 'authority', count = 4, for_s = 8 }]
+    let more = "fault = [{ at_s = 4, kind = 'pause', role = 'relay', count = 9, for_s = 4 }]
         adversary = [{ role = 'relay', behaviour = 'quarrel', count = 1, from_s = 24 }]";
     let mut simulation = Simulation::new(scenario("free", 12, &(light(10) + more))).unwrap();
     simulation.run_to(Duration::from_secs(47));
@@ -278,7 +276,6 @@ fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback(
 
 /// The hop that resends to it has a round of slow pongs, and must not plead that.
 #[test]
-#[should_panic(expected = "carrying")]
 fn the_worst_obstructor_stops_no_full_size_batches_and_rests_no_sound_relay_alone() {
     let (report, misses) = misses_at_full_size("obstruct", |scenario| scenario);
     assert_eq!(misses, None);
