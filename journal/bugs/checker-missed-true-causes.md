@@ -5,3 +5,8 @@
 - **A cut link.** A relay that had lost its key drained, a hostile entry sent a batch all the same, and the refusal cut that relay's link. It really couldn't serve.
   The checker now excuses that, but only behind a hostile entry, so a drain that fails to reach an honest one still shows.
 - **Another cut link.** A relay was wiped while every witness was cut off. With only the genesis it admits no other relay, so it was as good as down. Its outage now lasts until one witness is back.
+
+## The cap on suspensions
+
+In seed 73000196 a withholder was not suspended. Witnesses had reported it in time, but full disks and drains had left so few relays live that the document's cap released it at once, as it must.
+The checker reckoned the cap from the relays that outlive the run, and waived the check if any later document was at that cap. It now takes each document's own live relays, and waives only for a document that holds the charge.

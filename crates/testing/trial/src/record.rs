@@ -226,6 +226,8 @@ pub struct Document {
     pub certified: Certified,
     /// The round of the reports that it was built from.
     pub reported: Round,
+    /// The relays that offered themselves then.
+    pub live: BTreeSet<NodeId>,
     pub expelled: BTreeSet<NodeId>,
     pub suspended: BTreeSet<NodeId>,
     /// The pairs that rest, and the relays that rest without a partner.

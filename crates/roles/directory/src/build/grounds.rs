@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_protocol::{Descriptor, NodeId, Round};
+use lanternwire_protocol::{Descriptor, NodeId, Round, Thresholds};
 
 use crate::item::Subject;
 use crate::rest::Quarrel;
@@ -19,21 +19,27 @@ pub struct Grounds<'a> {
     pub(crate) quarrels: Vec<Quarrel>,
 }
 
-impl<'a> Grounds<'a> {
-    pub fn of(ledger: &Ledger, basis: &'a Basis) -> Self {
-        let seats = ledger.roster().thresholds();
+impl Basis {
+    /// The relays that enough reports list, each with the newest of its descriptors.
+    pub fn live(&self, seats: Thresholds) -> BTreeMap<NodeId, &Descriptor> {
         let mut seen: BTreeMap<NodeId, (usize, &Descriptor)> = BTreeMap::new();
-        for (index, item) in basis.items.iter().enumerate() {
+        for (index, item) in self.items.iter().enumerate() {
             let Item::Descriptor(offer) = item else { continue };
             let (reports, newest) = seen.entry(offer.signer).or_insert((0, &offer.body));
-            *reports += basis.reports.iter().filter(|(_, bits)| bits.get(index)).count();
+            *reports += self.reports.iter().filter(|(_, bits)| bits.get(index)).count();
             if offer.body.issued > newest.issued {
                 *newest = &offer.body;
             }
         }
         let live = seen.into_iter().filter(|(_, (reports, _))| *reports >= seats.some_honest);
-        let live = live.map(|(relay, (_, descriptor))| (relay, descriptor)).collect();
-        let mut grounds = Self::new(ledger, &basis.items, live, basis.round(seats));
+        live.map(|(relay, (_, descriptor))| (relay, descriptor)).collect()
+    }
+}
+
+impl<'a> Grounds<'a> {
+    pub fn of(ledger: &Ledger, basis: &'a Basis) -> Self {
+        let seats = ledger.roster().thresholds();
+        let mut grounds = Self::new(ledger, &basis.items, basis.live(seats), basis.round(seats));
 
         // An honest witness passes a dispute on only once both ends have had their say.
         let disputed = basis.items.iter().enumerate();

@@ -8,7 +8,7 @@ use lanternwire_protocol::{
 use serde::Serialize;
 
 use super::{Run, Sanction};
-use crate::{BatchKey, Behaviour, Cargo, Cheat, Document, Leg, Node, Role};
+use crate::{BatchKey, Behaviour, Cargo, Charge, ChargeKind, Cheat, Document, Leg, Node, Role};
 
 /// The longest that a relay which stops every batch, or most of its phones, may keep its cascade.
 const OBSTRUCTING_ROUNDS: u64 = 24;
@@ -96,7 +96,9 @@ impl Run<'_> {
                 let is_due = self.draw_after(&place?.0).is_some();
                 Some(if is_due { "lost no link at the next draw" } else { AWAITS_A_DRAW })
             }
-            Withhold | FeignRestart if alone && !suspended && self.could_suspend(cheat.first?) => {
+            Withhold | FeignRestart
+                if alone && !suspended && self.could_suspend(node, cheat.first?) =>
+            {
                 Some("was not suspended")
             }
             _ => None,
@@ -206,18 +208,21 @@ impl Run<'_> {
     }
 
     /// Suspension for a batch of `round` takes several witnesses, which reach a quorum of
-    /// authorities while its case lasts. It stops at a third of the live relays.
-    fn could_suspend(&self, round: Round) -> bool {
-        let (plan, network) = (&self.cast.plan, self.cast.network());
-        let case = round..round + Schedule::SILENCE_ROUNDS + 2;
-        let live = plan.nodes_of(Role::Relay).filter(|node| !plan.stays_dead(*node)).count();
-        let has_room = |one: &Document| {
-            3 * (one.suspended.len() + 1) <= live.saturating_sub(one.expelled.len())
+    /// authorities while its case lasts. The document that has their reports must have room: it
+    /// holds out a third of the relays that are live then, at most, and leaves five.
+    fn could_suspend(&self, node: Node, round: Round) -> bool {
+        let (network, case) = (self.cast.network(), round..round + Schedule::SILENCE_ROUNDS + 2);
+        let is_charge =
+            |one: &Charge| one.kind != ChargeKind::Link && self.charged(one).contains(&node);
+        let is_full = |one: &&Document| {
+            let live = one.live.difference(&one.expelled).count();
+            one.live.intersection(&one.suspended).count()
+                >= (live / 3).min(live.saturating_sub(HOPS))
         };
-        let mut later = self.epochs.values().filter(|one| one.certified.directory.starts > round);
+        let mut charging = self.epochs.values().filter(|one| one.charges.iter().any(is_charge));
         self.sound(Role::Witness, case.clone()) >= network.genesis().thresholds().suspenders
             && self.sound(Role::Authority, case) >= network.genesis().thresholds().quorum
-            && later.all(|one| has_room(one))
+            && !charging.any(is_full)
     }
 
     /// The batch of a relay's first offence, and its position there.

@@ -189,7 +189,7 @@ impl Run<'_> {
         self.epochs[&one.epoch].charges.iter().filter(move |charge| self.charged(charge) == nodes)
     }
 
-    fn charged(&self, charge: &Charge) -> BTreeSet<Node> {
+    pub(super) fn charged(&self, charge: &Charge) -> BTreeSet<Node> {
         let is_link = charge.kind == ChargeKind::Link;
         let hops = charge.hop.previous().filter(|_| is_link).into_iter().chain([charge.hop]);
         hops.filter_map(|hop| self.relays_of(&charge.batch).nth(hop.index())).collect()

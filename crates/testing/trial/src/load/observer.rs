@@ -75,6 +75,7 @@ impl Observer {
                 let alone = whole.record.rests.resting.iter().filter(|rest| rest.with.is_none());
                 let document = Document {
                     reported: whole.record.basis.round(whole.directory().thresholds()),
+                    live: whole.record.basis.live(roster.thresholds()).into_keys().collect(),
                     charges: whole.record.basis.items.iter().filter_map(charge).collect(),
                     lapsed: lapsed.map(|one| one.relay).collect(),
                     expelled: whole.record.expelled().collect(),
