@@ -233,7 +233,10 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
 
 #[test]
 fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
-    let (mut rig, mut verdicts) = (cascade().0, 0..14);
+    let mut rig = cascade().0;
+    // Alone in its batch, it is in the sample.
+    let of_all = 3 * rig.witnesses.len() as u32;
+    let mut verdicts = 0..14 + of_all;
     let (phone, calls) = one_slot(&mut rig, 1, move |_, seen| match seen {
         Seen::Response(Response::Answered(_)) => Fate::Lose,
         Seen::Response(Response::Verdict(_)) if verdicts.next().is_some() => Fate::Lose,
@@ -244,7 +247,11 @@ fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
         _ => None,
     });
     assert!(waits[0] > 16);
-    assert_eq!(waits[0], 7 + calls.inquiries as u64, "it asks once a round from the eighth");
+    assert_eq!(
+        waits[0],
+        7 + u64::from(calls.inquiries - of_all),
+        "it asks once a round from the eighth"
+    );
 }
 
 /// Its batch's lists are then fresh, and its verdict is in time even if it takes a trace.

@@ -67,6 +67,13 @@ fn recharge(document: &mut Document, change: fn(&mut Charge)) {
     document.charges.extend(charges);
 }
 
+/// Takes away the showing of the tip that was written first.
+fn unshow_first_tip(record: &mut Record) -> (MessageId, Digest) {
+    let tips = record.shown.iter().filter(|(_, (id, _))| matches!(id, MessageId::Tip(_)));
+    let first = *tips.min_by_key(|(_, (id, _))| record.messages[id].written_ms).unwrap().0;
+    record.shown.remove(&first).unwrap()
+}
+
 fn sound_relay(cast: &Cast) -> NodeId {
     let plan = &cast.plan;
     let is_sound = |node: &Node| plan.is_honest(*node) && plan.faults_of(*node).next().is_none();
@@ -193,7 +200,7 @@ fn a_recovered_tip_counts_as_shown_only_at_a_desk_that_had_a_fault_and_excuses_n
         let mut record = record.clone();
         let mut desks = cast.plan.nodes_of(Role::Desk);
         let desk = desks.find(|one| cast.plan.faults_of(*one).next().is_some() == is_restored);
-        let (_, tip) = record.shown.pop_first().unwrap();
+        let tip = unshow_first_tip(&mut record);
         record.recovered.insert(tip, desk.unwrap());
         record.shown.extend((0..showings).map(|n| (Showing(zero_ms + 2999 + n, 0), tip)));
         Run::new(&cast, &record, *zero_ms).check().broken.concat()
@@ -208,7 +215,7 @@ fn a_desk_has_no_reason_to_recover_a_tip_that_was_written_after_its_fault() {
     for kind in [FaultKind::Restart, FaultKind::FullDisk] {
         let report = check(|record, cast| {
             let desk = cast.plan.nodes_of(Role::Desk).next().unwrap();
-            let (_, tip) = record.shown.pop_first().unwrap();
+            let tip = unshow_first_tip(record);
             record.recovered.insert(tip, desk);
             let written = record.messages[&tip.0].written_ms;
             record.outage(desk, kind, written - 1000, Some(written));
@@ -223,7 +230,7 @@ fn a_desk_that_was_only_cut_off_or_paused_has_no_reason_to_recover_a_tip() {
         let report = check(|record, cast| {
             let zero_ms = PASSED.2;
             let desk = cast.plan.nodes_of(Role::Desk).next().unwrap();
-            let (_, tip) = record.shown.pop_first().unwrap();
+            let tip = unshow_first_tip(record);
             record.recovered.insert(tip, desk);
             record.outage(desk, kind, zero_ms + 3000, Some(zero_ms + 4000));
         });
