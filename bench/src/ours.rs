@@ -79,8 +79,8 @@ fn timed_hop(
         peel_all(layer, secret, input).into_iter().map(Option::unwrap).collect()
     });
     let (digests_in, mut order): (Vec<_>, Vec<_>) = watch.time("  packet digests", BATCH, |_| {
-        let output = peeled.iter().map(|one| packet_digest(link + 1, &one.packet));
-        (input.iter().map(|one| packet_digest(link, one)).collect(), output.zip(0..).collect())
+let output = Vec::from_iter(peeled.iter().map(|one| &one.packet[..]));
+(packet_digests(link, input), packet_digests(link + 1, &output).into_iter().zip(0..).collect())
     });
     let _output = watch.time("  sort and gather", BATCH, |_| {
         order.sort_unstable();
@@ -102,8 +102,7 @@ fn timed_hop(
         sealed
     });
     let [back_in, back_out]: [Vec<Digest>; 2] = watch.time("  answer digests", BATCH, |_| {
-        let both = [answers_in.chunks(len_in), answers_out.chunks(len_out)];
-        both.map(|answers| answers.map(answer_digest).collect())
+[answer_digests(&answers_in, len_in), answer_digests(&answers_out, len_out)]
     });
     watch.time("  four trees", BATCH, |_| {
         let digests_out = order.iter().map(|(digest, _)| *digest).collect();

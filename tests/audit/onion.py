@@ -7,6 +7,7 @@ import struct
 from contextlib import suppress
 from dataclasses import dataclass
 
+from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.mlkem import MLKEM768PublicKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -21,13 +22,18 @@ def hashed(label: str, data: bytes) -> bytes:
     return hashlib.sha256(bytes([len(label)]) + label.encode() + data).digest()
 
 
+def keyed(name: bytes, item: bytes) -> bytes:
+    key = struct.pack("<28sI", name, len(item))
+    return blake3(item.ljust((len(item) + 63) // 64 * 64, b"\0"), key=key).digest()
+
+
 def packet_digest(link: int, packet: bytes) -> bytes:
-    digest = hashed("lanternwire/1/packet", packet)
+    digest = keyed(b"lanternwire/1/packet", packet)
     return packet[:2] + digest[2:] if link == HOPS else digest
 
 
 def answer_digest(answer: bytes) -> bytes:
-    return hashed("lanternwire/1/answer", answer)
+    return keyed(b"lanternwire/1/answer", answer)
 
 
 def root_of(count: int, run: list[bytes], path: Value | None = None) -> bytes:
@@ -42,7 +48,7 @@ def root_of(count: int, run: list[bytes], path: Value | None = None) -> bytes:
         run = siblings[:before] + run + siblings[before : before + after]
         siblings, level = siblings[before + after :], level + 1
         pairs = (b"".join(run[at : at + 2]) for at in range(0, len(run), 2))
-        run = [hashed("lanternwire node", bytes([level]) + pair) for pair in pairs]
+        run = [keyed(b"lanternwire node" + bytes([level]), pair) for pair in pairs]
         start, width = start // 2, (width + 1) // 2
     require(not siblings, "the path is too long")
     return hashed("lanternwire root", struct.pack("<I", count) + b"".join(run))

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 from . import hpke
 from .codec import U16, U64, Bytes32, Invalid, digest, encode, require
+from .merkle import Hashing, keyed
 
 HOPS = 5
 EXIT = HOPS - 1
@@ -144,10 +145,10 @@ def open_answer(key: bytes, answer: bytes, failed: list[int]) -> bytes | None:
     return None
 
 
-def packet_digest(link: int, packet: bytes) -> bytes:
-    whole = digest("packet", packet)
+def packet_digest(link: int, packet: bytes, hashing: Hashing = keyed) -> bytes:
+    whole = hashing("lanternwire/1/packet", b"", packet)
     return packet[:2] + whole[2:] if link == HOPS else whole
 
 
-def answer_digest(answer: bytes) -> bytes:
-    return digest("answer", answer)
+def answer_digest(answer: bytes, hashing: Hashing = keyed) -> bytes:
+    return hashing("lanternwire/1/answer", b"", answer)

@@ -3,14 +3,22 @@
 from dataclasses import dataclass
 from typing import TypeVar
 
-from .codec import Bytes32, encode, require
-from .merkle import Absence, Path
+from .codec import Bytes32, Invalid, encode, require
+from .merkle import HASHINGS, Absence, Hashing, Path
 from .packet import answer_digest, bound_secret, open_answer, packet_digest
 from .signed import Signed
 from .statements import Receipt, Return, check_return
 
 MAX_PROOF = 20480
 BOOT_MARK = b"lw/2"
+
+
+def hashing_of(receipt: Receipt, packet: bytes, path: Path) -> Hashing:
+    """The one under which the receipt's input holds the packet."""
+    for hashing in HASHINGS:
+        if path.places([packet_digest(receipt.hop, packet, hashing)], receipt.input, hashing):
+            return hashing
+    raise Invalid("the relay didn't sign for the packet")
 
 
 @dataclass(frozen=True)
@@ -20,16 +28,15 @@ class Opening:
     path: Path
     secret: Bytes32
 
-    def peel(self) -> tuple[bytes, bytes]:
-        """The peeled digest and the layer's answer key."""
+    def peel(self) -> tuple[bytes, bytes, Hashing]:
+        """The peeled digest, the layer's answer key, and the hashing of the whole proof."""
         receipt = self.receipt.verified()
-        taken = packet_digest(receipt.hop, self.packet)
-        require(self.path.places([taken], receipt.input), "the relay didn't sign for the packet")
+        hashing = hashing_of(receipt, self.packet, self.path)
         inner, key = receipt.layer.peel_revealed(self.packet, self.secret)
-        peeled = packet_digest(receipt.hop + 1, inner)
+        peeled = packet_digest(receipt.hop + 1, inner, hashing)
         if receipt.boot.startswith(BOOT_MARK):
             require(self.secret == bound_secret(self.secret[:16], peeled), "the secret isn't bound")
-        return peeled, key
+        return peeled, key, hashing
 
 
 @dataclass(frozen=True)
@@ -42,8 +49,9 @@ class Omission:
         return self.opening.receipt
 
     def check(self) -> str:
-        peeled, _ = self.opening.peel()
-        require(self.absence.excludes(peeled, self.first.body.output), "the packet isn't absent")
+        peeled, _, hashing = self.opening.peel()
+        absent = self.absence.excludes(peeled, self.first.body.output, hashing)
+        require(absent, "the packet isn't absent")
         return "omission"
 
 
@@ -60,21 +68,24 @@ class Garbling:
         return self.opening.receipt
 
     def check(self) -> str:
-        peeled, key = self.opening.peel()
+        peeled, key, hashing = self.opening.peel()
         returned = check_return(self.returned, self.first)
         (received, path_in), (sent, path_out) = self.answer_in, self.answer_out
-        require(self.output.places([peeled], self.first.body.output), "the output lacks the packet")
+        passed = self.output.places([peeled], self.first.body.output, hashing)
+        require(passed, "the output lacks the packet")
         require(
-            path_in.first == self.output.first and path_in.places([received], returned.answers_in),
+            path_in.first == self.output.first
+            and path_in.places([received], returned.answers_in, hashing),
             "the relay didn't receive that answer for the packet",
         )
         require(
             path_out.first == self.opening.path.first
-            and path_out.places([answer_digest(sent)], returned.answers_out),
+            and path_out.places([answer_digest(sent, hashing)], returned.answers_out, hashing),
             "the relay didn't send that answer for the packet",
         )
         opened = open_answer(key, sent, returned.failed)
-        require(opened is None or answer_digest(opened) != received, "the answer is sealed truly")
+        changed = opened is None or answer_digest(opened, hashing) != received
+        require(changed, "the answer is sealed truly")
         return "garbling"
 
 

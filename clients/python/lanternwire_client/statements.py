@@ -7,7 +7,7 @@ from typing import TypeVar
 
 from .codec import U16, Bytes16, Bytes32, require
 from .documents import Directory, Seat
-from .merkle import Commitment, Path
+from .merkle import Commitment, Hashing, Path, keyed
 from .packet import EXIT, GROUPS, HOPS, BatchId, Layer
 from .placards import Placard
 from .signed import Signed
@@ -205,7 +205,14 @@ class Acceptance:
     receipt: Signed[Receipt]
     path: Path
 
-    def check(self, directory: Directory, batch: BatchId, packet_digest: bytes) -> None:
+    def check(
+        self,
+        directory: Directory,
+        batch: BatchId,
+        packet_digest: bytes,
+        hashings: tuple[Hashing, ...] = (keyed,),
+    ) -> None:
         receipt = belonging(self.receipt, directory, batch)
         require(receipt.hop == 0, "the receipt is not the entry's")
-        require(self.path.places([packet_digest], receipt.input), "the receipt lacks the packet")
+        placed = any(self.path.places([packet_digest], receipt.input, each) for each in hashings)
+        require(placed, "the receipt lacks the packet")

@@ -4,9 +4,9 @@ from dataclasses import dataclass, field
 
 from .codec import U16, Bytes32, decode_file, require
 from .documents import Certified, Directory, Genesis, Seat
-from .merkle import Path
+from .merkle import HASHINGS, Path
 from .packet import EXIT, HOPS, BatchId, mailbox_of, packet_digest
-from .proofs import Proof, check_pair, judge
+from .proofs import Proof, check_pair, hashing_of, judge
 from .signed import Signed
 from .statements import (
     Acceptance,
@@ -54,15 +54,14 @@ class Delivered:
         batch, packet = self.delivery.body.batch, self.packet
         require(len(self.receipts) == len(self.secrets) == HOPS, "it needs all five hops")
         check_receipts(self.receipts, directory, batch)
-        Acceptance(self.receipts[0], self.accepted).check(
-            directory, batch, packet_digest(0, packet)
-        )
+        hashing = hashing_of(self.receipts[0].body, packet, self.accepted)
         for receipt, secret in zip(self.receipts, self.secrets, strict=True):
             packet, _ = receipt.body.layer.peel_revealed(packet, secret)
         delivery = belonging(self.delivery, directory, batch)
         require(delivery.receipt == self.receipts[EXIT].digest, "it names another exit's receipt")
         require(delivery.mailbox == mailbox_of(packet), "the delivery is another mailbox's")
-        stored = self.delivered.places([packet_digest(HOPS, packet)], delivery.packets)
+        arrived = packet_digest(HOPS, packet, hashing)
+        stored = self.delivered.places([arrived], delivery.packets, hashing)
         require(stored, "the delivery lacks the packet")
         return Outcome("delivered", batch, mailbox=delivery.mailbox)
 
@@ -225,7 +224,7 @@ class ReceiptExhibit:
 
     def check(self, genesis: Genesis) -> Outcome:
         batch = self.acceptance.receipt.body.batch
-        self.acceptance.check(self.directory.verified(genesis), batch, self.packet)
+        self.acceptance.check(self.directory.verified(genesis), batch, self.packet, HASHINGS)
         return Outcome("accepted", batch)
 
 

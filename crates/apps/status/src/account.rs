@@ -3,7 +3,7 @@
 use std::fmt;
 
 use lanternwire_evidence::{
-    BadClaim, Blame, Conviction, Outcome, Weight, check_acceptance, check_verdict, judge,
+    BadClaim, Blame, Conviction, Outcome, Weight, check_kept_acceptance, check_verdict, judge,
 };
 use lanternwire_protocol::{
     BadDirectory, BatchId, Exhibit, MailboxId, Network, NodeId, Notice, Owed, Proof, Reason,
@@ -47,7 +47,7 @@ impl Account {
         match exhibit {
             Exhibit::Proof(proof) => Ok(Self::of_lie(&judge(network.id(), &proof)?)),
             Exhibit::Receipt { directory, packet, acceptance } => {
-                check_acceptance(&directory.verify(network)?, packet, &acceptance)?;
+                check_kept_acceptance(&directory.verify(network)?, packet, &acceptance)?;
                 let receipt = &acceptance.receipt;
                 Ok(Self {
                     kind: "accepted",

@@ -3,6 +3,7 @@
 pub mod aead;
 mod convert;
 mod digest;
+mod hashing;
 mod hex32;
 pub mod hpke;
 mod hybrid;
@@ -14,6 +15,7 @@ mod sha256;
 mod x25519;
 
 pub use digest::Digest;
+pub use hashing::Hashing;
 pub use hex32::BadHex;
 pub use hybrid::{HYBRID_ENC_LEN, HybridKey, HybridSecret};
 pub use identity::{GoodSignatures, Identity, NodeId, Signature};

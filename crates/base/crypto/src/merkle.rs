@@ -3,11 +3,12 @@
 //! A node's hash names its height and the root's hash names the count, so a node never passes
 //! for a leaf and a commitment fixes one list. Each claim has exactly one path that proves it.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Digest;
+use crate::{Digest, Hashing};
 
 const NODE_LABEL: &str = "lanternwire node";
 
@@ -47,7 +48,7 @@ impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(parents(levels.len(), level));
+            levels.push(parents(Hashing::CURRENT, levels.len(), level));
         }
         Self { levels }
     }
@@ -95,21 +96,16 @@ impl Tree {
 
 impl Commitment {
     pub fn of(leaves: &[Digest]) -> Self {
-        Tree::new(leaves.to_vec()).commitment()
+        Self::under(Hashing::CURRENT, leaves)
     }
 
-    /// The same for a list that others have signed for. Our own quicker hashing is believed only if
-    /// it comes to one of their `claims`.
-    pub fn of_claimed(leaves: &[Digest], claims: &[Self]) -> Self {
-        let (mut level, mut height) = (leaves.to_vec(), 0);
+    pub fn under(hashing: Hashing, leaves: &[Digest]) -> Self {
+        let (mut level, mut height) = (Cow::from(leaves), 0);
         while level.len() > 1 {
             height += 1;
-            let children = Vec::from_iter(level.into_iter().map(|one| one.0));
-            let pairs = Vec::from_iter(children.chunks(2).map(<[_]>::as_flattened));
-            level = Digest::of_each_unchecked(NODE_LABEL, &[height], &pairs);
+            level = parents(hashing, height, &level).into();
         }
-        let quick = Some(Self::over(leaves.len() as u32, &level));
-        quick.filter(|quick| claims.contains(quick)).unwrap_or_else(|| Self::of(leaves))
+        Self::over(u32::try_from(leaves.len()).expect("lists are bounded"), &level)
     }
 
     /// `top` is the last level: one digest, or none for the empty list.
@@ -122,10 +118,14 @@ impl Commitment {
 impl Path {
     /// Whether `leaves` stand in the committed list at `first`. False for an empty run.
     pub fn proves(&self, list: &Commitment, leaves: &[Digest]) -> bool {
-        self.climb(list.count, leaves).is_some_and(|reached| reached == *list)
+        self.proves_under(Hashing::CURRENT, list, leaves)
     }
 
-    fn climb(&self, count: u32, leaves: &[Digest]) -> Option<Commitment> {
+    pub fn proves_under(&self, hashing: Hashing, list: &Commitment, leaves: &[Digest]) -> bool {
+        self.climb(hashing, list.count, leaves).is_some_and(|reached| reached == *list)
+    }
+
+    fn climb(&self, hashing: Hashing, count: u32, leaves: &[Digest]) -> Option<Commitment> {
         let (mut start, mut width) = (self.first as usize, count as usize);
         if leaves.is_empty() || start.checked_add(leaves.len())? > width {
             return None;
@@ -141,7 +141,17 @@ impl Path {
                 run.push(siblings.next()?);
             }
             height += 1;
-            (run, start, width) = (parents(height, &run), start / 2, width.div_ceil(2));
+            (start, width) = (start / 2, width.div_ceil(2));
+            if let [left, right] = run[..] {
+                run.clear();
+                run.push(hashing.one(
+                    NODE_LABEL,
+                    &[height as u8],
+                    [left.0, right.0].as_flattened(),
+                ));
+            } else {
+                run = parents(hashing, height, &run);
+            }
         }
         siblings.next().is_none().then(|| Commitment::over(count, &run))
     }
@@ -151,20 +161,26 @@ impl Absence {
     /// Whether the committed list, if it is sorted, lacks `digest`. Whoever signs for an unsorted
     /// list can be shown to lack digests that it holds, which harms nobody else.
     pub fn proves(&self, list: &Commitment, digest: &Digest) -> bool {
+        self.proves_under(Hashing::CURRENT, list, digest)
+    }
+
+    pub fn proves_under(&self, hashing: Hashing, list: &Commitment, digest: &Digest) -> bool {
         let Self { below, above, path } = self;
         let run: Vec<Digest> = below.iter().chain(above).copied().collect();
         let end = u64::from(path.first) + run.len() as u64;
         below.map_or(path.first == 0, |below| below < *digest)
             && above.map_or(end == u64::from(list.count), |above| *digest < above)
-            && if run.is_empty() { path.siblings.is_empty() } else { path.proves(list, &run) }
+            && if run.is_empty() {
+                path.siblings.is_empty()
+            } else {
+                path.proves_under(hashing, list, &run)
+            }
     }
 }
 
 /// The level at `height`, from the one below. A last node without a partner is hashed alone.
-fn parents(height: usize, children: &[Digest]) -> Vec<Digest> {
-    let parent = |pair: &[Digest]| {
-        let right = pair.get(1).map_or(&[][..], |digest| &digest.0);
-        Digest::of(NODE_LABEL, &[&[height as u8], &pair[0].0, right])
-    };
-    children.chunks(2).map(parent).collect()
+fn parents(hashing: Hashing, height: usize, children: &[Digest]) -> Vec<Digest> {
+    let children = Vec::from_iter(children.iter().map(|one| one.0));
+    let pairs = Vec::from_iter(children.chunks(2).map(<[_]>::as_flattened));
+    hashing.each(NODE_LABEL, &[height as u8], &pairs)
 }

@@ -114,7 +114,7 @@ impl Intake {
                 key.seal_into(&plain, sealed);
             }
         }
-        let digests: Vec<Digest> = answers.chunks(len).map(packet::answer_digest).collect();
+        let digests = packet::answer_digests(&answers, len);
         let (mailbox, answered) = (slice.mailbox, Commitment::of(&digests));
         let receipt = slice.receipt.digest();
         let delivery = Delivery { batch, mailbox, receipt, packets: listed, answers: answered };
@@ -178,7 +178,7 @@ fn check(
         return Err(BadSlice::Invalid);
     }
     keys.secrets(receipt.batch.round).next().ok_or(BadSlice::NoKey)?;
-    let digests: Vec<Digest> = packets.iter().map(|one| packet::packet_digest(HOPS, one)).collect();
+    let digests = packet::packet_digests(HOPS, &packets);
     let proved = digests.iter().all(|digest| packet::mailbox_of(digest) == slice.mailbox)
         && slice.path.proves(&receipt.output, &digests);
     let listed = proved.then(|| Commitment::of(&digests)).ok_or(BadSlice::Invalid)?;

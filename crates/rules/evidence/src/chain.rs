@@ -4,6 +4,7 @@
 //! call that fails leaves what was already checked in place.
 
 use bytes::Bytes;
+use lanternwire_crypto::Hashing;
 use lanternwire_protocol::packet::{mailbox_of, packet_len};
 use lanternwire_protocol::{
     Batch, BatchId, Digest, Evidence, Foreign, HOPS, Hop, Progress, Proof, Receipt, Roster, Signed,
@@ -17,6 +18,7 @@ use crate::List;
 pub struct Chain {
     pub(crate) roster: Roster,
     pub(crate) trail: Trail,
+    pub(crate) hashing: Hashing,
 }
 
 /// Why part of a trail was not taken. Only `Conflict` is evidence against anyone.
@@ -45,17 +47,28 @@ impl Chain {
     /// A chain with no receipts yet.
     pub fn new(roster: &Roster, batch: BatchId) -> Result<Self, BadTrail> {
         roster.cascade(&batch)?;
-        Ok(Self { roster: roster.clone(), trail: Trail { batch, ..Trail::default() } })
+        let trail = Trail { batch, ..Trail::default() };
+        Ok(Self { roster: roster.clone(), trail, hashing: Hashing::CURRENT })
     }
 
     /// Checks a whole trail, with or without its lists.
     pub fn check(roster: &Roster, trail: Trail) -> Result<Self, BadTrail> {
-        let mut chain = Self::new(roster, trail.batch)?;
+        match Self::check_under(Hashing::CURRENT, roster, trail.clone()) {
+            // A relay may be asked for one that it stored before an upgrade.
+            Err(bad @ BadTrail::List(_)) => {
+                Self::check_under(Hashing::Sha256, roster, trail).or(Err(bad))
+            }
+            checked => checked,
+        }
+    }
+
+    fn check_under(hashing: Hashing, roster: &Roster, trail: Trail) -> Result<Self, BadTrail> {
+        let mut chain = Self { hashing, ..Self::new(roster, trail.batch)? };
         if !trail.lists.is_empty() && trail.lists.len() != trail.receipts.len() + 1 {
             return Err(BadTrail::List(0));
         }
         chain.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
-        let mut lists = trail.lists.into_iter().map(List::new);
+        let mut lists = trail.lists.into_iter().map(|list| List::under(hashing, list));
         let mut input = lists.next();
         for receipt in trail.receipts {
             chain.push(receipt, input.take(), lists.next())?;
@@ -87,12 +100,7 @@ impl Chain {
         let len = packet_len(&roster.params, link);
         chain.check_sizes(batch.lists.iter().map(Vec::len).chain([batch.packets.len() / len]))?;
         let packets = std::iter::once_with(packets);
-        let claims = Vec::from_iter(batch.receipts.iter().map(|one| one.body.input));
-        let mut lists = batch
-            .lists
-            .iter()
-            .map(|list| Some(List::claimed(list.clone(), &claims)))
-            .chain(packets);
+        let mut lists = batch.lists.iter().map(|list| Some(List::new(list.clone()))).chain(packets);
         let mut input = lists.next().flatten();
         for (receipt, output) in batch.receipts.iter().zip(lists) {
             chain.push(receipt.clone(), input.take(), Some(output.ok_or(BadTrail::List(link))?))?;
@@ -122,8 +130,7 @@ impl Chain {
             if self.receipt(receipt.body.hop).is_some() {
                 self.compare_receipt(&receipt)?;
             } else {
-                let output = List::claimed(output, &[receipt.body.output]);
-                self.push_receipt(receipt, output)?;
+                self.push_receipt(receipt, List::new(output))?;
             }
         }
         Ok(self.receipts().len() - before)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_crypto::Hashing;
 use lanternwire_crypto::merkle::{Absence, Commitment, Path, Tree};
 use lanternwire_protocol::packet::{
     Layer, LayerSecret, Peeled, Sent, answer_digest, packet_digest, peel_revealed,
@@ -118,8 +119,8 @@ fn pass<'a>(
     trees: &mut Trees,
 ) -> Result<Passage<'a>, Examined> {
     let link = hop.index();
-    let held = (chain.receipt(hop), chain.packets(link), chain.packets(link + 1));
-    let (Some(receipt), Some(input), Some(output)) = held else {
+    let held = (chain.hashing, chain.receipt(hop), chain.packets(link), chain.packets(link + 1));
+    let (Hashing::CURRENT, Some(receipt), Some(input), Some(output)) = held else {
         return Err(Examined::Reply(Finding::NoRecord));
     };
     let (input, output) = ((receipt.body.input, input), (receipt.body.output, output));
@@ -161,16 +162,18 @@ impl Passage<'_> {
                 answer_out: (sealed[place], trees.path(out, place)),
             }))));
         }
-        (!is_sealing(&self.peeled, answer, taken[onward], &returned.body)).then(|| {
-            let garbling = Garbling {
-                opening: opening(receipt, trees.path(input, place), packet, secret),
-                output: trees.path(output, onward),
-                returned: returned.clone(),
-                answer_in: (taken[onward], trees.path(into, onward)),
-                answer_out: (answer.to_vec(), trees.path(out, place)),
-            };
-            convict(chain, &Proof::Garbling(Box::new(garbling)))
-        })
+        (!is_sealing(chain.hashing, &self.peeled, answer, taken[onward], &returned.body)).then(
+            || {
+                let garbling = Garbling {
+                    opening: opening(receipt, trees.path(input, place), packet, secret),
+                    output: trees.path(output, onward),
+                    returned: returned.clone(),
+                    answer_in: (taken[onward], trees.path(into, onward)),
+                    answer_out: (answer.to_vec(), trees.path(out, place)),
+                };
+                convict(chain, &Proof::Garbling(Box::new(garbling)))
+            },
+        )
     }
 }
 

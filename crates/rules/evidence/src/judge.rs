@@ -3,11 +3,14 @@
 //! A proof sets a relay's own signatures against each other, or against `peel`. It involves no
 //! clock, no directory and no other party's word.
 
+use lanternwire_crypto::Hashing;
 use lanternwire_crypto::merkle::{Commitment, Path};
-use lanternwire_protocol::packet::{Layer, Peeled, answer_digest, packet_digest, peel_revealed};
+use lanternwire_protocol::packet::{
+    Layer, Peeled, answer_digest_under, packet_digest_under, peel_revealed,
+};
 use lanternwire_protocol::{
     BadSignature, BatchId, ByRelay, Digest, Foreign, Garbling, Hop, NodeId, Omission, Opening,
-    Proof, Return, Signed,
+    Proof, Receipt, Return, Signed,
 };
 
 /// No proof that an honest party builds is longer.
@@ -79,8 +82,9 @@ pub fn judge(network: Digest, proof: &Proof) -> Result<Conviction, BadClaim> {
 }
 
 fn check_omission(Omission { opening, absence }: &Omission) -> Result<(), BadClaim> {
-    let (_, digest) = open(opening)?;
-    let absent = absence.proves(&opening.receipt.body.output, &digest);
+    let hashing = place(opening)?;
+    let (_, digest) = open(hashing, opening)?;
+    let absent = absence.proves_under(hashing, &opening.receipt.body.output, &digest);
     require(absent, BadClaim::NotShown("the peeled packet is missing from the output"))
 }
 
@@ -90,19 +94,30 @@ fn check_garbling(garbling: &Garbling) -> Result<(), BadClaim> {
     require(returned.body.receipt == receipt.digest(), BadClaim::Unrelated)?;
     let same_places = answer_in.1.first == output.first && answer_out.1.first == opening.path.first;
     require(same_places, BadClaim::NotShown("the answers belong to the packet"))?;
-    let sealed = answer_digest(&answer_out.0);
+    let hashing = place(opening)?;
+    let placed = |path, list, leaf, claim| placed(hashing, path, list, leaf, claim);
+    let sealed = answer_digest_under(hashing, &answer_out.0);
     placed(&answer_in.1, &returned.body.answers_in, answer_in.0, "the relay took that answer")?;
     placed(&answer_out.1, &returned.body.answers_out, sealed, "the relay gave that answer")?;
     returned.check_from(receipt.signer)?;
-    let (peeled, digest) = open(opening)?;
+    let (peeled, digest) = open(hashing, opening)?;
     placed(output, &receipt.body.output, digest, "the peeled packet is in the output")?;
-    let garbled = !is_sealing(&peeled, &answer_out.0, answer_in.0, &returned.body);
+    let garbled = !is_sealing(hashing, &peeled, &answer_out.0, answer_in.0, &returned.body);
     require(garbled, BadClaim::NotShown("the answer was changed"))
 }
 
 /// Whether `sealed` is this layer's sealing of the answer with digest `taken`, by the hop's own return.
-pub(crate) fn is_sealing(peeled: &Peeled, sealed: &[u8], taken: Digest, own: &Return) -> bool {
-    peeled.key.open(sealed, &own.failed).is_some_and(|opened| answer_digest(&opened) == taken)
+pub(crate) fn is_sealing(
+    hashing: Hashing,
+    peeled: &Peeled,
+    sealed: &[u8],
+    taken: Digest,
+    own: &Return,
+) -> bool {
+    peeled
+        .key
+        .open(sealed, &own.failed)
+        .is_some_and(|opened| answer_digest_under(hashing, &opened) == taken)
 }
 
 /// Checks that one relay signed two different statements for one place, under the right boot ids.
@@ -115,26 +130,37 @@ pub(crate) fn check_fork<T: ByRelay>(both: &[Signed<T>; 2], boots: bool) -> Resu
     Ok(())
 }
 
+/// The hashing under which the receipt's input holds the packet. No list holds one under both.
+pub(crate) fn hashing_of(receipt: &Receipt, packet: &[u8], path: &Path) -> Option<Hashing> {
+    let digest = |hashing| packet_digest_under(hashing, receipt.hop.index(), packet);
+    Hashing::ALL.into_iter().find(|&it| path.proves_under(it, &receipt.input, &[digest(it)]))
+}
+
+/// The rest of a proof must hold under the same hashing: any output lacks a digest of the other.
+fn place(Opening { receipt, packet, path, .. }: &Opening) -> Result<Hashing, BadClaim> {
+    hashing_of(&receipt.body, packet, path).ok_or(BadClaim::NotShown("the packet is in the input"))
+}
+
 /// What the receipt's signer had to make of the packet, and that result's digest.
-fn open(opening: &Opening) -> Result<(Peeled, Digest), BadClaim> {
-    let Opening { receipt, packet, path, secret } = opening;
+fn open(hashing: Hashing, opening: &Opening) -> Result<(Peeled, Digest), BadClaim> {
+    let Opening { receipt, packet, secret, .. } = opening;
     let link = receipt.body.hop.index();
-    placed(path, &receipt.body.input, packet_digest(link, packet), "the packet is in the input")?;
     let peeled = peel_revealed(&Layer::of(receipt.check()?), secret, packet);
     let peeled = peeled.ok_or(BadClaim::NotShown("the packet opens"))?;
-    let digest = packet_digest(link + 1, &peeled.packet);
+    let digest = packet_digest_under(hashing, link + 1, &peeled.packet);
     let bound = secret.is_bound_to(&digest) || !receipt.body.boot.needs_bound_secrets();
     require(bound, BadClaim::NotShown("the secret is bound to the packet"))?;
     Ok((peeled, digest))
 }
 
 pub(crate) fn placed(
+    hashing: Hashing,
     path: &Path,
     list: &Commitment,
     leaf: Digest,
     claim: &'static str,
 ) -> Result<(), BadClaim> {
-    require(path.proves(list, &[leaf]), BadClaim::NotShown(claim))
+    require(path.proves_under(hashing, list, &[leaf]), BadClaim::NotShown(claim))
 }
 
 pub(crate) fn require(holds: bool, otherwise: BadClaim) -> Result<(), BadClaim> {

@@ -16,4 +16,6 @@ pub use fact::{Blame, Fact, batch_of, check_evidence, voids};
 pub use judge::{BadClaim, Conviction, Lie, MAX_PROOF_BYTES, accused, judge};
 pub use list::{List, slices};
 pub use steps::Weight;
-pub use verdict::{Outcome, check_acceptance, check_answered, check_reports, check_verdict};
+pub use verdict::{
+    Outcome, check_acceptance, check_answered, check_kept_acceptance, check_reports, check_verdict,
+};

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use lanternwire_crypto::Hashing;
 use lanternwire_crypto::merkle::{Commitment, Tree};
-use lanternwire_protocol::packet::{answer_digest, mailbox_of, packet_digest};
+use lanternwire_protocol::packet::{answer_digests, mailbox_of, packet_digests};
 use lanternwire_protocol::{Digest, MailboxId};
 
 /// The packet or answer digests on one link.
@@ -15,12 +16,11 @@ pub struct List {
 
 impl List {
     pub fn new(digests: Vec<Digest>) -> Self {
-        Self { commitment: Commitment::of(&digests), digests }
+        Self::under(Hashing::CURRENT, digests)
     }
 
-    /// Another hop's list, which may be the one that some of `claims` stand for.
-    pub(crate) fn claimed(digests: Vec<Digest>, claims: &[Commitment]) -> Self {
-        Self { commitment: Commitment::of_claimed(&digests, claims), digests }
+    pub(crate) fn under(hashing: Hashing, digests: Vec<Digest>) -> Self {
+        Self { commitment: Commitment::under(hashing, &digests), digests }
     }
 
     /// For one who needs the tree anyway, to hand out paths.
@@ -30,16 +30,12 @@ impl List {
 
     /// The digests of packets laid end to end. `None` if the last is cut short.
     pub fn of_packets(link: usize, packets: &[u8], len: usize) -> Option<Self> {
-        Self::of_chunks(packets, len, |packet| packet_digest(link, packet))
+        let list = || Self::new(packet_digests(link, &Vec::from_iter(packets.chunks(len))));
+        packets.len().is_multiple_of(len).then(list)
     }
 
     pub fn of_answers(answers: &[u8], len: usize) -> Option<Self> {
-        Self::of_chunks(answers, len, answer_digest)
-    }
-
-    fn of_chunks(bytes: &[u8], len: usize, digest: impl Fn(&[u8]) -> Digest) -> Option<Self> {
-        let whole = bytes.len().is_multiple_of(len);
-        whole.then(|| Self::new(bytes.chunks(len).map(digest).collect()))
+        answers.len().is_multiple_of(len).then(|| Self::new(answer_digests(answers, len)))
     }
 
     pub fn digests(&self) -> &[Digest] {

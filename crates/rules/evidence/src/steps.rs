@@ -74,7 +74,7 @@ impl Chain {
     }
 
     pub fn without_lists(&self) -> Self {
-        Self { roster: self.roster.clone(), trail: self.statements() }
+        Self { roster: self.roster.clone(), trail: self.statements(), hashing: self.hashing }
     }
 
     /// The verdict that this chain makes with the first of some checked `words` that is about its

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use lanternwire_crypto::Hashing;
 use lanternwire_crypto::merkle::Path;
 use lanternwire_protocol::packet::{
-    Layer, answer_digest, mailbox_of, packet_digest, peel_revealed,
+    Layer, answer_digest, mailbox_of, packet_digest_under, peel_revealed,
 };
 use lanternwire_protocol::{
     Acceptance, BatchId, Delivered, Digest, Foreign, HOPS, Hop, MailboxId, Network, NodeId, Owed,
@@ -13,7 +14,7 @@ use lanternwire_protocol::{
 
 use crate::chain::matches_directory;
 use crate::fact::{check_doubled, check_notice, check_refusal};
-use crate::judge::{placed, require};
+use crate::judge::{hashing_of, placed, require};
 use crate::steps::check_steps;
 use crate::{BadClaim, Blame, Chain, Conviction, judge};
 
@@ -78,12 +79,27 @@ impl Chain {
 
 /// Checks that an entry took the packet with this digest. A holder of many acceptances under one
 /// receipt needs this once, and then only each one's path.
-pub fn check_acceptance(
+pub fn check_acceptance(roster: &Roster, packet: Digest, it: &Acceptance) -> Result<(), BadClaim> {
+    check_acceptance_under(Hashing::CURRENT, roster, packet, it)
+}
+
+/// The same for one that was kept, and so may be an earlier release's.
+pub fn check_kept_acceptance(
+    roster: &Roster,
+    packet: Digest,
+    it: &Acceptance,
+) -> Result<(), BadClaim> {
+    check_acceptance_under(Hashing::Sha256, roster, packet, it)
+        .or_else(|_| check_acceptance(roster, packet, it))
+}
+
+fn check_acceptance_under(
+    hashing: Hashing,
     roster: &Roster,
     packet: Digest,
     Acceptance { receipt, path }: &Acceptance,
 ) -> Result<(), BadClaim> {
-    placed(path, &receipt.body.input, packet, "the packet is in the entry's input")?;
+    placed(hashing, path, &receipt.body.input, packet, "the packet is in the entry's input")?;
     check_receipts(roster, &receipt.body.batch, std::slice::from_ref(receipt))
 }
 
@@ -94,7 +110,8 @@ pub fn check_answered(
     (returned, path, answer): (&Signed<Return>, &Path, &[u8]),
 ) -> Result<(), BadClaim> {
     require(path.first == acceptance.path.first, BadClaim::Unrelated)?;
-    placed(path, &returned.body.answers_out, answer_digest(answer), "the entry gave that answer")?;
+    let (list, digest) = (&returned.body.answers_out, answer_digest(answer));
+    placed(Hashing::CURRENT, path, list, digest, "the entry gave that answer")?;
     check_return(roster, &acceptance.receipt, returned)
 }
 
@@ -193,8 +210,9 @@ fn check_delivered(roster: &Roster, delivered: &Delivered) -> Result<Outcome, Ba
     let batch = delivery.body.batch;
     require(receipts.len() == HOPS && secrets.len() == HOPS, BadClaim::Unrelated)?;
     require(delivery.body.receipt == receipts[HOPS - 1].digest(), BadClaim::Unrelated)?;
-    let entered = packet_digest(0, &delivered.packet);
-    placed(&delivered.accepted, &receipts[0].body.input, entered, "the entry took the packet")?;
+    let hashing = hashing_of(&receipts[0].body, &delivered.packet, &delivered.accepted);
+    let hashing = hashing.ok_or(BadClaim::NotShown("the entry took the packet"))?;
+    let entered = packet_digest_under(hashing, 0, &delivered.packet);
     check_receipts(roster, &batch, receipts)?;
     let mailbox = roster.check_delivery(delivery)?.mailbox;
     let mut packet = delivered.packet.clone();
@@ -202,9 +220,10 @@ fn check_delivered(roster: &Roster, delivered: &Delivered) -> Result<Outcome, Ba
         let peeled = peel_revealed(&Layer::of(&receipt.body), secret, &packet);
         packet = peeled.ok_or(BadClaim::NotShown("the packet opens"))?.packet;
     }
-    let arrived = packet_digest(HOPS, &packet);
+    let arrived = packet_digest_under(hashing, HOPS, &packet);
     require(mailbox_of(&arrived) == mailbox, BadClaim::Unrelated)?;
-    placed(&delivered.delivered, &delivery.body.packets, arrived, "the mailbox stored the packet")?;
+    let (path, stored) = (&delivered.delivered, &delivery.body.packets);
+    placed(hashing, path, stored, arrived, "the mailbox stored the packet")?;
     Ok(Outcome::Delivered { batch, packet: entered, mailbox })
 }
 

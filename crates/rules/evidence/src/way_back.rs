@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternwire_crypto::merkle::Commitment;
-use lanternwire_protocol::packet::{answer_digest, answer_len};
+use lanternwire_protocol::packet::{answer_digest_under, answer_len};
 use lanternwire_protocol::{
     Answers, Delivery, Digest, Evidence, HOPS, Hop, MailboxId, Proof, Return, Signed, WayBack,
 };
@@ -78,7 +78,8 @@ impl Chain {
         if count != 0 && count != back.returns.len() + 1 {
             return Err(BadTrail::List(HOPS));
         }
-        let mut lists = back.lists.into_iter().map(List::new).chain(last);
+        let hashing = self.hashing;
+        let mut lists = back.lists.into_iter().map(|list| List::under(hashing, list)).chain(last);
         let mut start = Some((back.deliveries, lists.next()));
         back.returns.into_iter().try_for_each(|one| self.push_back(one, start.take(), lists.next()))
     }
@@ -147,8 +148,9 @@ impl Chain {
         let is_news = exit.body.failed.contains(&mailbox)
             && self.delivery(mailbox).is_none()
             && (batch, receipt) == (exit.body.batch, exit.body.receipt)
-            && slices(output)
-                .any(|(of, run)| of == mailbox && packets == Commitment::of(&output[run]))
+            && slices(output).any(|(of, run)| {
+                of == mailbox && packets == Commitment::under(self.hashing, &output[run])
+            })
             && self.roster.check_delivery(&late).is_ok();
         self.trail.back.deliveries.extend(is_news.then_some(late));
         is_news
@@ -183,15 +185,16 @@ impl Chain {
     ) -> Result<(), BadTrail> {
         let output = self.packets(HOPS).filter(|_| taken.commitment() == exit.answers_in);
         let output = output.ok_or(BadTrail::List(HOPS))?;
-        let blank = answer_digest(&vec![0; answer_len(&self.roster.params, HOPS)]);
+        let blank =
+            answer_digest_under(self.hashing, &vec![0; answer_len(&self.roster.params, HOPS)]);
         let mut deliveries = deliveries.iter().map(|one| &one.body).peekable();
         let mut failed = exit.failed.iter();
         let accounted = slices(output).all(|(mailbox, run)| {
             let answers = &taken.digests[run.clone()];
             match deliveries.next_if(|one| one.mailbox == mailbox) {
                 Some(one) => {
-                    one.packets == Commitment::of(&output[run])
-                        && one.answers == Commitment::of(answers)
+                    one.packets == Commitment::under(self.hashing, &output[run])
+                        && one.answers == Commitment::under(self.hashing, answers)
                 }
                 None => failed.next() == Some(&mailbox) && answers.iter().all(|a| *a == blank),
             }

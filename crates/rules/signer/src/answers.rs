@@ -4,7 +4,7 @@
 
 use lanternwire_evidence::List;
 use lanternwire_machine::Bytes;
-use lanternwire_protocol::Digest;
+
 use lanternwire_protocol::packet::answer_digest;
 
 /// Answers of one length, laid end to end.
@@ -46,8 +46,4 @@ impl AnswerSet {
     pub(crate) fn has_shape(&self, count: usize, each: usize) -> bool {
         (self.list.digests().len(), self.each) == (count, each)
     }
-}
-
-pub(crate) fn digests(answers: &[u8], each: usize) -> Vec<Digest> {
-    answers.chunks(each).map(answer_digest).collect()
 }

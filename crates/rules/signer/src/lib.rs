@@ -50,7 +50,7 @@ use std::sync::{Arc, Mutex};
 use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_machine::{Bytes, Disk, Io, Task, Worker, lock};
-use lanternwire_protocol::packet::{Layer, answer_len};
+use lanternwire_protocol::packet::{Layer, answer_digests, answer_len};
 use lanternwire_protocol::{
     BootId, Descriptor, Digest, Dispute, Drain, Endpoint, Epoch, Grant, Identity, MailboxId,
     NodeId, Notice, Params, Placard, Receipt, Refusal, Return, Round, Setback, Signed, Statement,
@@ -276,7 +276,7 @@ impl StepSigner {
         }
         wiring.failed.clone_from(&failed);
         let answers = Bytes::from(self.mixer.unmix(&batch, &wiring, taken.bytes()));
-        let tree = Tree::new(answers::digests(&answers, length(hop.index())));
+        let tree = Tree::new(answer_digests(&answers, length(hop.index())));
         let (answers_in, answers_out) = (taken.list().commitment(), tree.commitment());
         let receipt = receipt.digest();
         let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use lanternwire_crypto::merkle::{Commitment, Tree};
 use lanternwire_crypto::{MixSecret, Rng};
 use lanternwire_machine::{Bytes, Io, Worker, lock};
-use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, peel_all};
+use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, packet_digests, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
 
@@ -50,8 +50,11 @@ impl Pile {
         Rng::from_seed(Digest::of("lanternwire/1/loops", &[self.secret.as_bytes(), &about]).0)
     }
 
-    pub fn add(&mut self, packet: Bytes) -> Digest {
-        self.add_if(packet, |_| true)
+    pub fn add_all(&mut self, packets: impl IntoIterator<Item = Bytes>) {
+        let packets = Vec::from_iter(packets);
+        let slices = Vec::from_iter(packets.iter().map(|packet| &packet[..]));
+        self.sealed
+            .extend(packet_digests(self.layer.hop.index(), &slices).into_iter().zip(packets));
     }
 
     /// Adds a packet if its digest is `wanted`.

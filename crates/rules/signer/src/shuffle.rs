@@ -3,7 +3,7 @@
 //! Only this module knows which input became which output. That pairing lives in a [`Wiring`],
 //! in memory alone, and is dropped when the batch's answers have been sealed.
 
-use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digest};
+use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digests};
 use lanternwire_protocol::{BatchId, Digest, Hop, MailboxId, Params};
 
 /// The step that a relay's receipt and return vouch for. The provided methods are the protocol,
@@ -61,14 +61,14 @@ impl Load<'_> {
         let (peeled, keys): (Vec<_>, Vec<_>) = self.peeled.into_iter().map(split).unzip();
         let mut places = vec![0; peeled.len() + self.added.len()];
         let all = peeled.into_iter().chain(self.added.into_iter().map(Some)).enumerate();
-        let mut order: Vec<(Digest, usize, Vec<u8>)> = all
-            .filter_map(|(from, packet)| packet.map(|one| (packet_digest(link, &one), from, one)))
-            .collect();
+        let all = Vec::from_iter(all.filter_map(|(from, packet)| Some((from, packet?))));
+        let digests = packet_digests(link, &Vec::from_iter(all.iter().map(|(_, one)| &one[..])));
+        let mut order = Vec::from_iter(digests.into_iter().zip(all));
         // Sorted by digest: arrival order would reveal which input became which output.
         order.sort_unstable_by_key(|(digest, ..)| *digest);
 
         let (mut digests, mut packets) = (Vec::new(), Vec::new());
-        for (digest, from, packet) in order {
+        for (digest, (from, packet)) in order {
             if digests.last() != Some(&digest) {
                 digests.push(digest);
                 packets.push(packet);

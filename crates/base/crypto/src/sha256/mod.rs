@@ -5,7 +5,7 @@
 //! address. The library takes the messages that fill no engine's lanes.
 //!
 //! Nothing that a relay signs rests on this code. It serves senders, whose mistakes harm only their
-//! own packets. It also gives keys that a cipher's tag then checks, and roots that others have signed.
+//! own packets. It also gives keys that a cipher's tag then checks.
 
 #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
 mod avx512;
@@ -64,18 +64,6 @@ fn fetch(run: &[Block], at: usize) -> Block {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     _mm_prefetch::<_MM_HINT_T0>(run.as_ptr().wrapping_add(at + 3).cast());
     run[at]
-}
-
-/// The hash of `head` and then each item. Runs of one length are fastest.
-pub fn hash_all(head: &[u8], items: &[&[u8]]) -> Vec<Hash> {
-    let (mut hashes, hasher) = (Vec::with_capacity(items.len()), &mut Hasher::default());
-    let alike = items.chunk_by(|one, next| one.len() == next.len());
-    for group in alike.flat_map(|alike| alike.chunks(LANES)) {
-        let states = &mut [START; LANES][..group.len()];
-        hasher.finish(states, 0, (&[head], |lane| group[lane], &[]));
-        hashes.extend(states.iter().map(hash_of));
-    }
-    hashes
 }
 
 fn hash_of(state: &State) -> Hash {
@@ -245,13 +233,5 @@ mod tests {
                 }
             }
         }
-    }
-
-    #[test]
-    fn items_of_mixed_lengths_keep_their_order() {
-        let items = Vec::from_iter((0..100_u8).map(|at| vec![at; usize::from(at / 37) * 50]));
-        let items = Vec::from_iter(items.iter().map(Vec::as_slice));
-        let want = items.iter().map(|item| Hash::from(Sha256::digest([b"head", *item].concat())));
-        assert_eq!(hash_all(b"head", &items), Vec::from_iter(want));
     }
 }

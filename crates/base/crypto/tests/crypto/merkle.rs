@@ -1,7 +1,7 @@
 //! Paths and absence proofs show what is true, and nothing else.
 
-use lanternwire_crypto::Digest;
 use lanternwire_crypto::merkle::{Absence, Commitment, Path, Tree};
+use lanternwire_crypto::{Digest, Hashing};
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -113,12 +113,12 @@ proptest! {
 }
 
 #[test]
-fn a_claim_changes_no_lists_commitment() {
-    for count in 0..70u8 {
-        let leaves = Vec::from_iter((0..count).map(|byte| Digest([byte; 32])));
-        let (own, other) = (Commitment::of(&leaves), Commitment::of(&[Digest([255; 32])]));
-        for claims in [&[][..], &[other], &[other, own]] {
-            assert_eq!(Commitment::of_claimed(&leaves, claims), own);
-        }
+fn a_list_has_its_trees_commitment_and_a_path_holds_under_one_hashing_only() {
+    for count in 2..70u8 {
+        let tree = Tree::new(Vec::from_iter((0..count).map(|byte| Digest([byte; 32]))));
+        let lists = Hashing::ALL.map(|hashing| Commitment::under(hashing, tree.leaves()));
+        let (path, first) = (tree.path(0..1), &tree.leaves()[..1]);
+        assert_eq!(lists.map(|list| list == tree.commitment()), [true, false]);
+        assert_eq!(Hashing::ALL.map(|it| path.proves_under(it, &lists[0], first)), [true, false]);
     }
 }

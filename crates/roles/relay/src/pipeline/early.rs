@@ -50,10 +50,8 @@ impl Early {
         if work.carry.len() == size {
             let whole = rest.chunks_exact(size);
             let first = std::mem::replace(&mut work.carry, whole.remainder().to_vec()).into();
-            for packet in std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))) {
-                work.pile.add(packet);
-                cx.node.totals.peeled_early += 1;
-            }
+            cx.node.totals.peeled_early += 1 + whole.len() as u64;
+            work.pile.add_all(std::iter::once(first).chain(whole.map(|one| piece.slice_ref(one))));
             work.pile.share_out(Pile::RUN, cx.io);
         }
     }

@@ -135,7 +135,7 @@ impl Pipeline {
             let mut pile = cx.node.signer.pile(self.place.layer(id))?;
             let fits = batch.packets.len() / len <= roster.params.max_packets(link);
             let packets = batch.packets.chunks(len).filter(|_| fits);
-            packets.for_each(|packet| _ = pile.add(batch.packets.slice_ref(packet)));
+            pile.add_all(packets.map(|packet| batch.packets.slice_ref(packet)));
             Some(pile.close())
         });
         let chain = match &input {
@@ -285,7 +285,7 @@ impl Pipeline {
         let len = packet_len(&self.place.roster.params, 0);
         let stored = Bytes::from(cx.node.packets.load(&batch, cx.io.disk)?);
         let mut pile = cx.node.signer.pile(self.place.layer(batch))?;
-        stored.chunks(len).for_each(|packet| _ = pile.add(stored.slice_ref(packet)));
+        pile.add_all(stored.chunks(len).map(|packet| stored.slice_ref(packet)));
         // The second hop has the round's grants from their signers.
         let (input, signed) = (pile.close(), cx.page(&batch).receipt?.body.input);
         (input.tree().commitment() == signed).then(|| self.enter(input, Vec::new(), cx))

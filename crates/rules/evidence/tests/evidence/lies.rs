@@ -162,3 +162,37 @@ fn a_relay_restored_from_an_old_disk_may_return_its_second_receipt() {
     let Proof::ReturnFork(both) = proof else { unreachable!() };
     assert!(worked.chain.compare_return(&both[1]).is_ok());
 }
+
+/// Each list lacks every digest of the other hashing, and a list of one has the same root under both.
+#[test]
+fn a_relay_of_either_hashing_keeps_its_trail_and_is_convicted_only_of_a_true_omission() {
+    use lanternwire_crypto::Hashing;
+    use lanternwire_crypto::merkle::{Commitment, Tree};
+    let worked = work(3, 5, None);
+    let (sent, network) = (&worked.sent[0], worked.chain.batch().network);
+    let resigned = |hashing, lists: &[Vec<Digest>; 2]| {
+        worked.resigned(Hop::ENTRY, |one| {
+            [one.input, one.output] = lists.each_ref().map(|it| Commitment::under(hashing, it));
+            one.boot = BootId([1; 16]);
+        })
+    };
+    for hashing in Hashing::ALL {
+        let list = |link| vec![packet::packet_digest_under(hashing, link, &sent.packet(link))];
+        for (output, is_lie) in [(list(1), false), (vec![Digest([7; 32])], true)] {
+            let (receipt, tree) =
+                (resigned(hashing, &[list(0), output.clone()]), Tree::new(output));
+            let (packet, secret) = (sent.packet(0), sent.secret(Hop::ENTRY));
+            let opening = Opening { receipt, packet, path: tree.path(0..1), secret };
+            let convicts = |side| {
+                let absence = tree.absence(&Digest([side; 32])).unwrap();
+                let omission = Omission { opening: opening.clone(), absence };
+                judge(network, &Proof::Omission(Box::new(omission))).is_ok()
+            };
+            assert_eq!(convicts(0) || convicts(255), is_lie, "{hashing:?}");
+        }
+        let lists = [0, 1].map(|link| worked.chain.packets(link).unwrap().to_vec());
+        let (batch, receipts) = (*worked.chain.batch(), vec![resigned(hashing, &lists)]);
+        let trail = Trail { batch, receipts, lists: lists.into(), ..Trail::default() };
+        lanternwire_evidence::Chain::check(&worked.roster, trail).unwrap();
+    }
+}

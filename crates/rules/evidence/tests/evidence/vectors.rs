@@ -2,7 +2,7 @@
 //! Version 0.1.0 made `vectors/evidence.json`. Each file of `vectors/exhibits` is from a network of
 //! that release, whose own `verify` gave the results.
 
-use lanternwire_evidence::{Outcome, check_acceptance, check_verdict, judge};
+use lanternwire_evidence::{Outcome, check_kept_acceptance, check_verdict, judge};
 use lanternwire_protocol::*;
 use serde_json::{Value, json};
 
@@ -19,7 +19,7 @@ fn result(network: &Network, exhibit: Exhibit) -> Option<String> {
     Some(match exhibit {
         Exhibit::Proof(proof) => lie(&judge(network.id(), &proof).ok()?),
         Exhibit::Receipt { directory, packet, acceptance } => {
-            check_acceptance(&directory.verify(network).ok()?, packet, &acceptance).ok()?;
+            check_kept_acceptance(&directory.verify(network).ok()?, packet, &acceptance).ok()?;
             "accepted".to_owned()
         }
         Exhibit::Verdict { directory, verdict } => {

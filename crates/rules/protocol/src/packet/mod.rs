@@ -8,7 +8,7 @@ mod layer;
 mod sent;
 
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke;
+use lanternwire_crypto::{Hashing, hpke};
 
 pub use answer::AnswerKey;
 pub use layer::{Layer, LayerSecret, Peeled, open_all, peel_all, peel_revealed};
@@ -17,6 +17,7 @@ pub use sent::{Damage, Route, Sent, build, build_all};
 use crate::{Digest, HOPS, MailboxId, Params};
 
 const PACKET_LABEL: &str = "lanternwire/1/packet";
+const ANSWER_LABEL: &str = "lanternwire/1/answer";
 
 /// The length of every packet on `link`.
 pub fn packet_len(params: &Params, link: usize) -> usize {
@@ -35,12 +36,16 @@ pub fn answer_len(params: &Params, link: usize) -> usize {
 /// A packet's name in the lists of `link`. On the last link it starts with the mailbox id, so
 /// that one sorted list groups the slices and proves absence.
 pub fn packet_digest(link: usize, packet: &[u8]) -> Digest {
-    addressed(link, Digest::of(PACKET_LABEL, &[packet]), packet)
+    packet_digest_under(Hashing::CURRENT, link, packet)
 }
 
-/// [`packet_digest`] of each, for a sender, which signs none of them.
-fn own_digests(link: usize, packets: &[&[u8]]) -> Vec<Digest> {
-    let digests = Digest::of_each_unchecked(PACKET_LABEL, &[], packets);
+pub fn packet_digest_under(hashing: Hashing, link: usize, packet: &[u8]) -> Digest {
+    addressed(link, hashing.one(PACKET_LABEL, &[], packet), packet)
+}
+
+/// [`packet_digest`] of each, several times as fast.
+pub fn packet_digests(link: usize, packets: &[&[u8]]) -> Vec<Digest> {
+    let digests = Hashing::CURRENT.each(PACKET_LABEL, &[], packets);
     digests.into_iter().zip(packets).map(|(digest, one)| addressed(link, digest, one)).collect()
 }
 
@@ -52,7 +57,16 @@ fn addressed(link: usize, mut digest: Digest, packet: &[u8]) -> Digest {
 }
 
 pub fn answer_digest(answer: &[u8]) -> Digest {
-    Digest::of("lanternwire/1/answer", &[answer])
+    answer_digest_under(Hashing::CURRENT, answer)
+}
+
+pub fn answer_digest_under(hashing: Hashing, answer: &[u8]) -> Digest {
+    hashing.one(ANSWER_LABEL, &[], answer)
+}
+
+/// The digests of answers of `len` bytes, laid end to end.
+pub fn answer_digests(answers: &[u8], len: usize) -> Vec<Digest> {
+    Hashing::CURRENT.each(ANSWER_LABEL, &[], &Vec::from_iter(answers.chunks(len)))
 }
 
 /// Where the packet with this digest on the last link goes.

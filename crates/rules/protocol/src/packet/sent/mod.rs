@@ -10,7 +10,7 @@ use lanternwire_crypto::{HybridKey, MixKey, Rng, Secret};
 use rand::Rng as _;
 
 use self::onion::{Onion, wrap_all};
-use super::{AnswerKey, LayerSecret, packet_digest};
+use super::{AnswerKey, LayerSecret, packet_digest, packet_digests};
 use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
 
 /// Where a packet goes.
@@ -86,8 +86,12 @@ pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> 
     let mut all: Vec<Sent> = packets.iter().map(draft).collect();
     let onions = wrap_all(all.iter().map(|sent| (sent, sent.first)));
     for (sent, Onion { packet, keys, .. }) in all.iter_mut().zip(onions) {
-        sent.digest = packet_digest(sent.first, &packet);
         (sent.built, sent.answer_keys) = (Some(packet), keys);
+    }
+    for alike in all.chunk_by_mut(|one, next| one.first == next.first) {
+        let packets = Vec::from_iter(alike.iter().filter_map(|sent| sent.built.as_deref()));
+        let digests = packet_digests(alike[0].first, &packets);
+        alike.iter_mut().zip(digests).for_each(|(sent, digest)| sent.digest = digest);
     }
     all
 }

@@ -9,7 +9,7 @@ use rand::{Rng as _, SeedableRng};
 
 use super::Sent;
 use crate::packet::layer::mailbox_schedule;
-use crate::packet::{AnswerKey, Layer, LayerSecret, own_digests, sealed_len};
+use crate::packet::{AnswerKey, Layer, LayerSecret, packet_digests, sealed_len};
 use crate::{HOPS, Hop, MailboxId};
 
 /// A packet, and the keys of the layers that it has.
@@ -31,7 +31,7 @@ pub fn wrap_all<'a>(packets: impl IntoIterator<Item = (&'a Sent, usize)>) -> Vec
         let at = hop.index();
         let mut open: Vec<_> = all.iter_mut().filter(|(_, onion)| onion.start > 0).collect();
         let inner = Vec::from_iter(open.iter().map(|(_, onion)| &onion.packet[onion.start..]));
-        for (inner, (_, onion)) in own_digests(at + 1, &inner).into_iter().zip(&mut open) {
+        for (inner, (_, onion)) in packet_digests(at + 1, &inner).into_iter().zip(&mut open) {
             onion.ephemeral[at] = LayerSecret::bound(&onion.ephemeral[at], &inner).0;
         }
         seal_layer(&mut open, Some(hop));
