@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng as _;
 
 use crate::aead::{self, TAG_LEN};
-use crate::sha256::{Hash, Hasher, Hmacs, LANES};
+use crate::sha256::Part::{Each, Same};
+use crate::sha256::{Abreast, Alone, Hash, Hmac, LANES, Part};
 use crate::{Ephemeral, HYBRID_ENC_LEN, HybridKey, HybridSecret, MixKey, MixSecret, Rng, Secret};
 
 /// What [`seal`] adds to a plaintext: the ephemeral value before it and the tag after it.
@@ -71,28 +72,43 @@ pub fn hybrid_recipient(secret: &HybridSecret, info: &[u8], enc: &[u8; HYBRID_EN
     KeySchedule::new(Kem::XWing, info).context(&shared)
 }
 
+/// Calls `step` with the lanes for each group of items, or with the library for each item of a small one.
+/// So a judge, which peels one packet, runs none of our hashing, and nor does a relay that tries a
+/// failed packet again.
+macro_rules! in_groups {
+    ($items:expr, |$hmac:ident, $group:ident| $step:expr) => {
+        for $group in $items.chunks(LANES) {
+            match Abreast::new($group.len()) {
+                Some($hmac) => $step,
+                None => $group.chunks(1).map(|one| (Alone, one)).for_each(|($hmac, $group)| $step),
+            }
+        }
+    };
+}
+
 /// DHKEM's `ExtractAndExpand`: the KEM's secret, from the exchange's.
 pub fn x25519_secret(shared: &Secret, enc: &MixKey, recipient: &MixKey) -> Secret {
-    Secret(extract_and_expand::<1>(&[(shared, [enc.0, recipient.0])])[0])
+    let exchange = [(shared, [enc.0, recipient.0])];
+    extract_and_expand(Alone, &exchange).next().expect("each exchange has a secret")
 }
 
 /// The same for many. Each has the ephemeral value and then the recipient's key.
 pub fn x25519_secrets(exchanges: &[Exchange]) -> Vec<Secret> {
     let mut secrets = Vec::with_capacity(exchanges.len());
-    for group in exchanges.chunks(LANES) {
-        secrets
-            .extend(extract_and_expand::<LANES>(group).into_iter().take(group.len()).map(Secret));
-    }
+    in_groups!(exchanges, |hmac, group| secrets.extend(extract_and_expand(hmac, group)));
     secrets
 }
 
 type Exchange<'a> = (&'a Secret, [[u8; 32]; 2]);
 
-fn extract_and_expand<const N: usize>(group: &[Exchange]) -> [Hash; N] {
-    let mut kdf = Kdf::<N>::new(b"KEM\x00\x20", group.len());
-    let keys = kdf.extract(&Hmacs::unkeyed(group.len()), "eae_prk", |lane| &group[lane].0.0);
-    let keys = kdf.keyed(|lane| &keys[lane]);
-    kdf.expand(&keys, 32, "shared_secret", |lane| group[lane].1.as_flattened())
+fn extract_and_expand<H: Hmac>(hmac: H, group: &[Exchange]) -> impl Iterator<Item = Secret> {
+    let kdf = Kdf { suite: b"KEM\x00\x20", hmac };
+    let shared = hmac.load(|lane| &group[lane].0.0);
+    let keys = kdf.extract(&hmac.load(|_| &[0; 32]), "eae_prk", Each(&shared));
+    let [enc, recipient] = [0, 1].map(|which| hmac.load(|lane| &group[lane].1[which]));
+    let secrets =
+        kdf.expand(&hmac.keyed(&keys), 32, "shared_secret", &[Each(&enc), Each(&recipient)]);
+    (0..group.len()).map(move |lane| Secret(H::lane(&secrets, lane)))
 }
 
 /// A key encapsulation mechanism, by its HPKE number.
@@ -105,8 +121,8 @@ pub enum Kem {
 /// The part of `KeySchedule` that depends only on the suite and `info`.
 pub struct KeySchedule {
     suite: [u8; 10],
-    /// The RFC's `key_schedule_context`.
-    hashes: [u8; 65],
+    psk_id_hash: Hash,
+    info_hash: Hash,
 }
 
 /// One message's keys.
@@ -122,56 +138,63 @@ impl KeySchedule {
     pub fn new(kem: Kem, info: &[u8]) -> Self {
         let mut suite = *b"HPKE\0\0\x00\x01\x00\x02";
         suite[4..6].copy_from_slice(&(kem as u16).to_be_bytes());
-        let (mut hashes, mut kdf) = ([0; 65], Kdf::<1>::new(&suite, 1));
-        let unsalted = Hmacs::unkeyed(1);
-        hashes[1..33].copy_from_slice(&kdf.extract(&unsalted, "psk_id_hash", |_| &[])[0]);
-        hashes[33..].copy_from_slice(&kdf.extract(&unsalted, "info_hash", |_| info)[0]);
-        Self { suite, hashes }
+        let kdf = Kdf { suite: &suite, hmac: Alone };
+        let hash = |label, bytes| kdf.extract(&[0; 32], label, Same(bytes));
+        Self { suite, psk_id_hash: hash("psk_id_hash", &[]), info_hash: hash("info_hash", info) }
     }
 
     pub fn context(&self, kem_secret: &Secret) -> Context {
-        Self::derive::<1>(&[(self, kem_secret)], false).next().expect("each pair has a context")
+        Self::derive(Alone, &[(self, kem_secret)], false).next().expect("each pair has a context")
     }
 
     /// The context of each schedule and secret, for a sender.
     pub fn contexts(pairs: &[(&Self, &Secret)]) -> Vec<Context> {
-        let mut contexts = Vec::with_capacity(pairs.len());
-        let alike = pairs.chunk_by(|one, next| one.0.suite == next.0.suite);
-        let groups = alike.flat_map(|alike| alike.chunks(LANES));
-        contexts.extend(groups.flat_map(|group| Self::derive::<LANES>(group, false)));
-        contexts
+        Self::derive_all(pairs, false)
     }
 
     /// The same for a recipient. A message that opens shows that its key is right, and so the secret
     /// behind that. Nothing shows it of the exporter's, so the library derives that one.
     pub fn recipient_contexts(&self, kem_secrets: &[Secret]) -> Vec<Context> {
-        let pairs = Vec::from_iter(kem_secrets.iter().map(|secret| (self, secret)));
-        let mut contexts = Vec::with_capacity(pairs.len());
-        contexts.extend(pairs.chunks(LANES).flat_map(|group| Self::derive::<LANES>(group, true)));
-        contexts
+        Self::derive_all(&Vec::from_iter(kem_secrets.iter().map(|secret| (self, secret))), true)
     }
 
-    fn derive<const N: usize>(
+    fn derive_all(pairs: &[(&Self, &Secret)], exports_alone: bool) -> Vec<Context> {
+        let mut all = Vec::with_capacity(pairs.len());
+        for alike in pairs.chunk_by(|one, next| one.0.suite == next.0.suite) {
+            in_groups!(alike, |hmac, group| all.extend(Self::derive(hmac, group, exports_alone)));
+        }
+        all
+    }
+
+    fn derive<H: Hmac>(
+        hmac: H,
         group: &[(&Self, &Secret)],
         exports_alone: bool,
     ) -> impl Iterator<Item = Context> {
-        let suite = group[0].0.suite;
-        let mut kdf = Kdf::<N>::new(&suite, group.len());
-        let secrets = kdf.extract(&kdf.keyed(|lane| &group[lane].1.0), "secret", |_| &[]);
-        let keyed = kdf.keyed(|lane| &secrets[lane]);
-        let mut expand = |len, label| kdf.expand(&keyed, len, label, |lane| &group[lane].0.hashes);
+        let (first, kdf) = (group[0].0, Kdf { suite: &group[0].0.suite, hmac });
+        let secrets = kdf.extract(&hmac.load(|lane| &group[lane].1.0), "secret", Same(&[]));
+        let (keyed, infos) = (hmac.keyed(&secrets), hmac.load(|lane| &group[lane].0.info_hash));
+        let expand = |len, label| kdf.expand(&keyed, len, label, &first.with(&infos));
         let (keys, nonces) = (expand(32, "key"), expand(12, "base_nonce"));
         let exporters = (!exports_alone).then(|| expand(32, "exp"));
-        let alone = move |lane: usize| {
-            let mut kdf = Kdf::<1>::new(&suite, 1);
-            kdf.expand(&kdf.keyed(|_| &secrets[lane]), 32, "exp", |_| &group[lane].0.hashes)[0]
-        };
-        (0..group.len()).map(move |lane| Context {
-            key: Secret(keys[lane]),
-            nonce: *nonces[lane].first_chunk().expect("12 of 32"),
-            suite,
-            exporter: Secret(exporters.as_ref().map_or_else(|| alone(lane), |all| all[lane])),
+        group.iter().enumerate().map(move |(lane, (own, _))| {
+            let alone = || {
+                let (kdf, secret) =
+                    (Kdf { suite: &own.suite, hmac: Alone }, H::lane(&secrets, lane));
+                kdf.expand(&Alone.keyed(&secret), 32, "exp", &own.with(&own.info_hash))
+            };
+            Context {
+                key: Secret(H::lane(&keys, lane)),
+                nonce: *H::lane(&nonces, lane).first_chunk().expect("12 of 32"),
+                suite: own.suite,
+                exporter: Secret(exporters.as_ref().map_or_else(alone, |all| H::lane(all, lane))),
+            }
         })
+    }
+
+    /// The RFC's `key_schedule_context`.
+    fn with<'a, H: Hmac>(&'a self, info_hashes: &'a H::Values) -> [Part<'a, H>; 3] {
+        [Same(&[0]), Same(&self.psk_id_hash), Each(info_hashes)]
     }
 }
 
@@ -193,61 +216,47 @@ impl Context {
 
     /// The RFC's `Export`, for 32 bytes.
     pub fn export(&self, purpose: &[u8]) -> Secret {
-        Secret(Self::export_from::<1>(std::slice::from_ref(self), purpose)[0])
+        Self::export_from(Alone, std::slice::from_ref(self), purpose).next().expect("each has one")
     }
 
     /// [`Self::export`] of each, for a sender.
     pub fn export_all(contexts: &[Self], purpose: &[u8]) -> Vec<Secret> {
         let mut secrets = Vec::with_capacity(contexts.len());
-        let alike = contexts.chunk_by(|one, next| one.suite == next.suite);
-        for group in alike.flat_map(|alike| alike.chunks(LANES)) {
-            let made = Self::export_from::<LANES>(group, purpose);
-            secrets.extend(made.into_iter().take(group.len()).map(Secret));
+        for alike in contexts.chunk_by(|one, next| one.suite == next.suite) {
+            in_groups!(alike, |hmac, group| secrets
+                .extend(Self::export_from(hmac, group, purpose)));
         }
         secrets
     }
 
-    fn export_from<const N: usize>(group: &[Self], purpose: &[u8]) -> [Hash; N] {
-        let mut kdf = Kdf::<N>::new(&group[0].suite, group.len());
-        kdf.expand(&kdf.keyed(|lane| &group[lane].exporter.0), 32, "sec", |_| purpose)
+    fn export_from<H: Hmac>(
+        hmac: H,
+        group: &[Self],
+        purpose: &[u8],
+    ) -> impl Iterator<Item = Secret> {
+        let keyed = hmac.keyed(&hmac.load(|lane| &group[lane].exporter.0));
+        let secrets =
+            Kdf { suite: &group[0].suite, hmac }.expand(&keyed, 32, "sec", &[Same(purpose)]);
+        (0..group.len()).map(move |lane| Secret(H::lane(&secrets, lane)))
     }
 }
 
-/// The RFC's labelled HKDF, on a group of up to `N` messages of one suite.
-struct Kdf<'a, const N: usize> {
+/// The RFC's labelled HKDF, on a group of messages of one suite.
+struct Kdf<'a, H> {
     suite: &'a [u8],
-    lanes: usize,
-    hasher: Hasher,
+    hmac: H,
 }
 
-impl<'a, const N: usize> Kdf<'a, N> {
-    fn new(suite: &'a [u8], lanes: usize) -> Self {
-        Self { suite, lanes, hasher: Hasher::default() }
-    }
-
-    fn keyed<'b>(&self, key: impl Fn(usize) -> &'b Hash) -> Hmacs<N> {
-        Hmacs::new(&self.hasher, self.lanes, key)
-    }
-
+impl<H: Hmac> Kdf<'_, H> {
     /// `LabeledExtract`.
-    fn extract<'b>(
-        &mut self,
-        salts: &Hmacs<N>,
-        label: &str,
-        ikm: impl Fn(usize) -> &'b [u8],
-    ) -> [Hash; N] {
-        salts.of(&mut self.hasher, (&[b"HPKE-v1", self.suite, label.as_bytes()], ikm, &[]))
+    fn extract(&self, salts: &H::Values, label: &str, ikm: Part<H>) -> H::Values {
+        let message = [Same(b"HPKE-v1"), Same(self.suite), Same(label.as_bytes()), ikm];
+        self.hmac.tags(&self.hmac.keyed(salts), &[&message])
     }
 
     /// `LabeledExpand`, for the first `len` bytes of each result.
-    fn expand<'b>(
-        &mut self,
-        keys: &Hmacs<N>,
-        len: u8,
-        label: &str,
-        info: impl Fn(usize) -> &'b [u8],
-    ) -> [Hash; N] {
-        let head = [&[0, len][..], b"HPKE-v1", self.suite, label.as_bytes()];
-        keys.of(&mut self.hasher, (&head, info, &[1]))
+    fn expand(&self, keys: &H::Keyed, len: u8, label: &str, info: &[Part<H>]) -> H::Values {
+        let head = [Same(&[0, len]), Same(b"HPKE-v1"), Same(self.suite), Same(label.as_bytes())];
+        self.hmac.tags(keys, &[&head, info, &[Same(&[1])]])
     }
 }

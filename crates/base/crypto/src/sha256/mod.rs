@@ -1,37 +1,31 @@
-//! SHA-256 of many messages side by side.
+//! HMAC-SHA256 (RFC 2104) of one message, or of sixteen side by side.
 //!
 //! One hash is a chain in which each step waits for the last, so it leaves most of a core idle.
-//! Here the blocks of several messages go through together. Only lengths choose a branch or an
-//! address. The library takes the messages that fill no engine's lanes.
+//! [`Abreast`] keeps each word of sixteen values together, from a key schedule's first hash to its
+//! last. Only lengths choose a branch or an address.
 //!
-//! Nothing that a relay signs rests on this code. It serves senders, whose mistakes harm only their
-//! own packets. It also gives keys that a cipher's tag then checks.
+//! Nothing that a relay signs rests on those lanes. They serve senders, whose mistakes harm only their
+//! own packets, and give keys that a cipher's tag then checks. [`Alone`] is the library.
 
 #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
 mod avx512;
-mod hmac;
 #[cfg(target_arch = "x86_64")]
 mod sha_ni;
 
-use std::sync::LazyLock;
-
-use sha2::block_api::compress256;
-
-pub use self::hmac::Hmacs;
+use hmac::{KeyInit, Mac};
+use sha2::Sha256;
 
 pub type Hash = [u8; 32];
-type State = [u32; 8];
-type Block = [u8; BLOCK];
 
+pub const LANES: usize = 16;
 const BLOCK: usize = 64;
 
-/// A shorter message is quicker to copy whole than to hash in three parts.
-const LONG: usize = 4 * BLOCK;
+/// One big-endian word of each lane.
+type Word = [u32; LANES];
+type State = [Word; 8];
+type Block = [Word; 16];
 
-/// The most lanes of any engine.
-pub const LANES: usize = 16;
-
-const START: State = [
+const START: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
@@ -56,182 +50,189 @@ macro_rules! sixteen {
 #[cfg(target_arch = "x86_64")]
 use sixteen;
 
-/// A run's block. A batch doesn't fit the cache, so this also asks for one that is soon due.
-#[cfg(target_arch = "x86_64")]
-#[target_feature(enable = "sse")]
-#[inline]
-fn fetch(run: &[Block], at: usize) -> Block {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    _mm_prefetch::<_MM_HINT_T0>(run.as_ptr().wrapping_add(at + 3).cast());
-    run[at]
+/// HMAC on some number of lanes.
+pub trait Hmac: Copy {
+    /// A [`Hash`] for each lane.
+    type Values;
+    /// Keys that have been taken in, for any number of messages.
+    type Keyed;
+
+    fn load<'a>(self, each: impl Fn(usize) -> &'a Hash) -> Self::Values;
+    fn lane(values: &Self::Values, lane: usize) -> Hash;
+    fn keyed(self, keys: &Self::Values) -> Self::Keyed;
+    fn tags(self, keyed: &Self::Keyed, message: &[&[Part<Self>]]) -> Self::Values;
 }
 
-fn hash_of(state: &State) -> Hash {
-    zerocopy::transmute!(state.map(u32::to_be_bytes))
+/// A stretch of each lane's message.
+pub enum Part<'a, H: Hmac> {
+    Same(&'a [u8]),
+    Each(&'a H::Values),
 }
 
-/// Room to lay out a group's messages. It is wiped when it is dropped.
-pub struct Hasher {
-    engines: &'static [Engine],
-    padded: Vec<u8>,
-}
-
-impl Default for Hasher {
-    fn default() -> Self {
-        static ENGINES: LazyLock<Vec<Engine>> = LazyLock::new(|| Engine::all().collect());
-        Self { engines: &ENGINES, padded: Vec::new() }
-    }
-}
-
-impl Hasher {
-    /// Ends hashes that have taken `taken` bytes. The rest of each is the parts of `head`, the lane's
-    /// own bytes, and `tail`.
-    ///
-    /// # Panics
-    /// If the lanes' own bytes differ in length.
-    fn finish<'a>(
-        &mut self,
-        states: &mut [State],
-        taken: usize,
-        (head, own, tail): (&[&[u8]], impl Fn(usize) -> &'a [u8], &[u8]),
-    ) {
-        let (start, len): (usize, _) = (head.iter().map(|part| part.len()).sum(), own(0).len());
-        // Whole blocks of a long message are hashed where they lie, and the rest is copied.
-        let from = len.min(start.next_multiple_of(BLOCK) - start);
-        let to = if len < LONG { from } else { len - (len - from) % BLOCK };
-        let (gap, end) = (start + from, start + len - (to - from));
-        assert!((1..states.len()).all(|lane| own(lane).len() == len), "lanes are alike");
-        let each = (end + tail.len() + 9).next_multiple_of(BLOCK);
-        if self.padded.len() < states.len() * each {
-            // Growing would leave a copy that is never wiped.
-            let padded = vec![0; states.len() * each.max(2 * BLOCK)];
-            *self = Self { engines: self.engines, padded };
-        }
-        let padded = &mut self.padded[..states.len() * each];
-        let (first, others) = padded.split_at_mut(each);
-        let mut rest = &mut *first;
-        for part in head.iter().chain(&[&own(0)[..from], &own(0)[to..], tail, &[0x80]]) {
-            rest.split_off_mut(..part.len()).expect("it was measured").copy_from_slice(part);
-        }
-        let (zeros, bits) = rest.split_last_chunk_mut().expect("it was measured");
-        zeros.fill(0);
-        *bits = (8 * (taken + start + len + tail.len()) as u64).to_be_bytes();
-        for (message, lane) in others.chunks_exact_mut(each).zip(1..) {
-            message.copy_from_slice(first);
-            if from == to {
-                message[start..end].copy_from_slice(own(lane));
-            } else {
-                message[start..gap].copy_from_slice(&own(lane)[..from]);
-                message[gap..end].copy_from_slice(&own(lane)[to..]);
-            }
-        }
-        let copied = |lane: usize| &padded[lane * each..][..each];
-        if from == to {
-            return compress_all(self.engines, states, copied);
-        }
-        compress_all(self.engines, states, |lane| &copied(lane)[..gap]);
-        compress_all(self.engines, states, |lane| &own(lane)[from..to]);
-        compress_all(self.engines, states, |lane| &copied(lane)[gap..]);
-    }
-}
-
-impl Drop for Hasher {
-    fn drop(&mut self) {
-        self.padded.fill(0);
-        zeroize::optimization_barrier(&self.padded[..]);
-    }
-}
-
-/// Gives each state its blocks, on the widest engines that they fill. All have as many.
-fn compress_all<'a>(engines: &[Engine], states: &mut [State], bytes: impl Fn(usize) -> &'a [u8]) {
-    let (run, mut done) = (|lane| bytes(lane).as_chunks().0, 0);
-    for &Engine { lanes, compress } in engines {
-        while let Some(states) = states.get_mut(done..done + lanes) {
-            let runs: [_; LANES] = std::array::from_fn(|lane| run(done + lane.min(lanes - 1)));
-            // SAFETY: an engine exists only where its features do.
-            #[expect(unsafe_code, reason = "calls code for features that were found at run time")]
-            unsafe {
-                compress(states, &runs[..lanes]);
-            }
-            done += lanes;
-        }
-    }
-    (done..states.len()).for_each(|lane| compress256(&mut states[lane], run(lane)));
-}
-
-/// The code for an instruction set that this processor has.
 #[derive(Clone, Copy)]
-struct Engine {
-    lanes: usize,
-    /// Takes a state and a run of blocks for each lane.
-    compress: unsafe fn(&mut [State], &[&[Block]]),
+pub struct Alone;
+
+impl Hmac for Alone {
+    type Values = Hash;
+    type Keyed = hmac::Hmac<Sha256>;
+
+    fn load<'a>(self, each: impl Fn(usize) -> &'a Hash) -> Hash {
+        *each(0)
+    }
+
+    fn lane(values: &Hash, _: usize) -> Hash {
+        *values
+    }
+
+    fn keyed(self, key: &Hash) -> Self::Keyed {
+        Self::Keyed::new_from_slice(key).expect("any length will do")
+    }
+
+    fn tags(self, keyed: &Self::Keyed, message: &[&[Part<Self>]]) -> Hash {
+        let mut keyed = keyed.clone();
+        for part in message.iter().copied().flatten() {
+            match *part {
+                Part::Same(bytes) => keyed.update(bytes),
+                Part::Each(value) => keyed.update(value),
+            }
+        }
+        keyed.finalize().into_bytes().into()
+    }
 }
 
-impl Engine {
-    /// The widest first.
-    fn all() -> impl Iterator<Item = Self> {
-        let found: [Option<Self>; _] = [
+/// Up to [`LANES`] lanes, on an instruction set that this processor has.
+#[derive(Clone, Copy)]
+pub struct Abreast {
+    lanes: usize,
+    compress: Compress,
+}
+
+/// It may leave out the lanes past the count that it is given.
+type Compress = unsafe fn(&mut State, &Block, usize);
+
+impl Abreast {
+    /// `None` where the library is as quick.
+    pub fn new(lanes: usize) -> Option<Self> {
+        Self::all(lanes).next().filter(|_| lanes >= 4)
+    }
+
+    /// The fastest first.
+    fn all(lanes: usize) -> impl Iterator<Item = Self> {
+        let found: [Option<Compress>; _] = [
             #[cfg(all(target_arch = "x86_64", not(feature = "no-ifma")))]
-            avx512::engine(),
+            avx512::engine().filter(|_| lanes > LANES / 2),
             #[cfg(target_arch = "x86_64")]
             sha_ni::engine(),
         ];
-        found.into_iter().flatten()
+        found.into_iter().flatten().map(move |compress| Self { lanes, compress })
+    }
+
+    #[expect(unsafe_code, reason = "calls code for features that were found at run time")]
+    fn compress(self, state: &mut State, block: &Block) {
+        // SAFETY: an engine exists only where its features do.
+        unsafe { (self.compress)(state, block, self.lanes) }
+    }
+
+    /// Ends hashes that have taken one block.
+    ///
+    /// # Panics
+    /// If the message and its padding need more than two.
+    fn finish(self, mut state: State, message: &[&[Part<Self>]]) -> State {
+        let (mut same, mut end) = ([0; 2 * BLOCK], 0);
+        let mut own = [None; 2 * BLOCK / size_of::<Hash>()];
+        for part in message.iter().copied().flatten() {
+            end += match *part {
+                Part::Same(bytes) => {
+                    same[end..][..bytes.len()].copy_from_slice(bytes);
+                    bytes.len()
+                }
+                Part::Each(values) => {
+                    own[end / size_of::<Hash>()] = Some((end, values));
+                    size_of::<Hash>()
+                }
+            };
+        }
+        let padded = (end + 9).next_multiple_of(BLOCK);
+        same[end] = 0x80;
+        same[padded - 8..padded].copy_from_slice(&(8 * (BLOCK + end) as u64).to_be_bytes());
+        let mut words = [[0; LANES]; 2 * BLOCK / 4];
+        for (word, bytes) in words.iter_mut().zip(same[..padded].as_chunks().0) {
+            *word = [u32::from_be_bytes(*bytes); LANES];
+        }
+        for (start, values) in own.into_iter().flatten() {
+            let shift = 8 * (start % 4) as u32;
+            for (at, value) in (start / 4..).zip(values) {
+                for lane in 0..LANES {
+                    words[at][lane] |= value[lane] >> shift;
+                    words[at + 1][lane] |= value[lane] << 1 << (31 - shift);
+                }
+            }
+        }
+        words[..padded / 4].as_chunks().0.iter().for_each(|block| self.compress(&mut state, block));
+        state
+    }
+}
+
+impl Hmac for Abreast {
+    type Values = State;
+    type Keyed = [State; 2];
+
+    fn load<'a>(self, each: impl Fn(usize) -> &'a Hash) -> State {
+        let mut values = State::default();
+        for lane in 0..self.lanes {
+            for (word, bytes) in values.iter_mut().zip(each(lane).as_chunks().0) {
+                word[lane] = u32::from_be_bytes(*bytes);
+            }
+        }
+        values
+    }
+
+    fn lane(values: &State, lane: usize) -> Hash {
+        zerocopy::transmute!(values.each_ref().map(|word| word[lane].to_be_bytes()))
+    }
+
+    fn keyed(self, keys: &State) -> [State; 2] {
+        [0x3636_3636, 0x5c5c_5c5c].map(|pad| {
+            let (mut state, mut block) = (START.map(|word| [word; LANES]), [[pad; LANES]; 16]);
+            let words = block.as_flattened_mut().iter_mut().zip(keys.as_flattened());
+            words.for_each(|(pad, key)| *pad ^= key);
+            self.compress(&mut state, &block);
+            state
+        })
+    }
+
+    fn tags(self, [inner, outer]: &[State; 2], message: &[&[Part<Self>]]) -> State {
+        self.finish(*outer, &[&[Part::Each(&self.finish(*inner, message))]])
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use aws_lc_rs::hmac::{HMAC_SHA256, Key, sign};
     use rand::{Rng as _, SeedableRng};
-    use sha2::{Digest as _, Sha256};
 
     use super::*;
 
-    pub fn noise() -> Vec<u8> {
-        let mut bytes = vec![0; 100_000];
-        crate::Rng::from_seed([2; 32]).fill(&mut bytes[..]);
-        bytes
-    }
-
-    /// One for each engine alone, one for all of them, and one for none.
-    pub fn hashers() -> impl Iterator<Item = Hasher> {
-        let all = Hasher::default().engines;
-        all.chunks(1).chain([all, &[]]).map(|engines| Hasher { engines, padded: Vec::new() })
-    }
-
-    /// The lengths are on both sides of a block's end, of the room for its padding, and of [`LONG`].
-    #[test]
-    fn every_count_of_lanes_gives_the_librarys_hash_at_every_edge() {
-        let bytes = noise();
-        for (mut hasher, lanes) in (1..=LANES).flat_map(|n| hashers().map(move |one| (one, n))) {
-            for head in [0, 1, 21, 55, 56, 63, 64, 65].map(|len| &bytes[5000..][..len]) {
-                let ends = (1..=6).flat_map(|n| [9, 8, 1, 0].map(|less| n * BLOCK - less));
-                let lens = ends.filter_map(|end| end.checked_sub(head.len()));
-                for len in lens.chain([0, LONG - 1, LONG]).flat_map(|len| [len, len + 1]) {
-                    let (states, own) = (&mut [START; LANES][..lanes], |at| &bytes[at..][..len]);
-                    hasher.finish(states, 0, (&[head], own, &[]));
-                    for (lane, state) in states.iter().enumerate() {
-                        assert_eq!(hash_of(state), *Sha256::digest([head, own(lane)].concat()));
-                    }
-                }
+    /// The lanes' own values start at every offset, in messages of every length that fits.
+    fn compare<H: Hmac>(hmac: H, lanes: usize) {
+        let mut rng = crate::Rng::from_seed([2; 32]);
+        let ([keys, own], same): ([[Hash; LANES]; 2], [u8; 119]) = rng.random();
+        let (keyed, values) = (hmac.keyed(&hmac.load(|at| &keys[at])), hmac.load(|at| &own[at]));
+        for (count, len) in (0..=3).flat_map(|n| (0..=119 - 32 * n).map(move |len| (n, len))) {
+            let (head, tail) = same[..len].split_at(len - len % 3);
+            let middle = Vec::from_iter((0..count).map(|_| Part::Each(&values)));
+            let tags = hmac.tags(&keyed, &[&[Part::Same(head)], &middle, &[Part::Same(tail)]]);
+            for lane in 0..lanes {
+                let whole = [head, &own[lane].repeat(count), tail].concat();
+                let want = sign(&Key::new(HMAC_SHA256, &keys[lane]), &whole);
+                assert_eq!(H::lane(&tags, lane), want.as_ref(), "lane {lane} of {lanes}, {len}");
             }
         }
     }
 
     #[test]
-    fn every_engine_gives_the_librarys_hash_for_any_length_and_count() {
-        let (mut rng, bytes) = (crate::Rng::from_seed([1; 32]), noise());
-        for mut hasher in hashers() {
-            for len in (0..600).chain([2378]).chain((0..600).rev()) {
-                let mut any = |len| &bytes[rng.random_range(..90_000_usize)..][..len];
-                let (head, tail) = (any(len / 3), any(len % 3));
-                let own = Vec::from_iter((0..=len * 7 % LANES).map(|_| any(len - len / 3)));
-                let states = &mut [START; LANES][..own.len()];
-                hasher.finish(states, 0, (&[head], |lane| own[lane], tail));
-                for (state, own) in states.iter().zip(own) {
-                    assert_eq!(hash_of(state), *Sha256::digest([head, own, tail].concat()));
-                }
-            }
-        }
+    fn every_lane_of_every_engine_gets_the_tag_that_another_library_gives() {
+        compare(Alone, 1);
+        (1..=LANES).flat_map(Abreast::all).for_each(|hmac| compare(hmac, hmac.lanes));
     }
 }

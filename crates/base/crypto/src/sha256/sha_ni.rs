@@ -1,54 +1,71 @@
 //! Four hashes in turn on the SHA instructions, each filling the others' waits.
 
 use std::arch::x86_64::{
-    __m128i, _mm_add_epi32 as add, _mm_alignr_epi8, _mm_set_epi64x, _mm_sha256msg1_epu32,
-    _mm_sha256msg2_epu32, _mm_sha256rnds2_epu32, _mm_shuffle_epi8, _mm_shuffle_epi32,
+    __m128i, _mm_add_epi32 as add, _mm_alignr_epi8, _mm_sha256msg1_epu32, _mm_sha256msg2_epu32,
+    _mm_sha256rnds2_epu32, _mm_shuffle_epi32, _mm_unpackhi_epi32, _mm_unpackhi_epi64,
+    _mm_unpacklo_epi32, _mm_unpacklo_epi64,
 };
 
 use zerocopy::transmute;
 
-use super::{Block, Engine, ROUND_CONSTANTS, State, fetch, sixteen};
+use super::{Block, Compress, ROUND_CONSTANTS, State, Word, sixteen};
 
-const LANES: usize = 4;
+/// The instructions keep a state as two vectors, of these words.
+const HALVES: [[usize; 4]; 2] = [[5, 4, 1, 0], [7, 6, 3, 2]];
 
-pub fn engine() -> Option<Engine> {
-    let is_there = is_x86_feature_detected!("sha") && is_x86_feature_detected!("ssse3");
-    is_there.then_some(Engine { lanes: LANES, compress })
+pub fn engine() -> Option<Compress> {
+    (is_x86_feature_detected!("sha") && is_x86_feature_detected!("ssse3")).then_some(compress)
 }
 
 #[target_feature(enable = "sha,ssse3")]
-fn compress(states: &mut [State], runs: &[&[Block]]) {
-    let states = states.as_mut_array::<LANES>().expect("4 lanes");
+fn compress(state: &mut State, block: &Block, lanes: usize) {
     let constants: [__m128i; 16] = transmute!(ROUND_CONSTANTS);
-    let big_endian = _mm_set_epi64x(0x0c0d0e0f_08090a0b, 0x04050607_00010203);
-    // The instructions keep a state as two vectors, in this order.
-    let mut sums: [[__m128i; 2]; LANES] =
-        states.map(|[a, b, c, d, e, f, g, h]| transmute!([f, e, b, a, h, g, d, c]));
-    for at in 0..runs[0].len() {
-        let mut words: [[__m128i; 4]; LANES] =
-            std::array::from_fn(|lane| transmute!(fetch(runs[lane], at)));
-        let mut working = sums;
+    for four in 0..lanes.div_ceil(4) {
+        let sums = [by_lane(state, HALVES[0], four), by_lane(state, HALVES[1], four)];
+        let ([mut abef, mut cdgh], mut words) = (sums, [sums[0]; 4]);
         sixteen!(step => {
-            for lane in 0..LANES {
-                let ([abef, cdgh], words) = (&mut working[lane], &mut words[lane]);
-                let word = |ahead: usize| words[(step + ahead) % 4];
-                let next = if step < 4 {
-                    _mm_shuffle_epi8(word(0), big_endian)
-                } else {
+            if step < 4 {
+                words[step % 4] = by_lane(block, [0, 1, 2, 3].map(|at| 4 * step + at), four);
+            }
+            for lane in 0..4 {
+                if step >= 4 {
+                    let word = |ahead: usize| words[(step + ahead) % 4][lane];
                     let begun = _mm_sha256msg1_epu32(word(0), word(1));
-                    _mm_sha256msg2_epu32(add(begun, _mm_alignr_epi8::<4>(word(3), word(2))), word(3))
-                };
-                words[step % 4] = next;
-                let input = add(next, constants[step]);
-                *cdgh = _mm_sha256rnds2_epu32(*cdgh, *abef, input);
-                *abef = _mm_sha256rnds2_epu32(*abef, *cdgh, _mm_shuffle_epi32::<0x0e>(input));
+                    let middle = add(begun, _mm_alignr_epi8::<4>(word(3), word(2)));
+                    words[step % 4][lane] = _mm_sha256msg2_epu32(middle, word(3));
+                }
+                let input = add(words[step % 4][lane], constants[step]);
+                cdgh[lane] = _mm_sha256rnds2_epu32(cdgh[lane], abef[lane], input);
+                let rest = _mm_shuffle_epi32::<0x0e>(input);
+                abef[lane] = _mm_sha256rnds2_epu32(abef[lane], cdgh[lane], rest);
             }
         });
-        for (sum, more) in sums.as_flattened_mut().iter_mut().zip(working.as_flattened()) {
-            *sum = add(*sum, *more);
+        for ((half, mut sums), more) in HALVES.into_iter().zip(sums).zip([abef, cdgh]) {
+            (0..4).for_each(|lane| sums[lane] = add(sums[lane], more[lane]));
+            for (word, lanes) in half.into_iter().zip(transpose(sums)) {
+                state[word].as_chunks_mut::<4>().0[four] = transmute!(lanes);
+            }
         }
     }
-    *states = sums
-        .map(|sum| transmute!(sum))
-        .map(|[f, e, b, a, h, g, d, c]: State| [a, b, c, d, e, f, g, h]);
+}
+
+/// Four chosen words, as a vector for each of four lanes.
+#[inline]
+#[target_feature(enable = "sse2")]
+fn by_lane(words: &[Word], [a, b, c, d]: [usize; 4], four: usize) -> [__m128i; 4] {
+    let of = |word: usize| words[word].as_chunks::<4>().0[four];
+    transpose(transmute!([of(a), of(b), of(c), of(d)]))
+}
+
+#[inline]
+#[target_feature(enable = "sse2")]
+fn transpose([a, b, c, d]: [__m128i; 4]) -> [__m128i; 4] {
+    let (ab, cd) = (_mm_unpacklo_epi32(a, b), _mm_unpacklo_epi32(c, d));
+    let (upper_ab, upper_cd) = (_mm_unpackhi_epi32(a, b), _mm_unpackhi_epi32(c, d));
+    [
+        _mm_unpacklo_epi64(ab, cd),
+        _mm_unpackhi_epi64(ab, cd),
+        _mm_unpacklo_epi64(upper_ab, upper_cd),
+        _mm_unpackhi_epi64(upper_ab, upper_cd),
+    ]
 }
