@@ -137,7 +137,7 @@ fn slices(packets: &[Vec<u8>]) -> Vec<&[u8]> {
 /// The packets inside. Their answer keys are added to `keys`.
 fn unwrap_all(peeled: Vec<Option<Peeled>>, keys: &mut Vec<Vec<AnswerKey>>) -> Vec<Vec<u8>> {
     let (packets, layer) =
-        peeled.into_iter().map(Option::unwrap).map(|one| (one.packet, one.key)).unzip();
+        peeled.into_iter().map(Option::unwrap).map(|one| (one.packet.to_vec(), one.key)).unzip();
     keys.push(layer);
     packets
 }

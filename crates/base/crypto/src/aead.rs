@@ -48,6 +48,11 @@ pub fn open_into(
         .ok()
 }
 
+/// Opens a buffer where it lies, with no associated data. The tag stays behind the plaintext.
+pub fn open_in_place(key: &[u8; 32], nonce: &[u8; 12], sealed: &mut [u8]) -> Option<()> {
+    cipher(&AES_256_GCM, key).open_in_place(Nonce::from(nonce), Aad::empty(), sealed).ok().map(drop)
+}
+
 fn cipher(algorithm: &'static Algorithm, key: &[u8; 32]) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the key is 32 bytes"))
 }

@@ -214,6 +214,11 @@ impl Context {
         aead::open_into(&self.key.0, &self.nonce, aad, sealed, plain)
     }
 
+    /// As [`aead::open_in_place`].
+    pub fn open_in_place(&self, sealed: &mut [u8]) -> Option<()> {
+        aead::open_in_place(&self.key.0, &self.nonce, sealed)
+    }
+
     /// The RFC's `Export`, for 32 bytes.
     pub fn export(&self, purpose: &[u8]) -> Secret {
         Self::export_from(Alone, std::slice::from_ref(self), purpose).next().expect("each has one")

@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_crypto::Hashing;
 use lanternwire_machine::{Bytes, Disk};
-use lanternwire_protocol::{BatchId, Digest, Epoch, Round, Trail, codec};
+use lanternwire_protocol::{BatchId, Epoch, Round, Trail, codec};
 use lanternwire_store::WriteBehind;
 
 pub struct BatchFiles {
@@ -43,14 +44,18 @@ impl BatchFiles {
 
     pub fn save_trail(&mut self, trail: &Trail) {
         let bytes = codec::encode(trail);
-        self.save(&trail.batch, vec![bytes.clone(), checksum(&bytes).to_vec().into()])
+        self.save(
+            &trail.batch,
+            vec![bytes.clone(), checksum(Hashing::CURRENT, &bytes).to_vec().into()],
+        )
     }
 
     /// A trail that is damaged, or can't be read, counts as lost until it is sound again.
     pub fn load_trail(&mut self, batch: &BatchId, disk: &mut dyn Disk) -> Option<Trail> {
         let was_sound = *self.held.get(&key(batch))?;
         let trail = self.load(batch, disk).and_then(|bytes| {
-            let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(body) == **sum);
+            let is_sound = |body, sum| Hashing::ALL.into_iter().any(|it| checksum(it, body) == sum);
+            let checked = bytes.split_last_chunk().filter(|(body, sum)| is_sound(body, **sum));
             // Earlier releases wrote no checksum. With a wrong one, the file is too long to decode.
             codec::decode::<Trail>(checked.map_or(&bytes, |(body, _)| body)).ok()
         });
@@ -111,8 +116,8 @@ impl BatchFiles {
 }
 
 /// Shorter than a digest, so that it can't be read as one more in a trail's last list.
-fn checksum(bytes: &[u8]) -> [u8; 16] {
-    *Digest::of("lanternwire trail file", &[bytes]).0.first_chunk().expect("a digest is longer")
+fn checksum(hashing: Hashing, bytes: &[u8]) -> [u8; 16] {
+    *hashing.one("lanternwire trail file", &[], bytes).0.first_chunk().expect("a digest is longer")
 }
 
 /// A relay has one place in an epoch, so a round, an epoch and a part name a batch.

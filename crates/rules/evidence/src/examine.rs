@@ -68,7 +68,7 @@ pub fn examine_with(chain: &Chain, complaint: &Complaint, trees: &mut Trees) -> 
             }
         }
         answer = answer.and_then(|answer| passage.peeled.key.open(&answer, chain.failed()));
-        packet = passage.peeled.packet;
+        packet = passage.peeled.packet.into();
     }
     Examined::Reply(finding)
 }
@@ -87,7 +87,7 @@ pub fn trace_with(chain: &Chain, sent: &Sent, trees: &mut Trees) -> Option<Verdi
         match pass(chain, hop, &packet, secret, trees) {
             Ok(Passage { places, lists: [input, _], peeled, .. }) => {
                 accepted = accepted.or(Some((input, places[0])).filter(|_| hop == Hop::ENTRY));
-                (packet, last) = (peeled.packet, places[1]);
+                (packet, last) = (peeled.packet.into(), places[1]);
             }
             Err(Examined::Guilty(guilty)) => return Some(Verdict::Lie(guilty.proof().clone())),
             Err(Examined::Reply(_)) => return None,

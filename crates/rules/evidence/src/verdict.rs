@@ -218,7 +218,7 @@ fn check_delivered(roster: &Roster, delivered: &Delivered) -> Result<Outcome, Ba
     let mut packet = delivered.packet.clone();
     for (receipt, secret) in receipts.iter().zip(secrets) {
         let peeled = peel_revealed(&Layer::of(&receipt.body), secret, &packet);
-        packet = peeled.ok_or(BadClaim::NotShown("the packet opens"))?.packet;
+        packet = peeled.ok_or(BadClaim::NotShown("the packet opens"))?.packet.into();
     }
     let arrived = packet_digest_under(hashing, HOPS, &packet);
     require(mailbox_of(&arrived) == mailbox, BadClaim::Unrelated)?;

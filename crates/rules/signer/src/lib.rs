@@ -61,7 +61,7 @@ pub use answers::AnswerSet;
 use keys::MixKeys;
 pub use ledger::{Durable, Ledger, Page, Record};
 use once::Once;
-pub use pile::{Input, Opened, Pile};
+pub use pile::{Hashed, Input, Opened, Pile};
 pub use shuffle::{Honest, Load, Mixed, Mixer, Wiring};
 
 /// Signs for one relay, from one start of its process to the next.
@@ -88,7 +88,7 @@ pub struct Output {
     pub input: Tree,
     pub output: Tree,
     /// In the order of `output`.
-    pub packets: Vec<Vec<u8>>,
+    pub packets: Vec<Bytes>,
     /// `None` if the receipt is from before a restart, which may have lost a return for it.
     pub pending: Option<Pending>,
 }

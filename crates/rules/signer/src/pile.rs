@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use lanternwire_crypto::merkle::{Commitment, Tree};
 use lanternwire_crypto::{MixSecret, Rng};
 use lanternwire_machine::{Bytes, Io, Worker, lock};
-use lanternwire_protocol::packet::{Layer, Peeled, packet_digest, packet_digests, peel_all};
+use lanternwire_protocol::packet::{Layer, Peeled, packet_digests, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
 use rand::SeedableRng;
 
@@ -16,10 +16,13 @@ pub struct Pile {
     layer: Layer,
     secret: MixSecret,
     opened: Vec<Opened>,
-    sealed: Vec<(Digest, Bytes)>,
+    sealed: Vec<Hashed>,
     /// Runs with their digests. Each is peeled by whoever locks it first.
     runs: Vec<(Vec<Digest>, Arc<Mutex<Pile>>)>,
 }
+
+/// A packet on its way to a hop, with its digest. That is the same on all five of those links.
+pub struct Hashed(Digest, Bytes);
 
 /// A packet that has been through `peel`.
 pub struct Opened {
@@ -51,26 +54,18 @@ impl Pile {
     }
 
     pub fn add_all(&mut self, packets: impl IntoIterator<Item = Bytes>) {
-        let packets = Vec::from_iter(packets);
-        let slices = Vec::from_iter(packets.iter().map(|packet| &packet[..]));
-        self.sealed
-            .extend(packet_digests(self.layer.hop.index(), &slices).into_iter().zip(packets));
+        self.sealed.extend(Hashed::all(packets));
     }
 
-    /// Adds a packet if its digest is `wanted`.
-    pub fn add_if(&mut self, packet: Bytes, wanted: impl FnOnce(&Digest) -> bool) -> Digest {
-        let digest = packet_digest(self.layer.hop.index(), &packet);
-        if wanted(&digest) {
-            self.sealed.push((digest, packet));
-        }
-        digest
+    pub fn add(&mut self, packet: Hashed) {
+        self.sealed.push(packet);
     }
 
     /// Offers each whole `run` of unpeeled packets to another core. Nothing waits for those to begin.
     pub fn share_out(&mut self, run: usize, io: &mut Io) {
         while let Some(rest) = self.sealed.len().checked_sub(run) {
             let sealed = self.sealed.split_off(rest);
-            let digests = sealed.iter().map(|(digest, _)| *digest).collect();
+            let digests = sealed.iter().map(Hashed::digest).collect();
             let run = Self { sealed, ..Self::new(self.layer, self.secret.clone()) };
             let run = Arc::new(Mutex::new(run));
             let wanted = Arc::downgrade(&run);
@@ -83,11 +78,12 @@ impl Pile {
     pub fn peel(&mut self) -> &[Opened] {
         let (sealed, first) = (std::mem::take(&mut self.sealed), self.opened.len());
         if !sealed.is_empty() {
-            let packets: Vec<&[u8]> = sealed.iter().map(|(_, packet)| &packet[..]).collect();
+            let packets: Vec<&[u8]> = sealed.iter().map(|one| &one.packet()[..]).collect();
             let results = peel_all(&self.layer, &self.secret, &packets);
             assert_eq!(results.len(), sealed.len(), "every packet has its result");
             let opened = sealed.iter().zip(results);
-            self.opened.extend(opened.map(|(&(digest, _), peeled)| Opened { digest, peeled }));
+            self.opened
+                .extend(opened.map(|(&Hashed(digest, _), peeled)| Opened { digest, peeled }));
         }
         // The other cores work from the first run on.
         while let Some((_, run)) = self.runs.pop() {
@@ -112,6 +108,23 @@ impl Pile {
         digests.sort_unstable();
         digests.dedup();
         Input { tree: Tree::new(digests), pile: self }
+    }
+}
+
+impl Hashed {
+    /// Sixteen at once take no longer than two alone.
+    pub fn all(packets: impl IntoIterator<Item = Bytes>) -> impl Iterator<Item = Self> {
+        let packets = Vec::from_iter(packets);
+        let digests = packet_digests(0, &Vec::from_iter(packets.iter().map(|packet| &packet[..])));
+        digests.into_iter().zip(packets).map(|(digest, packet)| Self(digest, packet))
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.0
+    }
+
+    pub fn packet(&self) -> &Bytes {
+        &self.1
     }
 }
 

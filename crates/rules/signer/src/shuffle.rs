@@ -3,8 +3,12 @@
 //! Only this module knows which input became which output. That pairing lives in a [`Wiring`],
 //! in memory alone, and is dropped when the batch's answers have been sealed.
 
+use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digests};
 use lanternwire_protocol::{BatchId, Digest, Hop, MailboxId, Params};
+
+/// Answers are copied together this many at a time. The cipher would wait for memory at every line.
+const GATHERED: usize = 32;
 
 /// The step that a relay's receipt and return vouch for. The provided methods are the protocol,
 /// and only the test harness's hostile relays have any others.
@@ -41,7 +45,7 @@ pub struct Load<'a> {
 pub struct Mixed {
     /// In strictly rising order.
     pub digests: Vec<Digest>,
-    pub packets: Vec<Vec<u8>>,
+    pub packets: Vec<Bytes>,
     pub wiring: Wiring,
 }
 
@@ -60,7 +64,10 @@ impl Load<'_> {
         let split = |one: Option<Peeled>| one.map(|one| (one.packet, one.key)).unzip();
         let (peeled, keys): (Vec<_>, Vec<_>) = self.peeled.into_iter().map(split).unzip();
         let mut places = vec![0; peeled.len() + self.added.len()];
-        let all = peeled.into_iter().chain(self.added.into_iter().map(Some)).enumerate();
+        let all = peeled
+            .into_iter()
+            .chain(self.added.into_iter().map(|one| Some(one.into())))
+            .enumerate();
         let all = Vec::from_iter(all.filter_map(|(from, packet)| Some((from, packet?))));
         let digests = packet_digests(link, &Vec::from_iter(all.iter().map(|(_, one)| &one[..])));
         let mut order = Vec::from_iter(digests.into_iter().zip(all));
@@ -89,10 +96,18 @@ impl Load<'_> {
 impl Wiring {
     /// Seals one answer for each input. An input that didn't peel gets zeros.
     pub fn seal(&self, answers: &[u8]) -> Vec<u8> {
-        let mut sealed = vec![0; self.wires.len() * self.answer_out];
-        for (wire, out) in self.wires.iter().zip(sealed.chunks_exact_mut(self.answer_out)) {
-            if let Some((place, key)) = wire {
-                let answer = &answers[place * self.answer_in..][..self.answer_in];
+        let (mut sealed, mut near) =
+            (Vec::with_capacity(self.wires.len() * self.answer_out), Vec::new());
+        for wires in self.wires.chunks(GATHERED) {
+            near.clear();
+            for (place, _) in wires.iter().flatten() {
+                near.extend_from_slice(&answers[place * self.answer_in..][..self.answer_in]);
+            }
+            let start = sealed.len();
+            sealed.resize(start + wires.len() * self.answer_out, 0);
+            let outs = wires.iter().zip(sealed[start..].chunks_exact_mut(self.answer_out));
+            let outs = outs.filter_map(|(wire, out)| Some((&wire.as_ref()?.1, out)));
+            for ((key, out), answer) in outs.zip(near.chunks_exact(self.answer_in)) {
                 key.pass_into(answer, &self.failed, out);
             }
         }

@@ -40,7 +40,7 @@ fn mix(
     disk: &mut dyn Disk,
 ) -> Result<Output, Unsigned> {
     let mut pile = signer.pile(layer).unwrap();
-    packets.iter().for_each(|byte| _ = pile.add(vec![*byte; 100].into()));
+    pile.add_all(packets.iter().map(|byte| vec![*byte; 100].into()));
     lock(&signer.steps).mix(
         (pile.close(), &Params::default()),
         |rng| vec![rng.random::<[u8; 32]>().into()],

@@ -69,7 +69,7 @@ impl Mailboxes {
 }
 
 /// Cuts an exit's output into one slice for each mailbox.
-pub fn cut(receipt: &Signed<Receipt>, output: &Tree, packets: &[Vec<u8>]) -> Vec<Parcel> {
+pub fn cut(receipt: &Signed<Receipt>, output: &Tree, packets: &[Bytes]) -> Vec<Parcel> {
     let parcel = |(mailbox, run): (MailboxId, Range<usize>)| {
         let path = output.path(run.clone());
         let slice = Slice { receipt: receipt.clone(), mailbox, path, packets: Bytes::new() };

@@ -106,7 +106,7 @@ impl Worked {
     fn forward(&mut self, hop: Hop, secret: &MixSecret, cheat: Option<Cheat>) {
         let link = hop.index();
         let mut output: Vec<_> =
-            self.peel(hop, secret).into_iter().flatten().map(|one| one.packet).collect();
+            self.peel(hop, secret).into_iter().flatten().map(|one| one.packet.to_vec()).collect();
         let victim =
             cheat.and_then(|_| output.iter().position(|one| *one == self.sent[0].packet(link + 1)));
         match (cheat, victim) {
@@ -174,7 +174,7 @@ impl Worked {
             let peeled = peeled?;
             let place = self.packets[link + 1].iter().position(|one| *one == peeled.packet)?;
             let cheats =
-                |how| u8::from(cheat == Some(how) && victim.as_ref() == Some(&peeled.packet));
+                |how| u8::from(cheat == Some(how) && victim.as_deref() == Some(&peeled.packet));
             let mut answer = self.answers[link + 1][place].clone();
             answer[0] ^= cheats(Cheat::GarbleInside);
             let mut sealed = peeled.key.pass(&answer, &failed);

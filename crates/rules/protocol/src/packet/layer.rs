@@ -9,12 +9,16 @@
 //! by the library, and one whose [`LayerSecret`] is bound opens under no second key.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use lanternwire_crypto::aead::TAG_LEN;
 use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule};
 use lanternwire_crypto::{Ephemeral, HybridSecret, MixKey, MixSecret, Secret};
 
 use super::AnswerKey;
 use crate::{BatchId, Digest, Hop, MailboxId, Receipt, codec};
+
+/// The packets that share one buffer. They stay in the cache between their copying and their opening.
+const SHEET: usize = 32;
 
 /// All that peeling depends on, besides the packet and a secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +37,7 @@ pub struct LayerSecret(pub Secret);
 /// What a layer held, and the key that seals its answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Peeled {
-    pub packet: Vec<u8>,
+    pub packet: Bytes,
     pub key: AnswerKey,
 }
 
@@ -96,16 +100,32 @@ fn unseal(
 ) -> Vec<Option<Peeled>> {
     let keys = layers.iter().map(|layer| [ephemeral_of(layer).0, key.0]);
     let kem_secrets = hpke::x25519_secrets(&Vec::from_iter(shared.iter().zip(keys)));
-    let open = |(context, layer): (&Context, &&[u8])| {
-        // This tests the sender's point and not the shared secret. Otherwise a relay that published
-        // a key of low order could drop everything, and no judge could peel what it dropped.
-        let sealed =
-            layer.get(size_of::<MixKey>()..).filter(|_| !ephemeral_of(layer).has_low_order())?;
-        let mut packet = vec![0; sealed.len().checked_sub(TAG_LEN)?];
-        context.open_into(&[], sealed, &mut packet)?;
-        Some(Peeled { packet, key: AnswerKey::of(context) })
-    };
-    schedule.recipient_contexts(&kem_secrets).iter().zip(layers).map(open).collect()
+    let (contexts, mut peeled) =
+        (schedule.recipient_contexts(&kem_secrets), Vec::with_capacity(layers.len()));
+    for (contexts, layers) in contexts.chunks(SHEET).zip(layers.chunks(SHEET)) {
+        let sealed = Vec::from_iter(layers.iter().map(|layer| sealed_part(layer)));
+        let (mut sheet, mut end) = (sealed.concat(), 0);
+        let open = |(context, sealed): (&Context, &[u8])| {
+            let start = end;
+            end += sealed.len();
+            context.open_in_place(&mut sheet[start..end])?;
+            Some((start..end - TAG_LEN, AnswerKey::of(context)))
+        };
+        let opened = Vec::from_iter(contexts.iter().zip(sealed).map(open));
+        let sheet = Bytes::from(sheet);
+        let cut = |(place, key)| Peeled { packet: sheet.slice(place), key };
+        peeled.extend(opened.into_iter().map(|one| one.map(cut)));
+    }
+    peeled
+}
+
+/// This tests the sender's point and not the shared secret. Otherwise a relay that published a key of
+/// low order could drop everything, and no judge could peel what it dropped.
+fn sealed_part(layer: &[u8]) -> &[u8] {
+    layer
+        .get(size_of::<MixKey>()..)
+        .filter(|_| !ephemeral_of(layer).has_low_order())
+        .unwrap_or_default()
 }
 
 fn ephemeral_of(layer: &[u8]) -> MixKey {

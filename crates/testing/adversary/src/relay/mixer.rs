@@ -127,15 +127,19 @@ impl Mixer for Cheat {
         for at in victims {
             match (behaviour, &mut load.peeled[at]) {
                 (Corrupt, Some(peeled)) => {
-                    *peeled.packet.last_mut().expect("a packet has a tag") ^= 1
+                    let mut packet = peeled.packet.to_vec();
+                    *packet.last_mut().expect("a packet has a tag") ^= 1;
+                    peeled.packet = packet.into();
                 }
-                (AckThenDelay, slot) => self.kept.extend(slot.take().map(|one| one.packet)),
+                (AckThenDelay, slot) => {
+                    self.kept.extend(slot.take().map(|one| one.packet.to_vec()))
+                }
                 (_, slot) => *slot = None,
             }
         }
         if behaviour == Replay && self.picks_batch(&load.batch) {
             let copies = load.peeled.iter().flatten().take(load.params.relay_loops.into());
-            self.kept.extend(copies.map(|one| one.packet.clone()));
+            self.kept.extend(copies.map(|one| one.packet.to_vec()));
         }
         self.kept.truncate(MAX_KEPT);
         load.shuffle()

@@ -87,8 +87,8 @@ impl Meddling {
             let target = load.peeled[0].as_ref().expect("nothing is harmed before this hop");
             self.target = packet_digest(HONEST, &target.packet);
             load.added = match self.trick {
-                Trick::Tag => vec![tagged(target.clone()).packet],
-                Trick::Replay => self.copy.replace(target.packet.clone()).into_iter().collect(),
+                Trick::Tag => vec![tagged(target.clone()).packet.into()],
+                Trick::Replay => self.copy.replace(target.packet.to_vec()).into_iter().collect(),
             };
         } else if load.hop.index() == HONEST && self.lax {
             let at = load.inputs.binary_search(&self.target).expect("the target came");
@@ -104,7 +104,8 @@ impl Meddling {
 }
 
 /// A stream cipher without its tag carries a changed bit straight through.
-fn tagged(mut one: Peeled) -> Peeled {
-    *one.packet.last_mut().expect("a packet is not empty") ^= 1;
-    one
+fn tagged(one: Peeled) -> Peeled {
+    let mut packet = one.packet.to_vec();
+    *packet.last_mut().expect("a packet is not empty") ^= 1;
+    Peeled { packet: packet.into(), ..one }
 }

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry as Slot;
 use lanternwire_machine::{Bytes, Io};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{Digest, Token};
-use lanternwire_signer::{Input, Pile};
+use lanternwire_signer::{Hashed, Input, Pile};
 
 use super::responses::Waiter;
 
@@ -53,17 +53,18 @@ impl Intake {
     }
 
     /// The same packet may come through several doors, and is kept once.
-    pub fn take(&mut self, waiter: Waiter, part: u8, packet: Bytes, news: &mut News) {
+    pub fn take(&mut self, waiter: Waiter, part: u8, packet: Hashed, news: &mut News) {
         let Some(Some(Part { pile, kept })) = self.parts.get_mut(usize::from(part)) else {
             return news.declined.push((waiter, Decline::WrongRound));
         };
         let Some(left) = self.capacity.checked_sub(1) else {
             return news.declined.push((waiter, Decline::Busy));
         };
-        let digest = pile.add_if(packet.clone(), |digest| !kept.contains_key(digest));
+        let (digest, bytes) = (packet.digest(), packet.packet().clone());
         let new = || {
             self.capacity = left;
-            Kept { packet, waiters: Vec::new(), token: None }
+            pile.add(packet);
+            Kept { packet: bytes, waiters: Vec::new(), token: None }
         };
         kept.entry(digest).or_insert_with(new).join(waiter, news);
     }
@@ -131,6 +132,10 @@ mod tests {
 
     use super::*;
 
+    fn junk(byte: u8) -> Hashed {
+        Hashed::all([vec![byte; 100].into()]).next().unwrap()
+    }
+
     /// Hop 2 refuses a round whose parts together are too large.
     #[test]
     fn a_part_that_has_closed_still_counts_against_its_round() {
@@ -147,10 +152,10 @@ mod tests {
         let mix_key = offered.unwrap().body.mix_key;
         let layer = Layer { batch: BatchId::default(), hop: Hop::ENTRY, mix_key, mailboxes: 1 };
         let mut intake = Intake::new(3, (0..2).map(|_| signer.pile(layer).unwrap()).collect());
-        (0..2).for_each(|n| intake.take(waiter, 0, vec![n; 100].into(), &mut News::default()));
+        (0..2).for_each(|n| intake.take(waiter, 0, junk(n), &mut News::default()));
         intake.close_part(&mut News::default());
         let mut news = News::default();
-        (2..4).for_each(|n| intake.take(waiter, 1, vec![n; 100].into(), &mut news));
+        (2..4).for_each(|n| intake.take(waiter, 1, junk(n), &mut news));
         assert!(matches!(news.declined[..], [(_, Decline::Busy)]));
     }
 }

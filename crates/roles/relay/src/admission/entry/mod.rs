@@ -14,7 +14,7 @@ use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::{Decline, Response};
 use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed, Step};
-use lanternwire_signer::{Input, Pile};
+use lanternwire_signer::{Hashed, Input, Pile};
 
 use self::audience::Audience;
 pub use self::audience::Ending;
@@ -149,7 +149,7 @@ impl Entry {
     }
 
     pub fn take_requests(&mut self, door: NodeId, first: BatchId, requests: Requests, cx: &mut Cx) {
-        let Requests { callers, submits, collects, mut packets } = requests;
+        let Requests { callers, submits, collects, packets } = requests;
         let (len, mut news) = (packet_len(&cx.params(), 0), News::default());
         let so_far = cx.let_in(WHOLE, first.round);
         let offered = self.offered.get_mut(&first.round);
@@ -163,8 +163,9 @@ impl Entry {
             return;
         }
         shares.hear(door, callers);
-        for (ticket, part) in submits {
-            let (waiter, packet) = (Waiter { door, ticket }, packets.split_to(len));
+        let hashed = Hashed::all(packets.chunks(len).map(|one| packets.slice_ref(one)));
+        for ((ticket, part), packet) in submits.into_iter().zip(hashed) {
+            let waiter = Waiter { door, ticket };
             match intake {
                 None => news.declined.push((waiter, Decline::WrongRound)),
                 Some(_) if !shares.take_packet(door, so_far) => {

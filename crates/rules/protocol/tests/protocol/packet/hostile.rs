@@ -122,7 +122,7 @@ fn bad_packets_in_a_batch_cost_the_good_ones_nothing() {
         .collect();
     let packets: Vec<&[u8]> = packets.iter().map(Vec::as_slice).collect();
     let peeled = peel_all(&net.layer(Hop::ENTRY), &net.secrets[0], &packets);
-    let peeled: Vec<_> = peeled.into_iter().map(|one| one.map(|one| one.packet)).collect();
+    let peeled: Vec<_> = peeled.into_iter().map(|one| one.map(|one| one.packet.to_vec())).collect();
     assert!(peeled.into_iter().eq(all.iter().flat_map(|sent| [Some(sent.packet(1)), None])));
 }
 

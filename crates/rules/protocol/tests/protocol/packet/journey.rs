@@ -15,7 +15,7 @@ fn packets_joining_on_any_link_arrive_and_are_answered() {
             assert_eq!(packet.len(), packet_len(&net.params, link));
             assert_eq!(packet, sent.packet(link));
             assert_eq!(packet_digest(link, &packet), sent.digest(link));
-            packet = net.peel(link, &packet).unwrap().packet;
+            packet = net.peel(link, &packet).unwrap().packet.into();
         }
         assert_eq!(packet, [&b"a\0tip"[..], &[0; 1213]].concat());
         assert_eq!(mailbox_of(&sent.digest(HOPS)), MAILBOX);
