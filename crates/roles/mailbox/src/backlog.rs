@@ -26,6 +26,9 @@ const MAX_CLAIMS: usize = 4096;
 /// Checking a slice's signature and signing for it cost as much as opening this many packets.
 const OVERHEAD: usize = 2;
 
+/// No slice is given to the pool while it has this many turns' worth.
+const POOL_TURNS: usize = 2;
+
 pub struct Backlog {
     params: Params,
     waiting: Vec<Waiting>,
@@ -123,6 +126,7 @@ impl Backlog {
             self.taken.clear();
             self.claimed = [BTreeSet::new(), std::mem::take(&mut self.claimed[0])];
         }
+        self.waiting.iter_mut().for_each(|one| one.opened.collect());
         if self.waiting.iter().any(|one| one.known && now - one.since > self.nudge()) {
             self.last_late = Some(now);
         }
@@ -147,9 +151,14 @@ impl Backlog {
             (claimed, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
         };
         let is_able = |one: &Waiting| openable(&one.slice.receipt.body.batch);
-        let is_busy = self.waiting.iter().any(|one| one.is_begun() && is_able(one));
+        let (turn, unopened) = (self.packets_a_turn(), |one: &Waiting| one.unopened(&self.params));
+        let is_long = |one: &Waiting| one.opened.packets.len() + unopened(one) > turn;
+        let is_busy = self.waiting.iter().any(|one| one.is_begun() && is_long(one) && is_able(one));
+        let in_pool: usize = self.waiting.iter().map(|one| one.opened.in_pool()).sum();
         let must_wait = |one: &Waiting| {
-            is_busy && !one.is_begun() && one.unopened(&self.params) > self.packets_a_turn()
+            one.opened.in_pool() > 0
+                || in_pool >= POOL_TURNS * turn && unopened(one) > 0
+                || is_busy && !one.is_begun() && is_long(one)
         };
         let all = self.waiting.iter().enumerate();
         let able = all.filter(|(_, one)| is_able(one) && !must_wait(one));
@@ -190,11 +199,11 @@ impl Backlog {
 
 impl Waiting {
     pub(crate) fn unopened(&self, params: &Params) -> usize {
-        self.slice.packets.len() / packet_len(params, HOPS) - self.opened.0.len()
+        self.slice.packets.len() / packet_len(params, HOPS) - self.opened.packets.len()
     }
 
     fn is_begun(&self) -> bool {
-        !self.opened.0.is_empty()
+        self.opened.packets.len() + self.opened.in_pool() > 0
     }
 
     /// How long its sender waits: an exit for a round, or a little longer for a large slice, and a
@@ -306,7 +315,7 @@ mod tests {
         while let Some(mut next) = backlog.next(at(2), |_| true) {
             order.push(next.slice.receipt.body.batch.cascade);
             if next.unopened(&params) > turn {
-                next.opened.0.extend((0..turn).map(|_| None));
+                next.opened.packets.extend((0..turn).map(|_| None));
                 backlog.put_back(next);
             }
         }

@@ -1,23 +1,29 @@
 //! From a slice to its signed delivery, for a newsroom's replica and a witness alike.
 //!
 //! A slice is opened only if the exit's receipt proves it. A repeated slice gets the same bytes
-//! again, and its payloads don't reach the owner twice. A long one is decrypted over several turns,
-//! and its payloads are all answered in the last.
+//! again, and its payloads don't reach the owner twice. The pool decrypts all but a short one
+//! that has come alone. A long one takes several turns, and its payloads are all answered in the last.
 
+use std::collections::VecDeque;
+
+use lanternwire_crypto::HybridSecret;
 use lanternwire_crypto::merkle::Commitment;
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Bytes, Io, Now};
+use lanternwire_machine::{Bytes, Disk, Io, Task, Worker};
 use lanternwire_message::{Answer, Payload};
 use lanternwire_protocol::packet::{self, Peeled};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Digest, HOPS, Hop, Identity, NodeId, Params, Roster, Round, Schedule,
-    Signed, Slice, Step, codec,
+    BatchId, Delivery, Digest, HOPS, Hop, Identity, MailboxId, NodeId, Params, Roster, Round,
+    Schedule, Signed, Slice, Step, codec,
 };
 
 use crate::backlog::{Backlog, Waiting};
 use crate::dated::DatedKeys;
 use crate::deliveries::Deliveries;
+
+/// The packets of one job. Fewer are not worth waking another core for, while this one has time.
+const RUN: usize = 128;
 
 pub struct Intake {
     identity: Identity,
@@ -26,7 +32,27 @@ pub struct Intake {
 
 /// A slice's first packets, as earlier turns have decrypted them.
 #[derive(Default)]
-pub struct Opened(pub(crate) Vec<Option<Peeled>>);
+pub struct Opened {
+    pub(crate) packets: Vec<Option<Peeled>>,
+    /// The next ones, which the pool has, and how many each run is.
+    runs: VecDeque<(Task<Vec<Option<Peeled>>>, usize)>,
+    /// The commitment to the slice's digests, once its receipt has proved them.
+    listed: Option<Commitment>,
+}
+
+impl Opened {
+    /// Takes what the pool has finished.
+    pub(crate) fn collect(&mut self) {
+        while let Some(run) = self.runs.front().and_then(|(task, _)| task.take()) {
+            self.runs.pop_front();
+            self.packets.extend(run);
+        }
+    }
+
+    pub(crate) fn in_pool(&self) -> usize {
+        self.runs.iter().map(|(_, packets)| packets).sum()
+    }
+}
 
 /// A batch, and a digest of the exit's receipt and the run of packets.
 pub type SliceId = (BatchId, Digest);
@@ -58,30 +84,37 @@ impl Intake {
     }
 
     /// The next slice that [`Intake::take`] can finish at once, unless the turn is `spent`. On the
-    /// way it decrypts a part of any longer one.
+    /// way it gives the pool a turn's worth of each other one.
     pub fn next(
         &self,
         (backlog, spent): (&mut Backlog, &mut usize),
         follower: &Follower,
         keys: &DatedKeys,
-        now: Now,
+        io: &mut Io,
         openable: impl Fn(&BatchId) -> bool,
     ) -> Option<Waiting> {
         let (params, turn) = (&follower.newest().settings(), backlog.packets_a_turn());
         while *spent < turn {
-            let mut next = backlog.next(now.awake, &openable)?;
+            let mut next = backlog.next(io.now.awake, &openable)?;
             *spent += backlog.cost(&next);
-            let (Waiting { from, slice, .. }, done) = (&next, next.opened.0.len());
-            let is_new = || {
-                check(*from, slice, follower, keys, follower.round(now))
+            let (unopened, now) = (next.unopened(params), follower.round(io.now));
+            let Waiting { from, slice, opened, .. } = &mut next;
+            let is_quick = unopened == 0 || unopened <= RUN && backlog.waiting() == 0;
+            let mut is_new = || {
+                check((*from, slice, opened), follower, keys, now)
                     .is_ok_and(|(id, _)| self.deliveries.get(&id).is_none())
             };
-            if next.unopened(params) <= turn || (done == 0 && !is_new()) {
+            if is_quick || !is_new() {
                 return Some(next);
             }
-            let packets = &packets_of(slice, params)[done..done + turn];
-            let opened = open(&slice.receipt.body.batch, keys, packets);
-            next.opened.0.extend(opened);
+            let (batch, len) = (slice.receipt.body.batch, packet::packet_len(params, HOPS));
+            let rest = &slice.packets[opened.packets.len() * len..];
+            for run in rest[..unopened.min(turn) * len].chunks(RUN * len) {
+                let (packets, secrets) = (slice.packets.slice_ref(run), Secrets::of(keys, batch));
+                let job =
+                    move |_: &mut dyn Disk| secrets.open(&Vec::from_iter(packets.chunks(len)));
+                opened.runs.push_back((io.spawn(Worker::Pool, 0, job), run.len() / len));
+            }
             backlog.put_back(next);
         }
         None
@@ -91,7 +124,7 @@ impl Intake {
     /// signs for the answers. The caller sends the message once what it promised is true.
     pub fn take(
         &mut self,
-        (from, slice, Opened(mut opened)): (NodeId, &Slice, Opened),
+        (from, slice, mut opened): (NodeId, &Slice, Opened),
         follower: &Follower,
         keys: &DatedKeys,
         io: &mut Io,
@@ -99,13 +132,14 @@ impl Intake {
     ) -> Result<Taken, BadSlice> {
         let (params, batch) = (&follower.newest().settings(), slice.receipt.body.batch);
         let now = follower.round(io.now);
-        let (id, listed) = check(from, slice, follower, keys, now)?;
+        let (id, listed) = check((from, slice, &mut opened), follower, keys, now)?;
         if let Some(message) = self.deliveries.get(&id) {
             return Ok(Taken { id, message: message.clone(), packets: 0 });
         }
 
         let (packets, len) = (packets_of(slice, params), packet::answer_len(params, HOPS));
-        opened.extend(open(&batch, keys, &packets[opened.len()..]));
+        let mut opened = opened.packets;
+        opened.extend(Secrets::of(keys, batch).open(&packets[opened.len()..]));
         let (mut answers, mut plain) = (vec![0; len * packets.len()], vec![0; params.room_out()]);
         for (opened, sealed) in opened.into_iter().zip(answers.chunks_mut(len)) {
             if let Some(Peeled { packet, key }) = opened {
@@ -157,8 +191,7 @@ fn packets_of<'a>(slice: &'a Slice, params: &Params) -> Vec<&'a [u8]> {
 
 /// Returns the slice's name, and the commitment to its own digests. Cheap checks come first.
 fn check(
-    from: NodeId,
-    slice: &Slice,
+    (from, slice, opened): (NodeId, &Slice, &mut Opened),
     follower: &Follower,
     keys: &DatedKeys,
     now: Round,
@@ -178,28 +211,42 @@ fn check(
         return Err(BadSlice::Invalid);
     }
     keys.secrets(receipt.batch.round).next().ok_or(BadSlice::NoKey)?;
-    let digests = packet::packet_digests(HOPS, &packets);
-    let proved = digests.iter().all(|digest| packet::mailbox_of(digest) == slice.mailbox)
-        && slice.path.proves(&receipt.output, &digests);
-    let listed = proved.then(|| Commitment::of(&digests)).ok_or(BadSlice::Invalid)?;
+    let prove = || {
+        let digests = packet::packet_digests(HOPS, &packets);
+        let proved = digests.iter().all(|digest| packet::mailbox_of(digest) == slice.mailbox)
+            && slice.path.proves(&receipt.output, &digests);
+        proved.then(|| Commitment::of(&digests))
+    };
+    opened.listed = opened.listed.or_else(prove);
+    let listed = opened.listed.ok_or(BadSlice::Invalid)?;
     let name = Digest::of("lanternwire/1/slice", &[&slice.receipt.digest().0, &listed.root.0]);
     Ok(((receipt.batch, name), listed))
 }
 
-/// Tries the period's keys in turn on the packets that are still shut.
-fn open(batch: &BatchId, keys: &DatedKeys, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
-    let mut opened: Vec<Option<Peeled>> = packets.iter().map(|_| None).collect();
-    for secret in keys.secrets(batch.round) {
-        let (slots, shut): (Vec<_>, Vec<&[u8]>) = opened
-            .iter_mut()
-            .zip(packets.iter().copied())
-            .filter(|(slot, _)| slot.is_none())
-            .unzip();
-        for (slot, peeled) in
-            slots.into_iter().zip(packet::open_all(batch, keys.mailbox(), secret, &shut))
-        {
-            *slot = peeled;
-        }
+/// What opens one batch's slice, on any thread.
+struct Secrets(BatchId, MailboxId, Vec<HybridSecret>);
+
+impl Secrets {
+    fn of(keys: &DatedKeys, batch: BatchId) -> Self {
+        Self(batch, keys.mailbox(), keys.secrets(batch.round).cloned().collect())
     }
-    opened
+
+    /// Tries the period's keys in turn on the packets that are still shut.
+    fn open(&self, packets: &[&[u8]]) -> Vec<Option<Peeled>> {
+        let (Self(batch, mailbox, secrets), mut opened) = (self, vec![None; packets.len()]);
+        for secret in secrets {
+            let all = opened.iter_mut().zip(packets.iter().copied());
+            let (slots, shut): (Vec<_>, Vec<&[u8]>) =
+                all.filter(|(slot, _)| slot.is_none()).unzip();
+            if shut.is_empty() {
+                break;
+            }
+            for (slot, peeled) in
+                slots.into_iter().zip(packet::open_all(batch, *mailbox, secret, &shut))
+            {
+                *slot = peeled;
+            }
+        }
+        opened
+    }
 }

@@ -39,7 +39,7 @@ impl Replica {
                     && self.keys.secrets(batch.round).next().is_some()
             };
             let turn = (&mut self.backlog, &mut spent);
-            let next = self.intake.next(turn, follower, &self.keys, io.now, openable);
+            let next = self.intake.next(turn, follower, &self.keys, io, openable);
             let Some(Waiting { from: to, slice, opened, .. }) = next else { break };
             let round = slice.receipt.body.batch.round;
             let answer = |payload, io: &mut Io| {

@@ -87,7 +87,7 @@ impl Mailbox {
         let is_held = |batch: &BatchId| follower.roster(batch.epoch).is_some();
         while let Some(keys) = &self.keys
             && let turn = (&mut self.backlog, &mut spent)
-            && let Some(next) = self.intake.next(turn, follower, keys, io.now, is_held)
+            && let Some(next) = self.intake.next(turn, follower, keys, io, is_held)
         {
             self.answer_slice(next, station, charges, events, io);
         }

@@ -53,6 +53,7 @@ fn a_ping_is_answered_ahead_of_waiting_slices_and_those_take_several_turns() {
         assert!(matches!(sent(io.actions)[..], [Message::Pong(_)]));
         let turns = (0..count).map(|_| {
             machine.poll(io);
+            io.finish_jobs();
             sent(io.actions).iter().filter(|one| matches!(one, Message::Delivery(..))).count()
         });
         let turns: Vec<usize> = turns.collect();
