@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Awake, Bytes, Duration, NodeId, Steady};
-use lanternwire_protocol::{BatchId, Delivery, MailboxId, Owed, Round, Schedule, Signed, bulk};
+use lanternwire_protocol::{
+    BatchId, Delivery, Hop, MailboxId, Owed, Round, Schedule, Signed, bulk,
+};
 use lanternwire_signer::{AnswerSet, Pending, Sealed};
 
 use super::loops::Loops;
@@ -95,7 +97,23 @@ impl HeldBatch {
 
     /// The packets that the entry signed for.
     pub fn entered(&self) -> usize {
-        self.chain.packets(0).map_or(0, <[_]>::len)
+        self.taken_by(Hop::ENTRY)
+    }
+
+    pub fn taken_by(&self, hop: Hop) -> usize {
+        self.chain.receipt(hop).map_or(0, |receipt| receipt.body.input.count as usize)
+    }
+
+    /// Leaves its twelve lists to the disk, once that has them and nothing more can come or go with them.
+    pub fn shed_lists(&mut self, cx: &Cx) {
+        if matches!(self.returned, Some((_, None)))
+            && self.chain.packets(0).is_some()
+            && self.sealed.is_none()
+            && self.chain.failed().is_empty()
+            && cx.node.trails.is_durable(self.chain.batch())
+        {
+            self.chain = self.chain.without_lists();
+        }
     }
 
     pub fn is_held(&self, now: Round) -> bool {

@@ -174,6 +174,7 @@ impl Pipeline {
         }
         self.mind_work(cx);
         self.batches.values_mut().filter(|held| held.is_unsaved).for_each(|held| held.save(cx));
+        self.batches.values_mut().for_each(|held| held.shed_lists(cx));
         let is_owed = |batch: &BatchId| self.tracker.get(batch).is_some_and(Tracked::is_open);
         self.batches.retain(|batch, held| held.is_held(cx.round) || is_owed(batch));
         spill::make_room(self.batches.values_mut(), cx);
@@ -237,9 +238,9 @@ impl Pipeline {
         self.batches.is_empty() && self.unmixed().next().is_none()
     }
 
-    /// The checked trail of a batch that is in memory.
+    /// The checked trail of a batch, while its lists are in memory.
     pub fn chain(&self, batch: &BatchId) -> Option<&Chain> {
-        Some(&self.batches.get(batch)?.chain)
+        Some(&self.batches.get(batch)?.chain).filter(|chain| chain.packets(0).is_some())
     }
 
     /// The steps that it knows of a recent batch, whether or not that has come here.
@@ -274,7 +275,7 @@ impl Pipeline {
     pub fn sightings(&self) -> impl Iterator<Item = Sighting> + Clone {
         self.batches.iter().map(|(batch, held)| Sighting {
             batch: *batch,
-            packets: held.chain.packets(self.place.hop.index()).map_or(0, <[_]>::len),
+            packets: held.taken_by(self.place.hop),
             signed: held.returned.is_none().then(|| held.chain.receipts().len()),
             is_lost: held.is_lost,
         })
