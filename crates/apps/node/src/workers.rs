@@ -113,8 +113,13 @@ impl Crew {
                     let (began, ran) = (Instant::now(), cpu_time());
                     let outcome = catch_unwind(AssertUnwindSafe(|| job.run(&mut *disk)));
                     let waited = began.elapsed().saturating_sub(cpu_time() - ran);
+                    // An ordered worker's job that is not collected would count as held up.
+                    let can_wait =
+                        worker == Worker::Pool && outcome.as_ref().is_ok_and(|it| !it.is_awaited);
                     reports.send(Report { worker, outcome, waited }).ok();
-                    waker.wake().ok();
+                    if !can_wait {
+                        waker.wake().ok();
+                    }
                 }
             });
             let thread = thread::Builder::new().name(format!("{worker:?}").to_lowercase());

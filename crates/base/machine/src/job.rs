@@ -31,7 +31,12 @@ pub struct Job {
 }
 
 /// A result on its way back to the machine.
-pub struct Finished(Worker, Box<dyn FnOnce() + Send>);
+pub struct Finished {
+    worker: Worker,
+    /// False if its task was dropped, so that the driver need not wake the machine for it.
+    pub is_awaited: bool,
+    fill: Box<dyn FnOnce() + Send>,
+}
 
 /// What a machine keeps. Dropping it loses the result, and the job is still done.
 pub struct Task<T>(Arc<Mutex<Option<T>>>);
@@ -48,7 +53,8 @@ impl Io<'_> {
         let task = Task(slot.clone());
         let work = Box::new(move |disk: &mut dyn Disk| {
             let result = work(disk);
-            Finished(worker, Box::new(move || *lock(&slot) = Some(result)))
+            let is_awaited = Arc::strong_count(&slot) > 1;
+            Finished { worker, is_awaited, fill: Box::new(move || *lock(&slot) = Some(result)) }
         });
         self.actions.push(Action::Job(Job { worker, bytes, work }));
         task
@@ -88,8 +94,8 @@ impl fmt::Debug for Job {
 impl Finished {
     /// Gives the task its result. The driver calls this between two calls to the machine.
     pub fn deliver(self) -> Input {
-        (self.1)();
-        Input::Done(self.0)
+        (self.fill)();
+        Input::Done(self.worker)
     }
 }
 
