@@ -9,14 +9,11 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::Signature;
-use lanternwire_founding::{BeaconShare, Card, Ceremony, Deal};
+use lanternwire_founding::meeting::{Minutes, Papers, Visit, cards, deals, signed_genesis};
+use lanternwire_founding::{BeaconShare, Card, Ceremony};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_node::{Home, Node, Options, ask_bytes, files, listen_address};
-use lanternwire_protocol::{
-    Address, Digest, Genesis, Identity, Network, NodeId, Signed, SignedGenesis, codec,
-};
+use lanternwire_protocol::{Address, Digest, Identity, Network, NodeId, Signed, codec};
 use lanternwire_store::MemoryDisk;
 
 use super::founding::{CHARTER, read_all, read_charter};
@@ -39,25 +36,6 @@ pub struct Meeting {
     /// The meeting answers only those who know this.
     pub password: String,
 }
-
-/// What one founder has brought so far.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Papers {
-    card: Signed<Card>,
-    deal: Option<Signed<Deal>>,
-    signed: Option<(Genesis, Signature)>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Visit {
-    Brings(Box<Papers>),
-    Listens,
-    /// This server has the genesis.
-    Leaves(NodeId),
-}
-
-/// Everyone's papers, or why the visitor's were refused.
-type Minutes = Result<Vec<Papers>, String>;
 
 impl Meeting {
     pub const FILE: &str = "meeting.toml";
@@ -101,50 +79,22 @@ impl Meeting {
         }
         let network = founded(&all)?;
         ensure!(network.genesis().seats.contains(&own.card.body.seat), "this seat is left out");
-        all.iter().try_for_each(|one| one.save(&folder))?;
+        all.iter().try_for_each(|one| save(one, &folder))?;
         Ok(network)
     }
 }
 
-impl Papers {
-    fn root(&self) -> NodeId {
-        self.card.body.seat.signer
-    }
-
-    fn name(&self) -> String {
-        quoted(&self.card.body.seat.body.name)
-    }
-
-    fn is_intact(&self) -> bool {
-        let key = self.card.signer;
-        self.deal.iter().all(|deal| deal.check_from(key).is_ok())
-            && self
-                .signed
-                .iter()
-                .all(|(genesis, signature)| key.signed(&genesis.digest(), signature))
-    }
-
-    fn save(&self, folder: &Path) -> Result<()> {
-        let path = folder.join(format!("{}.papers", self.root()));
-        Ok(files::write(&path, &codec::encode(self))?)
-    }
+fn save(papers: &Papers, folder: &Path) -> Result<()> {
+    let path = folder.join(format!("{}.papers", papers.root()));
+    Ok(files::write(&path, &codec::encode(papers))?)
 }
 
 fn ceremony(folder: &Path, all: &[Papers]) -> Result<Ceremony> {
-    Ok(Ceremony::new(read_charter(folder)?, all.iter().map(|one| one.card.clone()).collect())?)
-}
-
-fn deals(all: &[Papers]) -> Vec<Signed<Deal>> {
-    all.iter().filter_map(|one| one.deal.clone()).collect()
+    Ok(Ceremony::new(read_charter(folder)?, cards(all))?)
 }
 
 fn founded(all: &[Papers]) -> Result<Network> {
-    let (genesis, _) =
-        all.iter().find_map(|one| one.signed.clone()).context("nobody has signed")?;
-    let signatures = genesis.seats.iter().map_while(|seat| {
-        Some(all.iter().find(|one| one.root() == seat.signer)?.signed.as_ref()?.1)
-    });
-    Ok(SignedGenesis { signatures: signatures.collect(), genesis }.verify()?)
+    Ok(signed_genesis(all).context("nobody has signed")?.verify()?)
 }
 
 /// What a meeting founded, and an authority's share in it, from a copy of its papers.
@@ -253,13 +203,13 @@ impl Host {
         ensure!(all.len() <= self.seats, "all {} seats are taken", self.seats);
         ensure!(papers.is_intact(), "a signature on these papers is not valid");
         ceremony(&self.folder, &all)?;
-        papers.save(&self.folder)?;
+        save(&papers, &self.folder)?;
         if all.len() > self.all.len() {
             println!(
                 "{} of {}: {}, with the root key {}",
                 all.len(),
                 self.seats,
-                papers.name(),
+                quoted(&papers.card.body.seat.body.name),
                 papers.root()
             );
         }

@@ -6,6 +6,7 @@
 mod beacon;
 mod ceremony;
 mod coalition;
+pub mod meeting;
 mod motion;
 mod petition;
 mod sharing;
