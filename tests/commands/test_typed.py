@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from PIL import Image
 
 from keyboard import CTRL_D, at_terminal, pasted
 from newsroom import Newsroom
@@ -145,3 +146,19 @@ def test_an_empty_pipe_erases_no_notes(newsroom: Newsroom, thread: str) -> None:
     assert newsroom.run("read", thread)["notes"] == "Worth keeping"
     newsroom.run("note", thread, "")
     assert newsroom.run("read", thread)["notes"] == ""
+
+
+def test_a_terminal_is_asked_before_a_long_text_or_a_picture_goes(
+    newsroom: Newsroom, phone: Phone, tmp_path: Path
+) -> None:
+    Image.new("RGB", (60, 40), "blue").save(picture := tmp_path / "small.png")
+    send = phone.command("send", "--to", newsroom.demo["newsroom"])
+
+    def run(what: list[str], *answers: str) -> tuple[int, int]:
+        steps = [("[y/N] ", answer) for answer in answers]
+        code, _ = at_terminal([*send, *what], *steps, passphrase=phone.passphrase)
+        return code, len(phone.texts())
+
+    assert run(["x" * 10_001], "\n") == run(["--picture", str(picture)], "no\n") == (1, 0)
+    assert run(["--picture", str(picture)], "Y\n") == (0, 1)
+    assert run(["--picture", str(picture), "--yes"]) == (0, 2)

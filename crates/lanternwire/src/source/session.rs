@@ -28,6 +28,8 @@ const MORE_LOOKS: u32 = 4;
 
 const ENEMY: &str = "someone both watches the network and has broken into the newsroom's mailbox";
 
+const UNERASED: &str = "that is gone from the vault, but its encrypted bytes stay on the disk until an unlock finds room";
+
 #[derive(Clone, Copy)]
 pub struct Output {
     pub json: bool,
@@ -174,22 +176,22 @@ impl Session {
         self.see_off(id, connected, is_kept)
     }
 
-    /// Reads a text, and says what sending it will cost.
+    /// Reads a text, says what sending it will cost, and asks if that is much.
     fn weigh(&self, text: Prepared) -> Result<Body> {
-        let text = text.read()?;
+        let (yes, text) = (text.yes, text.read()?);
         check_body(&text)?;
         let outlook = outlook(text.len() as u32, self.source.status()?.slot_ms);
         if !self.output.json {
             eprintln!("This takes about {} min to send.", outlook.seconds.div_ceil(60));
         }
-        let undo = "To call it off, press Ctrl-C and run `lanternwire source delete N --yes`.";
-        if text.picture().is_some() {
-            eprintln!("{PICTURE_RISK} {undo}");
-        } else if outlook.thins_the_crowd {
-            eprintln!(
-                "A text of over {LONG_TEXT} bytes hides among fewer phones, if {ENEMY}. {undo}"
-            );
-        }
+        let warning = match text.picture() {
+            Some(_) => PICTURE_RISK.into(),
+            None if outlook.thins_the_crowd => {
+                format!("A text of over {LONG_TEXT} bytes hides among fewer phones, if {ENEMY}.")
+            }
+            None => return Ok(text),
+        };
+        ensure!(agrees(&warning, yes)?, "nothing was sent");
         Ok(text)
     }
 
@@ -311,11 +313,12 @@ impl Session {
             }
             Ok(may_exceed == Some(false))
         })?;
-        self.source.save()?;
+        let saved = self.source.save();
         let threads = chosen()?;
         let words: String = threads.iter().map(transcript).collect();
         self.output
             .print(&threads, if threads.is_empty() { "No conversations." } else { &words })?;
+        saved.context("there may be more to come, so read again once the disk is mended")?;
         for thread in &threads {
             self.source.mark_seen(thread.id, thread.replies())?;
         }
@@ -372,7 +375,7 @@ impl Session {
         };
         let before = texts()?;
         self.source.clear(id)?;
-        self.source.save()?;
+        self.source.save().context(UNERASED)?;
         let kept = texts()?;
         let erased = before.saturating_sub(kept);
         let spared = format!(
@@ -392,7 +395,7 @@ impl Session {
              source read {id}` sends the rest, and --yes deletes it all the same"
         );
         self.source.delete(id)?;
-        self.source.save()?;
+        self.source.save().context(UNERASED)?;
         self.output.print(&json!({ "deleted": id }), &format!("Conversation {id} is deleted."))
     }
 }

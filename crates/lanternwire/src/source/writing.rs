@@ -22,24 +22,32 @@ pub struct Writing {
     /// Attach a small copy of this picture, as `source picture` shows it. It needs no text
     #[arg(long, value_name = "FILE")]
     picture: Option<PathBuf>,
+    /// Send a picture or a long text without asking
+    #[arg(long)]
+    yes: bool,
 }
 
 /// The same, with its picture made.
-pub struct Prepared(Text, Option<Picture>);
+pub struct Prepared {
+    text: Text,
+    picture: Option<Picture>,
+    pub yes: bool,
+}
 
 impl Writing {
     /// Call it before the phone is opened, so that a bad file is refused with no connection made.
     pub fn prepare(self) -> Result<Prepared> {
-        Ok(Prepared(self.text, self.picture.as_deref().map(picture_in).transpose()?))
+        let picture = self.picture.as_deref().map(picture_in).transpose()?;
+        Ok(Prepared { text: self.text, picture, yes: self.yes })
     }
 }
 
 impl Prepared {
     pub fn read(self) -> Result<Body> {
-        Ok(match self {
-            Self(text, None) => text.read()?.into(),
-            Self(text, Some(picture)) if text.is_given() => picture.with_text(text.read()?),
-            Self(_, Some(picture)) => picture.with_text(String::new()),
+        Ok(match self.picture {
+            None => self.text.read()?.into(),
+            Some(picture) if self.text.is_given() => picture.with_text(self.text.read()?),
+            Some(picture) => picture.with_text(String::new()),
         })
     }
 }

@@ -1,0 +1,79 @@
+"""A phone's commands on a disk that is full, or that the kernel has made read-only."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support import until
+from terminal import Demo, Phone, answer, found
+
+ALONE = ["unshare", "--map-root-user", "--mount"]
+
+# For one command, the folder is a small disk of its own. The shell stays in the real one below it.
+ON_A_BAD_DISK = """
+home=$1 spoil=$2; shift 2; cd "$home"
+mount -t tmpfs -o size=32m,mode=700 none "$home" && cp -a . "$home" && eval "$spoil" || exit 99
+"$@"; code=$?
+rm -f ./* && cp -a "$home"/. . && exit $code
+"""
+
+SPOILS = {
+    "full": '! cat /dev/zero 2> /dev/null > "$home/.filler"',
+    "read-only": 'mount -o remount,ro "$home"',
+}
+
+
+class Ailing:
+    """A phone that has sent a tip, and its commands on a bad disk."""
+
+    def __init__(self, demo: Demo, home: Path, fault: str) -> None:
+        self.phone, self.fault = Phone(demo, home), fault
+        self.word = self.phone.passphrase.replace(" ", "")
+        self.phone.json("send", "--to", demo["newsroom"], self.word)
+
+    def run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        under = [*ALONE, "sh", "-c", ON_A_BAD_DISK, "-", str(self.phone.home), SPOILS[self.fault]]
+        done = self.phone.run(*arguments, under=under)
+        (self.phone.home / ".filler").unlink(missing_ok=True)
+        cause = {"full": "No space left", "read-only": "Read-only file system"}[self.fault]
+        assert done.returncode == 0 or (done.returncode == 1 and cause in done.stderr), done.stderr
+        return done
+
+
+@pytest.fixture(params=SPOILS)
+def ailing(request: pytest.FixtureRequest, demo: Demo, tmp_path: Path) -> Ailing:
+    if subprocess.run([*ALONE, "true"], check=False).returncode != 0:
+        pytest.skip("this system allows no mount namespace")
+    return Ailing(demo, tmp_path / "phone", request.param)
+
+
+def test_a_conversation_can_be_read_and_rescued(ailing: Ailing, demo: Demo) -> None:
+    assert ailing.word[:20] in ailing.run("list").stdout
+    for command in ("phrase", "hand-over"):
+        said = ailing.run("--json", command, "1").stdout
+        assert json.loads(said) == ailing.phone.json(command, "1")
+    answer(demo, ailing.word, "Tell us more")
+    # A look for replies leaves only once the disk has noted it, which needs no free space.
+    shown, seconds = ("Tell us more", "60") if ailing.fault == "full" else (ailing.word, "5")
+    assert shown in ailing.run("read", "--wait", "--timeout", seconds).stdout
+    assert "Tell us more" in ailing.phone.run("read", "--wait").stdout
+
+
+def test_a_message_is_delivered_or_said_not_to_be_taken(ailing: Ailing, demo: Demo) -> None:
+    is_taken = ailing.run("reply", "1", "Second").returncode == 0
+    ailing.phone.json("reply", "1", "Third")
+    until(lambda: found(demo, f"{ailing.word} Third"))
+    assert bool(found(demo, f"{ailing.word} Second")) == is_taken
+
+
+@pytest.mark.parametrize(
+    ("command", "report"), [(("delete", "1"), "is gone"), (("wipe", "--yes"), "is erased")]
+)
+def test_an_erasure_is_reported_just_if_it_has_happened(
+    ailing: Ailing, command: list[str], report: str
+) -> None:
+    done = ailing.run(*command)
+    is_erased = ailing.word[:20] not in ailing.phone.run("list").stdout
+    assert is_erased == (report in done.stdout + done.stderr) == (ailing.fault == "full")
