@@ -10,4 +10,7 @@
 
 **Test.** `the_ledger_keeps_its_names_and_not_the_order_in_which_they_came`.
 
-**Cost.** Up to 400 KB for each save. Past 16,384 names it appends, and sorts once half of them are new, so `so_does_a_ledger_that_is_too_long_to_sort_at_each_save` is expected to fail.
+**Cost.** About 50 bytes for each tip of the last five weeks, at each save.
+
+**At first** it appended past 16,384 names, for fear of quadratic work in a flood, so a flooder could bring the leak back. But tips now come by the pool, with a few saves for each, and the exception is gone
+(`so_does_the_long_ledger_of_a_flood`). We also weighed a sorted tail beside a seldom-written body, which would date a tip among the flooder's own, and files divided by name, which would take a sync each.

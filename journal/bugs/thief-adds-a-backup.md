@@ -10,8 +10,8 @@
 A backup that appears while the desk is open is refused too. After a refusal the desk adopts none until a cut-off, and says why.
 
 **What can't be fixed.** Suppose that the desk stays closed from the copy until the backup. Then its folder and the mailbox are byte for byte what they would be had its owner made the backup and put the folder back.
-Any rule either serves the thief or drops the owner's backup. We serve and warn: `a_thief_can_add_no_backup_to_a_desk_that_has_been_closed_since_the_theft` is expected to fail.
-A desk that is restored is an old state too, and takes on every backup listed. A token for each unlock would shorten the day, but the vouchers would have no bound.
+Any rule either serves the thief or drops the owner's backup. We serve and warn: a thief who could get this far also has the root key, and could take the newsroom over with no more than a warning. So it is a limit.
+A desk that is restored is an old state too, and takes on every backup listed. At first it did that in silence. Now it warns too, once it is no longer only being tried: a cut-off there would displace the real desk. A token for each unlock would shorten the day, but the vouchers would have no bound.
 
 **Cost.** 512 bytes in each spare copy. A backup that is made from a desk on trial, beside the real one, is refused.
 

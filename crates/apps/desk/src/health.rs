@@ -200,12 +200,14 @@ impl Desk {
                 first.in_words()
             ));
         }
-        if self.inbox.keys().has_adopted() {
+        // A cut-off would displace the real desk, if this one is only being tried.
+        if self.inbox.keys().has_adopted() && !self.inbox.keys().is_on_trial() {
             warnings.push(
                 "The mailbox lists a backup that this desk has no record of, and the desk now \
-                 leaves its keys for it. That follows if this folder was put back from a copy, or \
-                 the backup was made on a full disk. If not, someone has a copy of the desk. To \
-                 end this, run `lanternwire desk rotate --cut-off-backups` and make a new backup."
+                 leaves its keys for it. That follows if this folder was put back from a copy or \
+                 restored from an older backup, or the backup was made on a full disk. If not, \
+                 someone has a copy of the desk. To end this, run `lanternwire desk rotate \
+                 --cut-off-backups` and make a new backup."
                     .into(),
             );
         }

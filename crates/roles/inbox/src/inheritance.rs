@@ -55,7 +55,7 @@ impl Ring {
     }
 
     /// A restored desk takes on the other backups that the lost one served, unless either of them
-    /// has cut its own off. Call it after [`Ring::recover`].
+    /// has cut its own off. One may be a thief's, so the owner is told. Call it after [`Ring::recover`].
     pub(crate) fn inherit(&mut self, spares: &Spares) -> bool {
         if !self.serves_its_own() {
             return false;
@@ -72,7 +72,9 @@ impl Ring {
         if headless > 0 && !others.is_empty() {
             self.flags |= HEADLESS;
         }
-        self.serve(others)
+        let inherited = self.serve(others);
+        self.flags |= if inherited { ADOPTED } else { 0 };
+        inherited
     }
 
     /// Takes on the backups that it has no record of, if a later state of this very desk made them:

@@ -4,7 +4,7 @@
 //! hold all that it does.
 //!
 //! The order in which names came would date each tip among the hourly test tips. So the journal is
-//! written afresh, sorted, at every save.
+//! written afresh, sorted, at every save. Even in a flood that is seldom, since tips come by the pool.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -21,18 +21,16 @@ use crate::Intake;
 
 const FILE: &str = "ledger";
 
-/// With more names than this, as in a flood, it is written afresh only once half of them are new.
-const MAX_SORTED: usize = 16_384;
-
 pub(crate) struct Register {
     journal: Journal<Entry>,
     names: BTreeMap<Name, Era>,
     /// How many of the names are [`Name::Shut`].
     shut: usize,
-    unsaved: Entry,
-    /// The segment from which the journal is whole, and the names that were added to it since.
+    is_saved: bool,
+    /// The [`Name::Reopening`] since it was last saved, if there was one.
+    reopening: Option<(Name, Era)>,
+    /// The segment from which the journal is whole.
     whole_from: u64,
-    appended: usize,
     /// A segment has been begun, and has yet to be given all the names.
     rolled: bool,
     /// The era in which expiry last ran.
@@ -100,9 +98,8 @@ impl Register {
     }
 
     fn read(disk: &mut dyn Disk) -> Result<Self, Error> {
-        let (mut names, mut appended) = (BTreeMap::new(), None);
+        let mut names = BTreeMap::new();
         let journal = Journal::open(disk, FILE, 1, |_, entry: Entry| {
-            appended = Some(appended.map_or(0, |before| before + entry.names.len()));
             for (name, era) in entry.names {
                 match name {
                     Name::Reopening => reopen(&mut names),
@@ -122,9 +119,9 @@ impl Register {
                 }
             }
         })?;
-        let (shut, unsaved) = (count_shut(&names), Entry::default());
-        let (whole_from, appended, rolled) = (0, appended.unwrap_or(0), false);
-        Ok(Self { journal, names, shut, unsaved, whole_from, appended, rolled, expired: None })
+        let (shut, (reopening, whole_from, rolled, expired)) =
+            (count_shut(&names), Default::default());
+        Ok(Self { journal, names, shut, is_saved: true, reopening, whole_from, rolled, expired })
     }
 
     /// Each [`Name::Recall`] up to the card of this serial.
@@ -169,7 +166,7 @@ impl Register {
     /// For a desk that has gained keys or room. Returns whether any tip is worth fetching again.
     pub(crate) fn reopen(&mut self, now: Era) -> bool {
         reopen(&mut self.names);
-        self.unsaved.names.push((Name::Reopening, now));
+        (self.is_saved, self.reopening) = (false, Some((Name::Reopening, now)));
         std::mem::take(&mut self.shut) > 0
     }
 
@@ -177,7 +174,7 @@ impl Register {
         if self.names.get(&name).is_none_or(|held| *held < era) {
             let new = self.names.insert(name, era).is_none();
             self.shut += usize::from(new && matches!(name, Name::Shut(_)));
-            self.unsaved.names.push((name, era));
+            self.is_saved = false;
         }
     }
 
@@ -223,20 +220,11 @@ impl Register {
         let now = Era::of(params, now.round());
         if self.expired < Some(now) {
             self.add(Name::Horizon, now);
-            if self.names.extract_if(.., |_, era| era.has_expired(now)).count() > 0 {
-                self.appended = usize::MAX;
-            }
+            self.is_saved &= self.names.extract_if(.., |_, era| era.has_expired(now)).count() == 0;
             (self.shut, self.expired) = (count_shut(&self.names), Some(now));
         }
-        if !self.unsaved.names.is_empty() {
-            let appended = self.appended.saturating_add(self.unsaved.names.len());
-            if self.rolled || self.names.len() <= MAX_SORTED || appended > self.names.len() / 2 {
-                self.write_afresh(disk)?;
-            } else {
-                self.journal.append(disk, &self.unsaved)?;
-                self.appended = appended;
-            }
-            self.unsaved.names.clear();
+        if !self.is_saved {
+            self.write_afresh(disk)?;
         }
         self.journal.sync(disk)?;
         self.journal.drop_before(disk, self.whole_from)
@@ -247,12 +235,12 @@ impl Register {
             self.journal.roll(disk)?;
             self.rolled = true;
         }
-        // A crash may leave the earlier segments, and what these cancel is still in those.
-        let cancels =
-            (self.unsaved.names.iter().copied()).filter(|(name, _)| *name == Name::Reopening);
+        // A crash may leave the earlier segments, and what this cancels is still in those.
+        let cancels = self.reopening.into_iter();
         let names = cancels.chain(self.names.iter().map(|(name, era)| (*name, *era))).collect();
         let at = self.journal.append(disk, &Entry { names, ..Entry::default() })?;
-        (self.whole_from, self.appended, self.rolled) = (at.segment, 0, false);
+        (self.whole_from, self.rolled) = (at.segment, false);
+        (self.is_saved, self.reopening) = (true, None);
         Ok(())
     }
 }
@@ -277,9 +265,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the files show the order")]
-    fn so_does_a_ledger_that_is_too_long_to_sort_at_each_save() {
-        hides_the_order_after(MAX_SORTED + 1);
+    fn so_does_the_long_ledger_of_a_flood() {
+        hides_the_order_after(100_000);
     }
 
     fn hides_the_order_after(earlier: usize) {

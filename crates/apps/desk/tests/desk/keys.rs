@@ -394,9 +394,26 @@ fn a_thief_can_add_no_backup_once_the_desk_has_been_used_on_a_later_day() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's backup is served")]
-fn a_thief_can_add_no_backup_to_a_desk_that_has_been_closed_since_the_theft() {
-    assert!(!a_thiefs_backup_opens_a_later_tip(0), "the thief's backup is served");
+fn a_desk_that_has_been_closed_since_the_theft_serves_the_thiefs_backup_and_warns() {
+    assert!(a_thiefs_backup_opens_a_later_tip(0));
+}
+
+#[test]
+fn a_restored_desk_warns_of_a_thiefs_backup_until_a_cut_off_and_never_of_its_own() {
+    for is_robbed in [false, true] {
+        let mut office = office();
+        let [_, latest] = [(); 2].map(|()| office.backup());
+        let stolen = is_robbed.then(|| office.backup());
+        office.rig.run(4);
+        office.restore(&latest);
+        rotate(&mut office);
+        office.restart();
+        assert_eq!(office.warns("someone has a copy of the desk"), is_robbed);
+        office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
+        office.rig.run(8);
+        assert!(!office.warns("someone has a copy of the desk"));
+        assert!(stolen.is_none_or(|stolen| !opens_a_later_tip(&mut office, &stolen)));
+    }
 }
 
 #[test]
