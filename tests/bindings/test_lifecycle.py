@@ -54,12 +54,12 @@ class App:
         each = ((thread / "status").read_text() for thread in self.threads)
         return sum(int(one.split("\nvoluntary_ctxt_switches:")[1].split()[0]) for one in each)
 
-    def check_is_still(self):
+    def check_is_still(self, seconds=0):
         until(lambda: not self.sockets(), 5)
         slots = self.source.status().slots
         time.sleep(0.5)
         wakings = self.wakings()
-        time.sleep(4 * self.slot)
+        time.sleep(seconds + 4 * self.slot)
         assert (self.wakings(), self.source.status().slots) == (wakings, slots)
 
     def see_a_packet_answered(self):
@@ -92,6 +92,8 @@ def test_a_suspended_phone_has_no_connection_and_never_wakes(app):
         app.see_a_packet_answered()
         app.source.suspend()
         app.check_is_still()
+    # A running program blurs its files' times once a minute.
+    app.check_is_still(60)
 
 
 def test_background_runs_keep_their_deadlines_and_send_with_no_passphrase(app, demo):

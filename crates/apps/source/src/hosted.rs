@@ -8,6 +8,7 @@ use std::sync::mpsc;
 
 use lanternwire_machine::{Action, Awake, CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_node::Reach;
+use lanternwire_store::FileDisk;
 
 use crate::{Connection, Handset, SourceError, Status};
 
@@ -25,6 +26,8 @@ pub struct Hosted {
     /// Is nudged whenever something may have changed.
     pub watcher: Option<mpsc::SyncSender<()>>,
     pub longest_sleep: Duration,
+    /// Its folder, if that is a real one.
+    folder: Option<FileDisk>,
 }
 
 struct Run {
@@ -33,10 +36,21 @@ struct Run {
 }
 
 impl Hosted {
-    pub fn new(phone: Handset, is_resumed: bool) -> Self {
+    pub fn new(phone: Handset, is_resumed: bool, folder: Option<FileDisk>) -> Self {
         let (runs, left, calls, cut, watcher) = Default::default();
         let (has_network, longest_sleep) = (true, Duration::MAX);
-        Self { phone, is_resumed, has_network, runs, left, calls, cut, watcher, longest_sleep }
+        Self {
+            phone,
+            is_resumed,
+            has_network,
+            runs,
+            left,
+            calls,
+            cut,
+            watcher,
+            longest_sleep,
+            folder,
+        }
     }
 
     pub fn is_running(&self) -> bool {
@@ -149,6 +163,7 @@ impl Machine for Hosted {
             run.over.send(if self.is_resumed { Ok(()) } else { self.phone.stop(io) }).ok();
         }
         self.note_calls(io);
+        self.folder.iter().filter(|_| wait == Duration::MAX).for_each(FileDisk::rest);
         self.runs.iter().map(|run| run.deadline - now).fold(wait, Ord::min)
     }
 

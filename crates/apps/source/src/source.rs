@@ -243,7 +243,8 @@ impl Source {
             ..Options::new(&network)
         };
         let (proxy, own) = (options.proxy.as_ref().map(ToString::to_string), network.clone());
-        let host = move |phone| Hosted::new(phone, is_resumed);
+        let folder = Some(disk.clone());
+        let host = move |phone| Hosted::new(phone, is_resumed, folder);
         let node = Node::spawn(options, disk, move |io| Handset::open(own, io).map(host));
         Ok(Self { network, proxy, node: node.map_err(SourceError::system)? })
     }

@@ -90,6 +90,11 @@ impl FileDisk {
         self
     }
 
+    /// For a program that is suspended: no thread wakes for this disk until it is next used.
+    pub fn rest(&self) {
+        self.times.rest();
+    }
+
     /// A file that is opened to be changed counts as unsynced from then on.
     fn file(&self, name: &str, access: Access) -> Result<Open> {
         let (write, create) = (access != Access::Read, access == Access::Create);

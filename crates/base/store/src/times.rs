@@ -42,6 +42,8 @@ struct Watched {
     /// Folders that are blurred however long they go unused.
     kept: Vec<Folder>,
     blanks: Option<Blanks>,
+    /// The beat has stopped until a file is next used.
+    is_resting: bool,
 }
 
 /// Every second of a day once, in a secret order. So a file doesn't go back to the time that its
@@ -63,20 +65,43 @@ struct Blanks {
 impl Times {
     pub fn start(folder: Folder, beat: Duration) -> std::io::Result<Self> {
         let watched = Arc::<Mutex<Watched>>::default();
-        let (own, shared, (stop, stopped)) = (folder.clone(), watched.clone(), mpsc::channel());
+        let (own, shared, (nudge, nudges)) = (folder.clone(), watched.clone(), mpsc::channel());
         let thread = std::thread::Builder::new().name("file times".into()).spawn(move || {
-            while stopped.recv_timeout(beat) == Err(RecvTimeoutError::Timeout) {
+            loop {
+                let wait = if lock(&shared).is_resting { Duration::MAX } else { beat };
+                match nudges.recv_timeout(wait) {
+                    Ok(()) => continue,
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => {}
+                }
                 lock(&shared).blanks.iter_mut().for_each(Blanks::restock);
                 blur_all(&own, &shared);
             }
         })?;
-        let times = Self { folder, watched, beating: Some((stop, thread)) };
+        let times = Self { folder, watched, beating: Some((nudge, thread)) };
         times.keep(&times.folder);
         Ok(times)
     }
 
+    /// Blurs the times as closing would, and stops the beat until a file is next used.
+    pub fn rest(&self) {
+        if self.set_resting(true) {
+            blur_all(&self.folder, &self.watched);
+        }
+    }
+
+    /// Returns whether that is a change.
+    fn set_resting(&self, on: bool) -> bool {
+        let changes = std::mem::replace(&mut lock(&self.watched).is_resting, on) != on;
+        if changes && let Some((nudge, _)) = &self.beating {
+            nudge.send(()).ok();
+        }
+        changes
+    }
+
     /// Call this before reading a file.
     pub fn reading(&self, name: &str) {
+        self.set_resting(false);
         let today = today();
         if lock(&self.watched).used.insert(name.into(), today).is_none_or(|day| day < today) {
             self.folder.blur(name);
@@ -85,6 +110,7 @@ impl Times {
 
     /// Call this after changing a file.
     pub fn changed(&self, name: &str) {
+        self.set_resting(false);
         let Watched { used, seconds, .. } = &mut *lock(&self.watched);
         used.insert(name.into(), today());
         let second = seconds.entry(name.into()).or_default().draw();
@@ -128,8 +154,8 @@ impl Times {
 
 impl Drop for Times {
     fn drop(&mut self) {
-        if let Some((stop, thread)) = self.beating.take() {
-            drop(stop);
+        if let Some((nudge, thread)) = self.beating.take() {
+            drop(nudge);
             thread.join().ok();
         }
         if lock(&self.watched).blanks.take().is_some() {

@@ -8,6 +8,7 @@ mod roots;
 mod sending;
 mod tables;
 mod waits;
+mod wakings;
 
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};

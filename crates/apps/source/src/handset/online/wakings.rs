@@ -1,0 +1,87 @@
+//! How often a phone that is off screen wakes, with the default rounds and slots.
+
+use lanternwire_machine::{Input, Machine, Steady};
+
+use super::*;
+use crate::hosted::Hosted;
+
+const SLOTS: u64 = 20;
+
+/// A phone as an app runs it, and each moment at which it ran.
+struct Watched(Hosted, Vec<Steady>);
+
+impl Machine for Watched {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        self.0.handle(input, io);
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        self.1.push(io.now.steady);
+        self.0.poll(io).min(Duration::from_secs(86_400))
+    }
+
+    fn status(&self) -> serde_json::Value {
+        self.0.status()
+    }
+}
+
+/// Moves the rig's phone into an app, locked, after it has been given `text` to send.
+fn app(text: Option<&str>, is_resumed: bool) -> (Rig, Handle<Watched>) {
+    let Params { round_ms, slot_rounds, .. } = Params::default();
+    let mut rig = Rig::new(Params { round_ms, slot_rounds, ..params() });
+    text.inspect(|text| _ = rig.send(text));
+    rig.run(1);
+    rig.stop();
+    let network = rig.coalition.network.clone();
+    let app = rig.world.add(Place::default(), move |io| {
+        let phone = Handset::open(network.clone(), io);
+        phone.map(|phone| Watched(Hosted::new(phone, is_resumed, None), Vec::new()))
+    });
+    rig.world.kill(app);
+    *rig.world.disk(app) = rig.world.disk(rig.phone).clone();
+    rig.world.start(app).unwrap();
+    (rig, app)
+}
+
+/// Its wakings for each slot, and the share of the time that it spends in sleeps of over a round.
+fn watch(rig: &mut Rig, app: Handle<Watched>) -> (f64, f64) {
+    rig.world.with(app, |app, _| app.1.clear());
+    rig.run(SLOTS * rig.params.slot_rounds);
+    let mut times = rig.world.with(app, |app, io| [&app.1[..], &[io.now.steady]].concat()).unwrap();
+    times.dedup();
+    let sleeps = times.windows(2).map(|two| two[1] - two[0]);
+    let slept: Duration = sleeps.filter(|sleep| *sleep > rig.params.round()).sum();
+    let asleep = slept.div_duration_f64(rig.params.rounds(SLOTS * rig.params.slot_rounds));
+    let wakings = (times.len() - 2) as f64 / SLOTS as f64;
+    println!("{wakings:.1} wakings a slot, and asleep for {:.0}%", 100.0 * asleep);
+    (wakings, asleep)
+}
+
+#[test]
+fn a_running_phone_sleeps_between_its_slots_whether_or_not_a_tip_is_leaving() {
+    let long = Alphanumeric.sample_string(&mut rand::rng(), 5000);
+    for text in [None, Some(&*long)] {
+        let (mut rig, app) = app(text, true);
+        rig.run(4);
+        let (wakings, asleep) = watch(&mut rig, app);
+        assert!(wakings <= 15.0 && asleep >= 0.8);
+        assert!(rig.world.get(app).unwrap().0.phone.answered >= SLOTS - 1);
+        assert_eq!(rig.tips(), Vec::from_iter(text));
+    }
+}
+
+#[test]
+fn a_run_of_a_minute_carries_a_packet_and_nothing_wakes_the_phone_after_it() {
+    let (mut rig, app) = app(None, false);
+    for is_cut_off in [false, true] {
+        let node = app.0;
+        rig.world
+            .watch(move |it| if is_cut_off && it.from == node { Fate::Lose } else { Fate::Pass });
+        let minute = Duration::from_secs(60);
+        let over = rig.world.with(app, |app, io| app.0.run_for(minute, io)).unwrap();
+        rig.world.run_for(minute + Duration::from_millis(10));
+        over.try_recv().unwrap().unwrap();
+        assert!(rig.world.get(app).unwrap().0.phone.answered >= 1);
+        assert_eq!(watch(&mut rig, app).0, 0.0);
+    }
+}
