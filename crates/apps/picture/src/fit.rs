@@ -4,11 +4,11 @@
 //! it can at that, and gets a better quality only if it keeps all. See `journal/pictures.md`.
 
 use image::imageops::{self, FilterType};
-use image::metadata::Orientation;
 use image::{DynamicImage, RgbImage};
+use moxcms::{ColorProfile, DataColorSpace, Layout};
 use mozjpeg_rs::{Encoder, Preset};
 
-use crate::decode::Bounds;
+use crate::decode::{Bounds, Stored};
 use crate::{BadPicture, MAX_BYTES, Picture};
 
 const LEAST_QUALITY: u8 = 18;
@@ -21,8 +21,8 @@ const TRIES: u32 = 6;
 /// The longest side that every browser shows.
 const LONGEST: u32 = 16_384;
 
-/// The picture upright, on white, and with no more pixels than may be sent.
-pub fn reduce(mut whole: DynamicImage, orientation: Orientation) -> RgbImage {
+/// The picture upright, on white, in sRGB, and with no more pixels than may be sent.
+pub fn reduce(Stored { pixels: mut whole, orientation, colours }: Stored) -> RgbImage {
     // Before any scaling, which would blend what an eraser has only made clear into its neighbours.
     if whole.color().has_alpha() {
         let mut clear = whole.into_rgba8();
@@ -43,7 +43,18 @@ pub fn reduce(mut whole: DynamicImage, orientation: Orientation) -> RgbImage {
         }
     });
     small.apply_orientation(orientation);
-    small.into_rgb8()
+    let small = small.into_rgb8();
+    colours.and_then(|profile| in_srgb(&small, &profile)).unwrap_or(small)
+}
+
+/// Without this a phone's wide colours would fade, and a screenshot's would show which screen it was
+/// made on. A profile that makes no sense is ignored, as browsers do.
+fn in_srgb(pixels: &RgbImage, profile: &[u8]) -> Option<RgbImage> {
+    let own = ColorProfile::new_from_slice(profile).ok();
+    let own = own.filter(|own| own.color_space == DataColorSpace::Rgb)?;
+    let (usual, mut shown) = (ColorProfile::new_srgb(), pixels.clone());
+    let change = own.create_transform_8bit(Layout::Rgb, &usual, Layout::Rgb, Default::default());
+    change.ok()?.transform(pixels, &mut shown).ok().map(|()| shown)
 }
 
 pub fn encode(largest: &RgbImage) -> Result<Picture, BadPicture> {

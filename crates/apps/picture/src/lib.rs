@@ -50,10 +50,7 @@ pub fn prepare(file: &[u8]) -> Result<Picture, BadPicture> {
         return Err(BadPicture::LargeFile(MAX_FILE >> 20));
     }
     let bounds = Bounds { pixels: MAX_MEGAPIXELS * 1_000_000, format: decode::format_of(file)? };
-    contained(|| {
-        let (whole, orientation) = decode::pixels(file, bounds)?;
-        fit::encode(&fit::reduce(whole, orientation))
-    })
+    contained(|| fit::encode(&fit::reduce(decode::stored(file, bounds)?)))
 }
 
 /// The width and height of a picture that came in a message. This reads only its headers.
@@ -64,7 +61,8 @@ pub fn measure(sent: &[u8]) -> Result<(u32, u32), BadPicture> {
 /// A PNG of the pixels of a picture that came in a message.
 pub fn safe_copy(sent: &[u8]) -> Result<Vec<u8>, BadPicture> {
     contained(|| {
-        let (pixels, mut png) = (decode::pixels(sent, Bounds::SENT)?.0, Cursor::new(Vec::new()));
+        let (pixels, mut png) =
+            (decode::stored(sent, Bounds::SENT)?.pixels, Cursor::new(Vec::new()));
         pixels.into_rgb8().write_to(&mut png, ImageFormat::Png)?;
         Ok(png.into_inner())
     })

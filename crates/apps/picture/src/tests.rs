@@ -17,6 +17,10 @@ fn noise(width: u32, height: u32) -> RgbImage {
     })
 }
 
+fn frame_of(jpeg: &[u8]) -> usize {
+    jpeg.windows(2).position(|marker| marker == [0xff, 0xc0]).unwrap()
+}
+
 fn at_the_desk(file: &[u8]) -> RgbImage {
     let picture = prepare(file).unwrap();
     assert!(picture.jpeg().len() <= MAX_BYTES);
@@ -77,6 +81,26 @@ fn nothing_but_the_pixels_that_show_has_any_effect() {
 }
 
 #[test]
+fn a_screenshot_from_a_wide_screen_has_the_colours_of_any_other() {
+    // How Display P3 stores the sRGB colour below.
+    let (pixels, mut file) = (RgbImage::from_pixel(16, 16, Rgb([184, 50, 42])), Vec::new());
+    let mut encoder = image::codecs::png::PngEncoder::new(&mut file);
+    encoder.set_icc_profile(moxcms::ColorProfile::new_display_p3().encode().unwrap()).unwrap();
+    pixels.write_with_encoder(encoder).unwrap();
+    let Rgb(shown) = at_the_desk(&file)[(8, 8)];
+    assert!(shown.iter().zip([200, 30, 30]).all(|(is, was)| is.abs_diff(was) <= 3), "{shown:?}");
+}
+
+#[test]
+fn a_sound_file_of_a_rare_kind_is_not_called_damaged() {
+    let mut file = saved(noise(8, 8), ImageFormat::Jpeg);
+    let frame = frame_of(&file);
+    file[frame + 1] = 0xc9;
+    assert_eq!(prepare(&file), Err(BadPicture::Format("arithmetic JPEG")));
+    assert_eq!(prepare(b"\xff\x0a\xfa\x7f"), Err(BadPicture::Format("JPEG XL")));
+}
+
+#[test]
 fn a_file_of_any_format_that_is_cut_short_is_refused() {
     use ImageFormat::{Bmp, Gif, Jpeg, Png, WebP};
     for format in [Bmp, Gif, Jpeg, Png, WebP] {
@@ -98,7 +122,7 @@ fn a_file_of_any_format_that_is_cut_short_is_refused() {
 fn a_small_file_that_claims_too_many_pixels_is_refused_at_both_ends() {
     let claiming = |side: u16| {
         let mut file = saved(noise(8, 8), ImageFormat::Jpeg);
-        let frame = file.windows(2).position(|marker| marker == [0xff, 0xc0]).unwrap();
+        let frame = frame_of(&file);
         file[frame + 5..][..4].copy_from_slice(&side.to_be_bytes().repeat(2));
         file
     };
