@@ -219,14 +219,14 @@ impl Calls {
         }
         line.dig(net)?;
         let (Some(stream), None) = (&line.stream, &line.tunnel) else { return Ok(Served::Partly) };
-        net.write(stream, &mut line.channel.writer, false)?;
+        net.hand().write(stream, &mut line.channel.writer, false)?;
         if !line.has_unsent() {
             line.failure = line.failure.and(Some(Failure::NoAnswer));
         }
         if !line.readable {
             return Ok(Served::Partly);
         }
-        let len = net.read(stream)?;
+        let len = net.hand().read(stream)?;
         line.readable = len == net.scratch.len() || len > 0 && line.hung_up;
         net.traffic.public_bytes_received += len as u64;
         let (mut input, limit) = (&net.scratch[..len], line.allowed + line.channel.held());
@@ -322,7 +322,7 @@ impl Line {
             return Ok(());
         };
         if self.readable {
-            let len = net.read(stream)?;
+            let len = net.hand().read(stream)?;
             self.readable = len > 0;
             let proxy = net.options.proxy.as_ref().expect("a tunnel goes through one");
             match tunnel.hear(&net.scratch[..len], proxy, &self.to) {

@@ -101,7 +101,11 @@ impl Cap {
     }
 
     pub fn allows(&self, traffic: &Traffic) -> bool {
-        traffic.bytes_sent() < self.allowed
+        self.left(traffic) > 0
+    }
+
+    pub fn left(&self, traffic: &Traffic) -> u64 {
+        self.allowed.saturating_sub(traffic.bytes_sent())
     }
 }
 

@@ -32,6 +32,15 @@ pub struct Net {
     pub scratch: Box<[u8]>,
 }
 
+/// What one thread needs to read and write public connections.
+pub struct Hand<'a> {
+    pub options: &'a Options,
+    pub cap: &'a Cap,
+    pub now: Now,
+    pub traffic: &'a mut Traffic,
+    pub scratch: &'a mut [u8],
+}
+
 /// Whose socket an event is about.
 #[derive(Clone, Copy)]
 pub enum Source {
@@ -85,9 +94,16 @@ impl Net {
         self.options.origins.of(caller)
     }
 
+    pub fn hand(&mut self) -> Hand<'_> {
+        let Self { options, cap, now, traffic, scratch, .. } = self;
+        Hand { options, cap, now: *now, traffic, scratch }
+    }
+}
+
+impl Hand<'_> {
     /// Reads once into the scratch buffer. Zero bytes means "not now"; the end is an error.
     pub fn read(&mut self, mut stream: &TcpStream) -> io::Result<usize> {
-        match stream.read(&mut self.scratch) {
+        match stream.read(self.scratch) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if would_block(&error) => Ok(0),
             other => other,
@@ -96,7 +112,7 @@ impl Net {
 
     /// Writes public frames until the socket is full or the cap is reached.
     pub fn write(&mut self, stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<()> {
-        while !out.is_empty() && self.may_send() {
+        while !out.is_empty() && self.cap.allows(self.traffic) {
             match write_once(stream, out, closing) {
                 Ok(len) => self.traffic.public_bytes_sent += len as u64,
                 Err(error) if would_block(&error) => break,
@@ -109,7 +125,7 @@ impl Net {
 
 /// With `closing`, the kernel holds the last segment for the close, and sends one packet instead
 /// of two.
-pub fn write_once(stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<usize> {
+fn write_once(stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<usize> {
     let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
     out.write(|bytes| SockRef::from(stream).send_with_flags(bytes, flags))
 }

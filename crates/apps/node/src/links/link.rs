@@ -259,7 +259,7 @@ impl Link {
         let mut total = 0;
         while self.readable && total < TURN_BYTES && self.inbox.len() < TURN_MESSAGES {
             // rustls would read the socket four kilobytes at a time.
-            let len = net.read(&self.stream)?;
+            let len = net.hand().read(&self.stream)?;
             self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
             total += len;
             if len > 0 {

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use lanternwire_machine::{Awake, Bytes, Origin, RequestId};
+use lanternwire_machine::{Awake, Bytes, Origin, RequestId, Rng};
 use lanternwire_transport::channel::{Arrival, BadFrame, Callee, Then};
 use lanternwire_transport::request_life;
 use lanternwire_transport::share::Load;
 use mio::net::TcpStream;
+use rand::SeedableRng;
 
-use crate::net::Net;
+use crate::meter::Traffic;
+use crate::net::{Hand, Net};
 
 /// The longest that a client may take over one request, or leave its responses unread.
 const SLOW: Duration = Duration::from_secs(20);
@@ -50,6 +52,9 @@ pub enum Stage {
 /// The connection is of no more use.
 pub struct Over;
 
+/// A connection's load before it was served, and what came of that.
+pub type Served = (Load, Result<Option<Arrival>, Over>);
+
 impl Client {
     pub fn new(stream: TcpStream, origin: Origin, net: &Net) -> Self {
         Self {
@@ -89,32 +94,42 @@ impl Client {
         self.readable && self.is_listening() && !self.has_unsent()
     }
 
-    pub fn read(&mut self, net: &mut Net) -> Result<Option<Arrival>, Over> {
-        let len = net.read(&self.stream).map_err(|_| Over)?;
-        self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
-        net.traffic.public_bytes_received += len as u64;
-        if len > 0 && self.stage == Stage::Kept {
-            (self.stage, self.active) = (Stage::Listening, net.now.awake);
+    /// Writes what it is owed, and reads once if a request is due.
+    pub fn serve(&mut self, hand: &mut Hand) -> Served {
+        let before = self.load();
+        if !hand.cap.allows(hand.traffic) {
+            return (before, Ok(None));
         }
-        let mut input = &net.scratch[..len];
-        match self.channel.next(&mut input, net.options.limits.request) {
+        let written = self.write(hand);
+        (before, written.and_then(|()| if self.has_more() { self.read(hand) } else { Ok(None) }))
+    }
+
+    fn read(&mut self, hand: &mut Hand) -> Result<Option<Arrival>, Over> {
+        let len = hand.read(&self.stream).map_err(|_| Over)?;
+        self.readable = len == hand.scratch.len() || len > 0 && self.hung_up;
+        hand.traffic.public_bytes_received += len as u64;
+        if len > 0 && self.stage == Stage::Kept {
+            (self.stage, self.active) = (Stage::Listening, hand.now.awake);
+        }
+        let mut input = &hand.scratch[..len];
+        match self.channel.next(&mut input, hand.options.limits.request) {
             Ok(arrival) if input.is_empty() => Ok(arrival),
-            Ok(_) => Err(refuse(&BadFrame::Foreign, net)),
+            Ok(_) => Err(refuse(&BadFrame::Foreign, hand.traffic)),
             Err(BadFrame::Release(_)) => {
-                self.channel.respond(Bytes::new(), Then::Close, &mut net.rng);
+                self.channel.respond(Bytes::new(), Then::Close, &mut Rng::from_os_rng());
                 self.stage = Stage::Closing;
-                self.write(net).map(|()| None)
+                self.write(hand).map(|()| None)
             }
-            Err(why) => Err(refuse(&why, net)),
+            Err(why) => Err(refuse(&why, hand.traffic)),
         }
     }
 
-    pub fn write(&mut self, net: &mut Net) -> Result<(), Over> {
+    fn write(&mut self, hand: &mut Hand) -> Result<(), Over> {
         let (closing, writer) = (self.stage == Stage::Closing, &mut self.channel.writer);
         let before = writer.len();
-        net.write(&self.stream, writer, closing).map_err(|_| Over)?;
+        hand.write(&self.stream, writer, closing).map_err(|_| Over)?;
         if writer.len() < before {
-            self.active = net.now.awake;
+            self.active = hand.now.awake;
         }
         if closing && writer.is_empty() { Err(Over) } else { Ok(()) }
     }
@@ -129,8 +144,8 @@ impl Client {
     }
 }
 
-pub fn refuse(why: &BadFrame, net: &mut Net) -> Over {
-    net.traffic.bad_frames += 1;
+pub fn refuse(why: &BadFrame, traffic: &mut Traffic) -> Over {
+    traffic.bad_frames += 1;
     tracing::info!("closed a public connection that sent a bad frame: {why}");
     Over
 }

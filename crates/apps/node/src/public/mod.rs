@@ -8,7 +8,7 @@
 //! closed in the next turn. So a rush waits in the kernel's queue, and takes no descriptors.
 
 mod client;
-mod closer;
+mod helpers;
 mod key;
 
 use std::collections::VecDeque;
@@ -20,7 +20,6 @@ use lanternwire_machine::{Input, Origin, RequestId, Steady};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Request;
 use lanternwire_transport::channel::{self, Arrival, BadFrame, Envelope, open_all};
-use lanternwire_transport::kept_descriptors;
 use lanternwire_transport::shaper::{Held, Shaper};
 use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
 use lanternwire_transport::tabs::Tabs;
@@ -28,11 +27,12 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
-use self::client::{Client, Over, Stage, refuse};
-use self::closer::Closer;
+use self::client::{Client, Over, Served, Stage, refuse};
+use self::helpers::{Helpers, share};
 use self::key::CurrentKey;
 use crate::Error;
-use crate::net::{Net, Source, delay_acknowledgements, listen, would_block};
+use crate::meter::Traffic;
+use crate::net::{Hand, Net, Source, delay_acknowledgements, listen, would_block};
 
 /// Connections accepted in one turn, and the fewest that a slow host brings that down to.
 const TURN_ARRIVALS: usize = 256;
@@ -70,7 +70,7 @@ pub struct Public {
     /// The sealed requests that this turn has read, and their connections.
     sealed: (Vec<Envelope>, Vec<usize>),
     key: CurrentKey,
-    closer: Closer,
+    helpers: Helpers,
     /// The connections that the next turn may accept.
     arrivals: usize,
     /// Whether the last turn left connections waiting to be accepted.
@@ -94,7 +94,7 @@ impl Public {
         delay_acknowledgements((&listener).into());
         Ok(Self {
             listener,
-            closer: Closer::new(limit.connections.min(kept_descriptors(descriptors)) / 4),
+            helpers: Helpers::new(),
             arrivals: TURN_ARRIVALS,
             behind: false,
             poller: Poll::new()?,
@@ -119,11 +119,11 @@ impl Public {
     }
 
     pub fn open_count(&self) -> usize {
-        self.clients.len() + self.closer.open_count()
+        self.clients.len()
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.closer.open_count() > 0 || self.clients.iter().any(|(_, client)| client.has_unsent())
+        self.clients.iter().any(|(_, client)| client.has_unsent())
     }
 
     /// How long until it has work that no event will announce.
@@ -230,7 +230,6 @@ impl Public {
         let has_more = is_step && self.look();
         self.release(net);
         self.serve_ready(net);
-        self.closer.flush();
         self.unseal(net);
         if is_step {
             let count = self.accept(net);
@@ -270,34 +269,27 @@ impl Public {
     }
 
     fn serve_ready(&mut self, net: &mut Net) {
-        for _ in 0..self.ready.len().min(CLIENTS_EACH * self.arrivals) {
-            if !net.may_send() {
-                break;
-            }
-            let slot = self.ready.pop_front().expect("the loop is no longer than the list");
-            let Some(client) = self.clients.get_mut(slot).filter(|one| one.listed) else {
-                continue;
-            };
-            client.listed = false;
-            let may_pass = self.behind && client.stage == Stage::Closing && !client.watched;
-            if may_pass && self.closer.has_room(&client.channel.writer) {
-                let Client { stream, channel, .. } = self.close(slot);
-                net.traffic.public_bytes_sent += channel.writer.len() as u64;
-                self.closer.take(stream, channel.writer);
-            } else {
-                self.serve(slot, net);
-            }
-        }
+        let most = if net.may_send() { CLIENTS_EACH * self.arrivals } else { 0 };
+        let mut slots = Vec::from_iter(self.ready.drain(..self.ready.len().min(most)));
+        slots.retain(|slot| {
+            self.clients.get_mut(*slot).is_some_and(|it| std::mem::take(&mut it.listed))
+        });
+        self.serve(&slots, net);
     }
 
     fn unseal(&mut self, net: &mut Net) {
-        let (envelopes, slots) = std::mem::take(&mut self.sealed);
-        for (opened, slot) in open_all(&envelopes).into_iter().zip(slots) {
+        let (mut envelopes, slots) = std::mem::take(&mut self.sealed);
+        if slots.is_empty() {
+            return;
+        }
+        let threads = self.helpers.threads_for(slots.len(), self.behind);
+        let opened = share(threads, &mut envelopes, |run| open_all(run));
+        for (opened, slot) in opened.into_iter().flatten().zip(slots) {
             let Some(client) = self.clients.get_mut(slot) else { continue };
             match opened.map(|opened| client.channel.unseal(opened)) {
                 Some(bytes) => self.ask(slot, bytes, true, net),
                 None => {
-                    refuse(&BadFrame::Foreign, net);
+                    refuse(&BadFrame::Foreign, &mut net.traffic);
                     self.close(slot);
                 }
             }
@@ -336,41 +328,82 @@ impl Public {
 
     /// Returns how many it took.
     fn accept(&mut self, net: &mut Net) -> usize {
-        for count in 0..self.arrivals {
+        let (mut slots, mut has_failed) = (Vec::new(), false);
+        while slots.len() < self.arrivals && !has_failed {
             match self.listener.accept() {
                 Ok((stream, caller)) => {
                     let client = Client::new(stream, net.origin(caller), net);
                     self.load += client.load();
-                    let slot = self.clients.insert(client);
-                    self.serve(slot, net);
+                    slots.push(self.clients.insert(client));
                 }
-                Err(error) if would_block(&error) => return count,
+                Err(error) if would_block(&error) => break,
                 Err(error) => {
                     tracing::warn!("can't accept a public connection: {error}");
-                    return count.max(1);
+                    has_failed = true;
                 }
             }
         }
-        self.arrivals
+        self.serve(&slots, net);
+        slots.len().max(has_failed.into())
     }
 
-    fn serve(&mut self, slot: usize, net: &mut Net) {
-        let client = &mut self.clients[slot];
-        self.load -= client.load();
-        let served = client.write(net);
-        let served =
-            served.and_then(|()| if client.has_more() { client.read(net) } else { Ok(None) });
-        self.load += client.load();
-        match served {
-            Ok(Some(Arrival::Plain(bytes, sealed))) => self.ask(slot, bytes, sealed, net),
-            Ok(Some(Arrival::Sealed(envelope))) => {
-                client.stage = Stage::Opening;
-                self.sealed.0.push(envelope);
-                self.sealed.1.push(slot);
+    fn serve(&mut self, slots: &[usize], net: &mut Net) {
+        // Only one thread at a time can keep to a cap that is nearly spent.
+        let is_capped = net.cap.left(&net.traffic) <= self.load.bytes as u64;
+        let threads =
+            if is_capped { 1 } else { self.helpers.threads_for(slots.len(), self.behind) };
+        let served = match threads {
+            1 => slots.iter().map(|slot| self.clients[*slot].serve(&mut net.hand())).collect(),
+            _ => self.serve_side_by_side(threads, slots, net),
+        };
+        let mut over = Vec::new();
+        for (&slot, (before, arrival)) in slots.iter().zip(served) {
+            let client = &mut self.clients[slot];
+            self.load -= before;
+            self.load += client.load();
+            match arrival {
+                Ok(Some(Arrival::Plain(bytes, sealed))) => self.ask(slot, bytes, sealed, net),
+                Ok(Some(Arrival::Sealed(envelope))) => {
+                    client.stage = Stage::Opening;
+                    self.sealed.0.push(envelope);
+                    self.sealed.1.push(slot);
+                }
+                Ok(None) => self.come_back_to(slot, net),
+                Err(Over) => over.push(Some(self.close(slot))),
             }
-            Ok(None) => self.come_back_to(slot, net),
-            Err(Over) => drop(self.close(slot)),
         }
+        if threads > 1 {
+            // A close sends the last response, which the kernel has held for it.
+            share(self.helpers.threads_for(over.len(), true), &mut over, |run| {
+                run.fill_with(|| None)
+            });
+        }
+    }
+
+    fn serve_side_by_side(
+        &mut self,
+        threads: usize,
+        slots: &[usize],
+        net: &mut Net,
+    ) -> Vec<Served> {
+        let (mut order, mut all) = (Vec::from_iter(0..slots.len()), self.clients.iter_mut());
+        order.sort_unstable_by_key(|at| slots[*at]);
+        let find = |at: usize| Some((at, all.find(|(slot, _)| *slot == slots[at])?.1));
+        let mut clients =
+            Vec::from_iter(order.into_iter().map(find).map(|it| it.expect("each is listed once")));
+        clients.sort_unstable_by_key(|(at, _)| *at);
+        let Hand { options, cap, now, traffic, scratch } = net.hand();
+        let runs = share(threads, &mut clients, |run| {
+            let (mut own, scratch) = (Traffic::default(), &mut vec![0; scratch.len()]);
+            let hand = &mut Hand { options, cap, now, traffic: &mut own, scratch };
+            (Vec::from_iter(run.iter_mut().map(|(_, client)| client.serve(hand))), own)
+        });
+        for (_, own) in &runs {
+            traffic.public_bytes_sent += own.public_bytes_sent;
+            traffic.public_bytes_received += own.public_bytes_received;
+            traffic.bad_frames += own.bad_frames;
+        }
+        runs.into_iter().flat_map(|(served, _)| served).collect()
     }
 
     /// Sees to it that a connection is served again when it can get further.
@@ -411,6 +444,7 @@ impl Public {
 
     /// Closes slow and forgotten connections, and erases an old key. Called about once a second.
     pub fn sweep(&mut self, net: &mut Net) {
+        self.helpers.sweep();
         self.key.erase_if_old(net.now.steady);
         self.load = Load::default();
         self.clients.retain(|_, client| {

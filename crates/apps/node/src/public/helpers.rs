@@ -1,0 +1,81 @@
+//! More threads for a port that has more callers than one can serve.
+//!
+//! A phone's system calls and key exchange are most of what it costs a relay, and need nothing of the
+//! machine. The threads work inside a turn and end with it, so the port's rules see no difference.
+
+use std::thread;
+
+/// With more, the machine's own share of each caller would be the limit.
+const MOST_THREADS: usize = 4;
+
+/// A thread takes as long to start as two or three connections take to serve.
+const LEAST_EACH: usize = 32;
+
+/// Serving connections this often in a second takes about a sixth of a core.
+const BUSY: usize = 6000;
+
+pub struct Helpers {
+    cores: usize,
+    /// The connections served in this second, and in the last.
+    served: [usize; 2],
+}
+
+impl Helpers {
+    pub fn new() -> Self {
+        Self { cores: thread::available_parallelism().map_or(1, usize::from), served: [0; 2] }
+    }
+
+    /// Called about once a second.
+    pub fn sweep(&mut self) {
+        self.served = [0, self.served[0]];
+    }
+
+    /// How many threads are to serve these connections, this one included.
+    pub fn threads_for(&mut self, connections: usize, is_behind: bool) -> usize {
+        self.served[0] += connections;
+        let is_busy = is_behind || self.served.iter().any(|served| *served > BUSY);
+        (connections / LEAST_EACH).clamp(1, if is_busy { self.cores.min(MOST_THREADS) } else { 1 })
+    }
+}
+
+/// Gives each thread a run of the items. The results are in their order.
+pub fn share<T: Send, R: Send>(
+    threads: usize,
+    items: &mut [T],
+    work: impl Fn(&mut [T]) -> R + Sync,
+) -> Vec<R> {
+    if threads == 1 {
+        return vec![work(items)];
+    }
+    thread::scope(|scope| {
+        let (mut runs, work) = (items.chunks_mut(items.len().div_ceil(threads)), &work);
+        let own = runs.next();
+        let others = Vec::from_iter(runs.map(|run| scope.spawn(move || work(run))));
+        let others = others.into_iter().map(|one| one.join().expect("no helper has panicked"));
+        own.map(work).into_iter().chain(others).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_port_shares_a_turn_and_only_a_long_one() {
+        let mut helpers = Helpers { cores: 8, served: [0; 2] };
+        assert_eq!([false, true].map(|is_behind| helpers.threads_for(512, is_behind)), [1, 4]);
+        assert_eq!([BUSY, 70, 40].map(|count| helpers.threads_for(count, false)), [4, 2, 1]);
+        for threads in [4, 1] {
+            helpers.sweep();
+            assert_eq!(helpers.threads_for(512, false), threads);
+        }
+    }
+
+    #[test]
+    fn shared_work_keeps_its_order() {
+        let mut items = Vec::from_iter(0..131);
+        assert!(
+            (1..=4).all(|count| share(count, &mut items, |run| run.to_vec()).concat() == items)
+        );
+    }
+}
