@@ -1,6 +1,6 @@
-# Three ways to single out one phone, which stay open
+# Three ways to single out one phone
 
-**Found by** model reviewers of the journal, which admitted each. We looked for a small fix of each, by argument, and built none.
+**Found by** model reviewers of the journal, which admitted each.
 
 ## An old time
 
@@ -18,13 +18,16 @@ It exposes something when the enemy also has relays, and picks a past draw that 
 
 ## A false list of failed mailboxes
 
-An entry and an exit can no longer steer a phone's next packet, since every hop's seal must bear the list out. But the entry's word alone still starts the check of the exit, whose calls show the phone's address.
+An entry and an exit can no longer steer a phone's next packet, since every hop's seal must bear the list out. But the entry's word alone still started the check of the exit, whose calls show the phone's address.
 
 Waiting for the seals there would be worse. In a real outage a later hop could damage one answer, and see which phone doesn't call: that traces a packet across honest hops.
 Waiting only for the second hop's seal would stop an entry that acts alone, but give that trace to the second hop, across an honest entry.
-The call must rest on something that holds for the whole batch, such as all five returns in each answer of an outage. That changes the way back and both clients.
+The call must rest on something that holds for the whole batch.
 
-**Test.** `a_list_that_only_the_entry_has_signed_makes_no_phone_call_the_cascade`, expected to fail.
+**Fix.** In a small batch with a failed slice, each answer carries all five returns, and the phone calls only if they agree. They form a chain that ends in the exit's receipt, so the three calls
+that asked the middle hops for that receipt are gone too.
+
+**Test.** `a_list_that_only_the_entry_has_signed_makes_no_phone_call_the_cascade`.
 
 ## A timed placard
 
@@ -33,4 +36,10 @@ An entry gives its closed placard to one honest witness just before listings end
 A later deadline for placards that witnesses pass on only moves the moment, since a hostile seat can pass one on. Deadlines that grow with a chain of signatures would do, but take three more steps within the quarter round.
 Asking for five bulletins fails in the same way, with three honest witnesses in place of one.
 
-**Test.** `a_placard_that_is_timed_for_the_last_moment_is_listed_by_all_witnesses_or_none`, expected to fail.
+Echoing a listing that *f* + 1 witnesses hold makes all of them agree, but lets the enemy choose when, and so move only the last phone to call. A deadline on echoes is again a last moment.
+
+**It is a limit,** for two reasons. Honest witnesses would have to agree on one bit that a liar gave them, which takes *f* + 1 timely exchanges, and a flood can spoil any of those.
+And agreement would protect nobody. The same entry and door, with no seat and no timing, can close the round to everyone else and keep that one phone, which leaves it alone in its batch.
+A door by itself can make the phone ride, which also puts its piece in a batch that its cohort is not in. Hops' noise is the defence against all three.
+
+**Test.** `witnesses_list_alike_unless_a_placard_is_timed_within_one_delay_of_the_last_moment` holds the window to one link's delay.

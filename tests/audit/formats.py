@@ -310,7 +310,7 @@ RESPONSE = choice(
     Keys=BUNDLE,
     Taken=fixed(16),
     Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, status=STATUS, answer=blob, path=PATH),
+    Answered=record(returned=RETURN, onward=many(RETURN), status=STATUS, answer=blob, path=PATH),
     Verdict=VERDICT,
     Trail=TRAIL,
     Document=blob,

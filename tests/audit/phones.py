@@ -144,7 +144,8 @@ class Phones:
             name = batch_id(running, directory_digest(running), cascade, round_, part)
             loop, packet = build(name, running, cascade, key)
             begun.append(Try(loop, door.id))
-            return door.id, SUBMIT + name + struct.pack("<I", len(packet)) + packet
+            handling = b"\x00" + loop.stamp(parts)
+            return door.id, SUBMIT + name + handling + struct.pack("<I", len(packet)) + packet
 
         hello = HELLO + struct.pack("<QQHB?B", directory.epoch, round_, lane, group, False, 0)
         said = await self.call(door.endpoint, hello, ANSWER_ROUNDS, upload)

@@ -115,6 +115,7 @@ def test_answers_and_digests_match_on_every_link():
 
 def test_the_token_matches():
     assert SENT.token == JOURNEY["token"]
+    assert SENT.stamp(3) == JOURNEY["stamp_for_3_parts"]
 
 
 DOORS, SAMPLES = load("doors"), load("wire")["samples"]
@@ -153,7 +154,7 @@ def test_each_lane_has_its_doors(case):
     ("name", "make", "fields"),
     [
         ("Hello", wire.hello_request, tuple[U64, U64, Group, bool, U8]),
-        ("Submit", wire.submit_request, tuple[BatchId, bytes]),
+        ("Submit", wire.submit_request, tuple[BatchId, wire.Handling, bytes]),
         ("Collect", wire.collect_request, tuple[BatchId, Bytes32]),
     ],
 )

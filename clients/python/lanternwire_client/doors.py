@@ -5,15 +5,15 @@ else does. The first call is kept for the next slot, if its door agrees.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from . import wire
 from .codec import Invalid, encode, require
 from .documents import Certified, Delta
-from .kept import Kept
-from .lanes import Door, Group, doors_of, route
+from .kept import Kept, Precedent
+from .lanes import Door, Group, doors_of, way
 from .messages import Payload, cover
 from .network import Network, random
 from .packet import EXIT, BatchId, Damaged, Sent, answer_digest, build, packet_digest
@@ -21,7 +21,7 @@ from .placards import BULLETIN_ROUNDS, Bulletins, Closed, Full, Offer
 from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
-MOST_CALLS, EARLY_ROUNDS = 3, 4
+MOST_CALLS, EARLY_ROUNDS, HELLO_SLOTS = 3, 4, 16
 # The full slots in a row after which a phone tries another door than its home.
 FULL_SLOTS = 8
 # In rounds from the start of the packet's own.
@@ -36,13 +36,16 @@ class Plan:
     round: int
     group: Group
     mailbox: int
-    payload: bytes
+    # Each packet takes the next, and cover once there is none.
+    payloads: Iterator[bytes]
     # Picks the door that it calls first.
     home: int
     is_wary: bool = False
     is_waking: bool = False
     # Whether it begins at any door but its home.
     strays: bool = False
+    # The rounds since its slot's own.
+    ride: int = 0
 
 
 @dataclass(frozen=True)
@@ -54,11 +57,25 @@ class Carried:
     failed_mailboxes: list[int]
 
 
+async def wait(seconds: float, changed: asyncio.Event, done: Callable[[], object]) -> None:
+    """Returns after so long, or once `done` holds."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            while not done():
+                changed.clear()
+                await changed.wait()
+
+
 class Try:
-    def __init__(self, network: Network, plan: Plan, kept: Kept) -> None:
+    def __init__(self, network: Network, plan: Plan, kept: Kept, changed: asyncio.Event) -> None:
         self.network, self.plan, self.certified = network, plan, plan.certified
         self._kept = kept
-        # Both are known from the first invitation.
+        # What the packet is built for. That is a guess until a placard or the entry bears it out.
+        self._parts, self._is_guess, self._has_moved = 1, False, False
+        # What its first call's last slot showed, and what this one has.
+        self._before: Precedent | None = None
+        self._precedent: Precedent | None = None
+        self.has_stopped = False
         self.batch: BatchId | None = None
         self.sent: Sent | None = None
         # Whether the plan's own payload went into that packet.
@@ -76,12 +93,20 @@ class Try:
         self._has_heard = self._was_busy = self.is_full = self._taken = self._over = False
         self._acceptance: Acceptance | None = None
         self._carried: Carried | None = None
-        self._changed = asyncio.Event()
+        self._changed = changed
 
     @property
     def was_crowded(self) -> bool:
         """Whether it got no place, and doors were full or said nothing at all."""
         return self.is_full or not self._taken and (self._was_busy or not self._has_heard)
+
+    @property
+    def is_accepted(self) -> bool:
+        return bool(self._acceptance)
+
+    @property
+    def _is_placed(self) -> bool:
+        return bool(self.batch) and (self._taken or not self._is_guess)
 
     def strays(self, full_slots: int) -> bool:
         """Whether the next slot draws its first door, so that no home can shut its phone out."""
@@ -99,11 +124,7 @@ class Try:
 
     async def _wait(self, until: float, done: Callable[[], object] = bool) -> None:
         """Returns at a time in rounds, or once the try is over or `done` holds."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(self.network.seconds_until(until)):
-                while not (self._over or done()):
-                    self._changed.clear()
-                    await self._changed.wait()
+        await wait(self.network.seconds_until(until), self._changed, lambda: self._over or done())
 
     async def _hand_over(self) -> None:
         plan, last = self.plan, self.plan.round + GIVEN_UP_BY
@@ -112,10 +133,8 @@ class Try:
                 self._earned = len(self.called)
             if self._needs_door or now >= self._due:
                 self._needs_door, self._due = False, last
-                epoch = self.certified.directory.epoch
-                hello = wire.hello_request(epoch, plan.round, plan.group, plan.is_waking, 0)
                 may_call = len(self.called) < self._earned and now < plan.round + 1
-                if may_call and (door := self._dial(hello)):
+                if may_call and (door := self._dial(self._hello())):
                     self._greeted.add(door)
                     self._allow_for_door()
                 elif not plan.is_wary:
@@ -123,6 +142,35 @@ class Try:
             if not self._lines:
                 return
             await self._wait(self._due, lambda: self._taken or self._needs_door)
+
+    def _hello(self) -> bytes:
+        plan, epoch = self.plan, self.certified.directory.epoch
+        return wire.hello_request(epoch, plan.round, plan.group, plan.is_waking, plan.ride)
+
+    def _guess(self, door: Door) -> bytes | None:
+        """The upload that needs no hello, if the call's last slot held no surprise."""
+        plan, directory = self.plan, self.certified.directory
+        self._before = last = self._kept.precedent
+        slot = plan.round // directory.params.slot_rounds + plan.group.lane
+        if not (last and last.is_calm and slot % HELLO_SLOTS):
+            return None
+        is_current = (
+            last.epoch == directory.epoch
+            and plan.round < directory.starts + directory.params.epoch_rounds
+        )
+        if (
+            plan.ride
+            or plan.is_wary
+            or plan.is_waking
+            or not is_current
+            or self.network.path > 1 / 4
+        ):
+            return None
+        self._greeted.discard(door)
+        own = directory.batch(way(directory, plan.group, plan.round, 0, None), plan.round)
+        self._build(own, last.parts)
+        self._is_guess = True
+        return self._upload(door)
 
     def _mind_openings(self, now: float) -> None:
         """Gives up the new calls that have brought nothing, once their round is over."""
@@ -185,10 +233,20 @@ class Try:
             self._opening.add(door)
         try:
             call = call or await wire.connect(network.genesis.id, door.endpoint)
-            call.ask(request)
+            if guess := self._guess(door) if kept else None:
+                call.go_on(door.id, guess)
+            else:
+                call.ask(request)
             while not (self._over or call.is_over):
                 response = await call.receive()
-                if not self._has_heard:
+                is_refused = (
+                    isinstance(response, wire.Declined) and response.why == wire.Why.ASK_FIRST
+                )
+                if must_ask := bool(guess) and is_refused and not has_spoken:
+                    self._greeted.add(door)
+                    self._allow_for_door()
+                    call.ask(request)
+                if not self._has_heard and (must_ask or not guess):
                     # A new call has a handshake too, so it takes up to twice as long as a kept one.
                     took = network.now() - began
                     network.note_path(min(max(network.path, took), 2 * took) if kept else took)
@@ -196,7 +254,7 @@ class Try:
                 self._opening.discard(door)
                 if isinstance(response, wire.Shown | wire.Declined):
                     network.hear(response.status, began)
-                if upload := self._take(response, door):
+                if not must_ask and (upload := self._take(response, door)):
                     call.go_on(door.id, upload)
                 self._changed.set()
         except wire.FAILURES:
@@ -206,6 +264,7 @@ class Try:
             if kept:
                 self._kept.note(kept, door.id, term, has_spoken)
             if call and call.is_kept and is_first:
+                self._kept.precedent = self._precedent
                 self._kept.keep(call, door.id, term, network.now() + network.params.slot_rounds + 2)
             elif call:
                 call.close()
@@ -220,12 +279,16 @@ class Try:
     def _take(self, response: object, door: Door) -> bytes | None:
         """Gives the upload that a response invites. Raises `Invalid` if the door has failed."""
         match response:
-            case wire.Status() | wire.Stopped():
+            case wire.Status():
                 pass
+            case wire.Stopped():
+                self.has_stopped = True
             case Certified() | Delta():
                 self.network.take(response)
-                if not self.batch:
-                    self.certified = self.network.running(self.plan.round) or self.certified
+                running = self.network.running(self.plan.round) or self.certified
+                if not self._is_placed and running.directory.epoch > self.certified.directory.epoch:
+                    self._drop_guess()
+                    self.certified = running
             case wire.Shown():
                 return self._read(response, door)
             case wire.Taken(token):
@@ -242,7 +305,7 @@ class Try:
                 require(outcome.batch == self.batch, "the verdict is another batch's")
                 require(outcome.named and outcome.mailbox is None, "it didn't fail")
                 self._over = True
-            case wire.Declined(wire.Why.CLOSED) if not self.batch:
+            case wire.Declined(wire.Why.CLOSED) if not self._is_placed:
                 self._earned = MOST_CALLS
                 raise Invalid("the door takes no packets")
             case wire.Declined(wire.Why.BUSY):
@@ -260,21 +323,26 @@ class Try:
         directory, plan, placard = self.certified.directory, self.plan, shown.placard.body
         require(directory.cascades, "the directory has no cascades")
         news = self.network.believe(shown.bulletins)
-        routed = directory.batch(route(directory, plan.group, plan.round, news), plan.round)
-        ours = self.batch or routed
+        routed, own = (way(directory, plan.group, plan.round, plan.ride, it) for it in (news, None))
+        ours = self.batch if self.batch and self._is_placed else directory.batch(routed, plan.round)
         belonging(shown.placard, directory, replace(ours, part=placard.batch.part))
         match placard.says:
             case Offer() if door in self._greeted and self._is_current(news):
+                if not self._is_placed:
+                    if not self.batch or routed != own or placard.says.parts != self._parts:
+                        self._drop_guess()
+                        self._build(ours, placard.says.parts)
+                    self._is_guess, self._has_moved = False, routed != own
                 self._greeted.remove(door)
                 self._hang_up_greetings()
-                self._allow_for_door()
-                return self._upload(replace(ours, part=placard.says.part(plan.group.index)))
-            case Full() if not self.batch:
+                return self._upload(door)
+            case Full() if not self._is_placed and door in self._greeted:
                 self.is_full = self._over = True
             case Closed() if not self._acceptance and placard.batch.part <= ours.part:
                 # A door may be keeping back the bulletins that move the lane.
                 is_listed = news and news.lists(ours.epoch, ours.round, ours.cascade)
-                require(self.batch or is_listed, "the bulletins don't list that cascade")
+                has_uploaded = self._is_placed or door not in self._greeted
+                require(has_uploaded or is_listed, "the bulletins don't list that cascade")
                 self._over = True
             case _:
                 raise Invalid("that placard doesn't apply")
@@ -288,21 +356,32 @@ class Try:
         is_recent = signed >= self.plan.round - EARLY_ROUNDS - BULLETIN_ROUNDS
         return is_recent and news.epoch <= self.certified.directory.epoch
 
-    def _upload(self, batch: BatchId) -> bytes:
-        if not (self.batch and self.sent):
-            params, mailbox, payload = self.network.params, self.plan.mailbox, self.plan.payload
-            keys = self.network.keys(batch.round)
-            require(keys, "no mailbox has a key for this round")
-            # A phone that fell silent for want of one key would show where it was writing.
-            self.has_left = mailbox in keys
-            if not self.has_left:
-                mailbox, payload = random.choice(list(keys)), encode(cover(), Payload)
-            layers, padded = (
-                self.certified.directory.layers(batch),
-                payload.ljust(params.payload_size, b"\0"),
-            )
-            self.batch, self.sent = batch, build(layers, mailbox, keys[mailbox], padded)
-        return wire.submit_request(self.batch, self.sent.packet)
+    def _drop_guess(self) -> None:
+        """Gives up any packet that it has built, and the call that has it."""
+        self.batch = self.sent = None
+        for door in self._lines.keys() - self._greeted:
+            self._lines.pop(door).cancel()
+            self._needs_door = not self._lines
+
+    def _build(self, first: BatchId, parts: int) -> None:
+        params, mailbox = self.network.params, self.plan.mailbox
+        batch = replace(first, part=Offer(parts, 0).part(self.plan.group.index))
+        keys, payload = self.network.keys(batch.round), next(self.plan.payloads, None)
+        require(keys, "no mailbox has a key for this round")
+        # A phone that fell silent for want of one key would show where it was writing.
+        if mailbox not in keys:
+            mailbox, payload = random.choice(list(keys)), None
+        self.has_left = payload is not None
+        padded = (payload or encode(cover(), Payload)).ljust(params.payload_size, b"\0")
+        self.sent = build(self.certified.directory.layers(batch), mailbox, keys[mailbox], padded)
+        self.batch, self._parts = batch, parts
+
+    def _upload(self, door: Door) -> bytes:
+        assert self.batch and self.sent
+        self._allow_for_door()
+        guess = self._parts if self._is_guess else None
+        handling = wire.Handling(guess, self.sent.stamp(self._parts))
+        return wire.submit_request(self.batch, handling, self.sent.packet)
 
     def _check_answer(self, answered: wire.Answered) -> Carried:
         if not (self._acceptance and self.batch and self.sent):
@@ -313,6 +392,10 @@ class Try:
         placed = path.places([answer_digest(answered.answer)], returned.answers_out)
         require(placed, "the return lacks the answer")
         self.network.hear(answered.status)
+        last, terms = self._before, (self.batch.epoch, self._parts)
+        is_calm = not self._has_moved and answered.status.epoch <= self.batch.epoch
+        is_calm &= not last or (last.epoch, last.parts) == terms
+        self._precedent = Precedent(*terms, is_calm)
         answer, failed = None, returned.failed
         try:
             answer = self.sent.open(answered.answer, failed)

@@ -1,8 +1,18 @@
 """The call that a phone keeps from one slot to the next (docs/spec/doors.md)."""
 
 import asyncio
+from dataclasses import dataclass
 
 from .wire import Call
+
+
+@dataclass(frozen=True)
+class Precedent:
+    """The terms on which a call's last packet was answered."""
+
+    epoch: int
+    parts: int
+    is_calm: bool
 
 
 class Kept:
@@ -18,6 +28,7 @@ class Kept:
         self._tried: Call | None = None
         # The doors at which an untried call has failed, each with that term's seed.
         self._forgetful: dict[bytes, bytes] = {}
+        self.precedent: Precedent | None = None
 
     @property
     def has_untried(self) -> bool:
@@ -37,6 +48,9 @@ class Kept:
         if self._forgetful.get(door) == term:
             call.close()
             return
+        if self._held and self._watcher:
+            self._held[2].close()
+            self._watcher.cancel()
         self._held, self._watcher = (door, until, call), asyncio.create_task(self._watch(call))
 
     async def take(self, door: bytes, now: float) -> Call | None:
@@ -56,6 +70,6 @@ class Kept:
         try:
             await call.stirs()
         finally:
-            if self._held:
+            if self._held and self._held[2] is call:
                 self._held = None
                 call.close()

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .codec import U8, U16, U64, digest, encode
+from .codec import U8, U16, U64, digest, encode, require
 from .documents import Directory, Relay, Unplaced
 from .packet import GROUPS
 from .placards import Bulletins
@@ -75,6 +75,15 @@ def route(directory: Directory, group: Group, round: int, news: Bulletins | None
             if not news.lists(directory.epoch, round, cascade):
                 return cascade
     return cascade_order(directory, group, round)[0]
+
+
+def way(directory: Directory, group: Group, round: int, ride: int, news: Bulletins | None) -> int:
+    """The same for a slot's first try, and for a ride the first of its order that isn't listed."""
+    if not ride:
+        return route(directory, group, round, news)
+    order = ride_order(directory, group, round, ride)
+    require(order, "that directory has no cascade for a ride")
+    return min(order, key=lambda one: bool(news and news.lists(directory.epoch, round, one)))
 
 
 def ride_rounds(directory: Directory) -> int:

@@ -1,7 +1,7 @@
 """One conversation, sent and fetched in a phone's slots among cover (docs/spec/phones.md)."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from . import envelopes
@@ -215,11 +215,15 @@ class Phone:
         await self.slots.wait()
         if random.random() >= PACE or not (envelope := self._front()):
             return await self._cover()
-        payload: Payload = cover()
-        if (card := self._card(envelope.mailbox)) and envelope.is_stored:
-            key, name = card.reading_key, self._name(envelope.mailbox)
-            payload = envelopes.cell(envelope.pieces[0], not envelope.is_opened, key, name)
-        answer = await self._fill(envelope.mailbox, payload)
+        card, name = self._card(envelope.mailbox), self._name(envelope.mailbox)
+        piece, is_opener = envelope.pieces[0], not envelope.is_opened
+
+        def seal() -> Payload:
+            if card and envelope.is_stored:
+                return envelopes.cell(piece, is_opener, card.reading_key, name)
+            return cover()
+
+        answer = await self._fill(envelope.mailbox, seal(), iter(seal, None))
         if isinstance(answer, Stored | Found):
             envelope.note_stored()
         elif answer or envelope.mailbox in self._failed:
@@ -256,8 +260,11 @@ class Phone:
         keyed = list(self.network.keys(self.slots.round))
         return [mailbox for mailbox in keyed if mailbox not in self._avoided] or keyed
 
-    async def _fill(self, mailbox: int, payload: Payload) -> Answer | None:
-        carried = await self.slots.carry(mailbox, encode(payload, Payload))
+    async def _fill(
+        self, mailbox: int, payload: Payload, again: Iterable[Payload] = ()
+    ) -> Answer | None:
+        fresh = (encode(each, Payload) for each in again)
+        carried = await self.slots.carry(mailbox, encode(payload, Payload), fresh)
         failed = carried.failed_mailboxes if carried else []
         self._failed, self._avoided = failed, set(failed) & set(self._failed)
         if not carried or carried.answer is None:

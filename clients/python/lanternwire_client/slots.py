@@ -1,16 +1,19 @@
 """Carries one payload in each of a phone's slots (docs/spec/phones.md).
 
-A slot makes one upload. Its payload leaves in the slot's own round and with its group, or else waits
-for the next slot. Any checked answer ends a slot, whether or not it opens.
+A payload leaves once, in the slot's own round and with its group. Any later packet of the slot has it
+sealed afresh. Any checked answer ends a slot, whether or not it opens.
 """
 
 import asyncio
+from collections.abc import Iterable
+from itertools import chain
 
 from .codec import require
-from .doors import EARLY_ROUNDS, Carried, Plan, Try
+from .doors import Carried, Plan, Try
 from .kept import Kept
 from .lanes import Group
 from .network import Network, random
+from .rides import SLOTS, Allowance, Journey, lead
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
@@ -23,7 +26,7 @@ class Slots:
         # Whether the last payload that it was given went into a packet.
         self.has_left = False
         self.is_wary = self.strays = False
-        self._home, self._kept = random.getrandbits(16), Kept()
+        self._home, self._kept, self.rides = random.getrandbits(16), Kept(), Allowance()
         self._last: int | None = None
         self._waking = self._full = 0
 
@@ -32,15 +35,16 @@ class Slots:
         network = self.network
         await network.refresh()
         paths = 2.5 if self._kept.has_untried else 1.5
-        lead = min(max(paths * network.path - 1 / 8, 0), EARLY_ROUNDS - 1)
-        moment = random.uniform(0.15, 0.75) - lead
+        moment = random.uniform(*SLOTS) - lead(network.path, paths)
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds
         await asyncio.sleep(network.seconds_until(self.round + moment))
         network.begin_slot()
 
-    async def carry(self, mailbox: int, payload: bytes) -> Carried | None:
-        """Fills the slot that is due."""
+    async def carry(
+        self, mailbox: int, payload: bytes, again: Iterable[bytes] = ()
+    ) -> Carried | None:
+        """Fills the slot that is due. `again` has what its later packets carry in place of cover."""
         params, self.has_left = self.network.params, False
         require(len(payload) <= params.payload_size, "the payload is too long")
         certified = self.network.running(self.round)
@@ -51,11 +55,14 @@ class Slots:
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
         group = Group.of(self.lane, certified.directory.params.lanes)
         habits = self._home, self.is_wary, self._waking > 0, self.strays
-        plan = Plan(certified, self.round, group, mailbox, payload, *habits)
-        one = Try(self.network, plan, self._kept)
-        carried = await one.run()
-        self._full = self._full + 1 if one.is_full else 0
-        self.has_left, self.is_wary = one.has_left, one.was_crowded
-        self.strays = one.strays(self._full)
-        self._waking = 0 if one.sent else self._waking
+        plan = Plan(certified, self.round, group, mailbox, chain([payload], again), *habits)
+        journey = Journey(self.network, self._kept, self.rides, self._note_end)
+        carried = await journey.run(plan)
+        self.has_left = any(one.has_left for one in journey.tries)
         return carried
+
+    def _note_end(self, one: Try) -> None:
+        self._waking = 0 if one.sent else self._waking
+        if not one.plan.ride:
+            self._full = self._full + 1 if one.is_full else 0
+            self.is_wary, self.strays = one.was_crowded, one.strays(self._full)

@@ -33,8 +33,14 @@ def hello_request(epoch: int, round: int, group: Group, is_waking: bool, ride: i
     return b"\x0d" + encode(fields, tuple[U64, U64, Group, bool, U8])
 
 
-def submit_request(batch: BatchId, packet: bytes) -> bytes:
-    return b"\x03" + encode(batch) + encode(packet)
+@dataclass(frozen=True)
+class Handling:
+    guess: U8 | None
+    stamp: Annotated[bytes, 8]
+
+
+def submit_request(batch: BatchId, handling: Handling, packet: bytes) -> bytes:
+    return b"\x03" + encode(batch) + encode(handling) + encode(packet)
 
 
 def collect_request(batch: BatchId, packet_digest: bytes) -> bytes:
@@ -56,6 +62,7 @@ class Taken:
 @dataclass(frozen=True)
 class Answered:
     returned: Signed[Return]
+    onward: list[Signed[Return]]
     status: Status
     answer: bytes
     path: Path
@@ -84,7 +91,9 @@ class Judged:
     verdict: Verdict
 
 
-Why = IntEnum("Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN TAKEN", start=0)
+Why = IntEnum(
+    "Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN TAKEN ASK_FIRST", start=0
+)
 
 
 @dataclass(frozen=True)

@@ -91,7 +91,7 @@ pub enum Input {
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
     /// A request from the public. `crowded` says that connections are running out and its
     /// origin has its share, so the machine should finish the request now and not hold it. `sealed`
-    /// says that it followed an [`Action::Invite`],
+    /// says that its call is sealed, as it is from the first request that an [`Action::Invite`] brings,
     /// so that nobody on the way has read it or can read its responses.
     Request { request: RequestId, origin: Origin, crowded: bool, sealed: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
@@ -127,7 +127,8 @@ pub enum Action {
     /// another [`Input::Request`] with the same id, and this one is over.
     Invite { request: RequestId, bytes: Bytes },
     /// Makes that request, sealed so that only `server` can read it and the responses that follow.
-    /// The call ends with nothing sent unless that server made the invitation.
+    /// The call ends with nothing sent unless that server made the invitation, or the call is kept
+    /// and sealed to it already.
     GoOn { call: CallId, server: NodeId, bytes: Bytes },
     /// Keeps this request's call open after its last response, for as long as the port has room.
     Keep(RequestId),

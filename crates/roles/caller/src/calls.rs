@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use lanternwire_machine::{Address, Bytes, CallId, Io, NodeId, Steady};
 use lanternwire_protocol::Digest;
 
+use crate::guess::Precedent;
 use crate::{Sender, TryId};
 
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub struct Kept {
     /// When the door gives it up.
     pub until: Steady,
     pub is_untried: bool,
+    /// If its last packet was answered.
+    pub precedent: Option<Precedent>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,7 +68,7 @@ impl Calls {
         while let Some((call, _)) = { self.of(sender.number).find(|(_, one)| one.until <= now) } {
             self.hang_up(call, io);
         }
-        let found = self.of(sender.number).find(|(_, one)| one.door == door);
+        let found = self.of(sender.number).filter(|(_, one)| one.door == door).last();
         if let Some((call, _)) = found {
             self.kept.remove(&(sender.number, call));
             self.users.insert(call, User::Try(id));

@@ -10,6 +10,7 @@
 
 mod calls;
 mod checks;
+mod guess;
 mod tries;
 
 use std::collections::{HashMap, VecDeque};
@@ -82,7 +83,8 @@ pub enum Report {
     /// A time that witnesses have signed, in milliseconds since round 0 began.
     Signed(u64),
     /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether
-    /// that is in another cascade than its lane's own.
+    /// that is in another cascade than its lane's own. After a wrong guess this comes a second
+    /// time, and the door may have kept the first packet.
     Invited(BatchId, Roster, bool),
     Accepted(Accepted, Box<Acceptance>),
     /// A door says that the batch has stopped moving. The try goes on.
@@ -139,7 +141,7 @@ impl<K: Copy> Caller<K> {
     /// Has a call's try go by a newer directory, which its door has sent.
     pub fn update(&mut self, call: CallId, roster: Roster, io: &mut Io) {
         if let Some(id) = self.calls.user(call) {
-            self.act(id, io, |one, _| one.update(roster));
+            self.act(id, io, |one, cx| one.update(roster, cx));
         }
     }
 

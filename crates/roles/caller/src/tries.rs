@@ -1,17 +1,18 @@
-//! One packet's try: a hello, the entry's placard, the upload, and then the entry's token, its
-//! receipt and the answer.
+//! One packet's try: the upload, and the entry's token, receipt and answer. A hello comes first, unless
+//! the sender can guess its batch.
 
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, CallId, Duration, NodeId, Steady};
+use lanternwire_machine::{Address, Bytes, CallId, Duration, NodeId, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Decline, Request, Response, Shown};
+use lanternwire_protocol::wire::{Answered, Decline, Handling, Request, Response, Shown};
 use lanternwire_protocol::{Acceptance, BatchId, Consensus, Roster, Says, Schedule, codec};
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
 use crate::calls::Kept;
 use crate::checks::Receipted;
+use crate::guess::Precedent;
 use crate::{Accepted, Cx, End, MOST_CALLS, Plan, Report};
 
 pub struct Try {
@@ -24,15 +25,26 @@ pub struct Try {
     pub due: Option<Steady>,
     has_heard: bool,
     was_busy: bool,
-    /// Known from the first invitation.
-    batch: Option<BatchId>,
+    /// What the packet is built for.
+    aim: Option<Aim>,
+    /// What its first call's last slot showed, and what this one has.
+    precedents: (Option<Precedent>, Option<Precedent>),
     sent: Option<Arc<Sent>>,
     /// The entry's receipt, and the packet's place in its input.
     receipt: Option<(Arc<Receipted>, u32)>,
 }
 
+#[derive(Clone, Copy)]
+struct Aim {
+    batch: BatchId,
+    parts: u8,
+    has_moved: bool,
+    /// Whether no placard has borne it out.
+    is_guess: bool,
+}
+
 enum Stage {
-    /// The entry has yet to show that it has the packet. With the request, once that is built.
+    /// The entry has yet to show that it has the packet. With the packet, once that is built.
     Handing(Option<Bytes>),
     Waiting,
 }
@@ -57,7 +69,10 @@ enum State {
     Dialling,
     /// The door has said something, and has not invited.
     Held,
+    /// The door is to have the packet once that is built.
     Invited,
+    /// The same call's first request was an upload, and its door has said nothing.
+    Guessing,
     /// The door has the packet, or has been asked for its answer.
     Open,
     Spent,
@@ -73,7 +88,8 @@ impl Try {
             due: None,
             has_heard: false,
             was_busy: false,
-            batch: None,
+            aim: None,
+            precedents: (None, None),
             sent: None,
             receipt: None,
         }
@@ -84,31 +100,37 @@ impl Try {
         Some(Accepted { sent, roster: self.plan.roster.clone(), receipt })
     }
 
-    pub fn update(&mut self, roster: Roster) -> Option<End> {
-        if self.batch.is_none() && roster.epoch > self.plan.roster.epoch {
+    /// Its batch, once a placard or the entry has borne that out.
+    fn batch(&self) -> Option<BatchId> {
+        let is_taken = matches!(self.stage, Stage::Waiting);
+        self.aim.filter(|aim| !aim.is_guess || is_taken).map(|aim| aim.batch)
+    }
+
+    fn is_building(&self) -> bool {
+        self.aim.is_some() && self.sent.is_none()
+    }
+
+    pub fn update(&mut self, roster: Roster, cx: &mut Cx) -> Option<End> {
+        if !self.is_building() && self.batch().is_none() && roster.epoch > self.plan.roster.epoch {
+            self.drop_guess(cx);
             self.plan.roster = roster;
         }
         None
     }
 
+    /// Gives up any packet that it has built, and the call that has it.
+    fn drop_guess(&mut self, cx: &mut Cx) {
+        (self.aim, self.sent, self.stage) = (None, None, Stage::Handing(None));
+        self.leave_all(|state| matches!(state, State::Guessing | State::Open), cx);
+    }
+
     pub fn hear(&mut self, call: CallId, response: Option<Response>, cx: &mut Cx) -> Option<End> {
         let line = self.lines.iter().position(|one| one.call == call)?;
-        let Line { state, dialled, was_kept, .. } = self.lines[line];
         self.lines[line].is_done = response.as_ref().is_some_and(is_last);
-        match (state, &response) {
-            // A refused connection has cost the network nothing.
-            (State::Dialling, None) => self.earned = MOST_CALLS,
-            (State::Dialling, Some(_)) => {
-                (self.lines[line].state, self.lines[line].is_untried) = (State::Held, false);
-                // A new call has a handshake too, so it takes up to twice as long as a kept one.
-                let took = cx.io.now.steady - dialled;
-                let path = if was_kept { self.plan.path.clamp(took, 2 * took) } else { took };
-                if !std::mem::replace(&mut self.has_heard, true) {
-                    (cx.report)(Report::Path(path));
-                }
-            }
-            _ => {}
+        if matches!(self.lines[line].state, State::Dialling | State::Guessing) {
+            self.hear_first(line, response.as_ref(), cx);
         }
+        let Line { state, dialled, .. } = self.lines[line];
         let is_token = |token| self.sent.as_ref().is_some_and(|sent| sent.token() == token);
         match response {
             Some(Response::Status(_)) => None,
@@ -126,7 +148,10 @@ impl Try {
                 (cx.report)(Report::Status(answered.status, None));
                 let (accepted, place) = (self.accepted(), self.receipt.as_ref().map(|one| one.1));
                 match accepted.filter(|one| cx.checks.answer(one, place, &answered)) {
-                    Some(accepted) => Some(End::Answered(accepted, answered)),
+                    Some(accepted) => {
+                        self.precedents.1 = self.precedent(&answered).filter(|_| line == 0);
+                        Some(End::Answered(accepted, answered))
+                    }
                     None => self.fail(line, cx),
                 }
             }
@@ -141,15 +166,65 @@ impl Try {
                 (cx.report)(Report::Status(status, Some(dialled)));
                 self.was_busy |= why == Decline::Busy;
                 match why {
+                    Decline::AskFirst if state == State::Guessing => return self.ask_first(cx),
                     Decline::Busy if self.plan.is_wary => self.earned = self.lines.len(),
                     // No load makes a door say this, so no load comes of another call.
-                    Decline::Closed if self.batch.is_none() => self.earned = MOST_CALLS,
+                    Decline::Closed if self.batch().is_none() => self.earned = MOST_CALLS,
                     _ => {}
                 }
                 self.fail(line, cx)
             }
             _ => self.fail(line, cx),
         }
+    }
+
+    /// Takes what a call's first response, or its end, shows of the path.
+    fn hear_first(&mut self, line: usize, response: Option<&Response>, cx: &mut Cx) {
+        let line = &mut self.lines[line];
+        let Some(response) = response else {
+            // A refused connection has cost the network nothing.
+            return self.earned = MOST_CALLS;
+        };
+        line.is_untried = false;
+        line.state = match (line.state, response) {
+            (State::Guessing, Response::Declined(Decline::AskFirst, _)) => State::Guessing,
+            (State::Guessing, _) => State::Open,
+            _ => State::Held,
+        };
+        // A new call has a handshake too, so it takes up to twice as long as a kept one.
+        let took = cx.io.now.steady - line.dialled;
+        let path = if line.was_kept { self.plan.path.clamp(took, 2 * took) } else { took };
+        if !std::mem::replace(&mut self.has_heard, true) && line.state != State::Open {
+            (cx.report)(Report::Path(path));
+        }
+    }
+
+    /// Greets the door that would not take a guess.
+    fn ask_first(&mut self, cx: &mut Cx) -> Option<End> {
+        cx.io.resume(self.lines[0].call, codec::encode(&self.hello()));
+        let line = &mut self.lines[0];
+        (line.state, line.is_done, line.was_asked) = (State::Held, false, false);
+        self.allow_for_door(cx);
+        None
+    }
+
+    fn hello(&self) -> Request {
+        let Plan { round, group, is_waking, ride, .. } = self.plan;
+        Request::Hello { epoch: self.plan.roster.epoch, round, group, is_waking, ride }
+    }
+
+    fn precedent(&self, answered: &Answered) -> Option<Precedent> {
+        let Aim { batch: BatchId { epoch, .. }, parts, has_moved, .. } = self.aim?;
+        let is_same =
+            self.precedents.0.is_none_or(|last| (last.epoch, last.parts) == (epoch, parts));
+        let is_calm = is_same && !has_moved && answered.status.epoch <= epoch;
+        Some(Precedent { epoch, parts, is_calm })
+    }
+
+    /// Has the host build a packet.
+    fn take_aim(&mut self, aim: Aim, cx: &mut Cx) {
+        (self.aim, self.due) = (Some(aim), None);
+        (cx.report)(Report::Invited(aim.batch, self.plan.roster.clone(), aim.has_moved));
     }
 
     /// Takes the entry's placard, if it is that of the cascade to which this packet must go.
@@ -162,27 +237,34 @@ impl Try {
         let Some(routed) = order.ride(roster, (*group, *ride), news.as_ref()) else {
             return Some(End::Lost);
         };
-        let (placard, first) = (shown.placard, self.batch.unwrap_or(routed));
+        let (placard, first) = (shown.placard, self.batch().unwrap_or(routed));
         if placard.body.batch.first() != first.first() || !cx.checks.placard(&placard, roster) {
             return self.fail(line, cx);
         }
         // A door that shows a closed cascade may be keeping back the bulletins that move the lane.
+        let has_uploaded = self.batch().is_some() || self.lines[line].was_asked;
         let is_final = self.receipt.is_none()
-            && (self.batch.is_some() || news.as_ref().is_some_and(|news| news.lists(&first)));
+            && (has_uploaded || news.as_ref().is_some_and(|news| news.lists(&first)));
         match (placard.body.says, self.lines[line].state, &self.stage) {
             (Says::Open(offer), State::Held, Stage::Handing(_))
                 if self.is_current(news.as_ref()) =>
             {
                 self.lines[line].state = State::Invited;
                 self.drop_greetings(cx);
-                if self.batch.is_none() {
-                    let batch = BatchId { part: offer.part(self.plan.group.index), ..first };
-                    (self.batch, self.due) = (Some(batch), None);
-                    (cx.report)(Report::Invited(batch, self.plan.roster.clone(), routed != own));
+                let (parts, has_moved) = (offer.parts, routed != own);
+                let batch = BatchId { part: self.plan.group.part(parts), ..first };
+                match &mut self.aim {
+                    Some(aim) if !aim.is_guess || (aim.batch, aim.parts) == (batch, parts) => {
+                        aim.is_guess = false;
+                    }
+                    _ => {
+                        self.drop_guess(cx);
+                        self.take_aim(Aim { batch, parts, has_moved, is_guess: false }, cx);
+                    }
                 }
                 self.upload(cx)
             }
-            (Says::Full, State::Held, _) if self.batch.is_none() => Some(End::Full),
+            (Says::Full, State::Held, _) if self.batch().is_none() => Some(End::Full),
             (Says::Closed, ..) if is_final && placard.body.batch <= first => Some(End::Lost),
             _ => self.fail(line, cx),
         }
@@ -197,17 +279,20 @@ impl Try {
     }
 
     pub fn take_packet(&mut self, mut sent: Sent, cx: &mut Cx) -> Option<End> {
-        let request = Request::Submit { batch: sent.batch, packet: sent.take_packet().into() };
-        (self.stage, self.sent) =
-            (Stage::Handing(Some(codec::encode(&request))), Some(sent.into()));
-        self.upload(cx)
+        self.stage = Stage::Handing(Some(sent.take_packet().into()));
+        self.sent = Some(sent.into());
+        if self.is_invited() { self.upload(cx) } else { self.move_on(cx) }
     }
 
     fn upload(&mut self, cx: &mut Cx) -> Option<End> {
-        let line = self.lines.iter().position(|one| one.state == State::Invited)?;
-        let Stage::Handing(Some(request)) = &self.stage else { return None };
-        cx.io.go_on(self.lines[line].call, self.lines[line].door, request.clone());
-        (self.lines[line].state, self.lines[line].was_asked) = (State::Open, true);
+        let line = self.lines.iter_mut().find(|one| one.state == State::Invited)?;
+        let Stage::Handing(Some(packet)) = &self.stage else { return None };
+        let (Aim { batch, parts, is_guess, .. }, sent) = self.aim.zip(self.sent.as_ref())?;
+        let handling =
+            Handling { guess: is_guess.then_some(parts), stamp: sent.token().stamp(parts) };
+        let request = Request::Submit { batch, handling, packet: packet.clone() };
+        cx.io.go_on(line.call, line.door, codec::encode(&request));
+        (line.state, line.was_asked) = (if is_guess { State::Guessing } else { State::Open }, true);
         self.allow_for_door(cx);
         None
     }
@@ -237,7 +322,7 @@ impl Try {
     fn fail(&mut self, line: usize, cx: &mut Cx) -> Option<End> {
         self.leave(line, cx);
         match self.stage {
-            Stage::Handing(_) if self.has(|state| state == State::Invited) => None,
+            Stage::Handing(_) if self.is_building() || self.is_invited() => None,
             Stage::Handing(_) => self.move_on(cx),
             Stage::Waiting if self.has_call() => None,
             // The other phones of a door that has died come at the same moment.
@@ -252,11 +337,9 @@ impl Try {
     /// Greets another door, if that is earned and there is still time. Otherwise it waits for the
     /// calls that are open.
     pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
-        let Plan { round, group, is_waking, ride, .. } = self.plan;
-        let hello = Request::Hello { epoch: self.plan.roster.epoch, round, group, is_waking, ride };
         if self.lines.len() < self.earned
             && cx.io.now.steady < self.plan.ends
-            && self.dial(&hello, cx)
+            && self.dial(&self.hello(), cx)
         {
             self.allow_for_door(cx);
         } else {
@@ -299,7 +382,7 @@ impl Try {
             }
             _ => share.max(2 * path),
         };
-        self.due = Some(now + patience);
+        self.due = (!self.is_building()).then_some(now + patience);
     }
 
     pub fn wake(&mut self, cx: &mut Cx) -> Option<End> {
@@ -338,22 +421,13 @@ impl Try {
 
     /// Calls a door of its lane that it has not called yet. Returns whether there was one.
     fn dial(&mut self, request: &Request, cx: &mut Cx) -> bool {
-        let Plan { sender, roster, group, .. } = &self.plan;
-        let (doors, is_first) = (roster.doors().of(group.lane), self.lines.is_empty());
-        let mut fresh = doors.filter(|(id, _)| self.lines.iter().all(|one| one.door != *id));
-        // With the term in it, a phone's place among its doors doesn't link one term to the next.
-        let term = u16::from_le_bytes([roster.term_seed.0[0], roster.term_seed.0[1]]);
-        let chosen = match sender.home.filter(|_| is_first) {
-            Some(home) => {
-                let count = fresh.clone().count().max(1);
-                let away = if sender.strays { cx.io.rng.random_range(1..count.max(2)) } else { 0 };
-                fresh.nth((usize::from(home ^ term) + away) % count)
-            }
-            None => fresh.choose(cx.io.rng),
-        };
-        let Some(&(door, ref address)) = chosen else { return false };
+        let (sender, is_first) = (&self.plan.sender, self.lines.is_empty());
+        let Some(&(door, ref address)) = self.choose_door(cx) else { return false };
         let kept = is_first.then(|| cx.calls.take(cx.id, *sender, door, cx.io)).flatten();
+        let precedent = kept.and_then(|(_, kept)| kept.precedent);
+        let guess = precedent.and_then(|one| self.guess(one, cx));
         let call = match kept {
+            Some((call, _)) if guess.is_some() => call,
             Some((call, _)) => {
                 cx.io.resume(call, codec::encode(request));
                 call
@@ -361,7 +435,11 @@ impl Try {
             None => cx.calls.dial(cx.id, address, codec::encode(request), cx.io),
         };
         let is_hello = matches!(request, Request::Hello { .. });
-        let state = if is_hello { State::Dialling } else { State::Open };
+        let state = match guess {
+            Some(_) => State::Invited,
+            None if is_hello => State::Dialling,
+            None => State::Open,
+        };
         let (dialled, was_kept) = (cx.io.now.steady, kept.is_some());
         self.lines.push(Line {
             call,
@@ -373,7 +451,32 @@ impl Try {
             is_done: false,
             state,
         });
+        self.precedents.0 = self.precedents.0.or(precedent);
+        guess.into_iter().for_each(|aim| self.take_aim(aim, cx));
         true
+    }
+
+    fn choose_door(&self, cx: &mut Cx) -> Option<&(NodeId, Address)> {
+        let Plan { sender, roster, group, .. } = &self.plan;
+        let (doors, is_first) = (roster.doors().of(group.lane), self.lines.is_empty());
+        let mut fresh = doors.filter(|(id, _)| self.lines.iter().all(|one| one.door != *id));
+        // With the term in it, a phone's place among its doors doesn't link one term to the next.
+        let term = u16::from_le_bytes([roster.term_seed.0[0], roster.term_seed.0[1]]);
+        match sender.home.filter(|_| is_first) {
+            Some(home) => {
+                let count = fresh.clone().count().max(1);
+                let away = if sender.strays { cx.io.rng.random_range(1..count.max(2)) } else { 0 };
+                fresh.nth((usize::from(home ^ term) + away) % count)
+            }
+            None => fresh.choose(cx.io.rng),
+        }
+    }
+
+    fn guess(&self, precedent: Precedent, cx: &mut Cx) -> Option<Aim> {
+        let (Plan { roster, round, group, .. }, parts) = (&self.plan, precedent.guess(&self.plan)?);
+        let own = cx.checks.order(roster, *round)?.route(roster, *group, None);
+        let batch = BatchId { part: group.part(parts), ..own };
+        Some(Aim { batch, parts, has_moved: false, is_guess: true })
     }
 
     fn drop_greetings(&mut self, cx: &mut Cx) {
@@ -402,10 +505,15 @@ impl Try {
         }
         if line == 0 && is_done {
             let until = cx.io.now.steady + self.plan.roster.params.kept_for();
-            cx.calls.keep(call, sender, Kept { door, until, is_untried: !was_kept }, term, cx.io);
+            let kept = Kept { door, until, is_untried: !was_kept, precedent: self.precedents.1 };
+            cx.calls.keep(call, sender, kept, term, cx.io);
         } else {
             cx.calls.hang_up(call, cx.io);
         }
+    }
+
+    fn is_invited(&self) -> bool {
+        self.has(|state| state == State::Invited)
     }
 
     fn has_call(&self) -> bool {

@@ -1,9 +1,10 @@
 //! Checking the exit of a batch in which a newsroom's slice failed. The answers to that slice are
 //! blank, so they can't show whether the exit altered its packets.
 //!
-//! Every phone of a small batch asks alike, wherever its own packet went. A complaint about the exit
-//! shows a packet's mailbox, so it is made only if all four other hops hold the receipt that it rests
-//! on. Otherwise an exit could sign a second one for a single phone, and wait for that complaint.
+//! Every phone of a small batch asks alike, wherever its own packet went, and only if all five hops have
+//! signed for that failure. On its own word an entry could make one phone call, and so show its address.
+//! The five returns also fix the exit's receipt. A complaint about the exit shows a packet's mailbox, so
+//! an exit must not be able to sign a second receipt for a single phone, and wait for that complaint.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,36 +12,41 @@ use std::sync::Arc;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{CallId, Io, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Digest, Hop, Roster};
+use lanternwire_protocol::wire::{Answered, Request, Response};
+use lanternwire_protocol::{Digest, Hop, Return, Roster, Signed};
 use rand::Rng as _;
 
 use crate::PhoneId;
 use crate::errand::Errands;
-use crate::search::{Key, Omitted, SEARCHED_BY_ALL, has_room, omitter};
+use crate::search::{Key, Omitted, has_room, omitter};
 use crate::view::View;
 
-/// Each hop is asked this often, this many rounds apart. The first calls spread over as many.
+/// The entry is asked this often, this many rounds apart. The first calls spread over as many.
 const ASKS: usize = 4;
 const PAUSE_ROUNDS: u64 = 2;
 
 pub struct ExitChecks {
-    errands: Errands<(Key, Hop)>,
+    errands: Errands<Key>,
     open: BTreeMap<Key, Check>,
 }
 
 struct Check {
     roster: Roster,
-    /// The entry's copy of the trail.
-    chain: Option<Chain>,
-    /// The digest of the exit's receipt, as each hop before it has shown it.
-    shown: BTreeMap<Hop, Digest>,
+    /// The digest of the exit's receipt.
+    exit: Digest,
     /// The phone's packet, if its answer was blank.
     blank: Option<Arc<Sent>>,
 }
 
-fn asked() -> impl Iterator<Item = Hop> {
-    Hop::all().filter(|hop| *hop != Hop::EXIT)
+/// The digest of the exit's receipt, if every later hop has signed the list that the entry has.
+fn borne_out(entry: &Return, onward: &[Signed<Return>], roster: &Roster) -> Option<Digest> {
+    let exit = onward.iter().try_fold(entry, |before, next| {
+        let follows = before.onward == next.digest()
+            && (before.batch, before.hop.next()) == (next.body.batch, Some(next.body.hop))
+            && before.failed == next.body.failed;
+        (follows && roster.check(next).is_ok()).then_some(&next.body)
+    })?;
+    (exit.hop == Hop::EXIT).then_some(exit.receipt)
 }
 
 impl ExitChecks {
@@ -49,28 +55,31 @@ impl ExitChecks {
         Self { errands: Errands::new(first_call), open: BTreeMap::new() }
     }
 
-    /// Takes word that a newsroom's slice failed in a batch of `size` packets.
+    /// Takes an entry's checked return, and those that came with it.
     pub fn begin(
         &mut self,
-        key @ (_, batch): Key,
+        phone: PhoneId,
+        (Signed { body: entry, .. }, onward): (&Signed<Return>, &[Signed<Return>]),
         roster: &Roster,
-        size: u32,
         view: &View,
         io: &mut Io,
-    ) {
-        if size > SEARCHED_BY_ALL || !has_room(&self.open, key) {
-            return;
-        }
+    ) -> Option<()> {
+        let key = (phone, entry.batch);
+        let has_failed = entry.failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some());
+        let is_small = entry.answers_out.count <= Answered::SMALL;
+        (has_failed && is_small && has_room(&self.open, key)).then_some(())?;
+        let exit = borne_out(entry, onward, roster)?;
+        let server = roster.relay(&entry.batch, Hop::ENTRY).ok()?.endpoint.public();
         let start = io.now.steady + view.params().rounds(PAUSE_ROUNDS).mul_f32(io.rng.random());
-        for (hop, relay) in asked().zip(roster.cascade(&batch).into_iter().flatten()) {
-            let request =
-                if hop == Hop::ENTRY { Request::Trail(batch) } else { Request::Statements(batch) };
-            let servers = vec![relay.endpoint.public(); ASKS];
-            self.errands.start((key, hop), &request, servers, 4 * view.patience());
-            self.errands.delay((key, hop), start);
-        }
-        let (roster, shown) = (roster.clone(), BTreeMap::new());
-        self.open.insert(key, Check { roster, chain: None, shown, blank: None });
+        self.errands.start(
+            key,
+            &Request::Trail(entry.batch),
+            vec![server; ASKS],
+            4 * view.patience(),
+        );
+        self.errands.delay(key, start);
+        self.open.insert(key, Check { roster: roster.clone(), exit, blank: None });
+        Some(())
     }
 
     /// Takes a packet whose answer was blank. Nothing that the phone sends depends on it.
@@ -92,29 +101,21 @@ impl ExitChecks {
         view: &View,
         io: &mut Io,
     ) -> Option<Omitted> {
-        let (key, hop) = self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
+        let key = self.errands.take(call, |_| view.params().rounds(PAUSE_ROUNDS), io)?;
         let Some(Response::Trail(trail)) = response else { return None };
-        let check = self.open.get_mut(&key)?;
-        let exit = trail.receipts.get(Hop::EXIT.index())?.digest();
-        if hop == Hop::ENTRY {
-            check.chain = Some(Chain::check(&check.roster, *trail).ok()?);
-        }
-        check.shown.insert(hop, exit);
-        self.errands.finish((key, hop), io);
-        if check.shown.len() < asked().count() {
-            return None;
-        }
-        let Check { roster, chain, shown, blank } = self.open.remove(&key)?;
-        let chain = chain.filter(|_| shown.values().all(|other| *other == exit))?;
+        let check = self.open.get(&key)?;
+        trail.receipts.get(Hop::EXIT.index()).filter(|one| one.digest() == check.exit)?;
+        let chain = Chain::check(&check.roster, *trail).ok()?;
+        self.errands.finish(key, io);
+        let Check { roster, blank, .. } = self.open.remove(&key)?;
         let sent = blank.filter(|sent| omitter(&chain, sent) == Some(Hop::EXIT))?;
         Some(Omitted { phone: key.0, packet: (sent, roster), hop: Hop::EXIT })
     }
 
     /// Makes the calls that are due, and says when the next is.
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
-        for (key, _) in self.errands.poll(io) {
+        for key in self.errands.poll(io) {
             self.open.remove(&key);
-            asked().for_each(|hop| self.errands.finish((key, hop), io));
         }
         self.errands.wake()
     }

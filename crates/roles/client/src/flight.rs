@@ -35,6 +35,8 @@ pub struct Flights {
 pub struct Flight {
     id: TryId,
     pub cargo: Cargo,
+    /// Whether a packet has been built of that.
+    pub is_built: bool,
     /// Whether its slot went to the outbox.
     pub has_piece: bool,
     /// Its packet, if that is such a slot's, and its phone is alone.
@@ -78,6 +80,7 @@ impl Flights {
         let flight = Flight {
             id,
             cargo,
+            is_built: false,
             has_piece,
             signed: None,
             overdue: None,
@@ -158,7 +161,10 @@ impl Flights {
         for (attempt, batch, roster, has_moved) in
             self.invited.drain(..self.invited.len().min(BUILT_AT_ONCE))
         {
-            let Some(Flight { id, cargo, .. }) = self.open.get_mut(&attempt) else { continue };
+            let Some(Flight { id, cargo, is_built, .. }) = self.open.get_mut(&attempt) else {
+                continue;
+            };
+            *is_built = true;
             let key = |mailbox| view.keys.key(mailbox, roster.params.key_period(batch.round));
             let is_keyed = |mailbox: &MailboxId| key(*mailbox).is_some();
             let ready = cargo.ready(has_moved, is_keyed, roster.mailbox_ids(), io.rng);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use lanternwire_evidence::{Chain, trace};
 use lanternwire_machine::{CallId, Io, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Request, Response};
+use lanternwire_protocol::wire::{Answered, Request, Response};
 use lanternwire_protocol::{BatchId, Hop, Proof, Roster, Verdict};
 use rand::Rng as _;
 
@@ -21,7 +21,7 @@ use crate::view::View;
 
 /// Every phone searches a batch of up to this many packets. The chance falls with the square of
 /// the size after that, so that a batch's phones fetch at most about 12 MiB between them.
-pub const SEARCHED_BY_ALL: u32 = 256;
+const SEARCHED_BY_ALL: u32 = Answered::SMALL;
 
 /// A batch's phones let this many rounds pass, in which they show its verdict to witnesses, and
 /// spread their first calls over as many again.

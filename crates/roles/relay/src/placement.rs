@@ -205,13 +205,14 @@ impl Placement {
                 pipeline::Event::Verdict(batch, verdict) => {
                     self.admission.tell_phones(batch, Ending::Verdict(verdict), cx);
                 }
-                pipeline::Event::Answered(returned, tree, answers) => {
+                pipeline::Event::Answered(returns, tree, answers) => {
                     if self.ground(cx.round).is_none() && std::mem::take(&mut self.was_closed) {
-                        let back = Message::Evidence(Evidence::Return(returned.clone()));
+                        let back =
+                            Message::Evidence(Evidence::Return(Box::new(returns[0].clone())));
                         cx.node.follower.tell_witnesses(&back, cx.io);
                     }
-                    let batch = returned.body.batch;
-                    self.admission.tell_phones(batch, Ending::Answers(returned, tree, answers), cx);
+                    let batch = returns[0].body.batch;
+                    self.admission.tell_phones(batch, Ending::Answers(returns, tree, answers), cx);
                 }
                 other => blame.read_pipeline(other, self.scene(), cx),
             }

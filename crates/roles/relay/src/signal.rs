@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Digest, Grant, Placard, Signed, bulk, codec};
+use lanternwire_protocol::{BatchId, Digest, Grant, Placard, Signed, Stamp, bulk, codec};
 
 /// A signal with more packets or responses than fit this is sent as several, so that none is long.
 pub const SIGNAL_BYTES: usize = 128 << 10;
@@ -43,7 +43,7 @@ pub struct Requests {
     /// The phones that have asked this door for the round so far, invited or not.
     pub callers: u32,
     /// Each with its part. Their packets are in `packets`, in the same order.
-    pub submits: Vec<(Ticket, u8)>,
+    pub submits: Vec<(Ticket, u8, Stamp)>,
     /// Each with whether it may take one of the door's answers. If not, it gets only a verdict.
     pub collects: Vec<(Ticket, u8, Digest, bool)>,
     pub packets: Bytes,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Epoch, Hop, Round};
+use crate::{BatchId, ByRelay, Digest, Epoch, Hop, Round};
 
 crate::statements! {
     Grant => "grant",
@@ -50,6 +50,18 @@ pub struct Offer {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Token(pub [u8; 16]);
 
+/// A sender's word to the entry on how many parts it took the round to have. Its door can't alter
+/// that, so a packet that was built on a wrong guess never joins another group's batch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp(pub [u8; 8]);
+
+impl Token {
+    pub fn stamp(&self, parts: u8) -> Stamp {
+        let digest = Digest::of("lanternwire/1/stamp", &[&self.0, &[parts]]);
+        Stamp(std::array::from_fn(|at| digest.0[at]))
+    }
+}
+
 /// A witness's word on the whole network, signed every quarter of a round and at any news.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bulletin {
@@ -72,13 +84,6 @@ pub struct Listing {
     /// How many batches most rounds have. A closed cascade's phones move on in as many groups, so it
     /// is the same in each of a round's listings.
     pub parts: u8,
-}
-
-impl Offer {
-    /// The batch that takes a group's packets.
-    pub fn part(&self, group: u8) -> u8 {
-        group % GROUPS * self.parts.clamp(1, GROUPS) / GROUPS
-    }
 }
 
 impl Bulletin {

@@ -39,6 +39,11 @@ pub struct Order {
 }
 
 impl Group {
+    /// Which of a round's `parts` takes its packets.
+    pub fn part(self, parts: u8) -> u8 {
+        self.index % GROUPS * parts.clamp(1, GROUPS) / GROUPS
+    }
+
     pub fn all_of(lane: u16) -> impl Iterator<Item = Self> {
         (0..GROUPS).map(move |index| Self { lane, index })
     }

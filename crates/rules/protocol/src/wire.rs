@@ -9,7 +9,7 @@ use lanternwire_crypto::merkle::Path;
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
     Descriptor, Drain, Epoch, Evidence, Group, Hop, MailboxId, NodeId, Owed, Placard, Pleas,
-    Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing, Token, Trail, Verdict,
+    Progress, Proof, Receipt, Return, Round, Signed, Slice, Stamp, Standing, Token, Trail, Verdict,
     Version,
 };
 
@@ -139,10 +139,11 @@ pub enum Request {
     /// The newest directory, or one epoch's.
     Directory(Option<Epoch>),
     Keys,
-    /// To a door, on the call that it has invited. Answered by `Taken`, `Accepted` and then
-    /// `Answered`, or turned away like `Hello`. If the batch fails, `Verdict` ends it instead.
+    /// To a door, on a sealed call. Answered by `Taken`, `Accepted` and then `Answered`, or turned
+    /// away like `Hello`. If the batch fails, `Verdict` ends it instead.
     Submit {
         batch: BatchId,
+        handling: Handling,
         packet: Bytes,
     },
     /// To another door of the lane, for a packet that the entry already has. Answered like `Submit`.
@@ -221,6 +222,27 @@ pub enum Response {
     Stopped,
 }
 
+/// What a door and an entry need to know of an upload. The entry is given only the stamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Handling {
+    /// If no `Hello` came first: the number of parts that the sender has guessed.
+    pub guess: Option<u8>,
+    pub stamp: Stamp,
+}
+
+impl Request {
+    /// The epoch and the round in which it asks a door for a place, if it does.
+    pub fn asks_place(&self) -> Option<(Epoch, Round)> {
+        match self {
+            Self::Hello { epoch, round, .. } => Some((*epoch, *round)),
+            Self::Submit { batch, handling, .. } => {
+                handling.guess.map(|_| (batch.epoch, batch.round))
+            }
+            _ => None,
+        }
+    }
+}
+
 /// A door's word on a round. An open placard invites the upload, and any other ends the call.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shown {
@@ -248,10 +270,19 @@ pub struct Status {
 pub struct Answered {
     /// The answer opens only with its list of failed mailboxes.
     pub returned: Signed<Return>,
+    /// The later hops' returns, from the second's on, if the batch is [small](Self::SMALL) and that
+    /// list is not empty.
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ crate::HOPS - 1 }, _, _>")]
+    pub onward: Vec<Signed<Return>>,
     /// So that a phone hears of new keys without asking.
     pub status: Status,
     pub answer: Bytes,
     pub path: Path,
+}
+
+impl Answered {
+    /// Every phone of a batch of up to this many packets checks its lists after a failure.
+    pub const SMALL: u32 = 256;
 }
 
 /// Why a request was turned down. Nothing was acknowledged.
@@ -271,4 +302,6 @@ pub enum Decline {
     Unknown,
     /// Another change on the same subject is waiting, such as a use of the same invitation.
     Taken,
+    /// The door can't take this upload without a `Hello`, which may follow on the same call.
+    AskFirst,
 }

@@ -63,6 +63,7 @@ struct Call {
     server: Option<Node>,
     /// Whether the caller may make a sealed request.
     is_invited: bool,
+    is_sealed: bool,
     /// Whether it outlasts its request.
     is_kept: bool,
 }
@@ -238,9 +239,10 @@ impl World {
         self.traffic.next_request += 1;
         let server = self.traffic.by_address.get(to).copied();
         self.traffic.calls.insert((caller, call), request);
-        self.traffic
-            .requests
-            .insert(request, Call { caller, call, server, is_invited: false, is_kept: false });
+        self.traffic.requests.insert(
+            request,
+            Call { caller, call, server, is_invited: false, is_sealed: false, is_kept: false },
+        );
         let Some(server) = server.filter(|server| self.is_up(*server)) else {
             return self.end_call(request);
         };
@@ -258,11 +260,12 @@ impl World {
         );
     }
 
-    /// As the driver does, it ends a call unless that very server has invited the request.
+    /// As the driver does, it ends a call unless that very server has invited a request on it.
     fn go_on(&mut self, caller: Node, call: CallId, to: NodeId, bytes: Bytes) {
         let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
         let Some(open) = self.traffic.requests.get_mut(&id) else { return };
-        let inviter = open.server.filter(|_| std::mem::take(&mut open.is_invited));
+        open.is_sealed |= open.is_invited;
+        let inviter = open.server.filter(|_| open.is_sealed);
         match inviter.filter(|server| self.server(*server).id == Some(to)) {
             Some(server) => self.request(
                 Request { id, call, caller, origin: caller.origin(), server, sealed: true, bytes },
@@ -278,8 +281,9 @@ impl World {
     /// A call that its server did not keep has an ending on its way.
     fn resume(&mut self, caller: Node, call: CallId, bytes: Bytes) {
         let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
-        if let Some(&Call { server: Some(server), .. }) = self.traffic.requests.get(&id) {
-            let (origin, sealed) = (caller.origin(), false);
+        if let Some(&Call { server: Some(server), is_sealed, .. }) = self.traffic.requests.get(&id)
+        {
+            let (origin, sealed) = (caller.origin(), is_sealed);
             self.request(Request { id, call, caller, origin, server, sealed, bytes }, Order::GoOn);
         }
     }

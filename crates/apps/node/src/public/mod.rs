@@ -301,7 +301,7 @@ impl Public {
         let Client { origin, invited_by, .. } = self.clients[slot];
         let is_spent = |tabs: &mut Tabs| !tabs.may_serve(origin, net.now.steady);
         let is_upload = || matches!(codec::decode(&bytes), Ok(Request::Submit { .. }));
-        let is_charged = self.tabs.is_some() && !(invited_by.is_some() && is_upload());
+        let is_charged = self.tabs.is_some() && !(sealed && is_upload());
         self.clients[slot].is_charged = is_charged;
         if is_charged && self.tabs.as_mut().is_some_and(is_spent) {
             net.traffic.connections_shed += 1;

@@ -11,7 +11,7 @@ use crate::clock::Clock;
 use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
-use crate::post::Heard;
+use crate::post::{Heard, reload};
 use crate::rides::{Attempt, Journey};
 use crate::{Ending, Event, PhoneId, Slot};
 
@@ -90,6 +90,13 @@ impl Phones {
                 Report::Signed(time_ms) => self.view.hear_witnesses(time_ms, now),
                 Report::Invited(batch, roster, has_moved) => {
                     self.calendar.note_invited(slot.phone);
+                    if let Some(flight) = self.flights.get(attempt).filter(|one| one.is_built)
+                        && let Some(journey) = self.journeys.get(&slot)
+                    {
+                        flight
+                            .cargo
+                            .replace(reload(&journey.spare, context!(self, slot.phone, io.rng)));
+                    }
                     self.flights.invited(attempt, batch, roster, has_moved)
                 }
                 Report::Accepted(Accepted { sent, .. }, acceptance) => {
@@ -193,19 +200,11 @@ impl Phones {
         Attempt { slot, ride }: Attempt,
         Flight { cargo, .. }: &mut Flight,
         Accepted { sent, roster, receipt }: Accepted,
-        Answered { returned, answer, .. }: Answered,
+        Answered { returned, onward, answer, .. }: Answered,
         io: &mut Io,
     ) -> Ending {
         let (phone, failed) = (slot.phone, &returned.body.failed);
-        if failed.iter().any(|mailbox| roster.newsroom(*mailbox).is_some()) {
-            self.exits.begin(
-                (phone, sent.batch),
-                &roster,
-                receipt.signed.body.input.count,
-                &self.view,
-                io,
-            );
-        }
+        self.exits.begin(phone, (&returned, &onward), &roster, &self.view, io);
         let opened = sent.open(&answer, failed);
         // The list is the cohort's only if every hop's seal bears it out. On its own word, an entry
         // could choose for each phone where its next packet goes.

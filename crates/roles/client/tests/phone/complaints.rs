@@ -10,7 +10,7 @@ use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
 use lanternwire_protocol::wire::{Decline, Request, Response, Status};
 use lanternwire_protocol::{Finding, Group, Order, Params, Round, Verdict, codec};
-use lanternwire_world::{Fate, Handle, Node};
+use lanternwire_world::{Fate, Handle, Node, Via};
 
 use crate::rig::{Phone, Rig, params};
 
@@ -180,7 +180,18 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         let (log, round) = (seen.clone(), rig.params.round().as_millis());
         let witnesses: Vec<_> = rig.witnesses.iter().map(|id| rig.node(*id)).collect();
         let door = rig.node(rig.relays[cheat]);
+        // The round in which each connection was made.
+        let made = Rc::new(RefCell::new(BTreeMap::new()));
+        let noted = made.clone();
         rig.world.watch(move |passing| {
+            if let (Via::Request(id), Ok(Request::Hello { .. })) =
+                (passing.via, codec::decode(passing.bytes))
+            {
+                noted
+                    .borrow_mut()
+                    .entry(id)
+                    .or_insert((passing.from, passing.at.as_millis() / round));
+            }
             let batch = match codec::decode(passing.bytes) {
                 Ok(Request::Submit { batch, .. }) => Some(batch),
                 _ => None,
@@ -213,8 +224,16 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             }
             // A door is drawn at random, so calls are compared by their lengths and their batches.
             // A hello that the cheat's door leaves without an upload is the luck of that draw.
+            // So is a moment that comes before the last answer, and leaves no call on which to guess.
             let in_round = |calls: &[(u128, Node, (usize, Option<_>))], round| {
-                let calls = calls.iter().filter(|call| call.0 == round);
+                let is_new = made
+                    .borrow()
+                    .values()
+                    .any(|it| pair.map(|n| (phones[n].0, round)).contains(it));
+                let mut calls = calls.iter().filter(|call| call.0 == round);
+                if is_new {
+                    return Vec::from_iter(calls.next_back().map(|call| (0, call.2.1)));
+                }
                 let has_served = calls.clone().any(|call| call.1 == door && call.2.1.is_some());
                 Vec::from_iter(calls.filter(|call| has_served || call.1 != door).map(|call| call.2))
             };
@@ -258,8 +277,8 @@ fn a_complaint_that_doors_shut_out_waits_for_a_slot_that_they_let_in() {
     let phone = rig.phones(1);
     rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|slot, _| slot.round.0 % 2 == 0));
-    rig.lie(move |_, request| match request {
-        Request::Hello { round, .. } if round.0 % 2 == 0 => {
+    rig.lie(move |_, request| match request.asks_place() {
+        Some((_, round)) if round.0 % 2 == 0 => {
             Some(Response::Declined(Decline::Closed, Status::default()))
         }
         _ => None,

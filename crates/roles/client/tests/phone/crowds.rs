@@ -61,6 +61,6 @@ fn each_phone_of_a_crowd_checks_the_exit_of_a_small_batch_whose_slice_failed() {
     rig.world.kill(early);
     rig.run(20);
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
-    let (_, checks) = requests(&mut rig, |_| false, |one| matches!(one, Request::Statements(_)));
-    assert_eq!(checks, 3 * CROWD, "each asks the three middle hops");
+    let (_, checks) = requests(&mut rig, |_| false, |one| matches!(one, Request::Trail(_)));
+    assert_eq!(checks, CROWD, "each asks the entry");
 }

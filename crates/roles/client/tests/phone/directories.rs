@@ -114,7 +114,7 @@ fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
             false => Response::Declined(Decline::WrongEpoch, status),
         };
         rig.lie(move |node, request| {
-            (liars.contains(&node) && matches!(request, Request::Hello { .. })).then(|| lie.clone())
+            (liars.contains(&node) && request.asks_place().is_some()).then(|| lie.clone())
         });
         let seen = watch(&mut rig, phone);
         rig.run(40);

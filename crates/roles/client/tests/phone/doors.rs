@@ -133,7 +133,7 @@ fn a_shut_door_costs_one_more_call_and_no_upload() {
     for (shut, why) in [(0, Decline::Closed), (3, Decline::Busy)] {
         let (mut rig, doors) = cascade();
         rig.lie(move |door, request| {
-            let shut = door == doors[shut] && matches!(request, Request::Hello { .. });
+            let shut = door == doors[shut] && request.asks_place().is_some();
             shut.then_some(Response::Declined(why, Status::default()))
         });
         let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
@@ -146,7 +146,7 @@ fn a_shut_door_costs_one_more_call_and_no_upload() {
 fn two_shut_doors_keep_no_phone_from_its_cohorts_batch() {
     let (mut rig, doors) = cascade();
     rig.lie(move |door, request| {
-        let shut = doors[..2].contains(&door) && matches!(request, Request::Hello { .. });
+        let shut = doors[..2].contains(&door) && request.asks_place().is_some();
         shut.then_some(Response::Declined(Decline::Closed, Status::default()))
     });
     let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
@@ -324,8 +324,7 @@ fn doors_that_are_full_or_silent_earn_a_second_call_only_until_a_slot_has_shown_
     let declined = |why| {
         let mut rig = cascade().0;
         rig.lie(move |_, request| {
-            matches!(request, Request::Hello { .. })
-                .then_some(Response::Declined(why, Status::default()))
+            request.asks_place().is_some().then_some(Response::Declined(why, Status::default()))
         });
         hellos_in_vain(&mut rig, Fate::Pass)
     };
@@ -353,8 +352,8 @@ fn placard_ends_slot(says: Says, signer: usize) -> Vec<usize> {
     let roster = rig.roster(phone);
     let key = rig.coalition.relays.iter().find(|one| one.id() == doors[signer]).unwrap().clone();
     rig.lie(move |_, request| {
-        let Request::Hello { round, .. } = request else { return None };
-        let placard = Signed::new(Placard { batch: roster.batch(0, *round), says }, &key);
+        let (_, round) = request.asks_place()?;
+        let placard = Signed::new(Placard { batch: roster.batch(0, round), says }, &key);
         let status = Status { time_ms: round.0 * 4000 + 2000, ..Status::default() };
         Some(Response::Shown(Box::new(Shown { status, bulletins: Vec::new(), placard })))
     });
@@ -425,7 +424,7 @@ fn a_door_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_
     let packets = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = packets.clone();
     rig.lie(move |_, request| {
-        let Request::Submit { batch, packet } = request else { return None };
+        let Request::Submit { batch, packet, .. } = request else { return None };
         seen.borrow_mut().insert((batch.round, packet.clone()));
         let status = Status { epoch: batch.epoch + 1, ..Status::default() };
         Some(Response::Declined(Decline::WrongEpoch, status))

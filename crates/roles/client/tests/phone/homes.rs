@@ -14,7 +14,7 @@ use crate::rig::{Phone, Rig, params};
 
 const SLOT: u64 = 12;
 
-/// One phone's hellos in one slot, each with its door and its connection.
+/// One phone's hellos or guesses in one slot, each with its door and its connection.
 type Hellos = Vec<(Node, RequestId)>;
 
 /// A network of one lane, whose doors are all of its relays.
@@ -31,8 +31,9 @@ fn greetings(
     let seen = Rc::new(RefCell::new(BTreeMap::<_, Hellos>::new()));
     let log = seen.clone();
     rig.world.watch(move |passing| {
-        if let (Via::Request(id), Ok(Request::Hello { round, .. })) =
-            (passing.via, codec::decode(passing.bytes))
+        if let Via::Request(id) = passing.via
+            && let Ok(Some((_, round))) =
+                codec::decode(passing.bytes).map(|it: Request| it.asks_place())
         {
             log.borrow_mut().entry((passing.from, round)).or_default().push((passing.to, id));
         }
@@ -97,7 +98,7 @@ fn poor_service_moves_no_home_so_hostile_entries_win_hostile_doors_few_calls() {
     rig.run(4 * SLOT);
     let (before, hostile) = (homes(&mut rig), [rig.relays[0], rig.relays[1]]);
     rig.lie(move |door, request| {
-        let Request::Hello { round, .. } = request else { return None };
+        let (_, round) = request.asks_place()?;
         let status = Status { time_ms: round.0 * params().round_ms + 200, ..Status::default() };
         let is_starved = (round.0 / SLOT).is_multiple_of(3) && !hostile.contains(&door);
         is_starved.then_some(Response::Declined(Decline::Busy, status))
@@ -125,7 +126,7 @@ fn a_home_that_is_always_busy_or_silent_costs_a_call_and_no_slot() {
         let mut rig = Rig::new(Params { round_ms: 4000, slot_rounds: SLOT, ..params() }, 5);
         let (phone, home) = settled(&mut rig);
         rig.lie(move |door, request| {
-            let is_busy = door == home && matches!(request, Request::Hello { .. });
+            let is_busy = door == home && request.asks_place().is_some();
             is_busy.then_some(Response::Declined(Decline::Busy, Status::default()))
         });
         let home = rig.node(home);
@@ -147,7 +148,7 @@ fn a_home_that_keeps_its_phone_wary_cant_shut_it_out() {
     let all_are_busy = shut.clone();
     rig.lie(move |door, request| {
         let is_busy = door == home || all_are_busy.get();
-        (is_busy && matches!(request, Request::Hello { .. }))
+        (is_busy && request.asks_place().is_some())
             .then_some(Response::Declined(Decline::Busy, Status::default()))
     });
     rig.run(2 * SLOT);
@@ -163,7 +164,7 @@ fn a_home_that_feigns_a_slow_path_cant_shut_its_phone_out() {
     let mut rig = lane(5);
     let (phone, home) = settled(&mut rig);
     rig.lie(move |door, request| {
-        let Request::Hello { round, .. } = request else { return None };
+        let (_, round) = request.asks_place()?;
         let status = Status { time_ms: round.0 * params().round_ms, ..Status::default() };
         (door == home).then_some(Response::Declined(Decline::Unknown, status))
     });
@@ -190,8 +191,8 @@ fn a_home_that_shows_only_its_entrys_full_placard_cant_shut_its_phone_out() {
     let is_entry = |one: &&lanternwire_protocol::Identity| one.id() == roster.cascades[0][0].id;
     let entry = rig.coalition.relays.iter().find(is_entry).unwrap().clone();
     rig.lie(move |door, request| {
-        let Request::Hello { round, .. } = request else { return None };
-        let placard = Placard { batch: roster.batch(0, *round), says: Says::Full };
+        let (_, round) = request.asks_place()?;
+        let placard = Placard { batch: roster.batch(0, round), says: Says::Full };
         let status = Status { time_ms: round.0 * params().round_ms + 200, ..Status::default() };
         let shown = Shown { status, bulletins: Vec::new(), placard: Signed::new(placard, &entry) };
         (door == home).then(|| Response::Shown(Box::new(shown)))

@@ -8,6 +8,7 @@ mod crowds;
 mod directories;
 mod doors;
 mod forks;
+mod guesses;
 mod homes;
 mod messages;
 mod month;

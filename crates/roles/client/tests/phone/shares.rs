@@ -1,7 +1,7 @@
 //! What a tip loses to complaints, to slots that carried only cover, and to a failed slice.
 
 use lanternwire_client::{Event, State};
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_protocol::wire::{Decline, Response, Status};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
@@ -59,7 +59,7 @@ fn a_piece_that_was_left_behind_must_win_each_later_slot_and_never_backs_off() {
         let accepted = |rig: &Rig| rig.phone(phone).states().contains(&State::Accepted);
         rig.until(30, "a first piece", |rig| sent_before == 0 || accepted(rig));
         rig.lie(move |_, request| {
-            let shut = matches!(request, Request::Hello { round, .. } if round.0 % 6 == phase);
+            let shut = matches!(request.asks_place(), Some((_, round)) if round.0 % 6 == phase);
             shut.then_some(Response::Declined(Decline::Closed, Status::default()))
         });
         let won = |rig: &Rig| rig.phone(phone).count(|event| matches!(event, Event::Piece(..)));

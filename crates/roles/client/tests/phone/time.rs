@@ -137,8 +137,7 @@ fn doors_that_cry_wolf_bring_few_surveys_and_slow_ones_bring_none() {
     let before = seen.asked.each_ref().map(Cell::get);
     rig.lie(|_, request| {
         let status = Status { time_ms: TEN_DAYS_MS as u64, ..Status::default() };
-        matches!(request, Request::Hello { .. })
-            .then_some(Response::Declined(Decline::WrongRound, status))
+        request.asks_place().is_some().then_some(Response::Declined(Decline::WrongRound, status))
     });
     rig.run(200);
     let [relays, witnesses] = [0, 1].map(|at| seen.asked[at].get() - before[at]);

@@ -233,8 +233,7 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
         count
             .set(count.get() + u32::from(matches!(request, Request::Keys | Request::KeysSince(_))));
         let status = Status { keys: [9; 8], ..Status::default() };
-        matches!(request, Request::Hello { .. })
-            .then_some(Response::Declined(Decline::Closed, status))
+        request.asks_place().is_some().then_some(Response::Declined(Decline::Closed, status))
     });
     rig.run(3);
     rig.lie(|_, _| None);

@@ -4,8 +4,8 @@ use std::collections::{HashMap, HashSet};
 
 use lanternwire_machine::{Awake, Duration, NodeId, Origin, RequestId, Rng, Steady};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Decline, Response};
-use lanternwire_protocol::{BatchId, Digest, Placard, Round, Says, Schedule, Signed, codec};
+use lanternwire_protocol::wire::{Decline, Handling, Response};
+use lanternwire_protocol::{BatchId, Digest, Offer, Placard, Round, Says, Schedule, Signed, codec};
 use rand::Rng as _;
 
 use super::Caller;
@@ -159,10 +159,8 @@ impl Counter {
         }
     }
 
-    /// Whether a phone may upload. An invitation takes its room whether or not it is used.
-    pub fn admit(&mut self, caller: Caller, cx: &Cx) -> bool {
+    fn has_room(&self, caller: Caller, cx: &Cx) -> bool {
         let Some(placard) = self.open.as_ref().filter(|_| self.is_open()) else { return false };
-        self.callers = self.callers.saturating_add(1);
         let paced = cx.let_in(self.share, placard.body.batch.round);
         let own = self.origins.get(&caller.origin).copied().unwrap_or(0);
         let ahead = match own {
@@ -171,14 +169,32 @@ impl Counter {
             _ if 2 * own < self.heaviest => first_timers_room(self.share) / 2,
             _ => 0,
         };
-        let has_room = self.invited < paced.saturating_add(ahead) && !caller.crowded;
+        self.invited < paced.saturating_add(ahead) && !caller.crowded
+    }
+
+    /// Whether a phone may upload. An invitation takes its room whether or not it is used.
+    pub fn admit(&mut self, caller: Caller, cx: &Cx) -> bool {
+        let has_room = self.has_room(caller, cx);
+        self.callers = self.callers.saturating_add(self.is_open().into());
         if has_room {
-            self.invited += 1;
-            self.origins.insert(caller.origin, own + 1);
-            self.heaviest = self.heaviest.max(own + 1);
+            let own = self.origins.entry(caller.origin).or_default();
+            *own += 1;
+            (self.invited, self.heaviest) = (self.invited + 1, self.heaviest.max(*own));
             self.expected.insert(caller.request);
         }
         has_room
+    }
+
+    /// The same for one that has guessed the round's parts. A refusal counts only when its hello comes.
+    pub fn admit_guess(&mut self, caller: Caller, parts: u8, cx: &Cx) -> bool {
+        self.offer().is_some_and(|offer| offer.parts == parts)
+            && self.has_room(caller, cx)
+            && self.admit(caller, cx)
+    }
+
+    fn offer(&self) -> Option<Offer> {
+        let Says::Open(offer) = self.open.as_ref()?.body.says else { return None };
+        Some(offer)
     }
 
     /// The placard that invites a phone, or that says why it can't be.
@@ -189,7 +205,7 @@ impl Counter {
     pub fn submit(
         &mut self,
         request: RequestId,
-        batch: BatchId,
+        (batch, handling): (BatchId, Handling),
         packet: &[u8],
         cx: &mut Cx,
     ) -> Result<(), Decline> {
@@ -200,7 +216,7 @@ impl Counter {
         }
         if let Some(ticket) = self.hold(request, batch.part, cx) {
             self.taken += 1;
-            self.gathered.0.submits.push((ticket, batch.part));
+            self.gathered.0.submits.push((ticket, batch.part, handling.stamp));
             self.gathered.1.extend_from_slice(packet);
             cx.node.totals.door_packets += 1;
         }
@@ -215,10 +231,7 @@ impl Counter {
         cx: &mut Cx,
     ) -> Result<(), Decline> {
         // Any of the round's phones may ask here. The entry holds their answers to the door's share.
-        let room = match self.open.as_ref().map(|open| open.body.says) {
-            Some(Says::Open(offer)) => offer.room as usize,
-            _ => 0,
-        };
+        let room = self.offer().map_or(0, |offer| offer.room as usize);
         // An address may have a few times what is still left. So alone it leaves a fifth of the
         // places and a third of the answers, and each that follows leaves as much of the rest.
         let own = self.collectors.get(&origin).copied().unwrap_or(0);

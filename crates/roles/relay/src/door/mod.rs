@@ -1,7 +1,7 @@
 //! A door: where a lane's phones reach whichever cascade takes their packets. Every relay is one,
 //! placed or not. See `docs/spec/doors.md`.
 //!
-//! A door refuses before the upload, passes packets to the entry, and hands back what the entry
+//! A door shares out its places, passes packets to the entry, and hands back what the entry
 //! says without reading it. It acknowledges nothing and is blamed for nothing. The entry never
 //! learns a caller's address from it.
 
@@ -90,9 +90,17 @@ impl Door {
                     false => self.hold(caller, hello, cx),
                 })
             }
-            Request::Submit { batch, packet } => self
-                .counter(&batch)
-                .and_then(|counter| counter.submit(caller.request, batch, &packet, cx)),
+            Request::Submit { batch, handling, packet } => {
+                cx.io.keep(caller.request);
+                match handling.guess {
+                    Some(parts) if !self.admit_guess(caller, batch, parts, cx) => {
+                        Err(Decline::AskFirst)
+                    }
+                    _ => self.counter(&batch).and_then(|counter| {
+                        counter.submit(caller.request, (batch, handling), &packet, cx)
+                    }),
+                }
+            }
             Request::Collect { .. } if caller.crowded => Err(Decline::Busy),
             Request::Collect { batch, packet } => {
                 self.counter(&batch).and_then(|counter| counter.collect(caller, batch, packet, cx))
@@ -174,6 +182,15 @@ impl Door {
             cx.respond(caller.request, shown, true)
         }
         Ok(true)
+    }
+
+    /// Gives an uninvited upload its place, if a hello would have been invited to that very batch.
+    fn admit_guess(&mut self, caller: Caller, batch: BatchId, parts: u8, cx: &mut Cx) -> bool {
+        Self::is_near(batch.round, cx)
+            && !cx.node.draining
+            && cx.node.follower.running(batch.round).epoch == batch.epoch
+            && !cx.node.follower.news(cx.io.now).is_some_and(|news| news.lists(&batch))
+            && self.counter(&batch).is_ok_and(|counter| counter.admit_guess(caller, parts, cx))
     }
 
     /// The first response shows the phone how slow its path is, which the wait would hide.

@@ -4,8 +4,8 @@ use lanternwire_evidence::{BadTrail, List};
 use lanternwire_protocol::packet::answer_len;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Answers, BatchId, Delivery, HOPS, MailboxId, Owed, Progress, Reason, Schedule, Signed, Step,
-    codec,
+    Answers, BatchId, Delivery, HOPS, Hop, MailboxId, Owed, Progress, Reason, Schedule, Signed,
+    Step, codec,
 };
 use lanternwire_signer::{AnswerSet, Pending, Sealed, Unsigned};
 
@@ -162,7 +162,9 @@ impl Pipeline {
             held.note_sent(previous, Owed::Return, &message, cx);
             place.carry(previous, message, cx);
         } else {
-            self.events.push(Event::Answered(Box::new(Signed::clone(&returned)), tree, answers));
+            let onward = Hop::all().skip(1).filter_map(|hop| held.chain.returned(hop));
+            let returns = [Signed::clone(&returned)].into_iter().chain(onward.cloned());
+            self.events.push(Event::Answered(returns.collect(), tree, answers));
         }
     }
 }

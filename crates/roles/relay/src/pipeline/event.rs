@@ -20,8 +20,8 @@ pub enum Event {
     Verdict(BatchId, Verdict),
     /// At the entry: a new batch's synced receipt, or `None` if it will have none.
     Entered(BatchId, Option<Box<Signed<Receipt>>>),
-    /// At the entry: a batch's answers, in the order of its packets.
-    Answered(Box<Signed<Return>>, Tree, Bytes),
+    /// At the entry: a batch's five returns, and its answers in the order of its packets.
+    Answered(Vec<Signed<Return>>, Tree, Bytes),
     /// A proof, or two receipts under two boot ids.
     Caught(Evidence),
 }

@@ -9,10 +9,10 @@ use lanternwire_crypto::HybridSecret;
 use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::{Route, Sent, build};
-use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::wire::{Decline, Handling, Message, Request, Response};
 use lanternwire_protocol::{
     BatchId, Change, Epoch, Group, MailboxId, NodeId, Params, Round, Says, Schedule, Signed, Step,
-    Withdrawal, Withdrawn, codec,
+    Token, Withdrawal, Withdrawn, codec,
 };
 use lanternwire_world::{Fate, Handle, Place};
 
@@ -47,6 +47,8 @@ struct Counter {
     /// Each has an address of its own.
     callers: Vec<Handle<Caller>>,
     calls: u64,
+    /// Of each packet that it has built.
+    tokens: BTreeMap<Bytes, Token>,
     responses: BTreeMap<RequestId, Vec<Response>>,
 }
 
@@ -61,7 +63,7 @@ impl Counter {
         let caller = |_| rig.world.add(Place::default(), |_| Ok::<_, String>(Caller::default()));
         let callers = (0..16).map(caller).collect();
         rig.run_into_round(ROUND / 4);
-        Self { rig, callers, calls: 0, responses: BTreeMap::new() }
+        Self { rig, callers, calls: 0, tokens: BTreeMap::new(), responses: BTreeMap::new() }
     }
 
     fn packet(&mut self, round: Round) -> Sent {
@@ -73,7 +75,14 @@ impl Counter {
         let (batch, relays, mailboxes) =
             (roster.batch(0, round), &roster.cascades[0], roster.mailbox_count());
         let route = Route { batch, first: 0, relays, mailboxes, mailbox, key: &key };
-        build(&roster.params, &route, &[], self.rig.world.rng())
+        let sent = build(&roster.params, &route, &[], self.rig.world.rng());
+        self.tokens.insert(sent.packet(0).into(), sent.token());
+        sent
+    }
+
+    fn request(&self, batch: BatchId, packet: Bytes) -> Request {
+        let stamp = self.tokens.get(&packet).copied().unwrap_or_default().stamp(1);
+        Request::Submit { batch, handling: Handling { guess: None, stamp }, packet }
     }
 
     fn send(&mut self, caller: usize, door: usize, request: &Request) -> (usize, CallId) {
@@ -118,11 +127,7 @@ impl Counter {
         round: Round,
         packet: Bytes,
     ) -> (usize, CallId) {
-        self.upload(
-            caller,
-            door,
-            &Request::Submit { batch: self.rig.roster.batch(0, round), packet },
-        )
+        self.upload(caller, door, &self.request(self.rig.roster.batch(0, round), packet))
     }
 
     /// What a call has been told of its packet.
@@ -229,7 +234,7 @@ fn every_door_declines_what_cant_be_carried_before_anything_is_acknowledged() {
         ];
         let asked = cases.map(|(epoch, round, part, packet, why)| {
             let batch = BatchId { epoch, part, ..counter.rig.roster.batch(0, round) };
-            (counter.upload(0, door, &Request::Submit { batch, packet }), why)
+            (counter.upload(0, door, &counter.request(batch, packet)), why)
         });
         let good = counter.submit(0, door, now, good);
         counter.rig.run_for(ROUND * 5 / 8);
@@ -250,7 +255,7 @@ fn an_upload_cannot_use_up_another_calls_invitation() {
     let batch = counter.rig.roster.batch(0, round);
     let [own, junk] = [(); 2].map(|()| {
         let packet = counter.packet(round).take_packet().into();
-        codec::encode(&Request::Submit { batch, packet })
+        codec::encode(&counter.request(batch, packet))
     });
     let (door, phone) =
         (counter.rig.roster.cascades[0][2].id, counter.send(0, 2, &counter.hello(round)));
@@ -264,13 +269,35 @@ fn an_upload_cannot_use_up_another_calls_invitation() {
     assert_eq!(counter.why(thief), Some(Decline::Busy));
 }
 
+/// A hostile door passes on a packet that was built for a round of two parts, and asks for its token.
+#[test]
+fn an_entry_takes_no_packet_that_was_built_for_other_parts_and_a_false_stamp_spoils_no_other_copy()
+{
+    let mut counter = Counter::new(1000);
+    let (batch, round) = (counter.rig.roster.batch(0, counter.rig.round()), counter.rig.round());
+    let [stray, sound] = [(); 2].map(|()| counter.packet(round));
+    let calls = [&stray, &sound].map(|sent| {
+        let handling = Handling { stamp: sent.token().stamp(2), ..Handling::default() };
+        counter.upload(0, 1, &Request::Submit { batch, handling, packet: sent.packet(0).into() })
+    });
+    counter.rig.run_for(ROUND / 4);
+    let asked = counter.send(0, 1, &Request::Collect { batch, packet: stray.digest(0) });
+    let again = counter.submit(1, 2, round, sound.packet(0).into());
+    counter.rig.run(2);
+    assert_eq!(calls.map(|call| counter.why(call)), [Some(Decline::Invalid); 2]);
+    assert_eq!(counter.why(asked), Some(Decline::Unknown));
+    let Response::Accepted(accepted) = &counter.told(again)[1] else { panic!("it was refused") };
+    assert_eq!(accepted.receipt.body.input.count, 1);
+}
+
 #[test]
 fn a_door_takes_a_packet_only_under_the_seal() {
     let mut counter = Counter::new(1000);
     let (batch, round) = (counter.rig.roster.batch(0, counter.rig.round()), counter.rig.round());
     let [bare, sealed] = [Counter::send, Counter::upload].map(|send| {
         let packet = counter.packet(round).take_packet().into();
-        send(&mut counter, 0, 2, &Request::Submit { batch, packet })
+        let request = counter.request(batch, packet);
+        send(&mut counter, 0, 2, &request)
     });
     counter.rig.run(2);
     assert_eq!(counter.why(bare), Some(Decline::Invalid));

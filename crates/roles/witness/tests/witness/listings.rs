@@ -60,21 +60,23 @@ fn a_round_that_most_of_its_cohort_has_joined_is_not_listed() {
     assert_eq!(net.total("listed_cascades"), 0);
 }
 
-/// With two hostile seats, one honest listing is all that a hostile door needs to move a phone.
+/// With two hostile seats, one honest listing is all that a hostile door needs to move a phone. No
+/// deadline can rule that out, as `docs/limits.md` says. Links here take up to 5 ms.
 #[test]
-#[should_panic(expected = "the witnesses list differently")]
-fn a_placard_that_is_timed_for_the_last_moment_is_listed_by_all_witnesses_or_none() {
+fn witnesses_list_alike_unless_a_placard_is_timed_within_one_delay_of_the_last_moment() {
     let mut net = Net::start("");
-    for early in (1..12).map(Duration::from_millis) {
+    for late_ms in [-12, -10, -8, -7, 2, 3, 5] {
         let round = net.round() + 2;
         while net.round() < round {
             net.sim.world.run_for(Duration::from_millis(1));
         }
-        net.sim.world.run_for(ROUND / 4 - early);
+        net.sim
+            .world
+            .run_for(Duration::from_millis((ROUND.as_millis() as i64 / 4 + late_ms) as u64));
         whisper_closed(&mut net, round);
         net.sim.world.run_for(ROUND / 4);
         let listers = net.total("listed_cascades");
-        assert!([0, 9].contains(&listers), "the witnesses list differently: {listers}, {early:?}");
+        assert_eq!(listers, if late_ms < 0 { 9 } else { 0 }, "{late_ms}");
     }
 }
 

@@ -10,8 +10,6 @@ mod seal;
 #[cfg(test)]
 mod tests;
 
-use std::mem::take;
-
 use lanternwire_crypto::{Digest, NodeId, Rng, Secret};
 use lanternwire_machine::{Bytes, Mismatch};
 
@@ -121,12 +119,10 @@ pub struct Callee {
     has_responded: bool,
     /// The key that it has shown, until that is used.
     shown: Option<SealKey>,
-    /// Whether it has invited the next request of a call that is sealed already.
-    has_invited: bool,
 }
 
 pub enum Arrival {
-    /// With whether it was invited, on a call that is sealed already.
+    /// With whether the call is sealed already.
     Plain(Bytes, bool),
     Sealed(Envelope),
 }
@@ -134,13 +130,7 @@ pub enum Arrival {
 impl Callee {
     pub fn new(network: Digest) -> Self {
         let reader = Reader::new(Secret(network.0));
-        Self {
-            reader,
-            writer: Writer::default(),
-            has_responded: false,
-            shown: None,
-            has_invited: false,
-        }
+        Self { reader, writer: Writer::default(), has_responded: false, shown: None }
     }
 
     /// Takes bytes off the front of `input`, and returns the next request once it is whole. Call
@@ -149,7 +139,7 @@ impl Callee {
         let limit = limit + if self.shown.is_some() { OVERHEAD } else { 0 };
         let Some((kind, bytes)) = self.reader.next(input, limit)? else { return Ok(None) };
         match (kind, self.shown.take()) {
-            (Kind::Plain, None) => Ok(Some(Arrival::Plain(bytes, take(&mut self.has_invited)))),
+            (Kind::Plain, None) => Ok(Some(Arrival::Plain(bytes, self.reader.is_sealed()))),
             (Kind::Keyed, Some(key)) => {
                 let binding = self.writer.key().clone();
                 Ok(Some(Arrival::Sealed(Envelope { key, binding, bytes })))
@@ -173,10 +163,7 @@ impl Callee {
             Then::Hold => (Kind::Plain, bytes),
             Then::Close => (Kind::Last, bytes),
             Then::Keep => (Kind::Kept, bytes),
-            Then::Listen(_) if self.reader.is_sealed() => {
-                self.has_invited = true;
-                (Kind::Plain, bytes)
-            }
+            Then::Listen(_) if self.reader.is_sealed() => (Kind::Plain, bytes),
             Then::Listen(key) => {
                 self.shown = Some(key.clone());
                 (Kind::Keyed, [key.card(), &bytes].concat().into())

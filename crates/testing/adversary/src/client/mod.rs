@@ -149,15 +149,21 @@ impl Mob {
         {
             return;
         }
-        match (&response, self.uploads.remove(&call)) {
-            (Some(Response::Shown(shown)), Some((door, bytes)))
-                if matches!(shown.placard.body, Placard { says: Says::Open(_), .. }) =>
+        if let (Some(Response::Shown(shown)), Some((door, mut bytes))) =
+            (&response, self.uploads.remove(&call))
+            && let Placard { says: Says::Open(offer), .. } = shown.placard.body
+        {
+            if let Some((_, Some(sent))) = self.calls.get(&call)
+                && let Ok(Request::Submit { batch, mut handling, packet }) = codec::decode(&bytes)
             {
-                return io.go_on(call, door, bytes);
+                handling.stamp = sent.token().stamp(offer.parts);
+                bytes = codec::encode(&Request::Submit { batch, handling, packet });
             }
+            return io.go_on(call, door, bytes);
+        }
+        if let Some(Response::Taken(_)) = response {
             // The receipt is yet to come.
-            (Some(Response::Taken(_)), _) => return,
-            _ => {}
+            return;
         }
         let Some((_, sent)) = self.calls.remove(&call) else { return };
         io.hang_up(call);

@@ -5,7 +5,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_machine::{Address, Io};
 use lanternwire_message::{Answer, Filing, Payload};
 use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Handling, Request};
 use lanternwire_protocol::{
     Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, NodeId, Omission, Opening, Order,
     Proof, Roster, Round, codec,
@@ -111,7 +111,11 @@ impl Mob {
         let running = self.running(round);
         let batch = running.batch(batch.cascade, round);
         let submit = |packet: &[u8]| {
-            codec::encode(&Request::Submit { batch, packet: packet.to_vec().into() })
+            codec::encode(&Request::Submit {
+                batch,
+                handling: Handling::default(),
+                packet: packet.to_vec().into(),
+            })
         };
         let (cut, hop, key) =
             (io.rng.random_range(0..noise.len()), io.rng.random_range(1..HOPS), io.rng.random());
@@ -196,6 +200,7 @@ impl Mob {
         let door = self.some_door(sent.batch.cascade, io)?;
         let submit = Request::Submit {
             batch: BatchId { round, ..sent.batch },
+            handling: Handling::default(),
             packet: sent.packet(0).into(),
         };
         self.upload(door, codec::encode(&submit), Some(sent), io);

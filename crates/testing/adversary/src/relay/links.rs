@@ -52,7 +52,7 @@ impl HostileRelay {
                 bulk::decode(bytes).is_ok_and(|message| self.hears_peer(*from, &message, io))
             }
             Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
-                Ok(Request::Submit { batch, packet }) => {
+                Ok(Request::Submit { batch, packet, .. }) => {
                     let mut cheat = lock(&self.cheat);
                     if cheat.plan.behaviour == TargetSource
                         && !cheat.plan.witnesses.contains(origin)

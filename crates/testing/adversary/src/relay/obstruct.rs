@@ -205,7 +205,7 @@ impl HostileRelay {
 
     fn bars_phone(&mut self, caller: (RequestId, Origin), bytes: &Bytes, io: &mut Io) -> bool {
         let (tactic, request) = (self.plan.behaviour, caller.0);
-        if let Ok(Request::Hello { round, .. }) = codec::decode(bytes)
+        if let Ok(Some((_, round))) = codec::decode(bytes).map(|one: Request| one.asks_place())
             && self.turn_away(caller, round, io).is_some()
         {
             return true;

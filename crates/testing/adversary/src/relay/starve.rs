@@ -43,7 +43,9 @@ impl HostileRelay {
 
     /// Whether it drops an upload at its own door.
     pub(super) fn drops_upload(&mut self, request: &Bytes) -> bool {
-        let Ok(Request::Submit { batch, packet }) = codec::decode(request) else { return false };
+        let Ok(Request::Submit { batch, packet, .. }) = codec::decode(request) else {
+            return false;
+        };
         self.starves(&batch) && self.drops_packet(batch.round, &packet)
     }
 

@@ -127,6 +127,10 @@ fn keep(hoard: &Hoard, bulletin: Signed<Bulletin>, roster: &Roster) {
 /// Shows a phone that its cascade is listed whenever it can, with the other's open placard.
 fn door(hoard: Hoard, entries: Vec<Identity>, witness: Identity) -> impl Fn(&mut Response) {
     move |response| {
+        // Word of a coming epoch makes the phone begin its next slot with a hello.
+        if let Response::Answered(answered) = response {
+            answered.status.epoch = answered.status.epoch + 1;
+        }
         if let Response::Shown(shown) = response
             && let Placard { batch, says: says @ Says::Open(_) } = shown.placard.body
             && let Some(honest) = hoard.borrow().get(&batch)

@@ -126,7 +126,7 @@ impl Wiretap {
             Via::Response(_) => (to, from, false),
         };
         let packet = match outgoing.then(|| codec::decode(bytes)) {
-            Some(Ok(Request::Submit { batch, packet })) => {
+            Some(Ok(Request::Submit { batch, packet, .. })) => {
                 let round = batch.round;
                 let (digest, glimpse) = (packet_digest(0, &packet), Glimpse::of(&packet));
                 let places = self.arrivals.entry(round).or_default();

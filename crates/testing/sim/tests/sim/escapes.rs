@@ -348,21 +348,22 @@ fn a_relay_that_alters_one_packet_while_every_mailbox_is_down_is_expelled() {
 }
 
 /// Whether an exit is expelled that alters every packet, and never reaches a mailbox. Relays send no
-/// loops. `is_lost` is given each message and the second hop.
-fn is_exit_expelled(witness_loops: u16, is_lost: fn(&Passing, Node) -> bool) -> bool {
+/// loops. If witnesses do, phones get no trails.
+fn is_exit_expelled(witness_loops: u16) -> bool {
     let params = format!("relay_loops = 0, witness_loops = {witness_loops}");
     let scenario = placed(5, ("corrupt", 1), &params, |hops| hops == [HOPS]);
     let mut simulation = Simulation::new(scenario).unwrap();
     simulation.run_to(Duration::ZERO);
-    let first =
-        |record: &mut Record| record.epochs()[&Epoch(1)].certified.directory.cascades[0][1].id;
-    let second = simulation.world.node_of(simulation.stage.recorder.with(first)).unwrap();
     let (cast, stage) = (simulation.stage.cast.clone(), simulation.stage.clone());
     simulation.watch(move |passing| {
         let cheating = cast.rounds_from(0.0, &stage.cue).unwrap();
         let fails = matches!(message(passing), Some(Message::Slice(slice))
             if cheating.contains(&slice.receipt.body.batch.round));
-        if fails || is_lost(passing, second) { Fate::Lose } else { Fate::Pass }
+        if fails || witness_loops > 0 && is_search(passing, passing.to) {
+            Fate::Lose
+        } else {
+            Fate::Pass
+        }
     });
     let sanctions = simulation.finish().sanctions;
     assert!(sanctions.harmed > 0);
@@ -371,15 +372,10 @@ fn is_exit_expelled(witness_loops: u16, is_lost: fn(&Passing, Node) -> bool) -> 
 
 #[test]
 fn a_witnesss_loop_convicts_an_exit_that_altered_it_in_a_failed_slice() {
-    assert!(is_exit_expelled(1, is_search));
+    assert!(is_exit_expelled(1));
 }
 
-/// Otherwise an exit and one other could show a single phone a second receipt, and learn from its
-/// complaint where its packet went.
 #[test]
-fn a_phone_complains_of_an_exit_only_if_every_other_hop_shows_the_same_receipt() {
-    assert!(is_exit_expelled(0, |_, _| false));
-    assert!(!is_exit_expelled(0, |passing, second| {
-        matches!(passing.via, Via::Request(_)) && passing.to == second
-    }));
+fn so_does_a_phones_complaint() {
+    assert!(is_exit_expelled(0));
 }

@@ -27,7 +27,8 @@ pub struct Audience {
 }
 
 pub enum Ending {
-    Answers(Box<Signed<Return>>, Tree, Bytes),
+    /// With all five returns, the entry's first.
+    Answers(Vec<Signed<Return>>, Tree, Bytes),
     Verdict(Verdict),
 }
 
@@ -97,7 +98,7 @@ impl Audience {
                 let waiters = waiting.into_iter().map(|(waiter, _)| (waiter, ())).chain(standing);
                 tell(batch, waiters, (|()| Response::Verdict(verdict.clone()), true), cx);
             }
-            Ending::Answers(returned, tree, answers) => {
+            Ending::Answers(returns, tree, answers) => {
                 let len = answer_len(&cx.params(), 0);
                 let own = |(waiter, at): (Waiter, usize)| {
                     let (spilled, part) = (&mut cx.node.spilled, ((at * len) as u64, len));
@@ -109,9 +110,18 @@ impl Audience {
                 };
                 let waiters = Vec::from_iter(waiting.into_iter().filter_map(own)).into_iter();
                 let status = cx.node.follower.status(cx.io.now);
+                let Return { failed, answers_out, .. } = &returns[0].body;
+                let is_checked = !failed.is_empty() && answers_out.count <= Answered::SMALL;
+                let onward = if is_checked { &returns[1..] } else { &[] };
                 let answered = |(answer, path)| {
-                    let returned = Signed::clone(returned);
-                    Response::Answered(Box::new(Answered { returned, status, path, answer }))
+                    let (returned, onward) = (returns[0].clone(), onward.to_vec());
+                    Response::Answered(Box::new(Answered {
+                        returned,
+                        onward,
+                        status,
+                        path,
+                        answer,
+                    }))
                 };
                 tell(batch, waiters, (answered, true), cx);
                 tell(batch, standing, (|()| Response::Declined(Decline::Busy, status), true), cx);

@@ -1,11 +1,10 @@
 //! The packets that an entry gathers for one round. Nothing here is acknowledged yet.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry as Slot;
 
 use lanternwire_machine::{Bytes, Io};
 use lanternwire_protocol::wire::Decline;
-use lanternwire_protocol::{Digest, Token};
+use lanternwire_protocol::{Digest, Stamp, Token};
 use lanternwire_signer::{Hashed, Input, Pile};
 
 use super::responses::Waiter;
@@ -21,10 +20,13 @@ struct Part {
     pile: Pile,
     /// Never iterated where the order could matter.
     kept: HashMap<Digest, Kept>,
+    /// The uploads whose stamps are to be checked once their packets have peeled.
+    unchecked: Vec<(Digest, Waiter, Stamp)>,
 }
 
 pub struct Kept {
     pub packet: Bytes,
+    /// Those that came with its sender's stamp. Without one it joins no batch.
     pub waiters: Vec<Waiter>,
     /// `None` until it has peeled.
     token: Option<Token>,
@@ -39,8 +41,8 @@ pub struct News {
 
 impl Intake {
     pub fn new(capacity: usize, piles: Vec<Pile>) -> Self {
-        let parts = piles.into_iter().map(|pile| Some(Part { pile, kept: HashMap::new() }));
-        Self { capacity, parts: parts.collect() }
+        let part = |pile| Some(Part { pile, kept: HashMap::new(), unchecked: Vec::new() });
+        Self { capacity, parts: piles.into_iter().map(part).collect() }
     }
 
     pub fn has_packets(&self) -> bool {
@@ -53,8 +55,15 @@ impl Intake {
     }
 
     /// The same packet may come through several doors, and is kept once.
-    pub fn take(&mut self, waiter: Waiter, part: u8, packet: Hashed, news: &mut News) {
-        let Some(Some(Part { pile, kept })) = self.parts.get_mut(usize::from(part)) else {
+    pub fn take(
+        &mut self,
+        (waiter, stamp): (Waiter, Stamp),
+        part: u8,
+        packet: Hashed,
+        news: &mut News,
+    ) {
+        let Some(Some(Part { pile, kept, unchecked })) = self.parts.get_mut(usize::from(part))
+        else {
             return news.declined.push((waiter, Decline::WrongRound));
         };
         let Some(left) = self.capacity.checked_sub(1) else {
@@ -66,14 +75,15 @@ impl Intake {
             pile.add(packet);
             Kept { packet: bytes, waiters: Vec::new(), token: None }
         };
-        kept.entry(digest).or_insert_with(new).join(waiter, news);
+        kept.entry(digest).or_insert_with(new);
+        unchecked.push((digest, waiter, stamp));
     }
 
-    /// Whether the packet is here.
+    /// Whether the packet is here, and has earned its token.
     pub fn collect(&mut self, waiter: Waiter, part: u8, packet: &Digest, news: &mut News) -> bool {
         let part = self.parts.get_mut(usize::from(part)).and_then(Option::as_mut);
         let kept = part.and_then(|part| part.kept.get_mut(packet));
-        kept.map(|kept| kept.join(waiter, news)).is_some()
+        kept.filter(|kept| !kept.waiters.is_empty()).map(|kept| kept.join(waiter, news)).is_some()
     }
 
     /// Lets other cores begin on what has come since the last step, if that is much.
@@ -83,14 +93,16 @@ impl Intake {
     }
 
     pub fn peel(&mut self, news: &mut News) {
-        self.parts.iter_mut().flatten().for_each(|part| part.peel(news));
+        let parts = self.parts.len() as u8;
+        self.parts.iter_mut().flatten().for_each(|part| part.peel(parts, news));
     }
 
     /// The next part's packets that peeled, in the order of their digests.
     pub fn close_part(&mut self, news: &mut News) -> Option<(Vec<Kept>, Input)> {
         let mut part = self.parts.iter_mut().find_map(Option::take)?;
-        part.peel(news);
-        let Part { mut pile, mut kept } = part;
+        part.peel(self.parts.len() as u8, news);
+        let Part { mut pile, mut kept, .. } = part;
+        kept.retain(|_, one| !one.waiters.is_empty());
         pile.retain(|digest| kept.contains_key(digest));
         let input = pile.close();
         let order = input.tree().leaves().iter().filter_map(|digest| kept.remove(digest));
@@ -99,15 +111,16 @@ impl Intake {
 }
 
 impl Part {
-    fn peel(&mut self, news: &mut News) {
+    fn peel(&mut self, parts: u8, news: &mut News) {
         for opened in self.pile.peel() {
-            let Slot::Occupied(mut slot) = self.kept.entry(opened.digest()) else { continue };
-            if let Some(token) = opened.token() {
-                slot.get_mut().token = Some(token);
-                news.taken.extend(slot.get().waiters.iter().map(|waiter| (*waiter, token)));
-            } else {
-                let waiters = slot.remove().waiters.into_iter();
-                news.declined.extend(waiters.map(|waiter| (waiter, Decline::Invalid)));
+            self.kept.entry(opened.digest()).and_modify(|kept| kept.token = opened.token());
+        }
+        for (digest, waiter, stamp) in self.unchecked.drain(..) {
+            let is_stamped =
+                |kept: &&mut Kept| kept.token.is_some_and(|it| it.stamp(parts) == stamp);
+            match self.kept.get_mut(&digest).filter(is_stamped) {
+                Some(kept) => kept.join(waiter, news),
+                None => news.declined.push((waiter, Decline::Invalid)),
             }
         }
     }
@@ -142,7 +155,7 @@ mod tests {
         let (rng, actions) = (&mut Rng::seed_from_u64(1), &mut Vec::new());
         let io = &mut Io { now: Now::default(), disk: &mut MemoryDisk::new(), rng, actions };
         let identity = Identity::from_seed([1; 32]);
-        let waiter = Waiter { door: identity.id(), ticket: 0 };
+        let waiter = (Waiter { door: identity.id(), ticket: 0 }, Stamp::default());
         let mut signer =
             Signer::open(identity, Params::default(), Box::new(Honest), &[], io).unwrap();
         let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };

@@ -20,7 +20,7 @@ fn offer(parts: u8) -> Value {
     let offer = Offer { parts, room: 3000 };
     json!({
         "bytes": hex::encode(codec::bare(&offer)),
-        "part_by_group": (0..GROUPS).map(|group| offer.part(group)).collect::<Value>(),
+        "part_by_group": (0..GROUPS).map(|index| Group { lane: 0, index }.part(offer.parts)).collect::<Value>(),
     })
 }
 
