@@ -9,7 +9,6 @@ from typing import Any
 import pytest
 from lanternwire_client import channel, envelopes, hpke, letters, messages, packet, wire
 from lanternwire_client.codec import (
-    U8,
     U16,
     U64,
     Bytes32,
@@ -21,7 +20,7 @@ from lanternwire_client.codec import (
     encode,
 )
 from lanternwire_client.documents import Certified, read_genesis
-from lanternwire_client.lanes import Group, cascade_order, doors_of, ride_order
+from lanternwire_client.lanes import Group, Ride, cascade_order, doors_of, ride_cascade
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.phone import Thread
@@ -136,7 +135,11 @@ def test_each_group_has_its_order_of_cascades(case):
     own = Group.of(case["lane"], case["lanes"])
     orders = [cascade_order(directory, Group(own.lane, index), case["round"]) for index in range(6)]
     assert (orders, own.index) == (case["by_group"], case["group"])
-    assert [ride_order(directory, own, case["round"], ride) for ride in (1, 2)] == case["rides"]
+    news = set(case["closed"]), set(case["troubled"])
+    for rounds, by_draw in enumerate(case["rides"], 1):
+        rides = (Ride(rounds, draw) for draw in range(len(by_draw)))
+        taken = [ride_cascade(directory, own.lane, case["round"], ride, *news) for ride in rides]
+        assert taken == by_draw
 
 
 @pytest.mark.parametrize("case", DOORS["doors"])
@@ -153,7 +156,7 @@ def test_each_lane_has_its_doors(case):
 @pytest.mark.parametrize(
     ("name", "make", "fields"),
     [
-        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool, U8]),
+        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool, Ride | None]),
         ("Submit", wire.submit_request, tuple[BatchId, wire.Handling, bytes]),
         ("Collect", wire.collect_request, tuple[BatchId, Bytes32]),
     ],

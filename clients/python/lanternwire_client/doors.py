@@ -13,7 +13,7 @@ from . import wire
 from .codec import Invalid, encode, require
 from .documents import Certified, Delta
 from .kept import Kept, Precedent
-from .lanes import Door, Group, doors_of, way
+from .lanes import Door, Group, Ride, doors_of, way
 from .messages import Payload, cover
 from .network import Network, random
 from .packet import EXIT, BatchId, Damaged, Sent, answer_digest, build, packet_digest
@@ -45,7 +45,7 @@ class Plan:
     # Whether it begins at any door but its home.
     strays: bool = False
     # The rounds since its slot's own.
-    ride: int = 0
+    ride: Ride | None = None
 
 
 @dataclass(frozen=True)
@@ -167,7 +167,7 @@ class Try:
         ):
             return None
         self._greeted.discard(door)
-        own = directory.batch(way(directory, plan.group, plan.round, 0, None), plan.round)
+        own = directory.batch(way(directory, plan.group, plan.round, None, None), plan.round)
         self._build(own, last.parts)
         self._is_guess = True
         return self._upload(door)

@@ -1,8 +1,9 @@
 """Which relays are a lane's doors, and which cascade takes its packets (docs/spec/doors.md)."""
 
+import struct
 from dataclasses import dataclass
 
-from .codec import U8, U16, U64, digest, encode, require
+from .codec import U8, U16, U32, U64, Invalid, digest, encode
 from .documents import Directory, Relay, Unplaced
 from .packet import GROUPS
 from .placards import Bulletins
@@ -22,6 +23,12 @@ class Group:
     @staticmethod
     def of(drawn: int, lanes: int) -> "Group":
         return Group(drawn % lanes, drawn // lanes % GROUPS)
+
+
+@dataclass(frozen=True)
+class Ride:
+    rounds: U8
+    draw: U32
 
 
 def doors_of(directory: Directory, lane: int) -> list[Door]:
@@ -71,33 +78,38 @@ def route(directory: Directory, group: Group, round: int, news: Bulletins | None
         order = cascade_order(directory, first, round)
         heavy = _by_lanes(directory, round)[0]
         light = [cascade for cascade in order[1:-2] if cascade not in heavy]
-        for cascade in order[:1] + light + order:
+        for cascade in order[:1] + light[:1] + order:
             if not news.lists(directory.epoch, round, cascade):
                 return cascade
     return cascade_order(directory, group, round)[0]
 
 
-def way(directory: Directory, group: Group, round: int, ride: int, news: Bulletins | None) -> int:
-    """The same for a slot's first try, and for a ride the first of its order that isn't listed."""
+def way(
+    directory: Directory, group: Group, round: int, ride: Ride | None, news: Bulletins | None
+) -> int:
+    """The same for a slot's first try, and for a ride the cascade that it has drawn."""
     if not ride:
         return route(directory, group, round, news)
-    order = ride_order(directory, group, round, ride)
-    require(order, "that directory has no cascade for a ride")
-    return min(order, key=lambda one: bool(news and news.lists(directory.epoch, round, one)))
+    epoch, cascades = directory.epoch, range(len(directory.cascades))
+    closed = {one for one in cascades if news and news.lists(epoch, round, one)}
+    troubled = {one for one in cascades if news and news.warns_of(epoch, round, one)}
+    if (cascade := ride_cascade(directory, group.lane, round, ride, closed, troubled)) is None:
+        raise Invalid("that directory has no cascade for a ride")
+    return cascade
 
 
 def ride_rounds(directory: Directory) -> int:
     """In how many rounds after its own a slot may ride."""
-    count, params = len(directory.cascades), directory.params
-    most = 0 if count < 2 else 1 if count > params.lanes else RIDE_ROUNDS
-    return min(most, params.slot_rounds - 1)
+    return min(RIDE_ROUNDS if len(directory.cascades) > 1 else 0, directory.params.slot_rounds - 1)
 
 
-def ride_order(directory: Directory, group: Group, round: int, ride: int) -> list[int]:
-    """The cascades that a ride in this round may take, `ride` rounds after its slot."""
-    if ride > ride_rounds(directory):
-        return []
-    heavy, light = _by_lanes(directory, round - ride + 1)
-    own, way = cascade_order(directory, group, round - ride)[0], group.lane * GROUPS + group.index
-    order = [some[(way + at) % len(some)] for some in (light, heavy) for at in range(len(some))]
-    return [cascade for cascade in order if cascade != own]
+def ride_cascade(
+    directory: Directory, lane: int, round: int, ride: Ride, closed: set[int], troubled: set[int]
+) -> int | None:
+    """The cascade that takes a ride in this round, given what the bulletins say."""
+    own = cascade_order(directory, Group(lane, 0), round - ride.rounds)[0]
+    others = [cascade for some in _by_lanes(directory, round) for cascade in some if cascade != own]
+    avoided = [one for one in others if one in troubled - closed][: (len(others) + 1) // 3]
+    numbers = struct.unpack("<16H", digest("ride", encode(ride.draw, U32)))
+    picks = [others[number % len(others)] for number in numbers if others]
+    return min(picks, key=lambda one: (one in closed, one in avoided), default=None)

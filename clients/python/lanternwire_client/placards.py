@@ -50,10 +50,19 @@ class Bulletin:
     time_ms: U64
     epoch: U64
     listings: list[Listing]
+    troubled: bytes = b""
 
     def listing(self, epoch: int, round: int) -> Listing | None:
         those = (one for one in self.listings if (one.epoch, one.round) == (epoch, round))
         return next(those, None)
+
+    def lists(self, epoch: int, round: int, cascade: int) -> bool:
+        listing = self.listing(epoch, round)
+        return listing is not None and _has(listing.closed, cascade)
+
+
+def _has(cascades: bytes, cascade: int) -> bool:
+    return bool(int.from_bytes(cascades, "little") >> cascade & 1)
 
 
 @dataclass(frozen=True)
@@ -73,8 +82,14 @@ class Bulletins:
         return max(one.epoch for one in self.all)
 
     def lists(self, epoch: int, round: int, cascade: int) -> bool:
-        listings = (one.listing(epoch, round) for one in self.all)
-        return all(one and int.from_bytes(one.closed, "little") >> cascade & 1 for one in listings)
+        return all(one.lists(epoch, round, cascade) for one in self.all)
+
+    def warns_of(self, epoch: int, round: int, cascade: int) -> bool:
+        """Whether each calls a cascade troubled, or lists it."""
+        return all(
+            one.epoch == epoch and _has(one.troubled, cascade) or one.lists(epoch, round, cascade)
+            for one in self.all
+        )
 
     def parts(self, epoch: int, round: int) -> int | None:
         """The groups in which a listed cascade's phones move on."""

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 
 from .doors import EARLY_ROUNDS, Carried, Plan, Try, wait
 from .kept import Kept
-from .lanes import ride_rounds
+from .lanes import RIDE_ROUNDS, Ride, ride_rounds
 from .network import Network, random
 
 MOST_SAVED = CALM_SLOTS = 4
@@ -34,7 +34,8 @@ class Allowance:
         return self.saved > 0 and not self.crowded
 
     def note_end(self, one: Try) -> None:
-        if one.was_crowded and (one.plan.ride or not self.may_ride):
+        is_last = one.plan.ride and one.plan.ride.rounds == RIDE_ROUNDS
+        if one.was_crowded and (is_last or not self.may_ride):
             self.crowded = CALM_SLOTS
         elif not (one.was_crowded or one.plan.ride):
             self.crowded = max(self.crowded - 1, 0)
@@ -64,8 +65,8 @@ class Journey:
             allowance.saved -= 1
             # Its home may be why the try that is still open has brought nothing.
             strays = plan.strays or bool(self._open) or not self.tries[0].is_accepted
-            at = plan.round + ride
-            self._begin(replace(plan, certified=certified, round=at, ride=ride, strays=strays))
+            at, drawn = plan.round + ride, Ride(ride, random.getrandbits(32))
+            self._begin(replace(plan, certified=certified, round=at, ride=drawn, strays=strays))
         while self._open and not self._carried:
             await asyncio.wait(self._open.values(), return_when=asyncio.FIRST_COMPLETED)
         if self._carried and not has_wanted_ride:
@@ -97,9 +98,9 @@ class Journey:
         if one.is_accepted:
             await self._wait(slot + last + 1, has_failed)
         now = self.network.now() + lead(path)
-        rides = range(one.plan.ride + 1, last + 1)
+        rides = range(one.plan.round - slot + 1, last + 1)
         ride = next((ride for ride in rides if now <= slot + ride + LAST_RIDE), None)
-        if not ride or one.plan.ride and one.is_accepted:
+        if not ride:
             return None
         await self._wait(slot + ride + random.uniform(*RIDES if self._open else SLOTS) - lead(path))
         return None if self._carried else ride

@@ -10,7 +10,7 @@ from typing import Annotated, TypeVar
 from .channel import Channel, OtherRelease
 from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Endpoint
-from .lanes import Group
+from .lanes import Group, Ride
 from .merkle import Path
 from .packet import BatchId
 from .placards import Bulletin, Placard
@@ -28,9 +28,11 @@ def directory_after_request(epoch: int) -> bytes:
     return b"\x0e" + encode(epoch, U64)
 
 
-def hello_request(epoch: int, round: int, group: Group, is_waking: bool, ride: int) -> bytes:
+def hello_request(
+    epoch: int, round: int, group: Group, is_waking: bool, ride: Ride | None
+) -> bytes:
     fields = (epoch, round, group, is_waking, ride)
-    return b"\x0d" + encode(fields, tuple[U64, U64, Group, bool, U8])
+    return b"\x0d" + encode(fields, tuple[U64, U64, Group, bool, Ride | None])
 
 
 @dataclass(frozen=True)

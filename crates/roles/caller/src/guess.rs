@@ -25,7 +25,7 @@ impl Precedent {
     pub fn guess(self, plan: &Plan) -> Option<u8> {
         let roster = &plan.roster;
         let is_usual =
-            plan.sender.home.is_some() && plan.ride == 0 && !plan.is_wary && !plan.is_waking;
+            plan.sender.home.is_some() && plan.ride.is_none() && !plan.is_wary && !plan.is_waking;
         let is_current =
             self.epoch == roster.epoch && plan.round < roster.starts + roster.params.epoch_rounds;
         // A phone on a slow path calls before its door has the round's terms.

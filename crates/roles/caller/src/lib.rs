@@ -19,7 +19,7 @@ use std::sync::Arc;
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Answered, Response, Status};
-use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Roster, Round, Verdict};
+use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Ride, Roster, Round, Verdict};
 
 use crate::calls::Calls;
 pub use crate::checks::Checks;
@@ -70,8 +70,7 @@ pub struct Plan {
     /// Whether the sender may have slept through epochs. A door could then give it whichever of them
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
     pub is_waking: bool,
-    /// For a ride, the rounds since its slot's own. Otherwise 0.
-    pub ride: u8,
+    pub ride: Option<Ride>,
 }
 
 /// What a try tells its host. Each try ends in one [`Report::Over`].

@@ -234,7 +234,7 @@ impl Try {
         news.iter().for_each(|news| (cx.report)(Report::Signed(news.time_ms())));
         let order = cx.checks.order(roster, *round)?;
         let own = order.route(roster, *group, None);
-        let Some(routed) = order.ride(roster, (*group, *ride), news.as_ref()) else {
+        let Some(routed) = order.way(roster, (*group, *ride), news.as_ref()) else {
             return Some(End::Lost);
         };
         let (placard, first) = (shown.placard, self.batch().unwrap_or(routed));

@@ -60,6 +60,11 @@ pub enum Event {
     Carries(Slot, MessageId),
     /// The last of a message's pieces is leaving for the first time.
     Left(MessageId),
+    /// The slot's ride came due. It is made only if the phone has earned it, and finds the network not full.
+    RideDue {
+        slot: Slot,
+        is_made: bool,
+    },
     /// An entry signed for one of the slot's packets. One `Ended` follows.
     Accepted {
         slot: Slot,

@@ -42,5 +42,6 @@ pub use outbox::{FILE as OUTBOX_FILE, Label, PieceId, Stub};
 pub use outbox::{Outbox, OutboxFile, Outcome};
 pub use phones::{Config, Lull, Phones};
 pub use post::PACE;
+pub use rides::Allowance;
 pub use saved_flight::FILE as FLIGHT_FILE;
 pub use view::SURVEYED;

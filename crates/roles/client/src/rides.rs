@@ -58,10 +58,12 @@ impl Allowance {
         self.saved = MOST_SAVED.min(self.saved + 1);
     }
 
-    /// One full cascade is worth a ride. Two mean that the network is full, and rides would feed that.
+    /// A mass failure leaves too little room for a round or two. A slot that finds none by its last try
+    /// shows that the network is full, and rides would feed that.
     pub fn note_end(&mut self, attempt: Attempt, end: &End) {
         let is_full = matches!(end, End::Full | End::Crowded);
-        if is_full && (attempt.ride > 0 || self.crowded > 0 || self.saved == 0) {
+        if is_full && (attempt.ride == Schedule::RIDE_ROUNDS || self.crowded > 0 || self.saved == 0)
+        {
             self.crowded = CALM_SLOTS;
         } else if !is_full && attempt.ride == 0 {
             self.crowded = self.crowded.saturating_sub(1);
@@ -102,8 +104,6 @@ impl Journey {
 
     /// Plans a ride, since this try has failed or stopped, and gives its time. It falls in the first
     /// round that a phone which must call `lead` ahead can still make, up to the `last`.
-    ///
-    /// Both rides go to one cascade, so there is no second once that has taken the first.
     pub fn plan(
         &mut self,
         Attempt { slot, ride }: Attempt,
@@ -111,8 +111,7 @@ impl Journey {
         (clock, now): (&Clock, Steady),
         rng: &mut Rng,
     ) -> Option<Steady> {
-        let is_spent = self.is_answered || ride > 0 && self.is_accepted;
-        if is_spent || ride != self.newest || self.planned.is_some() {
+        if self.is_answered || ride != self.newest || self.planned.is_some() {
             return None;
         }
         let at = |ride, percent| {

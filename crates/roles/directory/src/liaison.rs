@@ -19,18 +19,15 @@ use crate::change::asks_the_same;
 use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
+use crate::liveness::{LIVE_ROUNDS, Liveness};
 use crate::pool::Unwanted;
 use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
 use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Loss, Offence, Rest, Snub};
 
-/// A relay is live for this many rounds after its last offer.
-const LIVE_ROUNDS: u64 = 3;
-
 pub struct Liaison {
     clerk: Clerk,
-    /// When each member last offered to serve, and the round since which it has been live.
-    offered: BTreeMap<NodeId, (Awake, Option<Round>)>,
+    liveness: Liveness,
     /// Each relay's refusal for a full disk, and when it came, until that relay offers again.
     full_disks: BTreeMap<NodeId, (Lapse, Awake)>,
     hearings: Hearings,
@@ -59,7 +56,7 @@ impl Liaison {
         let clerk = Clerk::open(network, witness, io)?;
         Ok(Self {
             clerk,
-            offered: BTreeMap::new(),
+            liveness: Liveness::new(network.round()),
             full_disks: BTreeMap::new(),
             hearings: Hearings::default(),
             pinged: BTreeMap::new(),
@@ -138,10 +135,16 @@ impl Liaison {
 
     /// Takes every `Input::Reply`. Returns any new document, checked.
     pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Arc<Document>> {
+        self.liveness.hear(call, true, io);
         let clerk = &mut self.clerk;
         let document = clerk.search.hear(call, bytes, &clerk.ledger, io)?;
         clerk.take_document(clerk.me, document.clone()).then(|| clerk.search.go_on(io))?;
         Some(document)
+    }
+
+    /// Takes every `Input::Ended`.
+    pub fn hear_end(&mut self, call: CallId, io: &mut Io) {
+        self.liveness.hear(call, false, io);
     }
 
     /// `time` is the time since round 0 began, once the witnesses have agreed on it. The
@@ -152,6 +155,8 @@ impl Liaison {
         self.clerk.pool.round = time.map(|time| Round(time.as_millis() as u64 / round_ms));
         let flush = self.clerk.flush(io);
         self.clerk.catch_up(false, io);
+        let (are_gone, look) = self.liveness.poll(self.clerk.ledger.roster(), io);
+        self.own_authority().filter(|_| are_gone).into_iter().for_each(|own| self.greet(own, io));
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
             self.clerk.budget.renew();
@@ -167,7 +172,7 @@ impl Liaison {
             }
             self.ticks += 1;
         }
-        flush.min(self.next_tick - io.now.steady)
+        flush.min(look).min(self.next_tick - io.now.steady)
     }
 
     /// Takes the newest directory that the witness holds, which any server may have shown it. Its
@@ -191,19 +196,19 @@ impl Liaison {
         if descriptor.as_ref().is_some_and(|one| one.body.epoch > self.clerk.ledger.next_epoch()) {
             self.ask_for_copy(relay, io);
         }
-        let since = self.live_since(relay, io.now).flatten();
+        let since = self.liveness.since(relay, io.now).flatten();
         let Clerk { pool, ledger, .. } = &mut self.clerk;
         match descriptor.filter(|descriptor| descriptor.signer == relay) {
-            None => drop(self.offered.remove(&relay)),
+            None => self.liveness.withdraw(relay),
             Some(descriptor) => {
                 if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Unwanted::Held {
-                    self.offered.insert(relay, (io.now.awake, since.or(pool.round)));
+                    self.liveness.offer(relay, pool.round, io.now);
                 }
             }
         }
         let (round, gap) = (pool.round, ledger.roster().params.round() / 2);
         if let Entry::Occupied(held) = self.full_disks.entry(relay)
-            && self.offered.get(&relay).is_some_and(|(at, _)| *at - held.get().1 >= gap)
+            && self.liveness.last_offer(relay).is_some_and(|at| at - held.get().1 >= gap)
         {
             let (lapse, _) = held.remove();
             self.offer(Item::Lapse(lapse));
@@ -214,7 +219,7 @@ impl Liaison {
         let is_steady = time.is_some()
             && !pleas.is_unsure
             && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
-        if self.live_since(relay, io.now).is_some() {
+        if self.liveness.since(relay, io.now).is_some() {
             for dispute in self.hearings.hear(relay, round, is_steady) {
                 self.offer(Item::Dispute(dispute));
             }
@@ -250,7 +255,7 @@ impl Liaison {
         let Silence { batch, hop, .. } = report.body;
         let roster = self.clerk.ledger.roster_of(batch.epoch);
         let relay = roster.and_then(|roster| roster.relay(&batch, hop).ok());
-        let since = relay.and_then(|relay| self.live_since(relay.id, now)?);
+        let since = relay.and_then(|relay| self.liveness.since(relay.id, now)?);
         match since.is_some_and(|since| since <= batch.round) {
             true => self.offer(Item::Snub(Signed::new(Snub(report.body), witness))),
             false => self.submit(Evidence::Silence(report)),
@@ -320,7 +325,7 @@ impl Liaison {
     }
 
     fn recent_ping(&self, server: &NodeId, now: Now) -> Option<&Pinged> {
-        let recent = self.clerk.params().rounds(LIVE_ROUNDS);
+        let recent = self.clerk.params().round() * LIVE_ROUNDS;
         self.pinged.get(server).filter(|ping| now.awake - ping.at <= recent)
     }
 
@@ -376,13 +381,13 @@ impl Liaison {
 
     fn greet(&self, to: NodeId, io: &mut Io) {
         let is_own = Some(to) == self.own_authority();
-        let (live, begun) = (is_own.then(|| self.live(io.now)), self.begun.filter(|_| is_own));
+        let (census, begun) = (is_own.then(|| self.census(io.now)), self.begun.filter(|_| is_own));
         let network_ms =
             self.time.map(|(time, at)| (time + (io.now.steady - at)).as_millis() as u64);
         let is_passing = is_own && self.is_passing;
         let is_borne_out = is_own && self.is_borne_out(io.now);
         let hello = Hello {
-            live,
+            census,
             begun,
             is_passing,
             is_borne_out,
@@ -404,23 +409,17 @@ impl Liaison {
         unknown.is_empty() || level.len() > unknown.len()
     }
 
-    /// None unless the relay is live. The round is unknown until the time is.
-    fn live_since(&self, relay: NodeId, now: Now) -> Option<Option<Round>> {
-        let (at, since) = self.offered.get(&relay)?;
-        (now.awake - *at <= self.clerk.params().rounds(LIVE_ROUNDS)).then_some(*since)
-    }
-
-    /// A witness that hears no relay at all is the one that is cut off. It says so before their offers
-    /// begin to run out, or the first would be charged as absent.
-    fn live(&self, now: Now) -> Bits {
-        let silence = self.clerk.params().rounds(LIVE_ROUNDS) / 2;
-        let hears_any = self.offered.values().any(|(at, _)| now.awake - *at <= silence);
+    /// The members that are live, and those that are gone.
+    fn census(&self, now: Now) -> [Bits; 2] {
+        let (members, hears_any) = (&self.ledger().record().members, self.liveness.hears_any(now));
         let is_live = |relay: NodeId| {
-            hears_any
-                && self.live_since(relay, now).is_some()
+            self.liveness.since(relay, now).is_some()
                 && self.clerk.pool.get(&Subject::Descriptor(relay)).is_some()
         };
-        self.clerk.ledger.record().members.iter().map(|member| is_live(member.id)).collect()
+        [
+            members.iter().map(|one| hears_any && is_live(one.id)).collect(),
+            members.iter().map(|one| self.liveness.is_gone(one.id)).collect(),
+        ]
     }
 }
 

@@ -19,6 +19,7 @@ mod hearing;
 mod item;
 mod ledger;
 mod liaison;
+mod liveness;
 mod old_formats;
 mod pool;
 mod rest;

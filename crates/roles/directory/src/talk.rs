@@ -54,8 +54,8 @@ pub struct Hello {
     pub network_ms: Option<u64>,
     /// Its newest document.
     pub epoch: Epoch,
-    /// From a witness to its own authority: which of that document's members are live.
-    pub live: Option<Bits>,
+    /// From a witness to its own authority: which of that document's members are live, and which are gone.
+    pub census: Option<[Bits; 2]>,
     /// Between an authority and its own witness: the last epoch on which the authority may have begun.
     pub begun: Option<Epoch>,
     /// From an authority: whether it has recovered its votes, so that `begun` covers its earlier starts too.
@@ -66,7 +66,7 @@ pub struct Hello {
     pub ballot: Option<Ballot>,
     /// With `begun`: whether the authority may also have prevoted in the first view of the epoch after.
     pub is_passing: bool,
-    /// With `live`: whether most of the placed relays hold no later directory than the witness.
+    /// With `census`: whether most of the placed relays hold no later directory than the witness.
     pub is_borne_out: bool,
     /// The newest version of the protocol that the sender speaks.
     pub speaks: Version,

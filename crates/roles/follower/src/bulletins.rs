@@ -1,7 +1,7 @@
 //! The witnesses' bulletins that a relay passes on to phones.
 
 use lanternwire_machine::{NodeId, Now, Steady};
-use lanternwire_protocol::{BatchId, Bulletin, Consensus, Signed};
+use lanternwire_protocol::{BatchId, Bulletin, Consensus, Health, Signed};
 
 use crate::Follower;
 use crate::exchange::Spending;
@@ -67,8 +67,10 @@ impl Follower {
             let roster = self.running(round);
             (0..roster.cascades.len() as u16).map(move |cascade| roster.batch(cascade, round))
         });
-        let closed: Vec<_> =
-            batches.filter(|batch| count(&|one| one.lists(batch)) >= enough).collect();
+        let is_unsound = |one: &Bulletin, batch: &BatchId| one.health(batch) != Health::Sound;
+        let unsound = batches.filter(|batch| count(&|one| is_unsound(one, batch)) >= enough);
+        let (closed, troubled): (Vec<_>, Vec<_>) =
+            unsound.partition(|batch| count(&|one| one.lists(batch)) >= enough);
         // A liar must not spoil them with another `parts`, or with an epoch that is still to come.
         let parts =
             |one: &Bulletin, batch: &BatchId| one.listing(batch).map(|listing| listing.parts);
@@ -81,6 +83,7 @@ impl Follower {
             (
                 body.epoch > running,
                 closed.iter().filter(is_spoilt).count(),
+                troubled.iter().filter(|batch| !is_unsound(body, batch)).count(),
                 std::cmp::Reverse(body.time_ms),
             )
         });

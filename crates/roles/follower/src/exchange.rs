@@ -196,7 +196,11 @@ impl Follower {
         let (params, round) = (self.newest().params, self.round(now));
         let starting = !self.clock.is_locked() || self.newest().cascades.is_empty();
         let gap = if starting { params.round().min(EAGER) } else { params.round() };
-        self.next_ping = now.steady + gap;
+        // A draw has every relay offer a new key at once. If they went on pinging together, a mass
+        // failure just after that moment would go unseen for a whole round.
+        let own = gap * (u32::from(self.me.0[0]) + 1) / 256;
+        self.next_ping =
+            now.steady + if std::mem::take(&mut self.is_new_offer) { own } else { gap };
         self.allowance.renew();
         if std::mem::replace(&mut self.period, params.key_period(round)) != self.period {
             self.merge_published(now);

@@ -69,6 +69,7 @@ pub struct Follower {
     /// Costly messages taken from each peer since the last ping.
     allowance: Allowance<(NodeId, exchange::Spending)>,
     next_ping: Steady,
+    is_new_offer: bool,
     next_key_fetch: Steady,
     /// When a witness first spoke of an epoch that is still not held.
     behind_since: Option<Steady>,
@@ -114,6 +115,7 @@ impl Follower {
             bulletins: Default::default(),
             allowance: Allowance::new(exchange::ALLOWANCE),
             next_ping: io.now.steady,
+            is_new_offer: false,
             next_key_fetch: io.now.steady,
             behind_since: None,
             moved: true,
@@ -202,7 +204,7 @@ impl Follower {
     pub fn offer(&mut self, descriptor: Option<Signed<Descriptor>>, io: &mut Io) {
         if self.descriptor != descriptor {
             self.descriptor = descriptor;
-            self.next_ping = io.now.steady;
+            (self.next_ping, self.is_new_offer) = (io.now.steady, true);
         }
     }
 

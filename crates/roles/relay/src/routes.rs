@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{NodeId, Now};
-use lanternwire_protocol::{BatchId, Consensus, Group, Order, Roster, Round, Schedule};
+use lanternwire_protocol::{BatchId, Group, Order, Roster, Round};
 
 /// The lanes that a relay is a door of. A phone goes by the directory of its last slot, so those
 /// that have run since then all count.
@@ -26,17 +26,4 @@ pub fn batches_of(
     let news = follower.news(now);
     let groups = lanes.iter().flat_map(|lane| Group::all_of(*lane));
     groups.map(|group| order.route(roster, group, news)).collect()
-}
-
-/// Whether the rides of any of these lanes go to this batch.
-pub fn takes_rides(
-    batch: BatchId,
-    lanes: &BTreeSet<u16>,
-    (order, roster): (&Order, &Roster),
-    news: Option<&Consensus>,
-) -> bool {
-    let groups = lanes.iter().flat_map(|lane| Group::all_of(*lane));
-    let mut all =
-        groups.flat_map(|group| (1..=Schedule::RIDE_ROUNDS).map(move |ride| (group, ride)));
-    all.any(|one| order.ride(roster, one, news) == Some(batch))
 }

@@ -2,41 +2,63 @@
 
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Bulletin, Listing, Signed, codec};
+use lanternwire_protocol::{Bulletin, Listing, Schedule, Signed, codec};
 
 use crate::station::Station;
+use crate::troubles::Troubles;
 
 /// With no news, it is signed this often for the sake of its time.
 const A_ROUND: u64 = 4;
 /// News is sent at most this often, so that placards which come together share a bulletin.
 const PUSHES_A_ROUND: u32 = 32;
+/// When in a round, in percent, new troubles are news: just before rides leave.
+const WARNINGS: [u32; 2] = [Schedule::SLOTS.start - 5, Schedule::RIDES.start - 5];
 
 #[derive(Default)]
 pub struct Bulletins {
     pub last: Option<Signed<Bulletin>>,
     next_push: Steady,
+    next_warning: Steady,
 }
 
 impl Bulletins {
     /// Returns the time until news that is waiting may be sent.
-    pub fn poll(&mut self, listings: Vec<Listing>, station: &mut Station, io: &mut Io) -> Duration {
+    pub fn poll(
+        &mut self,
+        listings: Vec<Listing>,
+        troubles: &Troubles,
+        station: &mut Station,
+        io: &mut Io,
+    ) -> Duration {
         let (params, now) = (station.follower.newest().settings(), io.now.steady);
         let (epoch, time_ms) = (
             station.follower.running(station.round).epoch,
             station.follower.status(io.now).time_ms,
         );
         let last = self.last.as_ref().map(|one| &one.body);
-        let is_news =
-            last.is_none_or(|last| listings.iter().any(|one| !last.listings.contains(one)));
+        let may_warn = now >= self.next_warning.max(self.next_push);
+        let is_news = last.is_none_or(|last| {
+            let is_new = |cascade| last.epoch != epoch || !last.troubled.has(cascade);
+            listings.iter().any(|one| !last.listings.contains(one))
+                || may_warn && troubles.cascades(epoch).iter().any(is_new)
+        });
+        if may_warn {
+            let (length, into) = (params.round_ms, time_ms % params.round_ms);
+            let until =
+                |percent| length - (into + length - length * u64::from(percent) / 100) % length;
+            self.next_warning =
+                now + Duration::from_millis(until(WARNINGS[0]).min(until(WARNINGS[1])));
+        }
         let is_stale =
             last.is_some_and(|one| one.time_ms.abs_diff(time_ms) >= params.round_ms / A_ROUND);
         if !station.settled || !is_news && !is_stale {
-            return Duration::MAX;
+            return self.next_warning.max(self.next_push) - now;
         }
         if now < self.next_push {
             return self.next_push - now;
         }
-        let signed = Signed::new(Bulletin { time_ms, epoch, listings }, &station.identity);
+        let bulletin = Bulletin { time_ms, epoch, listings, troubled: troubles.cascades(epoch) };
+        let signed = Signed::new(bulletin, &station.identity);
         if is_news {
             self.next_push = now + params.round() / PUSHES_A_ROUND;
             let message = codec::encode(&Message::Bulletin(signed.clone()));
@@ -44,6 +66,6 @@ impl Bulletins {
         }
         self.last = Some(signed);
         station.follower.post_bulletin(self.last.clone());
-        Duration::MAX
+        self.next_warning - now
     }
 }

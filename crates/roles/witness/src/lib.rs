@@ -28,6 +28,7 @@ mod stalls;
 mod station;
 mod status;
 mod strain;
+mod troubles;
 
 use lanternwire_directory::Liaison;
 use lanternwire_evidence::Conviction;
@@ -163,7 +164,7 @@ impl Witness {
         let is_behind = self.is_behind(io);
         let Self { listings, station, charges, .. } = self;
         let wait = listings.poll(&charges.closures, station, is_behind, io.now);
-        wait.min(self.bulletins.poll(listings.current(station), station, io))
+        wait.min(self.bulletins.poll(listings.current(station), &self.loops.troubles, station, io))
     }
 
     /// Does what is done once a round.
@@ -208,7 +209,10 @@ impl Machine for Witness {
                 }
                 self.hear_door(call, Some(&bytes), io)
             }
-            Input::Ended { call } => self.hear_door(call, None, io),
+            Input::Ended { call } => {
+                self.station.liaison.hear_end(call, io);
+                self.hear_door(call, None, io)
+            }
             Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
             Input::Rate { .. } | Input::Underway { .. } | Input::Piece { .. } | Input::Done(_) => {}
         }

@@ -101,8 +101,8 @@ impl Listings {
         let listing = |round| {
             let epoch = station.follower.running(round).epoch;
             let listed = &self.0.get(&(round, epoch))?.listed;
-            (!listed.is_empty())
-                .then(|| Listing::new(epoch, round, self.parts(round), listed.iter().copied()))
+            let closed = listed.iter().copied().collect();
+            (!listed.is_empty()).then(|| Listing { epoch, round, closed, parts: self.parts(round) })
         };
         [station.round, station.round + 1].into_iter().filter_map(listing).collect()
     }

@@ -23,6 +23,7 @@ use crate::freight::transit_rounds;
 use crate::listings::Listings;
 use crate::outstanding::Outstanding;
 use crate::service::{Service, Stage};
+use crate::troubles::{Aim, Troubles};
 
 /// The network is crowded once this percentage of cascades have turned loops away. A third of the
 /// relays can make about 41 seem so.
@@ -38,8 +39,9 @@ const OVERDUE_ROUNDS: u64 = 3;
 const SHUN_ROUNDS: u64 = 100;
 
 pub struct Loops {
-    /// Each try is named by the entry that it is meant for.
-    caller: Caller<NodeId>,
+    /// Each try is named by the cascade that it is meant for, and that one's entry.
+    caller: Caller<(Aim, NodeId)>,
+    pub troubles: Troubles,
     pub service: Service,
     pub crowd: Crowd,
     round: Round,
@@ -94,6 +96,7 @@ impl Loops {
         let (caller, is_crowded, [sent, intact, damaged]) = (Caller::new(network), false, [0; 3]);
         Self {
             caller,
+            troubles: Troubles::default(),
             service: Service::default(),
             crowd: Crowd::default(),
             round,
@@ -154,9 +157,11 @@ impl Loops {
                     path,
                     is_wary,
                     is_waking: false,
-                    ride: 0,
+                    ride: None,
                 };
-                self.caller.begin(entry.id, plan, io);
+                let aim = Aim { round, epoch: plan.roster.epoch, cascade };
+                self.troubles.note_sent(aim);
+                self.caller.begin((aim, entry.id), plan, io);
                 self.sent += 1;
             }
         }
@@ -173,6 +178,7 @@ impl Loops {
     fn begin_round(&mut self, round: Round, roster: &Roster, io: &mut Io) {
         (self.round, self.largest) = (round, [0, self.largest[0]]);
         self.caller.checks.tidy(round);
+        self.troubles.forget_old(round);
         self.shunned.retain(|_, until| *until > round);
         let full = self.full[0].union(&self.full[1]).count();
         self.is_crowded = full > 0 && 100 * full >= CROWDED_PERCENT * roster.cascades.len();
@@ -255,7 +261,10 @@ impl Loops {
 
     fn take_reports(&mut self) -> Vec<Sign> {
         let mut signs = Vec::new();
-        while let Some((id, entry, report)) = self.caller.report() {
+        while let Some((id, (aim, entry), report)) = self.caller.report() {
+            if let Report::Stopped | Report::Over(End::Lost | End::Full | End::Crowded) = report {
+                self.troubles.note_trouble(aim, id);
+            }
             if let Report::Over(_) = report {
                 self.invited.retain(|(invited, ..)| *invited != id);
                 self.outstanding.end(id);

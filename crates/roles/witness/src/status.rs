@@ -1,6 +1,6 @@
 //! What a witness tells its operator. It holds totals, and nothing about any one packet.
 
-use lanternwire_protocol::{Epoch, Listing, NodeId, Round};
+use lanternwire_protocol::{Epoch, NodeId, Round};
 use serde::Serialize;
 
 use crate::{Closed, Witness};
@@ -85,7 +85,7 @@ impl Witness {
                 .count(),
             listed_cascades: (self.listings.current(station).iter())
                 .find(|one| one.round == station.round)
-                .map_or(0, Listing::count),
+                .map_or(0, |one| one.closed.iter().count()),
             wall_error_ms: self.wall_error_ms,
             loops_sent: loops.sent,
             loops_intact: loops.intact,

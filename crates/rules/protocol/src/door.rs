@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Digest, Epoch, Hop, Round};
+use crate::{BatchId, ByRelay, Digest, Epoch, Health, Hop, Round};
 
 crate::statements! {
     Grant => "grant",
@@ -71,16 +71,23 @@ pub struct Bulletin {
     /// For the round of `time_ms` and the next, unless nothing is closed in them.
     #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
     pub listings: Vec<Listing>,
+    /// The cascades of `epoch` in which its loops have lately been stopped or turned away.
+    pub troubled: Cascades,
 }
+
+/// Some of an epoch's cascades. Bit `n % 8` of byte `n / 8` is set for cascade `n`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cascades(
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES / 8 }, _, _>")]
+    Vec<u8>,
+);
 
 /// The cascades that take no packets in one round. It names that round, so it never goes stale.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Listing {
     pub epoch: Epoch,
     pub round: Round,
-    /// Bit `n % 8` of byte `n / 8` is set if cascade `n` is closed.
-    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES / 8 }, _, _>")]
-    pub closed: Vec<u8>,
+    pub closed: Cascades,
     /// How many batches most rounds have. A closed cascade's phones move on in as many groups, so it
     /// is the same in each of a round's listings.
     pub parts: u8,
@@ -89,7 +96,15 @@ pub struct Listing {
 impl Bulletin {
     /// Whether it lists this batch's cascade as closed in this batch's round.
     pub fn lists(&self, batch: &BatchId) -> bool {
-        self.listing(batch).is_some_and(|listing| listing.has(batch.cascade))
+        self.listing(batch).is_some_and(|listing| listing.closed.has(batch.cascade))
+    }
+
+    pub fn health(&self, batch: &BatchId) -> Health {
+        match self.epoch == batch.epoch && self.troubled.has(batch.cascade) {
+            _ if self.lists(batch) => Health::Closed,
+            true => Health::Troubled,
+            false => Health::Sound,
+        }
     }
 
     /// The listing for this batch's round.
@@ -122,6 +137,10 @@ impl Consensus {
         self.0.iter().all(|one| one.lists(batch))
     }
 
+    pub fn health(&self, batch: &BatchId) -> Health {
+        self.0.iter().map(|one| one.health(batch)).min().unwrap_or_default()
+    }
+
     /// The groups in which a listed cascade's phones move on, in this batch's round.
     pub fn parts(&self, batch: &BatchId) -> Option<u8> {
         let mut said = self.0.iter().map(|one| Some(one.listing(batch)?.parts));
@@ -130,27 +149,24 @@ impl Consensus {
     }
 }
 
-impl Listing {
-    pub fn new(
-        epoch: Epoch,
-        round: Round,
-        parts: u8,
-        cascades: impl IntoIterator<Item = u16>,
-    ) -> Self {
-        let mut closed = Vec::new();
-        for cascade in cascades.into_iter().map(usize::from) {
-            closed.resize(closed.len().max(cascade / 8 + 1), 0);
-            closed[cascade / 8] |= 1 << (cascade % 8);
-        }
-        Self { epoch, round, closed, parts }
-    }
-
+impl Cascades {
     pub fn has(&self, cascade: u16) -> bool {
-        self.closed.get(usize::from(cascade / 8)).is_some_and(|byte| byte >> (cascade % 8) & 1 == 1)
+        self.0.get(usize::from(cascade / 8)).is_some_and(|byte| byte >> (cascade % 8) & 1 == 1)
     }
 
-    pub fn count(&self) -> usize {
-        self.closed.iter().map(|byte| byte.count_ones() as usize).sum()
+    pub fn iter(&self) -> impl Iterator<Item = u16> {
+        (0..8 * self.0.len() as u16).filter(|cascade| self.has(*cascade))
+    }
+}
+
+impl FromIterator<u16> for Cascades {
+    fn from_iter<I: IntoIterator<Item = u16>>(cascades: I) -> Self {
+        let mut bits = Vec::new();
+        for cascade in cascades.into_iter().map(usize::from) {
+            bits.resize(bits.len().max(cascade / 8 + 1), 0);
+            bits[cascade / 8] |= 1 << (cascade % 8);
+        }
+        Self(bits)
     }
 }
 

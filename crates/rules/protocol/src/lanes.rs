@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, NodeId};
 
-use crate::{Address, BatchId, Consensus, Directory, GROUPS, Roster, Round, Schedule};
+use crate::{Address, BatchId, Consensus, Directory, GROUPS, Ride, Roster, Round};
 
 /// A sixth of a lane. It is all that a door is told of a phone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,8 +103,8 @@ impl Order {
     }
 
     /// The first batch of the cascade that takes a group's packets: the first in its order that
-    /// the bulletins don't list, or its lane's own if they list all. One that moves prefers a cascade
-    /// with fewer lanes.
+    /// the bulletins don't list, or its lane's own if they list all. One that moves first tries a cascade
+    /// with fewer lanes. It tries only one, or the few that a mass failure leaves would get everybody.
     pub fn route(&self, roster: &Roster, group: Group, news: Option<&Consensus>) -> BatchId {
         let batch = |group, step| roster.batch(self.cascade(group, step), self.round);
         let moved = news.and_then(|news| {
@@ -114,66 +114,34 @@ impl Order {
             let is_heavy = |cascade: u16| {
                 (0..self.heavy).any(|at| self.ring[(self.turn + at) % self.ring.len()] == cascade)
             };
-            let light = (0..self.ring.len().saturating_sub(2))
-                .filter(|step| *step == 0 || !is_heavy(self.cascade(first, *step)));
-            light
-                .chain(0..self.ring.len())
-                .map(|step| batch(first, step))
-                .find(|one| !news.lists(one))
+            let light = (1..self.ring.len().saturating_sub(2))
+                .find(|step| !is_heavy(self.cascade(first, *step)));
+            let steps = [0].into_iter().chain(light).chain(1..self.ring.len());
+            steps.map(|step| batch(first, step)).find(|one| !news.lists(one))
         });
         moved.unwrap_or_else(|| batch(group, 0))
     }
 
-    /// The first batch of the cascade that takes a group's rides, `ride` rounds after their slot.
-    /// With a `ride` of 0, it is the slot's own [route](Self::route).
-    pub fn ride(
+    /// The first batch of the cascade that takes a ride or, with none, the slot's own [route](Self::route).
+    pub fn way(
         &self,
         roster: &Roster,
-        (group, ride): (Group, u8),
+        (group, ride): (Group, Option<Ride>),
         news: Option<&Consensus>,
     ) -> Option<BatchId> {
-        if ride == 0 {
-            return Some(self.route(roster, group, news));
-        }
-        let mut all = self.rides(roster, group, ride).map(|one| roster.batch(one, self.round));
-        all.clone().find(|one| !news.is_some_and(|news| news.lists(one))).or_else(|| all.next())
+        let Some(ride) = ride else { return Some(self.route(roster, group, news)) };
+        let batch = |cascade| roster.batch(cascade, self.round);
+        let health = |cascade| news.map(|news| news.health(&batch(cascade))).unwrap_or_default();
+        ride.choose(&self.for_rides(roster, group.lane, ride.rounds), health).map(batch)
     }
 
-    /// The cascades that a group's rides may take, those with the fewest lanes first. A lane's groups
-    /// go different ways. None goes where no lane does, since hops add no noise there.
-    ///
-    /// The order is the slot's, and the same for each of its rides. So whoever forces them gets one
-    /// more chance of a cascade that suits it, and not two.
-    pub fn rides(
-        &self,
-        directory: &Directory,
-        group: Group,
-        ride: u8,
-    ) -> impl Iterator<Item = u16> + Clone {
-        let (count, lanes) = (self.ring.len(), usize::from(directory.params.lanes));
-        let (slot, lane) = (self.round - u64::from(ride), usize::from(group.lane));
-        let (own, first) = ((lane + turn(directory, slot)) % count, turn(directory, slot + 1));
-        let used =
-            if (1..=Self::ride_rounds(directory)).contains(&ride) { count.min(lanes) } else { 0 };
-        let way = lane * usize::from(GROUPS) + usize::from(group.index % GROUPS);
-        let around = move |from: usize, to: usize| {
-            (from..to).map(move |at| from + (way + at - from) % (to - from))
-        };
-        let heavy = self.heavy.min(used);
-        let places =
-            around(heavy, used).chain(around(0, heavy)).map(move |at| (first + at) % count);
-        places.filter(move |at| *at != own).map(|at| self.ring[at])
-    }
-
-    /// In how many rounds after its own a slot may ride. All are before the phone's next slot.
-    pub fn ride_rounds(directory: &Directory) -> u8 {
-        let most = match directory.cascades.len() {
-            0 | 1 => 0,
-            // The first ride's cascade may have no lane a round later.
-            count if count > directory.params.lanes.into() => 1,
-            _ => Schedule::RIDE_ROUNDS,
-        };
-        u64::from(most).min(directory.params.slot_rounds - 1) as u8
+    /// The cascades that a lane's phones may ride through, this many `rounds` after their slot. None
+    /// goes where no lane does, since hops add no noise there.
+    pub fn for_rides(&self, directory: &Directory, lane: u16, rounds: u8) -> Vec<u16> {
+        let (count, may) = (self.ring.len(), (1..=Ride::last(directory)).contains(&rounds));
+        let own = (usize::from(lane) + turn(directory, self.round - u64::from(rounds))) % count;
+        let used = (0..count.min(directory.params.lanes.into())).map(|at| (self.turn + at) % count);
+        used.filter(|at| may && *at != own).map(|at| self.ring[at]).collect()
     }
 
     /// The cascade that a group takes when `step` others are closed. Each group takes the steps

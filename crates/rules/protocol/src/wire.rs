@@ -9,8 +9,8 @@ use lanternwire_crypto::merkle::Path;
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
     Descriptor, Drain, Epoch, Evidence, Group, Hop, MailboxId, NodeId, Owed, Placard, Pleas,
-    Progress, Proof, Receipt, Return, Round, Signed, Slice, Stamp, Standing, Token, Trail, Verdict,
-    Version,
+    Progress, Proof, Receipt, Return, Ride, Round, Signed, Slice, Stamp, Standing, Token, Trail,
+    Verdict, Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -176,8 +176,7 @@ pub enum Request {
         group: Group,
         /// It has slept, and needs bulletins to show that its directory still runs.
         is_waking: bool,
-        /// For a ride, the rounds since its slot's own. Otherwise 0.
-        ride: u8,
+        ride: Option<Ride>,
     },
     /// The directory that a holder of this epoch's needs: the running one, or else the next.
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.

@@ -120,6 +120,19 @@ plain! {
         pub prompt: u64,
     }
 
+    /// What became of a slot's first ride.
+    #[derive(serde::Serialize)]
+    #[serde(rename_all = "snake_case")]
+    pub enum Rode {
+        /// Its batch kept moving, or its answer was damaged.
+        NotDue,
+        /// Its phone had none saved, or took the network to be full.
+        Forgone,
+        /// No entry took it in the next round.
+        Refused,
+        Accepted,
+    }
+
     /// One piece of evidence that can cut a link or suspend a relay.
     pub struct Charge {
         pub batch: BatchKey,
@@ -205,6 +218,8 @@ pub struct Slots {
     pub first_try: u64,
     /// The offered that were not slow.
     pub prompt: u64,
+    /// The slow ones whose waits ended.
+    pub slow: BTreeMap<Rode, u64>,
     pub batches: BTreeMap<BatchKey, Fared>,
     /// In milliseconds, for each whose payload was answered in that slot or a later one.
     pub waits: Histogram,
@@ -249,6 +264,7 @@ impl Record {
             held.confirmed += new.confirmed;
             held.first_try += new.first_try;
             held.prompt += new.prompt;
+            merge(&mut held.slow, new.slow, |held, new| *held += new);
             merge(&mut held.batches, new.batches, Fared::merge);
             held.waits.merge(&new.waits);
         });

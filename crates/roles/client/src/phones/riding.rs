@@ -2,7 +2,7 @@
 
 use lanternwire_caller::{Plan, Sender};
 use lanternwire_machine::Io;
-use lanternwire_protocol::{Order, Roster, Schedule};
+use lanternwire_protocol::{Ride, Roster, Schedule};
 use rand::Rng as _;
 
 use super::Phones;
@@ -29,12 +29,13 @@ impl Phones {
         let sender = Sender { strays: usual.strays || journey.open_tries > 0, ..usual };
         journey.is_accepted = false;
         journey.open_tries += 1;
-        if ride < Order::ride_rounds(&roster) {
+        if ride < Ride::last(&roster) {
             let overdue = clock.at(round + 1, io.rng.random_range(Schedule::RIDES));
             self.ride_timers.set(overdue + path / 2, attempt);
         }
         let (is_wary, is_waking) = (calendar.is_wary(phone), calendar.is_waking(phone));
         let ends = clock.at(round + 1, 0);
+        let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
         let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking, ride };
         self.flights.begin(attempt, cargo, plan, io);
     }
@@ -42,7 +43,7 @@ impl Phones {
     /// A try has failed or stopped.
     pub(super) fn plan_ride(&mut self, attempt: Attempt, io: &mut Io) -> Option<()> {
         let (Slot { phone, round }, clock) = (attempt.slot, self.view.clock?);
-        let last = Order::ride_rounds(self.view.directories.running_for(phone, round + 1)?);
+        let last = Ride::last(self.view.directories.running_for(phone, round + 1)?);
         let lead = self.view.params().schedule().lead(self.calendar.path(phone), false);
         let journey = self.journeys.get_mut(&attempt.slot)?;
         let calls = journey.plan(attempt, (last, lead), (&clock, io.now.steady), io.rng)?;
@@ -56,7 +57,8 @@ impl Phones {
             if let Some((ride, _)) = journey.planned.take_if(|(_, calls)| *calls <= io.now.steady) {
                 // A slot that wanted a ride earns none, even if it can't have it.
                 journey.newest = ride;
-                self.ride(Attempt { slot, ride }, clock, io);
+                let is_made = self.ride(Attempt { slot, ride }, clock, io).is_some();
+                self.events.push(Event::RideDue { slot, is_made });
                 self.end_slot(slot);
             } else if !journey.is_accepted {
                 self.plan_ride(attempt, io);
@@ -67,7 +69,7 @@ impl Phones {
     fn ride(&mut self, attempt: Attempt, clock: &Clock, io: &mut Io) -> Option<()> {
         let (phone, round) = (attempt.slot.phone, attempt.round());
         let roster = self.view.directories.running_for(phone, round)?.clone();
-        let is_open = attempt.ride <= Order::ride_rounds(&roster) && self.round <= round;
+        let is_open = attempt.ride <= Ride::last(&roster) && self.round <= round;
         (is_open && self.calendar.rides(phone).spend()).then_some(())?;
         let cargo = reload(&self.journeys.get(&attempt.slot)?.spare, context!(self, phone, io.rng));
         self.totals.rides += 1;

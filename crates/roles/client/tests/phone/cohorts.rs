@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Ending, Event, PhoneId};
 use lanternwire_founding::Spec;
-use lanternwire_protocol::{Directory, GROUPS, Group, Order, Params, RelayEntry, Round};
+use lanternwire_protocol::{
+    Bulletin, Cascades, Consensus, Directory, GROUPS, Group, Health, Listing, Order, Params,
+    RelayEntry, Ride, Round,
+};
 
 use crate::rig::{Rig, params};
 
@@ -34,6 +37,38 @@ fn lanes_spread_evenly_and_never_start_on_one_cascade_twice_running() {
             }
         }
     }
+}
+
+#[test]
+fn a_lane_that_moves_tries_one_cascade_with_fewer_lanes_and_then_any() {
+    let mut rig = Rig::new(Params { lanes: 12, ..params() }, 40);
+    let phone = rig.phones(1);
+    let (roster, group) = (rig.roster(phone), Group::default());
+    let mut heavy_after = [0; 2];
+    for round in (0..100).map(Round) {
+        let order = Order::new(&roster, round).unwrap();
+        let heavy = [0, 1, 2, 3].map(|lane| order.cascade(Group { lane, index: 0 }, 0));
+        let mut closed = vec![heavy[0]];
+        for count in &mut heavy_after {
+            let (epoch, troubled) = (roster.epoch, Cascades::default());
+            let listings =
+                vec![Listing { epoch, round, closed: closed.iter().copied().collect(), parts: 1 }];
+            let news = Consensus::of([Bulletin { time_ms: 0, epoch, listings, troubled }]);
+            let taken = order.route(&roster, group, Some(&news)).cascade;
+            *count += usize::from(heavy.contains(&taken));
+            closed.push(taken);
+        }
+    }
+    assert!(heavy_after[0] == 0 && heavy_after[1] >= 50, "{heavy_after:?}");
+}
+
+#[test]
+fn troubling_every_other_cascade_gives_one_only_half_as_many_rides_again() {
+    let from = Vec::from_iter(0..59);
+    let health = |cascade| if cascade == 7 { Health::Sound } else { Health::Troubled };
+    let taken =
+        (0..59_000).filter(|&draw| Ride { rounds: 1, draw }.choose(&from, health) == Some(7));
+    assert!((1400..1600).contains(&taken.count()));
 }
 
 #[test]

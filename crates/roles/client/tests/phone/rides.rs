@@ -16,8 +16,12 @@ const SLOT_ROUNDS: u64 = 4;
 
 /// Three cascades that no repair changes, and phones that have saved all the rides that they can.
 fn saved_up(phones: u32) -> (Rig, Handle<Phone>, Round) {
-    let params = Params { round_ms: 2000, lanes: 3, slot_rounds: SLOT_ROUNDS, ..params() };
-    let mut rig = Rig::new(params, 15);
+    saved_up_with(Params { lanes: 3, ..params() }, phones)
+}
+
+fn saved_up_with(params: Params, phones: u32) -> (Rig, Handle<Phone>, Round) {
+    let params = Params { round_ms: 2000, slot_rounds: SLOT_ROUNDS, ..params };
+    let mut rig = Rig::new(params, 5 * usize::from(params.lanes));
     let phones = rig.phones(phones);
     rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
     rig.run(5 * SLOT_ROUNDS);
@@ -103,6 +107,48 @@ fn a_phone_whose_every_batch_stops_makes_only_the_four_rides_that_it_has_saved()
     on_links(&mut rig, move |_, hop| if hop == 1 { Fate::Delay(stay) } else { Fate::Pass });
     rig.run(10 * SLOT_ROUNDS);
     assert_eq!(rides(&rig, phones), 12 * 4);
+}
+
+#[test]
+fn rides_from_cascades_that_dawdle_avoid_each_other_and_spread_over_the_rest() {
+    let (mut rig, phones, now) =
+        saved_up_with(Params { lanes: 6, witness_loops: 1, ..params() }, 360);
+    let stay = rig.params.round() * 9 / 10;
+    on_links(&mut rig, move |batch, hop| match batch.cascade < 2 && hop < 2 {
+        true => Fate::Delay(stay),
+        false => Fate::Pass,
+    });
+    rig.run(9);
+    let taken = rig.phone(phones).all(|one| match one {
+        Event::Accepted { slot, sent, .. } if sent.batch.round > slot.round => {
+            Some(sent.batch.cascade)
+        }
+        _ => None,
+    });
+    assert_eq!(BTreeSet::from_iter(taken), BTreeSet::from([2, 3, 4, 5]));
+    (1..5).for_each(|after| assert_prompt(&rig, phones, now + after));
+}
+
+#[test]
+fn a_slot_whose_ride_stops_too_makes_a_second() {
+    let (mut rig, phones, now) = saved_up(120);
+    let stay = rig.params.round() * 8 / 10;
+    on_links(&mut rig, move |batch, _| match (now + 2..now + 4).contains(&batch.round) {
+        true => Fate::Delay(stay),
+        false => Fate::Pass,
+    });
+    rig.run(8);
+    let slots = |is_counted: fn(&Event) -> Option<Round>| {
+        rig.phone(phones).count(|one| is_counted(one) == Some(now + 2))
+    };
+    let offered = slots(|one| if let Event::Offered(slot) = one { Some(slot.round) } else { None });
+    let rode_twice = slots(|one| match one {
+        Event::Accepted { slot, sent, .. } if sent.batch.round == slot.round + 2 => {
+            Some(slot.round)
+        }
+        _ => None,
+    });
+    assert!(offered > 0 && rode_twice == offered, "{rode_twice} of {offered}");
 }
 
 #[test]

@@ -69,10 +69,10 @@ impl Authority {
         if Some(from) == self.own_witness() && hello.echo == self.clerk.boot {
             self.pledge.hear(&hello);
         }
-        if let Some(live) = hello.live.as_ref().filter(|_| Some(from) == self.own_witness())
+        if let Some(census) = hello.census.as_ref().filter(|_| Some(from) == self.own_witness())
             && hello.epoch == self.ledger().epoch()
         {
-            self.reporting.hear(&self.clerk, live, io.now);
+            self.reporting.hear(&self.clerk, census, io.now);
             self.reporting.is_borne_out = hello.is_borne_out;
         }
         let Some(seat) = seat.filter(|seat| Some(*seat) != self.keys.seat) else { return };

@@ -38,6 +38,8 @@ const FOUNDERS_LIMIT: Duration = Duration::from_secs(60);
 pub struct Reporting {
     /// Live, by its witness's last word.
     live: BTreeSet<NodeId>,
+    /// Gone, likewise. None that failed with these is still to be missed.
+    gone: BTreeSet<NodeId>,
     operators: BTreeSet<String>,
     /// The most that have been live at once, and when that was first so.
     peak: (usize, Steady),
@@ -58,9 +60,10 @@ pub struct Reporting {
 struct Look {
     round: Round,
     disputes: usize,
+    gone: usize,
     /// In how many rounds running it has found some.
     found: u8,
-    /// The placed relays that were not live.
+    /// The placed relays that were neither live nor gone.
     missing: usize,
     wants_repair: bool,
 }
@@ -100,9 +103,11 @@ impl Reporting {
         *self = Self { quorum_since, watched, ..Self::default() };
     }
 
-    pub fn hear(&mut self, clerk: &Clerk, live: &Bits, now: Now) {
+    pub fn hear(&mut self, clerk: &Clerk, [live, gone]: &[Bits; 2], now: Now) {
         self.watched = Some((self.watched_for(clerk, now), now.steady));
         let members = clerk.ledger.record().members.iter().enumerate();
+        self.gone =
+            members.clone().filter(|(at, _)| gone.get(*at)).map(|(_, one)| one.id).collect();
         let offered = |relay| clerk.pool.get(&Subject::Descriptor(relay)).is_some();
         let live: Vec<_> = members.filter(|(at, one)| live.get(*at) && offered(one.id)).collect();
         self.live = live.iter().map(|(_, member)| member.id).collect();
@@ -115,10 +120,12 @@ impl Reporting {
         }
     }
 
-    /// Once a round, and for each new dispute. A repair is tried only from the round before one is allowed.
+    /// Once a round, and for each new dispute or relay that is gone. A repair is tried only from the round before one is allowed.
     pub fn look_for_damage(&mut self, clerk: &Clerk, round: Round, now: Now) {
         let (is_again, disputes) = (self.look.round == round, clerk.pool.disputes());
-        if is_again && (disputes <= self.look.disputes || self.look.wants_repair) {
+        let gone = self.gone.len();
+        let is_news = disputes > self.look.disputes || gone > self.look.gone;
+        if is_again && (!is_news || self.look.wants_repair) {
             return;
         }
         let allowed = repair_report_rounds(&clerk.ledger);
@@ -127,11 +134,15 @@ impl Reporting {
         let is_found = is_allowed && is_damaged(&clerk.ledger, &self.report(clerk), round);
         let found = if is_found { self.look.found.saturating_add(u8::from(!is_again)) } else { 0 };
         let placed = clerk.ledger.roster().cascades.iter().flatten();
-        let missing = placed.filter(|relay| !self.live.contains(&relay.id)).count();
+        let missing = placed.filter(|relay| !self.is_accounted_for(relay.id)).count();
         // Relays that fail together are missed over the course of a round, and the first report
         // should leave them all out.
         let wants_repair = is_found && (missing <= self.look.missing || found > 1);
-        self.look = Look { round, disputes, found, missing, wants_repair };
+        self.look = Look { round, disputes, gone, found, missing, wants_repair };
+    }
+
+    fn is_accounted_for(&self, relay: NodeId) -> bool {
+        self.live.contains(&relay) || self.gone.contains(&relay)
     }
 
     fn report(&self, clerk: &Clerk) -> Vec<Item> {
@@ -243,10 +254,10 @@ impl Reporting {
         let (ledger, params, last) = (&clerk.ledger, clerk.params(), clerk.ledger.roster());
         let Some(settled) = self.enough_since.map(|since| now.steady - since) else { return false };
         let members = ledger.record().serving().count();
-        let is_live = |(id, _)| self.live.contains(&id);
+        let is_known = |(id, _)| self.is_accounted_for(id);
         match ledger.epoch() {
             _ if members > 0 && self.live.len() == members => true,
-            _ if !last.cascades.is_empty() && last.relays().all(is_live) => true,
+            _ if !last.cascades.is_empty() && last.relays().all(is_known) => true,
             Epoch(0) => {
                 now.steady - self.peak.1 >= FOUNDER_GAP.max(params.rounds(2))
                     || settled >= FOUNDERS_LIMIT

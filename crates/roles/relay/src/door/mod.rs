@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_machine::{Duration, FairQueue, NodeId, Origin, RequestId, Steady};
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Epoch, Group, Hop, Order, Roster, Round, Schedule, Step, codec,
+    BatchId, Epoch, Group, Hop, Order, Ride, Roster, Round, Schedule, Step, codec,
 };
 
 use self::counter::Counter;
@@ -63,7 +63,7 @@ struct Hello {
     round: Round,
     group: Group,
     is_waking: bool,
-    ride: u8,
+    ride: Option<Ride>,
 }
 
 struct Duty {
@@ -142,14 +142,14 @@ impl Door {
             return Err(Decline::WrongEpoch);
         }
         let news = cx.node.follower.news(cx.io.now);
-        let way = |news| order.ride(&duty.roster, (hello.group, hello.ride), news);
+        let way = |news| order.way(&duty.roster, (hello.group, hello.ride), news);
         let batch = way(news).ok_or(Decline::WrongRound)?;
         let is_listed = news.is_some_and(|news| news.lists(&batch));
         let has_moved = Some(batch) != way(None);
         let entry =
             duty.roster.relay(&batch, Hop::ENTRY).expect("the order is that directory's").id;
         // Most rounds have no rides, so their terms are asked for only when one comes.
-        if hello.ride > 0 && hello.round <= cx.round + 1 {
+        if hello.ride.is_some() && hello.round <= cx.round + 1 {
             let counter = self.counters.entry(batch);
             counter.or_insert_with(|| Counter::new(entry, cx.io.rng)).knock(batch, cx);
         }

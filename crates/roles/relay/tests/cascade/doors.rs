@@ -100,7 +100,7 @@ impl Counter {
             round,
             group: Group::default(),
             is_waking: false,
-            ride: 0,
+            ride: None,
         }
     }
 

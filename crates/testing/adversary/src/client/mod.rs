@@ -136,7 +136,7 @@ impl Mob {
             round,
             group,
             is_waking: false,
-            ride: 0,
+            ride: None,
         };
         self.call(to, codec::encode(&hello), sent, io);
         self.uploads.insert(CallId(self.next_call), (id, bytes));

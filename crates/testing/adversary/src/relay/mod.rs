@@ -165,7 +165,7 @@ impl HostileRelay {
         };
         let is_own = |listing: &mut Listing| {
             self.own_batch(listing.round)
-                .is_some_and(|(batch, hop)| hop == Hop::ENTRY && listing.has(batch.cascade))
+                .is_some_and(|(batch, hop)| hop == Hop::ENTRY && listing.closed.has(batch.cascade))
         };
         if !self.obstructs() && one.body.listings.extract_if(.., is_own).count() > 0 {
             *bytes = codec::encode(&message);

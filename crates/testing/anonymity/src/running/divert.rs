@@ -10,8 +10,8 @@ use std::rc::Rc;
 use lanternwire_machine::{Input, Machine};
 use lanternwire_protocol::wire::{Message, Pong, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Bulletin, Evidence, Group, Hop, Identity, Listing, Order, Placard, Reason, Refusal,
-    Roster, Says, Signed, bulk, codec,
+    BatchId, Bulletin, Cascades, Evidence, Group, Hop, Identity, Listing, Order, Placard, Reason,
+    Refusal, Roster, Says, Signed, bulk, codec,
 };
 use lanternwire_world::{Node, Via};
 
@@ -102,8 +102,13 @@ fn run(effort: Effort, trick: Trick) -> Score {
         net.with(net.witnesses[0], |witness, io| witness.handle(input, io));
         if trick == Trick::BelievedRefusal {
             let (time_ms, epoch) = (round.0 * net.params.round_ms, batch.epoch);
-            let listings = vec![Listing::new(epoch, round, 1, [batch.cascade])];
-            keep(&hoard, Signed::new(Bulletin { time_ms, epoch, listings }, &honest), &roster);
+            let (closed, troubled) = (Cascades::from_iter([batch.cascade]), Cascades::default());
+            let listings = vec![Listing { epoch, round, closed, parts: 1 }];
+            keep(
+                &hoard,
+                Signed::new(Bulletin { time_ms, epoch, listings, troubled }, &honest),
+                &roster,
+            );
         }
         net.world.run_for(length * (100 - percent) / 100);
 
@@ -118,7 +123,8 @@ fn run(effort: Effort, trick: Trick) -> Score {
 
 fn keep(hoard: &Hoard, bulletin: Signed<Bulletin>, roster: &Roster) {
     for listing in &bulletin.body.listings {
-        let listed = (0..roster.cascades.len() as u16).filter(|cascade| listing.has(*cascade));
+        let listed =
+            (0..roster.cascades.len() as u16).filter(|cascade| listing.closed.has(*cascade));
         let batches = listed.map(|cascade| roster.batch(cascade, listing.round));
         hoard.borrow_mut().extend(batches.map(|batch| (batch, bulletin.clone())));
     }

@@ -96,6 +96,17 @@ fn each_slow_slot_has_its_cause_and_each_obstructor_its_stalled_rounds() {
 }
 
 #[test]
+fn entries_that_force_rides_cost_uploads_and_no_slot() {
+    let more =
+        r#"adversary = [{ role = "relay", behaviour = "force_rides", count = 20, from_s = 8 }]"#;
+    let Report { broken, packets, carriage, .. } =
+        four_cascades(20, "phones = 400, rate = 100", more).finish();
+    assert_eq!((broken, packets.confirmed_share), (Vec::new(), 1.0));
+    // Each phone has five slots, and earns a ride with each of the first two.
+    assert!((1.3..=1.4).contains(&carriage.uploads_per_packet), "{carriage:?}");
+}
+
+#[test]
 fn a_spike_has_its_own_rates_and_the_rounds_until_all_is_well_after_it() {
     let more = r#"spike = [{ at_s = 2, for_s = 4, rate = 60 }]
         fault = [{ at_s = 4, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;

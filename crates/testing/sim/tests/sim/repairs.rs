@@ -9,7 +9,7 @@ use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Evidence, Round, codec};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::Report;
+use lanternwire_trial::{Record, Report};
 use lanternwire_world::Fate;
 
 /// An epoch that outlasts the load, and trouble from round 10.
@@ -56,28 +56,57 @@ fn killing_five_relays_costs_one_cascade() {
     assert_eq!(last, 7);
 }
 
-/// The cascades that returned a batch in the tenth round after the trouble began.
-fn carrying_ten_rounds_on(relays: u32, killed: u32) -> usize {
-    let fault =
-        format!(r#"fault = [{{ at_s = 3, kind = "kill", role = "relay", count = {killed} }}]"#);
-    let mut simulation = simulation(relays, &fault);
-    simulation.run_to(Duration::from_secs(3));
-    let tenth = simulation.cast().round_at(simulation.now_ms()) + 9;
-    simulation.run_to(Duration::from_secs(8));
+/// The cascades that returned a batch in the last round to begin within four of a fault.
+fn carrying_four_rounds_on(relays: u32, fault: &str, at_s: f64) -> usize {
+    let mut simulation = Simulation::of(&format!(
+        r#"name = "four-rounds"
+        seed = 1
+        duration_s = 60
+        network = {{ relays = {relays}, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 70 }}
+        traffic = {{ phones = 12, rate = 1 }}
+        params = {{ relay_loops = 0, witness_loops = 1 }}
+        fault = [{{ at_s = {at_s}, role = "relay", {fault} }}]"#
+    ));
+    simulation.run_to(Duration::from_secs_f64(at_s));
+    let fourth = simulation.cast().round_at(simulation.now_ms()) + 4;
+    simulation.run_to(Duration::from_secs(48));
     simulation
         .stage
         .recorder
-        .with(|record| record.returned.iter().filter(|one| one.round == tenth).count())
+        .with(|record| record.returned.iter().filter(|one| one.round == fourth).count())
 }
 
 #[test]
-fn within_ten_rounds_of_a_tenth_dying_all_the_rest_carry() {
-    assert_eq!(carrying_ten_rounds_on(100, 10), 18);
+fn within_four_rounds_of_a_tenth_dying_or_falling_silent_all_the_rest_carry() {
+    for fault in [r#"kind = "kill", count = 5"#, r#"kind = "partition", count = 5, for_s = 36"#] {
+        let carrying = [20.0, 21.3, 22.6].map(|at_s| carrying_four_rounds_on(50, fault, at_s));
+        assert_eq!(carrying, [9; 3], "{fault}");
+    }
 }
 
 #[test]
-fn within_ten_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
-    assert_eq!(carrying_ten_rounds_on(61, 1), 12);
+fn within_four_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
+    let carrying = |at_s| carrying_four_rounds_on(31, r#"kind = "kill", count = 1"#, at_s);
+    assert_eq!([20.0, 21.3, 22.6].map(carrying), [6; 3]);
+}
+
+#[test]
+fn relays_that_pause_for_half_a_round_while_others_fail_keep_their_places() {
+    for kind in ["kill", "partition"] {
+        let mut simulation = simulation(
+            40,
+            &format!(
+                r#"fault = [
+                {{ at_s = 3, kind = "{kind}", role = "relay", count = 5, for_s = 9 }},
+                {{ at_s = 3, kind = "pause", role = "relay", count = 4, for_s = 0.15, every_s = 0.35 }},
+            ]"#
+            ),
+        );
+        simulation.run_to(Duration::from_secs(7));
+        let lapsed =
+            |record: &mut Record| record.documents.values().map(|one| one.lapsed.len()).sum();
+        assert_eq!(simulation.stage.recorder.with::<usize>(lapsed), 5, "{kind}");
+    }
 }
 
 #[test]

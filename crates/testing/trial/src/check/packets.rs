@@ -59,6 +59,9 @@ pub struct Sample {
     pub at_s: f64,
     pub offered: u64,
     pub confirmed: u64,
+    pub first_try: u64,
+    /// The slow ones, by what became of their first rides.
+    pub slow: BTreeMap<crate::Rode, u64>,
     /// The connections that honest phones opened in this round.
     pub calls: u64,
     pub wait_rounds: Waits,
@@ -196,6 +199,8 @@ impl Run<'_> {
             at_s: self.seconds(*round),
             offered: slots.offered,
             confirmed: slots.confirmed,
+            first_try: slots.first_try,
+            slow: slots.slow.clone(),
             calls: self.record.calls.get(round).copied().unwrap_or(0),
             wait_rounds: self.waits(&slots.waits, slots.offered),
             cascades: self.running(*round).map_or(0, |one| one.certified.directory.cascades.len()),

@@ -7,12 +7,14 @@ use serde::Serialize;
 
 use super::excuse::overlap;
 use super::{Run, Sanction};
-use crate::{BatchKey, Cargo, Fared, Leg, Node, SLOW_ROUNDS};
+use crate::{BatchKey, Cargo, Fared, Leg, Node, Rode, SLOW_ROUNDS};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Slowness {
     /// The share of the offered slots that waited too long or for ever, by cause.
     pub slow_slots: BTreeMap<String, f64>,
+    /// Those whose waits ended, by what became of their first rides.
+    pub slow_slots_by_ride: BTreeMap<Rode, f64>,
     /// For each hostile relay that acted and was not expelled, the rounds of a cascade in which it
     /// made most slots slow. The mean follows.
     pub stalled_rounds: BTreeMap<String, usize>,
@@ -35,8 +37,10 @@ impl Run<'_> {
     pub(super) fn slowness(&self, expelled: &[Sanction]) -> Slowness {
         let (plan, mut batches) = (&self.cast.plan, BTreeMap::<_, Fared>::new());
         let (mut offered, mut unaccepted) = (0, 0);
+        let mut by_ride = BTreeMap::<_, u64>::new();
         for (_, slots) in self.record.slots.range(..self.last_round()) {
             offered += slots.offered;
+            slots.slow.iter().for_each(|(rode, n)| *by_ride.entry(*rode).or_default() += n);
             let slow: u64 = slots.batches.values().map(Fared::slow).sum();
             unaccepted += slots.offered.saturating_sub(slots.prompt + slow);
             for (batch, fared) in &slots.batches {
@@ -63,8 +67,10 @@ impl Run<'_> {
         }
         slow.retain(|_, count| *count > 0);
         let all: usize = stalled.values().map(BTreeSet::len).sum();
+        let share = |slots| slots as f64 / offered as f64;
         Slowness {
-            slow_slots: slow.into_iter().map(|(why, n)| (why, n as f64 / offered as f64)).collect(),
+            slow_slots_by_ride: by_ride.into_iter().map(|(rode, n)| (rode, share(n))).collect(),
+            slow_slots: slow.into_iter().map(|(why, n)| (why, share(n))).collect(),
             stalled_rounds_per_obstructor: all as f64 / stalled.len().max(1) as f64,
             stalled_rounds: stalled
                 .iter()

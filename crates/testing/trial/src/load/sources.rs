@@ -254,11 +254,9 @@ impl Sources {
             Event::Confirmed { slot, wait, by_ride } => {
                 self.waits.arrived((slot, by_ride), wait, io.now.steady, record);
             }
+            Event::RideDue { slot, is_made } => self.waits.ride_due(slot, is_made),
             Event::Accepted { slot, sent, .. } => {
-                match sent.batch.round == slot.round {
-                    true => self.waits.accepted(slot, (&sent.batch).into(), record),
-                    false => record.count("rides accepted", 1),
-                }
+                self.waits.accepted(slot, (&sent.batch).into(), record);
                 record.batches.entry((&sent.batch).into()).or_default().accepted += 1;
             }
             Event::SliceFailed(_, sent) => {

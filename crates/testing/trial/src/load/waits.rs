@@ -9,7 +9,7 @@ use lanternwire_client::{PhoneId, Slot};
 use lanternwire_machine::{Duration, Steady};
 use lanternwire_protocol::{Round, Schedule};
 
-use crate::{BatchKey, Record, SLOW_ROUNDS};
+use crate::{BatchKey, Record, Rode, SLOW_ROUNDS};
 
 pub struct Waits {
     slow: Duration,
@@ -21,15 +21,17 @@ pub struct Waits {
     waiting: BTreeMap<(PhoneId, Round), Steady>,
     /// For each slot whose wait is not yet known: the batch that took its first try.
     tries: BTreeMap<Slot, BatchKey>,
+    /// And what became of its first ride.
+    rides: BTreeMap<Slot, Rode>,
     /// The waits of slots that a later one has overtaken. Their own answers may still come.
     overtaken: BTreeMap<Slot, Duration>,
 }
 
 impl Waits {
     pub fn new(round: Duration, slot_rounds: u64) -> Self {
-        let (late_rides, waiting, tries, overtaken) = Default::default();
+        let (late_rides, waiting, tries, rides, overtaken) = Default::default();
         let gap = round * slot_rounds as u32 - round * Schedule::SLOTS.len() as u32 / 100;
-        Self { slow: round.mul_f64(SLOW_ROUNDS), gap, late_rides, waiting, tries, overtaken }
+        Self { slow: round.mul_f64(SLOW_ROUNDS), gap, late_rides, waiting, tries, rides, overtaken }
     }
 
     pub fn offered(&mut self, slot: Slot, now: Steady, record: &mut Record) {
@@ -37,7 +39,17 @@ impl Waits {
         self.waiting.insert((slot.phone, slot.round), now);
     }
 
+    pub fn ride_due(&mut self, slot: Slot, is_made: bool) {
+        self.rides.entry(slot).or_insert(if is_made { Rode::Refused } else { Rode::Forgone });
+    }
+
     pub fn accepted(&mut self, slot: Slot, batch: BatchKey, record: &mut Record) {
+        if batch.round == slot.round + 1 {
+            self.rides.entry(slot).and_modify(|rode| *rode = Rode::Accepted);
+        }
+        if batch.round != slot.round {
+            return record.count("rides accepted", 1);
+        }
         self.tries.insert(slot, batch);
         record.slots.entry(slot.round).or_default().batches.entry(batch).or_default().accepted += 1;
     }
@@ -90,9 +102,12 @@ impl Waits {
         let (slots, first) =
             (record.slots.entry(slot.round).or_default(), self.tries.remove(&slot));
         slots.waits.add(wait.as_millis() as u32);
+        let rode = self.rides.remove(&slot).unwrap_or(Rode::NotDue);
         if wait <= self.slow {
             slots.prompt += 1;
             first.inspect(|batch| slots.batches.entry(*batch).or_default().prompt += 1);
+        } else {
+            *slots.slow.entry(rode).or_default() += 1;
         }
     }
 }

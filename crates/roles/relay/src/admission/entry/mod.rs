@@ -23,7 +23,7 @@ use self::responses::{Waiter, tell};
 use self::shares::{Allowed, Brings, Division, Shares, WHOLE};
 use crate::node::{Cx, Place};
 use crate::room::most_taken;
-use crate::routes::{batches_of, lanes_of, takes_rides};
+use crate::routes::{batches_of, lanes_of};
 use crate::signal::{Body, Requests};
 
 /// Answers are held for seven rounds, for the few phones whose calls broke. Past this many full
@@ -110,8 +110,8 @@ impl Entry {
         }
     }
 
-    /// Gives a door its terms, if the directory and the bulletins send one of its lanes here, or
-    /// their rides.
+    /// Gives a door its terms. Unless the directory and the bulletins send one of its lanes here, it
+    /// can bring only rides.
     /// `posted` is the round's newest placard.
     pub fn take_knock(
         &mut self,
@@ -131,15 +131,17 @@ impl Entry {
             }
             return give_terms(door, posted, 0, cx);
         };
-        let standing =
-            || {
-                let order = Order::new(&place.roster, round).expect("this cascade is in it");
-                let (lanes, batch) = (lanes_of(door, round, &cx.node.follower), place.batch(round));
-                let (order, follower) = ((&order, &place.roster), &mut cx.node.follower);
-                let is_own = batches_of(&lanes, order, follower, now).contains(&batch);
-                (is_own || takes_rides(batch, &lanes, order, follower.news(now)))
-                    .then_some(if is_own { Brings::Slots } else { Brings::Rides })
-            };
+        let standing = || {
+            let order = Order::new(&place.roster, round).expect("this cascade is in it");
+            let (lanes, batch) = (lanes_of(door, round, &cx.node.follower), place.batch(round));
+            let (order, follower) = ((&order, &place.roster), &mut cx.node.follower);
+            let is_own = batches_of(&lanes, order, follower, now).contains(&batch);
+            (is_own || !lanes.is_empty()).then_some(if is_own {
+                Brings::Slots
+            } else {
+                Brings::Rides
+            })
+        };
         if let Some(brings) = offered.shares.brings(door).or_else(standing) {
             let share = offered.shares.add(door, brings);
             let placards = offered.full.iter().chain([&offered.open]);

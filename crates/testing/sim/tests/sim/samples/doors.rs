@@ -3,8 +3,8 @@
 
 use lanternwire_client::Cohort;
 use lanternwire_protocol::{
-    BatchId, Certified, Digest, Doors, Epoch, GROUPS, Group, NodeId, Offer, Order, RelayEntry,
-    Round, codec,
+    BatchId, Certified, Digest, Doors, Epoch, GROUPS, Group, Health, NodeId, Offer, Order,
+    RelayEntry, Ride, Round, codec,
 };
 use serde_json::{Value, json};
 
@@ -36,6 +36,16 @@ fn order(count: usize) -> Value {
     let of = |index| {
         (0..count).map(|step| order.cascade(Group { index, ..own }, step)).collect::<Value>()
     };
+    let (closed, troubled) = ([3], [0, 2, 4, 5, 6, 8, 9, 11]);
+    let health = |cascade| match troubled.contains(&cascade) {
+        _ if closed.contains(&cascade) => Health::Closed,
+        true => Health::Troubled,
+        false => Health::Sound,
+    };
+    let by_draw = |rounds| {
+        let from = order.for_rides(&directory, own.lane, rounds);
+        (0..8).map(|draw| Ride { rounds, draw }.choose(&from, health)).collect::<Value>()
+    };
     json!({
         "seed": directory.seed,
         "cascades": count,
@@ -45,7 +55,9 @@ fn order(count: usize) -> Value {
         "lane": cohort.lane,
         "group": own.index,
         "by_group": (0..GROUPS).map(of).collect::<Value>(),
-        "rides": ([1, 2].map(|ride| order.rides(&directory, own, ride).collect::<Value>())),
+        "closed": closed,
+        "troubled": troubled,
+        "rides": ([1, 2].map(by_draw)),
     })
 }
 
