@@ -302,7 +302,7 @@ VERDICT = choice(
 )
 STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
 LISTINGS = many(record(epoch=U64, round=U64, closed=blob, parts=U8))
-BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS)
+BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, troubled=blob)
 BULLETINS = many(BULLETIN)
 RESPONSE = choice(
     Status=STATUS,
