@@ -18,7 +18,7 @@ const LOAD_ROUNDS: u64 = 8;
 const QUICK_PARTS: usize = 3;
 
 /// About how long after its slot a packet reaches the entry.
-const UPLOAD: Duration = Duration::from_millis(200);
+const UPLOAD: Duration = Duration::from_millis(300);
 
 /// The packets that one lane has brought in each recent round. It outlasts placements.
 #[derive(Clone, Default)]
@@ -57,7 +57,10 @@ impl LaneLoad {
     /// the round before seems to be bringing, and counts only if it shows a change.
     fn parts(&self, running: Option<usize>, lanes: usize, room: usize, least: usize) -> u8 {
         let last = self.last();
-        let load = running.filter(|load| load.abs_diff(last) > last / 8).unwrap_or(last);
+        let load = running.filter(|load| load.abs_diff(last) > last / 4).unwrap_or(last);
+        // A small dip changes nothing either, since a phone builds its packet for the parts that it last saw.
+        let near = self.rounds.iter().map(|(_, one)| *one).filter(|one| *one <= load + load / 12);
+        let load = near.fold(load, usize::max);
         let lasting = self.rounds.iter().map(|(_, load)| *load).min();
         let lasting = lasting.filter(|_| self.rounds.len() as u64 == LOAD_ROUNDS).unwrap_or(0);
         let packets = room.min(lanes * load.min(lasting.max(QUICK_PARTS * least)));
@@ -90,7 +93,7 @@ impl Admission {
         let packets: u32 = sent.filter(|(door, _)| is_own(*door)).map(|(_, packets)| packets).sum();
         let (params, time) = (cx.params(), cx.node.follower.clock().time(cx.io.now));
         let slots = params.schedule().slots();
-        let first = params.rounds(round.0) + slots.start + UPLOAD.min(params.round() / 16);
+        let first = params.rounds(round.0) + slots.start + UPLOAD.min(params.round() / 12);
         let so_far = time.saturating_sub(first).div_duration_f64(slots.end - slots.start).min(1.0);
         let is_telling = so_far >= 0.5 && self.board.parts(round) > Some(0);
         ((f64::from(packets) / so_far) as usize).checked_div(own.len()).filter(|_| is_telling)
@@ -119,6 +122,7 @@ mod tests {
     fn the_round_after_a_change_of_load_follows_it_and_a_rough_count_changes_nothing() {
         let parts = |last, running| after(&[last]).parts(Some(running), 1, usize::MAX, 2600);
         assert_eq!([parts(2700, 8000), parts(8000, 7300), parts(8000, 5300)], [3, 3, 2]);
+        assert_eq!(after(&[8000, 7600]).parts(None, 1, usize::MAX, 2600), 3);
     }
 
     #[test]
