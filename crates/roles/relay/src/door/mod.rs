@@ -164,6 +164,7 @@ impl Door {
         let is_full = !is_invited && (counter.is_open() || counter.is_full());
         // A phone that meets a closed cascade calls a second door, and both calls are new.
         self.refused += u64::from(!is_invited) * if is_full { 1 } else { 2 };
+        cx.node.room.refused = cx.node.room.refused.max(self.refused);
         self.is_crowded |= is_full;
         cx.node.totals.turned_away += u64::from(is_full);
         let placard = counter.shown(is_invited).ok_or(Decline::Busy)?;
