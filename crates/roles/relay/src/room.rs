@@ -43,7 +43,7 @@ const SHARE: u32 = 2;
 pub struct Room {
     /// What the slowest link after it would carry in time.
     pub carried: Option<usize>,
-    /// The phones that its own door turned away in the last round.
+    /// The phones that its own door turned away in the last round, or in this one if that is more.
     pub refused: u64,
     /// Whether any of them met a full round, and not a closed one.
     pub is_crowded: bool,
@@ -173,6 +173,11 @@ mod tests {
         assert!((most / 2..most * 7 / 8).contains(&room(None, 7000)));
         assert_eq!(room(Some(1000), 7000), 1000);
         assert_eq!([room(Some(1), 0), room(None, 1 << 20)], [most.div_ceil(FLOOR); 2]);
+    }
+
+    #[test]
+    fn the_usual_line_has_room_for_over_three_lanes_of_the_spike() {
+        assert!(usual_room(&Params::proposed()) >= 24_800);
     }
 
     #[test]

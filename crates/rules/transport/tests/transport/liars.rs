@@ -42,10 +42,10 @@ fn batch(len: usize) -> Bytes {
 }
 
 impl Net {
-    /// A sender that has learned its line, which is twice as fast as the charter's.
+    /// A sender that has learned its line, which is the slowest that its charter allows.
     fn new(lie: Lie) -> Self {
         let (links, now, line_free, longest_queue, replies, serial) = Default::default();
-        let params = Params { least_line: BYTES_A_SECOND as u64 / 2, ..Params::default() };
+        let params = Params { least_line: BYTES_A_SECOND as u64, ..Params::default() };
         let shaper = Shaper::new(1, &lanternwire_transport::Limits::new(&params));
         let mut net = Self { shaper, links, lie, now, line_free, longest_queue, replies, serial };
         for peer in 0..3 {
