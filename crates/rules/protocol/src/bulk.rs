@@ -101,19 +101,10 @@ struct Head {
 /// # Panics
 /// If the message doesn't end in an empty tail.
 pub fn encode(head: &Message, parts: &[impl AsRef<[u8]>]) -> Bytes {
-    encode_over(Bytes::new(), head, parts)
-}
-
-/// The same, in the memory of `spent` if nothing else refers to that.
-pub fn encode_over(mut spent: Bytes, head: &Message, parts: &[impl AsRef<[u8]>]) -> Bytes {
     let head = codec::encode(head);
     let head = head.strip_suffix(&0u32.to_le_bytes()).expect("the tail is empty");
     let len: usize = parts.iter().map(|part| part.as_ref().len()).sum();
-    // An empty `Bytes` lets go of its memory, and a full one would be moved to the front of it.
-    spent.truncate(1);
-    let mut bytes = Vec::from(spent);
-    bytes.clear();
-    bytes.reserve_exact(head.len() + 4 + len);
+    let mut bytes = Vec::with_capacity(head.len() + 4 + len);
     bytes.extend_from_slice(head);
     bytes.extend_from_slice(&u32::try_from(len).expect("batches are bounded").to_le_bytes());
     parts.iter().for_each(|part| bytes.extend_from_slice(part.as_ref()));
@@ -185,10 +176,6 @@ mod tests {
             assert!(!bytes.is_unique(), "the tail was copied");
             assert!((0..bytes.len()).all(|len| decode(&bytes.slice(..len)).is_err()));
             assert!(decode(&[&bytes[..], &[0]].concat().into()).is_err());
-
-            let (at, tail) = (bytes.as_ptr(), bytes.slice(2..));
-            drop((bytes, decoded));
-            assert_eq!(encode_over(tail, &make(Bytes::new()), &["a"]).as_ptr(), at);
         }
     }
 }

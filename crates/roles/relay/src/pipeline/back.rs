@@ -37,7 +37,7 @@ impl Pipeline {
         if let Some(first) = held.chain.receipts().get(before).map(|new| new.body.hop) {
             // The next hop could lose the packets in a restart, until it has passed them on.
             if held.chain.receipts().len() > self.place.hop.index() + 2 {
-                held.onward = None;
+                held.forget_onward(cx);
             }
             if let Some(previous) = self.place.previous() {
                 let news = Message::Progress(held.chain.progress_from(first));
@@ -130,8 +130,8 @@ impl Pipeline {
                 None => held.chain.push_return(signed, list),
             };
             pushed.map_err(|_| Reason::Invalid)?;
-            (held.returned, held.onward, held.sealed) =
-                (Some((cx.round, None)), None, Some(sealed));
+            (held.returned, held.sealed) = (Some((cx.round, None)), Some(sealed));
+            held.forget_onward(cx);
             held.save(cx);
             Ok(())
         });

@@ -23,8 +23,6 @@ pub struct Arrival {
     chain: Chain,
     input: Input,
     grants: Vec<Signed<Grant>>,
-    /// The packets as they came. The output is a little shorter, and takes their memory.
-    spent: Bytes,
 }
 
 /// A batch whose receipt is synced, with its output encoded. `None` if that doesn't fit its chain.
@@ -43,7 +41,7 @@ impl Arrival {
         signer: &mut StepSigner,
         disk: &mut dyn Disk,
     ) -> Result<Departure, Unsigned> {
-        let Self { mut chain, input, grants, spent } = self;
+        let Self { mut chain, input, grants } = self;
         let (batch, mut loops) = (*chain.batch(), Loops::default());
         let add = |rng: &mut _| {
             let mut added;
@@ -65,7 +63,7 @@ impl Arrival {
                 held.parcels = exit::cut(&receipt, &output, &packets);
             } else {
                 let head = Batch { grants, ..held.chain.batch_from(place.hop, Bytes::new()) };
-                let onward = bulk::encode_over(spent, &Message::Batch(head), &packets);
+                let onward = bulk::encode(&Message::Batch(head), &packets);
                 held.onward = Some(Stored::Memory(onward));
             }
             held
@@ -115,10 +113,7 @@ impl Pipeline {
         if !self.is_in_time(id.round, cx) {
             return;
         }
-        drop((batch.receipts, batch.lists));
-        // An exit's slices each need memory of their own.
-        let spent = self.place.next().and(Some(batch.packets)).unwrap_or_default();
-        let arrival = Arrival { chain, input, grants: grants.unwrap_or_default(), spent };
+        let arrival = Arrival { chain, input, grants: grants.unwrap_or_default() };
         self.enqueue(arrival, cx);
     }
 
@@ -198,7 +193,7 @@ impl Pipeline {
     fn enter(&mut self, input: Input, grants: Vec<Signed<Grant>>, cx: &mut Cx) {
         let batch = input.layer().batch;
         match Chain::new(&self.place.roster, batch) {
-            Ok(chain) => self.enqueue(Arrival { chain, input, grants, spent: Bytes::new() }, cx),
+            Ok(chain) => self.enqueue(Arrival { chain, input, grants }, cx),
             Err(_) => self.give_up(batch, Some(Reason::Invalid), cx),
         }
     }

@@ -124,6 +124,12 @@ impl HeldBatch {
         now <= until || self.is_unsaved || self.sealed.is_some()
     }
 
+    pub fn forget_onward(&mut self, cx: &mut Cx) {
+        if let Some(Stored::Spilled(..)) = self.onward.take() {
+            cx.node.spilled.remove(self.chain.batch());
+        }
+    }
+
     /// Has the trail written.
     pub fn save(&mut self, cx: &mut Cx) {
         cx.node.trails.save_trail(self.chain.trail());

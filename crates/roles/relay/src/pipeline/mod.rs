@@ -177,7 +177,7 @@ impl Pipeline {
         self.batches.values_mut().for_each(|held| held.shed_lists(cx));
         let is_owed = |batch: &BatchId| self.tracker.get(batch).is_some_and(Tracked::is_open);
         self.batches.retain(|batch, held| held.is_held(cx.round) || is_owed(batch));
-        spill::make_room(self.batches.values_mut(), cx);
+        spill::make_room(self.batches.values_mut(), self.place.hop, cx);
         wait
     }
 

@@ -1,19 +1,30 @@
-//! Lost batches and failed slices are held for up to 16 rounds, in case someone asks for them. Past
-//! [`MEMORY_BYTES`] they wait on the disk, so that a relay's memory doesn't grow with its
-//! neighbours' troubles.
+//! Lost batches and failed slices are held for up to 16 rounds, in case someone asks for them. So is
+//! a batch that the next hop has signed for, in case that restarts. Past [`MEMORY_BYTES`] they wait on
+//! the disk, so that a relay's memory doesn't grow with its neighbours' troubles or slow lines.
+
+use lanternwire_protocol::Hop;
 
 use super::held::{HeldBatch, Stored};
 use crate::node::Cx;
 
-/// The most that a placement keeps in memory for batches that it has stopped waiting for.
-const MEMORY_BYTES: usize = 8 << 20;
+/// The most that a placement keeps in memory for batches that it has stopped waiting for, and for those
+/// that the next hop has. A healthy round at the spike stays under the second, and so costs no write.
+const MEMORY_BYTES: [usize; 2] = [8 << 20, 16 << 20];
 
-/// Has at most one file written a call.
-pub fn make_room<'a>(batches: impl Iterator<Item = &'a mut HeldBatch>, cx: &mut Cx) {
+/// Has at most one file of each kind written a call.
+pub fn make_room<'a>(batches: impl Iterator<Item = &'a mut HeldBatch>, hop: Hop, cx: &mut Cx) {
     let size = |held: &HeldBatch| packets(held).map(<[u8]>::len).sum::<usize>();
-    let idle = Vec::from_iter(batches.filter(|held| !held.is_waiting()));
-    if !cx.node.disk_failed && idle.iter().map(|held| size(held)).sum::<usize>() > MEMORY_BYTES {
-        idle.into_iter().max_by_key(|held| size(held)).into_iter().for_each(|held| spill(held, cx));
+    let is_spare =
+        |held: &&mut HeldBatch| !held.is_waiting() || held.chain.receipts().len() > hop.index() + 1;
+    let (passed, idle): (Vec<_>, Vec<_>) =
+        batches.filter(is_spare).partition(|held| held.is_waiting());
+    for (kind, most) in [idle, passed].into_iter().zip(MEMORY_BYTES) {
+        if !cx.node.disk_failed && kind.iter().map(|held| size(held)).sum::<usize>() > most {
+            kind.into_iter()
+                .max_by_key(|held| size(held))
+                .into_iter()
+                .for_each(|held| spill(held, cx));
+        }
     }
 }
 

@@ -6,9 +6,10 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::Behaviour::DropNoAck;
-use lanternwire_machine::{Bytes, Duration, Input, Machine};
+use lanternwire_evidence::Chain;
+use lanternwire_machine::{Action, Bytes, Duration, Input, Machine};
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_protocol::{Hop, Params, Round, codec};
+use lanternwire_protocol::{Hop, Owed, Params, Round, codec};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, params};
@@ -113,6 +114,29 @@ fn reading_slowly_gains_no_time_and_the_batch_waits_on_the_disk() {
     let files = rig.world.with(rig.at(1), |_, io| io.disk.list().unwrap()).unwrap();
     assert!(files.iter().any(|name| name.starts_with(&format!("cargo-{round}-"))), "{files:?}");
     rig.assert_blame_stops_at(&[2]);
+}
+
+#[test]
+fn batches_that_queue_at_the_next_hop_wait_on_the_disk_and_can_be_sent_again_until_they_move_on() {
+    let mut rig = heavy();
+    let first = crawl(&mut rig, 2, ROUND * 3, 3);
+    let spilled = |rig: &mut Rig| {
+        let files = rig.world.with(rig.at(0), |_, io| io.disk.list().unwrap()).unwrap();
+        let has = |round: &Round| files.iter().any(|it| it.starts_with(&format!("cargo-{round}-")));
+        Vec::from_iter([first, first + 1].into_iter().filter(has))
+    };
+    let [round] = spilled(&mut rig)[..] else { panic!("one of the two is over the bound") };
+    let (from, batch) = (rig.id(1), rig.roster.batch(0, round));
+    let again = rig.world.with(rig.at(0), |relay, io| {
+        let bytes = codec::encode(&Message::Produce(batch, Owed::Batch));
+        relay.handle(Input::Peer { from, bytes }, io);
+        let Some(Action::Send { bytes, .. }) = io.actions.pop() else { panic!("nothing was sent") };
+        codec::decode(&bytes).unwrap()
+    });
+    let Some(Message::Batch(again)) = again else { panic!("it is no batch") };
+    assert_eq!(*Chain::take_batch(&rig.roster, &again).unwrap().batch(), batch);
+    rig.run(4);
+    assert_eq!(spilled(&mut rig), []);
 }
 
 /// Each step's limit is only one round after that of the step before, so the batch is lost. The link
