@@ -15,7 +15,7 @@ use lanternwire_machine::Now;
 
 use crate::clock::cpu_time;
 
-/// The kernel is asked at most this often.
+/// The kernel is asked at most this often, and with long rounds a quarter as often.
 const GAP: Duration = Duration::from_millis(50);
 
 pub struct Hindrance {
@@ -55,7 +55,7 @@ impl Hindrance {
     /// What has been lost since the last call, given all the time for which the thread has waited for
     /// input, and the line has been full.
     pub fn take(&mut self, now: Now, listened: Duration, full: Duration) -> Duration {
-        if now.steady - self.last.now.steady < GAP {
+        if now.steady - self.last.now.steady < (self.most_owed / 20).clamp(GAP, 4 * GAP) {
             return Duration::ZERO;
         }
         let (ran, queued) = (cpu_time(), self.queued().unwrap_or(self.last.queued));

@@ -299,12 +299,15 @@ impl<M: Machine + 'static> Node<M> {
         if self.net.inputs.is_empty() {
             return;
         }
+        let gather = self.net.options.gather();
         for input in std::mem::take(&mut self.net.inputs) {
             // On a slow host, a receipt would otherwise wait for the syncs of every batch behind it.
-            if self.lent.clock.read().steady - self.net.now.steady > self.net.options.gather() {
+            let mut io = self.lent.io();
+            if io.now.steady - self.net.now.steady > gather {
                 self.perform();
+                io = self.lent.io();
             }
-            self.machine.handle(input, &mut self.lent.io());
+            self.machine.handle(input, &mut io);
         }
         self.poll_at = Steady::default();
         self.perform();

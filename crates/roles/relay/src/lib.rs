@@ -289,7 +289,7 @@ impl Relay {
         for placement in self.placements.values_mut() {
             wait = wait.min(placement.poll(&mut self.blame, cx));
         }
-        wait.min(self.queries.serve(&self.placements, cx)).min(cx.params().schedule().knock_gap())
+        wait.min(self.queries.serve(&self.placements, cx)).min(next_look(cx))
     }
 
     /// Takes up a placement in each new directory that has one for this relay.
@@ -395,6 +395,12 @@ impl Relay {
         cx.node.signer.erase_keys(needed);
         cx.node.tidy(cx.round, cx.io);
     }
+}
+
+/// The longest wait between two polls. It ends on a step of the public port, so that one waking serves both.
+fn next_look(cx: &Cx) -> Duration {
+    let (gap, step) = (cx.params().schedule().knock_gap(), cx.params().schedule().step());
+    gap - Duration::from_nanos_u128((cx.io.now.steady.0 + gap).as_nanos() % step.as_nanos())
 }
 
 /// The messages that a relay reads from one server in a round.

@@ -65,6 +65,9 @@ impl Links {
     pub(super) fn ship(&mut self, net: &mut Net) {
         let waits = |id: &NodeId| self.peers.get(id).is_some_and(|one| !one.outgoing.is_empty());
         self.shipping.retain(waits);
+        if self.shipping.is_empty() && net.shaper.wakes_at().is_none() {
+            return;
+        }
         let (mut slots, mut queues) = (BTreeMap::new(), Vec::new());
         for id in self.shipping.clone() {
             let peer = self.peer(id);
