@@ -46,9 +46,15 @@ pub fn clear(out: &Path) -> Result<()> {
 
 pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
     let Run { cast, record, .. } = run;
+    let seconds = |ms: u64| (ms as f64 - run.zero_ms as f64) / 1000.0;
+    let shown_ms = run.first_showings();
     let sent = record.messages.iter().map(|(id, one)| {
-        let (id, kind) = (id.to_string(), id.kind());
-        json!({"id": id, "kind": kind, "sha256": one.sha256, "confirmed": one.confirmed})
+        json!({
+            "id": id.to_string(), "kind": id.kind(), "sha256": one.sha256,
+            "confirmed": one.confirmed, "written_s": seconds(one.written_ms),
+            "confirmed_s": one.confirmed.then(|| seconds(one.confirmed_ms)),
+            "shown_s": shown_ms.get(id).map(|ms| seconds(*ms)),
+        })
     });
     let as_new: BTreeSet<_> = record.shown.values().collect();
     let shown = record.shown.values().chain(run.recovered().filter(|tip| !as_new.contains(tip)));

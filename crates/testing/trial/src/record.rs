@@ -161,8 +161,9 @@ plain! {
     #[derive(Default)]
     pub struct Message {
         pub sha256: Digest,
-        /// When a tip was written.
         pub written_ms: u64,
+        /// When it was last confirmed.
+        pub confirmed_ms: u64,
         /// Every piece has been sent at least once.
         pub left: bool,
         /// Its sender was told that it is stored whole.
@@ -369,7 +370,16 @@ impl Message {
         Self { sha256: Digest(Sha256::digest(text).into()), ..Self::default() }
     }
 
+    pub fn written(text: &str, io: &Io) -> Self {
+        Self { written_ms: crate::millis(io.now.wall), ..Self::of(text) }
+    }
+
+    pub fn stored(io: &Io) -> Self {
+        Self { confirmed: true, confirmed_ms: crate::millis(io.now.wall), ..Self::default() }
+    }
+
     fn merge(&mut self, news: Self) {
+        self.confirmed_ms = self.confirmed_ms.max(news.confirmed_ms);
         self.sha256 = self.sha256.max(news.sha256);
         self.written_ms = self.written_ms.max(news.written_ms);
         self.left |= news.left || news.confirmed;

@@ -18,9 +18,42 @@ pub struct Messages {
     pub messages_shown: u64,
     pub confirmed_not_shown: u64,
     pub shown_twice: u64,
+    pub mail_rounds: MailRounds,
+}
+
+/// The longest that any message took for each step.
+#[derive(Clone, Debug, Serialize)]
+pub struct MailRounds {
+    /// From a tip's confirmation to its showing.
+    pub tip: f64,
+    /// From a reply's writing to its confirmation.
+    pub reply: f64,
+    /// From the end of the load to a showing of either kind.
+    pub settling: f64,
 }
 
 impl Run<'_> {
+    /// When each message was first shown, by its reader's clock.
+    pub fn first_showings(&self) -> BTreeMap<MessageId, u64> {
+        self.record.shown.iter().rev().map(|(showing, (id, _))| (*id, showing.0)).collect()
+    }
+
+    fn mail_rounds(&self) -> MailRounds {
+        let (shown, end) = (self.first_showings(), self.cast.start_of(self.last_round()));
+        let (mut tip, mut reply) = (0, 0);
+        for (id, one) in self.record.messages.iter().filter(|(_, one)| one.confirmed) {
+            match (id, shown.get(id)) {
+                (MessageId::Tip(_), Some(at)) => tip = at.saturating_sub(one.confirmed_ms).max(tip),
+                (MessageId::Tip(_), None) => {}
+                _ => reply = one.confirmed_ms.saturating_sub(one.written_ms).max(reply),
+            }
+        }
+        let settling = shown.values().max().map_or(0, |last| last.saturating_sub(end));
+        let [tip, reply, settling] =
+            [tip, reply, settling].map(|ms| ms as f64 / self.cast.plan.params.round_ms as f64);
+        MailRounds { tip, reply, settling }
+    }
+
     fn showings(&self) -> BTreeMap<MessageId, u64> {
         let mut times = BTreeMap::new();
         self.record.shown.values().for_each(|(id, _)| *times.entry(*id).or_default() += 1);
@@ -99,6 +132,7 @@ impl Run<'_> {
             messages_shown: arrived,
             confirmed_not_shown: unshown.len() as u64,
             shown_twice: twice.count() as u64,
+            mail_rounds: self.mail_rounds(),
         }
     }
 }

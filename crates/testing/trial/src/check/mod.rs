@@ -25,7 +25,7 @@ use serde::Serialize;
 pub use carriage::{Calls, Carriage, Company, TipSlots};
 pub use cheats::Caught;
 pub use cost::{Cost, Cpu, Sent};
-pub use messages::Messages;
+pub use messages::{MailRounds, Messages};
 pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Sanction, Sanctions};
 pub use slow::Slowness;

@@ -17,6 +17,9 @@ use crate::{Backlog, Message, MessageId, Node, Showing, Stage};
 /// No run lasts as long as a desk keeps its threads, so any of these breaks a promise.
 pub const ERASED: &str = "threads erased before their time";
 
+/// All that reaches desks over their links: pools, listings, notes and letters.
+pub const FETCHED: &str = "bytes that desks fetched";
+
 pub struct Journalist {
     stage: Stage,
     node: Node,
@@ -27,6 +30,8 @@ pub struct Journalist {
     unsent: Vec<(LetterId, ThreadId, String)>,
     /// How many threads the desk had when last asked.
     threads: usize,
+    /// The bytes that have come since its last report.
+    fetched: u64,
     report_at: Steady,
 }
 
@@ -37,8 +42,8 @@ impl Journalist {
         let (mut desk, login) = Desk::unlock_with(&key, io)?;
         desk.put_to_use();
         let threads = desk.report(&login)?.threads;
-        let (unsent, report_at) = Default::default();
-        Ok(Self { stage, node, desk, login, backups, unsent, threads, report_at })
+        let (unsent, fetched, report_at) = Default::default();
+        Ok(Self { stage, node, desk, login, backups, unsent, threads, fetched, report_at })
     }
 
     fn report(&mut self, is_over: bool, now: Steady) {
@@ -50,6 +55,7 @@ impl Journalist {
         let as_of = (round, now.0.as_millis() as u64);
         self.stage.recorder.with(|record| {
             record.backlog.insert(self.node, Backlog { as_of, in_flight: busy, unsent: busy });
+            record.count(FETCHED, std::mem::take(&mut self.fetched));
             if erased > 0 {
                 record.count(ERASED, erased as u64);
             }
@@ -59,6 +65,9 @@ impl Journalist {
 
 impl Machine for Journalist {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        if let Input::Peer { bytes, .. } = &input {
+            self.fetched += bytes.len() as u64;
+        }
         self.desk.handle(input, io);
     }
 
@@ -99,14 +108,14 @@ impl Machine for Journalist {
                                 && writing::gets_reply(&cast.plan, number)
                             {
                                 let text = writing::text(&cast.plan, MessageId::Reply(number));
-                                record.note(MessageId::Reply(number), Message::of(&text));
+                                record.note(MessageId::Reply(number), Message::written(&text, io));
                                 let id = LetterId(u128::from(number).to_le_bytes());
                                 self.unsent.push((id, thread, text));
                             }
                         }
                         Event::ReplyStored(id) => {
-                            let stored = Message { confirmed: true, ..Message::default() };
-                            record.note(MessageId::Reply(u128::from_le_bytes(id.0) as u64), stored);
+                            let id = MessageId::Reply(u128::from_le_bytes(id.0) as u64);
+                            record.note(id, Message::stored(io));
                         }
                         Event::KeysChanged => {}
                     }

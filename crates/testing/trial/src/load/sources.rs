@@ -144,8 +144,7 @@ impl Sources {
             Ok(id) => {
                 self.threads.insert((phone, newsroom), id.thread);
                 self.unstored.insert(*id, (number, text.len()));
-                let written_ms = crate::millis(io.now.wall);
-                record.note(MessageId::Tip(number), Message { written_ms, ..Message::of(&text) });
+                record.note(MessageId::Tip(number), Message::written(&text, io));
             }
             Err(refused) => record.count(&format!("tips unwritten: {refused}"), 1),
         });
@@ -283,8 +282,7 @@ impl Sources {
             Event::Left(id) => self.left(id, record),
             Event::Message { id, state: State::Stored | State::Read } => {
                 if let Some((number, _)) = self.unstored.remove(&id) {
-                    let news = Message { confirmed: true, ..Message::default() };
-                    record.note(MessageId::Tip(number), news);
+                    record.note(MessageId::Tip(number), Message::stored(io));
                 }
             }
             Event::Reply { phone, text, .. } => {
