@@ -15,6 +15,7 @@ mod intake;
 mod keys;
 mod letters;
 mod notes;
+mod opening;
 mod parcels;
 mod posting;
 mod progress;
@@ -359,7 +360,7 @@ impl Inbox {
         Status {
             caught_up: self.caught_up,
             tips_waiting: listed + self.unshown.0.len(),
-            bytes_waiting: self.reader.bytes_waiting,
+            bytes_waiting: self.reader.bytes_waiting(),
             table_pages: self.posting.editions.pages,
             tips_shut: self.register.shut(),
             intake: self.register.narrowest(),
@@ -420,7 +421,7 @@ impl Machine for Inbox {
     fn poll(&mut self, io: &mut Io) -> Duration {
         // A backlog shows by its size anyway.
         let is_behind = self.feeds.iter().any(|feed| feed.wanted.len() > MAX_WANTED)
-            || self.reader.bytes_waiting > BACKLOG_BYTES;
+            || self.reader.bytes_waiting() > BACKLOG_BYTES;
         let beat = self.beat.as_mut().filter(|_| self.caught_up && !is_behind);
         self.hurries = beat.is_none();
         let Some((phase, wait)) = beat.map(|beat| beat.advance(&self.params, io.now.steady)) else {

@@ -223,7 +223,8 @@ impl Inbox {
         {
             return;
         }
-        let period = |round| Date::period(&params, round);
+        // Open apps look in a period's first slot, so its table has the slot before to get there.
+        let period = |round| Date::period(&params, round + params.slot_rounds);
         // Its round is its replicas', and may step back by one.
         let is_new_period = editions
             .last_built()

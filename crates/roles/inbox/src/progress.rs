@@ -11,7 +11,7 @@ use lanternwire_machine::{Disk, Io};
 use lanternwire_message::MessageId;
 use lanternwire_post::pool::{Listed, Pool, Span};
 use lanternwire_protocol::{Params, Round};
-use lanternwire_store::{Error, snapshot};
+use lanternwire_store::Error;
 
 use crate::unfinished::{Begun, Unfinished};
 use crate::{DeskKeys, Intake, sealed};
@@ -34,8 +34,6 @@ pub(crate) struct Progress {
     pub(crate) tried: BTreeSet<MixKey>,
     /// The earliest pool in which a tip was left, and the narrowest intake that left one.
     pub(crate) left: Option<(Round, Intake)>,
-    /// When it last went back for envelopes that it had dropped.
-    pub(crate) swept: Option<Round>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -48,16 +46,14 @@ struct Read {
 impl Progress {
     /// One that is damaged, or sealed under a key that the desk lacks, counts as empty.
     pub(crate) fn load(disk: &mut dyn Disk, keys: &DeskKeys) -> Result<Self, Error> {
-        let stored: Vec<u8> = snapshot::salvage(disk, FILE, 1)?.unwrap_or_default();
-        Ok(keys
-            .local_secrets()
-            .find_map(|key| sealed::open(key, FILE, &stored))
-            .unwrap_or_default())
+        Ok(sealed::load(keys, FILE, disk)?.unwrap_or_default())
     }
 
     pub(crate) fn save(&self, keys: &DeskKeys, io: &mut Io) -> Result<(), Error> {
-        let key = keys.local_secrets().next().expect("a desk has a root key");
-        snapshot::save(io.disk, FILE, 1, &sealed::seal(key, FILE, self, LEAST_LEN, io.rng))
+        sealed::save(keys, FILE, self, LEAST_LEN, io)?;
+        // One that stays goes after the next pool.
+        self.unfinished.remove_other_spills(io.disk).ok();
+        Ok(())
     }
 
     fn has_read(&self, name: &MessageId) -> bool {
@@ -108,6 +104,7 @@ impl Progress {
             listed.contains(name)
                 || !span.has_expired(params, now) && (*span == day || !days.contains(&day))
         });
-        self.unfinished.expire(params, now);
+        // After an absence, their last pieces may be in pools that it has yet to read.
+        self.unfinished.expire(params, now.min(self.frontier));
     }
 }

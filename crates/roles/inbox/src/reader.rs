@@ -2,25 +2,25 @@
 //! pass collects the pieces that those expect.
 //!
 //! What is fetched, and when, depends only on what the replicas list. It never depends on what a
-//! pool held, except in a flood that outgrows the desk.
+//! pool held, unless a flood fills the desk or makes it slow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, Io, NodeId, Steady};
-use lanternwire_message::envelope::Marker;
 use lanternwire_message::{Era, MessageId};
 use lanternwire_post::download::{Download, Took};
-use lanternwire_post::pool::{PAGE_LEN, Pool, cells_in};
+use lanternwire_post::pool::{PAGE_LEN, Pool};
 use lanternwire_post::talk::{Index, copies};
 use lanternwire_protocol::{Params, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
 
 use crate::feed::Feed;
+use crate::opening::{Opened, Opening};
 use crate::progress::Progress;
 use crate::spool::{self, MEMORY_CELLS, Spool};
-use crate::unfinished::Begun;
+use crate::unfinished::{Begun, MAX_WEIGHT, Spill};
 use crate::{Config, DeskKeys, Intake};
 
 /// The most pools whose pieces stay in memory, so that one that is a little late costs no rereading.
@@ -36,11 +36,11 @@ pub(crate) struct Reader {
     /// The unread pools, each with the replicas that list it. `None` if that must be worked out again.
     unread: Option<BTreeMap<Pool, Vec<NodeId>>>,
     download: Option<(Download, Spool)>,
+    opening: Opening,
     failed: BTreeMap<(NodeId, MessageId), Steady>,
     /// The latest pools that were read, oldest first.
     window: VecDeque<Spool>,
-    /// The pool whose second pass is under way, and the envelopes that have yet to look in it.
-    collecting: Option<(Pool, Vec<Marker>)>,
+    collecting: Option<SecondPass>,
     /// Envelopes that were whole when the desk last stopped.
     resumed: Vec<Begun>,
     /// The start of the oldest pool that the mailbox keeps.
@@ -48,8 +48,15 @@ pub(crate) struct Reader {
     /// The pools that it has read since it was opened.
     pub(crate) finished: u64,
     /// What it has yet to fetch. A pool that one replica alone lists counts once it is coming.
-    pub(crate) bytes_waiting: u64,
+    unfetched: u64,
     pub(crate) is_disk_failing: bool,
+}
+
+/// A pool, with the envelopes and the spills that have yet to look in it.
+struct SecondPass {
+    pool: Pool,
+    envelopes: Vec<Begun>,
+    spills: Vec<Spill>,
 }
 
 impl Reader {
@@ -68,12 +75,13 @@ impl Reader {
             progress,
             unread,
             download,
+            opening: Opening::default(),
             failed,
             window,
             collecting,
             kept,
             finished: 0,
-            bytes_waiting: 0,
+            unfetched: 0,
             is_disk_failing: false,
         })
     }
@@ -87,6 +95,15 @@ impl Reader {
     pub(crate) fn has_read(&self, index: &Index) -> bool {
         let is_done = |one| self.progress.covers(one) || one.pool.span.from < self.kept;
         self.collecting.is_none() && self.resumed.is_empty() && index.pools.iter().all(is_done)
+    }
+
+    /// What it has yet to fetch, or to read back from its own disk.
+    pub(crate) fn bytes_waiting(&self) -> u64 {
+        self.unfetched + (self.spills_waiting() * MAX_WEIGHT) as u64
+    }
+
+    pub(crate) fn spills_waiting(&self) -> usize {
+        self.collecting.as_ref().map_or(0, |pass| pass.spills.len())
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
@@ -109,30 +126,31 @@ impl Reader {
         self.progress.left = Some((first.min(from), narrowest.max(intake)));
     }
 
-    /// Goes back for what it couldn't take before: with a new key, with more room, or once a day for
-    /// the envelopes that a flood made it drop.
-    pub(crate) fn go_back(&mut self, keys: &DeskKeys, intake: Intake, now: Round, io: &mut Io) {
+    /// Goes back for what it couldn't take before, with a new key or with more room.
+    pub(crate) fn go_back(&mut self, keys: &DeskKeys, intake: Intake, disk: &mut dyn Disk) {
         let (progress, params) = (&mut self.progress, &self.params);
         let new = keys.first_uses(params).filter(|(key, _)| progress.tried.insert(*key));
         let mut from = Vec::from_iter(new.map(|(_, issued)| issued));
         from.extend(progress.left.take_if(|(_, by)| intake < *by).map(|(first, _)| first));
-        let is_due = progress.swept.is_none_or(|at| now.0.abs_diff(at.0) >= params.key_rounds)
-            && self.unread.is_some()
-            && self.download.is_none()
-            && self.collecting.is_none();
-        if let Some(first) = progress.unfinished.dropped.take_if(|_| is_due) {
-            (progress.swept, progress.unfinished.salt) = (Some(now), io.rng.random());
-            from.push(first);
-        }
         let Some(from) = from.into_iter().min() else { return };
-        progress.forget_from(from);
         progress.tried = keys.first_uses(params).map(|(key, _)| key).collect();
+        self.read_again(from, disk);
+    }
+
+    fn read_again(&mut self, from: Round, disk: &mut dyn Disk) {
+        self.progress.forget_from(from);
         self.download.take_if(|(download, _)| download.wanted.span.to > from);
-        if self.collecting.take().is_some() {
-            self.shrink_window(io.disk);
-        }
+        self.stop_collecting(disk);
         self.window.retain(|spool| spool.pool.span.to <= from);
         (self.unread, self.is_saved) = (None, false);
+    }
+
+    /// The pool stays unread.
+    fn stop_collecting(&mut self, disk: &mut dyn Disk) {
+        if let Some(pass) = self.collecting.take() {
+            pass.envelopes.into_iter().for_each(|begun| self.progress.unfinished.put(begun));
+            self.shrink_window(disk);
+        }
     }
 
     /// Chooses a pool and a replica, and asks for pages.
@@ -144,10 +162,12 @@ impl Reader {
             return;
         }
         self.failed.retain(|_, at| now - *at < params.rounds(RETRY_ROUNDS));
-        if let Some((download, _)) = &self.download
-            && download.has_stalled(&params, now)
-        {
-            self.failed.insert((download.source, download.wanted.name), now);
+        if let Some((download, _)) = &mut self.download {
+            if download.is_whole() || !self.opening.has_room() {
+                download.excuse(now);
+            } else if download.has_stalled(&params, now) {
+                self.failed.insert((download.source, download.wanted.name), now);
+            }
         }
         let unread = self.unread.take().unwrap_or_else(|| self.survey(feeds));
         let sources = |pool: &Pool| {
@@ -168,18 +188,27 @@ impl Reader {
         }));
         let best =
             able.iter().copied().min_by_key(|pool| (is_lone(pool), self.progress.rank(pool)));
-        self.download.take_if(|(Download { wanted: pool, .. }, _)| {
-            sources(pool).is_empty() || is_lone(pool) && best.is_some_and(|best| !is_lone(best))
+        self.download.take_if(|(download, _)| {
+            let pool = &download.wanted;
+            let is_passed = is_lone(pool) && best.is_some_and(|best| !is_lone(best));
+            !download.is_whole() && (sources(pool).is_empty() || is_passed)
         });
+        if self.download.is_none() {
+            self.opening.abandon();
+        }
         let pool = self.download.as_ref().map(|(download, _)| download.wanted).or(best.copied());
-        if let Some((pool, sources)) = pool.map(|pool| (pool, sources(&pool))) {
+        if let Some((pool, sources)) = pool.map(|pool| (pool, sources(&pool)))
+            && !sources.is_empty()
+        {
             let source = sources[io.rng.random_range(0..sources.len())];
             let begin = || (Download::new(pool, source, now), Spool::new(pool));
             let (download, _) = self.download.get_or_insert_with(begin);
             if !sources.contains(&download.source) {
                 download.turn_to(source, now);
             }
-            download.ask(&params, io);
+            if self.opening.has_room() {
+                download.ask(&params, io);
+            }
         }
         let download = self.download.as_ref().map(|(download, _)| download);
         let coming = able
@@ -187,7 +216,7 @@ impl Reader {
             .filter(|pool| !is_lone(pool) || download.is_some_and(|it| it.wanted == **pool));
         let fetched =
             download.map_or(0, |it| it.wanted.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
-        self.bytes_waiting = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
+        self.unfetched = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
         self.unread = Some(unread);
     }
 
@@ -211,7 +240,7 @@ impl Reader {
         unread
     }
 
-    /// The first pass, over one page.
+    /// Begins the first pass over a page.
     pub(crate) fn take_page(
         &mut self,
         (from, name, page): (NodeId, MessageId, u32),
@@ -219,67 +248,96 @@ impl Reader {
         config: &Config,
         io: &mut Io,
     ) {
-        let is_expected =
-            |it: &mut (Download, Spool)| (it.0.source, it.0.wanted.name) == (from, name);
-        let Some((mut download, mut spool)) = self.download.take_if(is_expected) else { return };
-        let (mut took, pool) = (download.take(page, cells, io.now.steady), download.wanted);
-        if matches!(took, Took::Page | Took::Last) {
-            let newsroom = (&config.network.id(), config.mailbox);
-            let pieces = config.keys.open_cells(newsroom, cells_in(cells).collect());
-            let (openers, rest): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|it| it.is_opener);
-            let opened = openers.iter().filter_map(|it| config.keys.open_envelope(newsroom, it));
-            for (envelope, asked) in opened.filter(|(envelope, _)| !envelope.is_blank()) {
-                let begun = Begun { envelope, from: pool.span.from, asked };
-                self.progress.unfinished.put(begun, self.kept);
-            }
-            self.is_disk_failing = spool.push(io.disk, &rest).is_err();
-            took = if self.is_disk_failing { Took::Failure } else { took };
+        let Some((download, _)) = &mut self.download else { return };
+        if (download.source, download.wanted.name) != (from, name)
+            || download.is_whole()
+            || self.opening.is_overrun()
+        {
+            return;
         }
-        match took {
-            Took::Nothing | Took::Page => self.download = Some((download, spool)),
-            Took::Failure => {
-                self.failed.insert((from, name), io.now.steady);
-                io.disk.remove(spool::FILE).ok();
-            }
-            Took::Last => {
-                spool.finish();
-                self.window.retain(|held| held.pool != pool);
-                self.window.push_back(spool);
-                self.collecting = Some((pool, self.progress.unfinished.ids()));
-            }
+        match download.take(page, cells, io.now.steady) {
+            Took::Nothing => {}
+            Took::Page | Took::Last => self.opening.push(cells.to_vec(), config, io),
+            Took::Failure => self.give_up(io.disk, io.now.steady),
         }
     }
 
-    /// The second pass, as far as the next envelope that is whole.
-    pub(crate) fn collect(&mut self, disk: &mut dyn Disk) -> Option<Begun> {
-        if let Some(begun) = self.resumed.pop() {
-            return Some(begun);
-        }
-        while let Some(id) = self.collecting.as_mut()?.1.pop() {
-            let Some(mut begun) = self.progress.unfinished.take(&id) else { continue };
-            for (index, marker) in Vec::from_iter(begun.envelope.missing()) {
-                let mut found = self.window.iter().map(|spool| spool.find(disk, &marker));
-                match found.find_map(Result::transpose) {
-                    Some(Ok(piece)) => begun.envelope.add(index, &piece),
-                    Some(Err(_)) => self.is_disk_failing = true,
-                    None => {}
-                }
+    fn give_up(&mut self, disk: &mut dyn Disk, now: Steady) {
+        self.failed.extend(self.download.take().map(|(it, _)| ((it.source, it.wanted.name), now)));
+        disk.remove(spool::FILE).ok();
+    }
+
+    /// Takes the pages that have had their first pass. After a pool's last, its second begins.
+    pub(crate) fn take_opened(&mut self, keys: &DeskKeys, io: &mut Io) {
+        while let Some(Opened { envelopes, pieces }) = self.opening.pop() {
+            let Some((_, spool)) = &mut self.download else { continue };
+            let unfinished = &mut self.progress.unfinished;
+            for (envelope, asked) in envelopes {
+                unfinished.put(Begun { envelope, from: spool.pool.span.from, asked });
             }
+            self.is_disk_failing = spool.push(io.disk, &pieces).is_err()
+                || unfinished.spill_if_full(keys, io).is_err();
             if self.is_disk_failing {
-                // The pool stays unread.
-                self.collecting = None;
-                self.shrink_window(disk);
+                self.give_up(io.disk, io.now.steady);
             }
-            if begun.envelope.is_whole() {
-                return Some(begun);
-            }
-            self.progress.unfinished.put(begun, self.kept);
         }
-        let (pool, _) = self.collecting.take()?;
+        let is_opened = self.opening.is_empty();
+        if let Some((_, mut spool)) = self.download.take_if(|(it, _)| is_opened && it.is_whole()) {
+            let (unfinished, pool) = (&mut self.progress.unfinished, spool.pool);
+            let (envelopes, mut spills) = (unfinished.take_held(), unfinished.spills.clone());
+            spills.sort_by_key(|spill| std::cmp::Reverse(spill.first));
+            self.collecting = Some(SecondPass { pool, envelopes, spills });
+            spool.finish();
+            self.window.retain(|held| held.pool != pool);
+            self.window.push_back(spool);
+        }
+    }
+
+    /// The second pass, as far as the next envelope that is whole, or the next spill.
+    pub(crate) fn collect(&mut self, keys: &DeskKeys, io: &mut Io) -> Option<Begun> {
+        let found = self.resumed.pop().map(Ok).or_else(|| self.search(keys, io).transpose())?;
+        if found.is_err() {
+            self.is_disk_failing = true;
+            self.stop_collecting(io.disk);
+        }
+        found.ok()
+    }
+
+    fn search(&mut self, keys: &DeskKeys, io: &mut Io) -> std::io::Result<Option<Begun>> {
+        let Some(pass) = &mut self.collecting else { return Ok(None) };
+        let unfinished = &mut self.progress.unfinished;
+        if let Some(spill) = pass.spills.pop_if(|_| pass.envelopes.is_empty()) {
+            let Some(mut spilt) = spill.load(keys, io.disk) else {
+                // Reading those pools again makes the later ones afresh too.
+                unfinished.spills.retain(|other| other.first < spill.first);
+                self.read_again(spill.first, io.disk);
+                return Ok(None);
+            };
+            let mut gains = spilt.iter_mut().map(|begun| fill(begun, &self.window, io.disk));
+            // A spill that gains nothing isn't written again.
+            if gains.find(|gain| !matches!(gain, Ok(false))).transpose()?.is_some() {
+                unfinished.spills.retain(|other| *other != spill);
+                pass.envelopes = spilt;
+            }
+        }
+        while let Some(begun) = pass.envelopes.last_mut() {
+            fill(begun, &self.window, io.disk)?;
+            match pass.envelopes.pop().expect("it is the last") {
+                whole if whole.envelope.is_whole() => return Ok(Some(whole)),
+                begun => unfinished.put(begun),
+            }
+            unfinished.spill_if_full(keys, io).map_err(std::io::Error::other)?;
+        }
+        if let Some(pass) = self.collecting.take_if(|pass| pass.spills.is_empty()) {
+            self.finish(pass.pool, io.disk);
+        }
+        Ok(None)
+    }
+
+    fn finish(&mut self, pool: Pool, disk: &mut dyn Disk) {
         self.progress.finish(&pool, |name| self.window.iter().any(|it| it.pool.name == *name));
         (self.unread, self.is_saved, self.finished) = (None, false, self.finished + 1);
         self.shrink_window(disk);
-        None
     }
 
     fn shrink_window(&mut self, disk: &mut dyn Disk) {
@@ -309,4 +367,16 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// Gives an envelope the pieces that these pools hold for it. Returns whether there were any.
+fn fill(begun: &mut Begun, pools: &VecDeque<Spool>, disk: &mut dyn Disk) -> std::io::Result<bool> {
+    let before = begun.envelope.weight();
+    for (index, marker) in Vec::from_iter(begun.envelope.missing()) {
+        let mut found = pools.iter().map(|spool| spool.find(disk, &marker));
+        if let Some(piece) = found.find_map(Result::transpose).transpose()? {
+            begun.envelope.add(index, &piece);
+        }
+    }
+    Ok(begun.envelope.weight() > before)
 }

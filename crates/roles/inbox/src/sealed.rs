@@ -2,10 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret, aead};
+use lanternwire_machine::{Disk, Io};
 use lanternwire_message::unpad;
 use lanternwire_protocol::codec;
+use lanternwire_store::{Error, snapshot};
 use rand::Rng as _;
 use zeroize::Zeroizing;
+
+use crate::DeskKeys;
 
 type Salt = [u8; 16];
 
@@ -36,4 +40,26 @@ pub(crate) fn open<T: BorshDeserialize>(
 
 fn key(secret: &Secret, salt: &Salt, purpose: &str) -> Zeroizing<[u8; 32]> {
     Zeroizing::new(Digest::of("lanternwire/1/desk-seal", &[&secret.0, salt, purpose.as_bytes()]).0)
+}
+
+/// Writes a file of the desk's own.
+pub(crate) fn save(
+    keys: &DeskKeys,
+    file: &str,
+    value: &impl BorshSerialize,
+    least_len: usize,
+    io: &mut Io,
+) -> Result<(), Error> {
+    let key = keys.local_secrets().next().expect("a desk has a root key");
+    snapshot::save(io.disk, file, 1, &seal(key, file, value, least_len, io.rng))
+}
+
+/// `None` if it is missing or damaged, or sealed under a key that the desk lacks.
+pub(crate) fn load<T: BorshDeserialize>(
+    keys: &DeskKeys,
+    file: &str,
+    disk: &mut dyn Disk,
+) -> Result<Option<T>, Error> {
+    let stored: Vec<u8> = snapshot::salvage(disk, file, 1)?.unwrap_or_default();
+    Ok(keys.local_secrets().find_map(|key| open(key, file, &stored)))
 }

@@ -136,7 +136,8 @@ impl Inbox {
         self.answered = self.drained().filter(is_answer).count();
         // What is shown after this call is recorded in the next.
         let showing = !self.events.is_empty() && !std::mem::replace(&mut self.offered, true);
-        let soonest = if showing { Duration::ZERO } else { params.round() / 4 };
+        let is_searching = self.reader.spills_waiting() > 0 && self.unshown.1 <= MAX_UNSHOWN;
+        let soonest = if showing || is_searching { Duration::ZERO } else { params.round() / 4 };
         let waits = self.feeds.iter_mut().map(|feed| feed.poll(&params, self.asked, io));
         waits.fold(soonest, Duration::min)
     }
@@ -197,8 +198,8 @@ impl Inbox {
             }
             self.drop_erased();
         }
-        self.reader.go_back(&self.config.keys, self.intake.0, round, io);
-        self.collect(io.disk, now);
+        self.reader.go_back(&self.config.keys, self.intake.0, io.disk);
+        self.collect(io);
         if self.unshown.1 <= MAX_UNSHOWN {
             self.reader.fetch(&self.feeds, (round, self.confirmed), io);
         }

@@ -1,6 +1,6 @@
 //! From an opened tip to one that may be shown.
 
-use lanternwire_machine::{Disk, Steady};
+use lanternwire_machine::{Io, Steady};
 use lanternwire_message::envelope::{Content, Unsealed};
 use lanternwire_message::{Era, MessageId, Tip, unpad};
 use lanternwire_protocol::Schedule;
@@ -26,10 +26,11 @@ pub(crate) enum Taken {
 
 impl Inbox {
     /// Takes the tips that the last pool has made whole, as far as there is room.
-    pub(crate) fn collect(&mut self, disk: &mut dyn Disk, now: Steady) {
-        let finished = self.reader.finished;
+    pub(crate) fn collect(&mut self, io: &mut Io) {
+        let (finished, now) = (self.reader.finished, io.now.steady);
+        self.reader.take_opened(&self.config.keys, io);
         while self.unshown.1 <= MAX_UNSHOWN
-            && let Some(begun) = self.reader.collect(disk)
+            && let Some(begun) = self.reader.collect(&self.config.keys, io)
         {
             let Some(Unsealed { content, name, plain }) = begun.envelope.unseal() else { continue };
             let taken = match content {

@@ -1,26 +1,34 @@
 //! The envelopes whose openers the desk has read, until their last pieces come.
 //!
-//! Anyone can send openers and never finish them, so there is a bound. Past it, a random choice of
-//! envelopes is dropped, and their pools are read again later with another choice.
+//! Anyone can send openers and never finish them, and nothing tells those from a slow source's. So
+//! none is dropped to make room: what outgrows memory is spilt to the disk, and goes on looking in
+//! every pool for as long as the mailbox keeps its opener.
+//!
+//! A spill's file never changes, and is removed only once the desk's saved progress doesn't list it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_machine::{Disk, Io};
 use lanternwire_message::envelope::{Envelope, Marker};
 use lanternwire_message::{Era, Tip};
-use lanternwire_protocol::{Digest, Params, Round};
+use lanternwire_protocol::{Params, Round};
+use lanternwire_store::Error;
+use rand::Rng as _;
 
-/// About 250,000 openers, or 900 of the longest tips.
-const MAX_WEIGHT: usize = 64 << 20;
+use crate::{DeskKeys, sealed};
+
+/// About 60,000 openers, or 225 of the longest tips. A spill's file is padded to 16 MiB.
+pub(crate) const MAX_WEIGHT: usize = 15 << 20;
+
+/// It starts as the register's files do, so that they go whenever those do.
+const SPILL: &str = "ledger-spill-";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Unfinished {
-    all: BTreeMap<Marker, Begun>,
+    held: BTreeMap<Marker, Begun>,
     weight: usize,
-    /// Decides which are dropped.
-    pub(crate) salt: [u8; 16],
-    /// The earliest pool that holds the opener of one that was.
-    pub(crate) dropped: Option<Round>,
+    pub(crate) spills: Vec<Spill>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,46 +40,67 @@ pub(crate) struct Begun {
     pub(crate) asked: u8,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Spill {
+    number: u64,
+    /// The earliest and the latest [`Begun::from`] in it.
+    pub(crate) first: Round,
+    last: Round,
+}
+
+impl Spill {
+    fn file(&self) -> String {
+        format!("{SPILL}{:016x}", self.number)
+    }
+
+    /// `None` if its file can't be read.
+    pub(crate) fn load(&self, keys: &DeskKeys, disk: &mut dyn Disk) -> Option<Vec<Begun>> {
+        sealed::load(keys, &self.file(), disk).ok()?
+    }
+}
+
 impl Unfinished {
-    pub(crate) fn ids(&self) -> Vec<Marker> {
-        self.all.keys().copied().collect()
-    }
-
-    /// One that is held already keeps the pieces that it has. `kept` is the start of the oldest pool.
-    pub(crate) fn put(&mut self, begun: Begun, kept: Round) {
-        self.all.entry(begun.envelope.id()).or_insert_with(|| {
-            self.weight += begun.envelope.weight();
-            begun
-        });
-        if self.weight > MAX_WEIGHT {
-            self.thin(kept);
+    /// An opener may be read again while its envelope is in a spill, so two copies join their pieces.
+    pub(crate) fn put(&mut self, mut begun: Begun) {
+        if let Some(copy) = self.held.remove(&begun.envelope.id()) {
+            self.weight -= copy.envelope.weight();
+            begun.from = begun.from.min(copy.from);
+            begun.envelope.join(copy.envelope);
         }
+        self.weight += begun.envelope.weight();
+        self.held.insert(begun.envelope.id(), begun);
     }
 
-    pub(crate) fn take(&mut self, id: &Marker) -> Option<Begun> {
-        self.all.remove(id).inspect(|begun| self.weight -= begun.envelope.weight())
+    pub(crate) fn take_held(&mut self) -> Vec<Begun> {
+        self.weight = 0;
+        std::mem::take(&mut self.held).into_values().collect()
     }
 
-    /// Those that began before the oldest pool go first, or one flood would stay for half a year.
-    fn thin(&mut self, kept: Round) {
-        let rank = |(id, begun): (&Marker, &Begun)| {
-            (begun.from >= kept, Digest::of("lanternwire/1/rank", &[&self.salt, id]), *id)
-        };
-        let mut ranked = Vec::from_iter(self.all.iter().map(rank));
-        ranked.sort_unstable();
-        for (is_kept, _, id) in ranked {
-            if self.weight <= MAX_WEIGHT / 4 * 3 {
-                break;
-            }
-            let from = self.take(&id).map(|begun| begun.from).filter(|_| is_kept);
-            self.dropped = self.dropped.into_iter().chain(from).min();
+    pub(crate) fn spill_if_full(&mut self, keys: &DeskKeys, io: &mut Io) -> Result<(), Error> {
+        let begins = || self.held.values().map(|begun| begun.from);
+        if self.weight > MAX_WEIGHT
+            && let Some((first, last)) = begins().min().zip(begins().max())
+        {
+            let spill = Spill { number: io.rng.random(), first, last };
+            sealed::save(keys, &spill.file(), &Vec::from_iter(self.held.values()), 0, io)?;
+            self.spills.push(spill);
+            self.take_held();
         }
+        Ok(())
     }
 
+    /// Spills last only as long as their pools, or one flood would stay for half a year.
     pub(crate) fn expire(&mut self, params: &Params, now: Round) {
-        let has_expired =
-            |begun: &Begun| Era::of(params, begun.from).plus(Tip::LIFE) <= Era::of(params, now);
-        self.all.retain(|_, begun| !has_expired(begun));
-        self.weight = self.all.values().map(|begun| begun.envelope.weight()).sum();
+        let is_live = |from, life| Era::of(params, from).plus(life) > Era::of(params, now);
+        self.spills.retain(|spill| is_live(spill.last, Era::LIFE));
+        self.held.retain(|_, begun| is_live(begun.from, Tip::LIFE));
+        self.weight = self.held.values().map(|begun| begun.envelope.weight()).sum();
+    }
+
+    /// Call it once this has been saved.
+    pub(crate) fn remove_other_spills(&self, disk: &mut dyn Disk) -> std::io::Result<()> {
+        let own = BTreeSet::from_iter(self.spills.iter().map(Spill::file));
+        let is_other = |file: &&String| file.starts_with(SPILL) && !own.contains(*file);
+        disk.list()?.iter().filter(is_other).try_for_each(|file| disk.remove(file))
     }
 }

@@ -167,6 +167,13 @@ impl Envelope {
     pub fn weight(&self) -> usize {
         256 + PIECE_LEN * self.pieces.len()
     }
+
+    /// Takes the pieces that another copy of it has.
+    pub fn join(&mut self, copy: Self) {
+        if copy.count == self.count {
+            self.pieces.extend(copy.pieces);
+        }
+    }
 }
 
 fn export(context: &Context) -> Secret {

@@ -66,6 +66,15 @@ impl<T: Paged> Download<T> {
         self.digests.len() as u32
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.wanted.page_len(self.pages()) == 0
+    }
+
+    /// Notes that the wait so far was not its source's fault.
+    pub fn excuse(&mut self, now: Steady) {
+        self.heard = now;
+    }
+
     pub fn ask(&mut self, params: &Params, io: &mut Io) {
         while self.asked < self.pages() + WINDOW && self.wanted.page_len(self.asked) > 0 {
             let want = Talk::WantPage { name: self.wanted.name(), page: self.asked };
@@ -94,10 +103,10 @@ impl<T: Paged> Download<T> {
         }
         self.digests.push(page_digest(bytes));
         (self.heard, self.asked) = (now, self.asked.max(self.pages()));
-        match self.wanted.page_len(self.pages()) > 0 {
-            true => Took::Page,
-            false if self.wanted.has_pages(&self.digests) => Took::Last,
-            false => Took::Failure,
+        match self.is_whole() {
+            false => Took::Page,
+            true if self.wanted.has_pages(&self.digests) => Took::Last,
+            true => Took::Failure,
         }
     }
 }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_message::envelope::Piece;
-use lanternwire_message::{Cell, MessageId, Payload, SealedTip};
+use lanternwire_message::{Cell, MAX_TEXT, MessageId, Payload, SealedTip};
 use lanternwire_post::pool::{Listed, Pool, Span};
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::{Params, Round};
@@ -363,4 +363,50 @@ fn an_interrupted_sync_resumes_without_fetching_again() {
     rig.run(8);
     assert_eq!((desk.shown().len(), desk.tips().len()), (200, 200));
     assert!(left > 50 && *fetched.borrow() <= left * stored / 200, "{left}, {fetched:?}");
+}
+
+/// Long envelopes that lack their last pieces, which take the most of a desk's memory for a cell.
+fn flood(rig: &mut Rig, envelopes: usize) {
+    for _ in 0..envelopes {
+        let pieces = sealed(rig, &"junk".repeat(MAX_TEXT / 4)).pieces();
+        let (cells, round) = (cells_of(rig, &pieces[..pieces.len() - 1]), rig.round());
+        (0..3).for_each(|replica| hand(rig, replica, round, cells.clone()));
+    }
+    rig.run(8);
+}
+
+#[test]
+fn a_flood_of_envelopes_that_never_end_loses_and_delays_no_tip_that_is_on_its_way() {
+    let (mut rig, desk) = newsroom_with(Params { keep_rounds: 600, list_rounds: 60, ..quick() });
+    let spills = |rig: &mut Rig| {
+        let files = rig.world.disk(desk.node).list().unwrap().into_iter();
+        Vec::from_iter(files.filter(|file| file.starts_with("ledger-spill")))
+    };
+    let mut ends = Vec::from_iter((0..40).map(|number| {
+        let tip = sealed(&mut rig, &format!("tip {number}"));
+        let mut cells = rig.cells(&tip);
+        assert!(rig.confirms(0, &cells[..1]));
+        cells.remove(1)
+    }));
+    let mut finish_ten = |rig: &mut Rig| {
+        assert!(rig.confirms(1, &ends.split_off(ends.len() - 10)));
+        rig.run(8);
+        assert_eq!(desk.shown().len(), 40 - ends.len());
+    };
+    flood(&mut rig, 1100);
+    assert_eq!(spills(&mut rig).len(), 4);
+    finish_ten(&mut rig);
+    flood(&mut rig, 250);
+    rig.world.crash(desk.node);
+    rig.world.start(desk.node).unwrap();
+    finish_ten(&mut rig);
+    flood(&mut rig, 250);
+    spills(&mut rig).iter().for_each(|file| rig.world.disk(desk.node).remove(file).unwrap());
+    rig.run(8);
+    finish_ten(&mut rig);
+    finish_ten(&mut rig);
+    rig.run(800);
+    rig.tip(0, "later");
+    rig.run(8);
+    assert!(spills(&mut rig).is_empty() && desk.shown().len() == 41);
 }

@@ -4,63 +4,11 @@
 use std::time::Instant;
 
 use lanternwire_crypto::{Rng, Secret};
-use lanternwire_machine::{Input, Machine};
-use lanternwire_message::envelope::{Piece, padded_len};
 use lanternwire_message::*;
-use lanternwire_post::talk::Talk;
 use lanternwire_protocol::{Params, Round};
 use rand::{Rng as _, SeedableRng};
 
 use crate::newsroom;
-
-/// For each newsroom of 40: 20,000 waking phones' pieces, and one lane's noise.
-const SLEEPY_DAY: [usize; 2] = [20_000 * 1800 / 49, 25 * 21_600];
-
-#[test]
-#[ignore = "a measurement"]
-fn a_desk_with_three_keys_reads_14_sleepy_days_within_an_hour() {
-    const PARTS: usize = 12;
-    let (mut rig, desk) = newsroom();
-    for _ in 0..2 {
-        rig.world.with(desk.node, |reader, _| reader.inbox.rotate());
-        rig.run(6);
-    }
-    rig.world.kill(desk.node);
-    let (card, rng) = (rig.keys().card(rig.mailbox).unwrap().clone(), &mut Rng::seed_from_u64(1));
-    let mut cells = Vec::new();
-    while cells.len() < SLEEPY_DAY[0] / PARTS {
-        cells.push(Cell::seal(&Piece::blank(&card, rng), &card, rng));
-        for _ in 1..padded_len(1, rng) {
-            cells.push(Cell::seal(
-                &Piece { is_opener: false, bytes: Box::new(rng.random()) },
-                &card,
-                rng,
-            ));
-        }
-    }
-    cells.extend(Cell::noise(SLEEPY_DAY[1] / PARTS, rng));
-    for cells in cells.chunks(10_000) {
-        let copy = Talk::Cells { id: 0, round: rig.round(), cells: cells.to_vec() };
-        let (from, bytes) = (rig.desk_id(), copy.encode(&rig.params, 0));
-        for replica in &rig.replicas {
-            rig.world
-                .with(*replica, |it, io| it.handle(Input::Peer { from, bytes: bytes.clone() }, io));
-        }
-        rig.run(1);
-    }
-    rig.tip(0, "tip");
-    rig.run(4);
-    let began = Instant::now();
-    rig.world.start(desk.node).unwrap();
-    assert!(rig.world.run_until(rig.params.rounds(100), |_| !desk.shown().is_empty()));
-    let minutes = began.elapsed().as_secs_f64() * (14 * PARTS) as f64 / 60.0;
-    println!(
-        "{} cells took {:?}, so 14 days take {minutes:.0} minutes",
-        cells.len(),
-        began.elapsed()
-    );
-    assert!(minutes < 60.0);
-}
 
 #[test]
 #[ignore = "a measurement"]

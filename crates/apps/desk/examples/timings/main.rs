@@ -1,6 +1,8 @@
 //! Times a mailbox's catch-up, a desk's sync, and its pages, on loopback sockets and real disks.
 //!
-//! `cargo run --release -p lanternwire-desk --example timings -- THREADS`
+//! `cargo run --release -p lanternwire-desk --example timings -- THREADS`, or `-- away DAYS`
+
+mod absence;
 
 use std::error::Error;
 use std::net::TcpListener;
@@ -19,6 +21,7 @@ use lanternwire_post::talk::{Cursor, Talk};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round, codec};
 use lanternwire_store::{FileDisk, MemoryDisk};
+use lanternwire_witness::Witness;
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
@@ -60,10 +63,16 @@ impl Machine for Filler {
 }
 
 fn main() -> Result<()> {
-    let threads: usize = std::env::args().nth(1).ok_or("give the number of threads")?.parse()?;
+    let words = Vec::from_iter(std::env::args().skip(1));
+    let (threads, days): (usize, u64) = match &words[..] {
+        [threads] => (threads.parse()?, 0),
+        [away, days] if away == "away" => (0, days.parse()?),
+        _ => return Err("give the number of threads, or `away` and a number of days".into()),
+    };
     let (folder, rng) = (tempfile::tempdir()?, &mut Rng::seed_from_u64(1));
-    let silent_witness = TcpListener::bind("127.0.0.1:0")?;
-    let (coalition, home) = (found(&silent_witness, rng)?, folder.path().join("desk"));
+    let silent_authority = TcpListener::bind("127.0.0.1:0")?;
+    let (coalition, home) = (found(&silent_authority, days, rng)?, folder.path().join("desk"));
+    let _witness = witness(&coalition)?;
     let mut replicas = (0..3)
         .map(|n| replica(&coalition, n, &folder.path().join(n.to_string())))
         .collect::<Result<Vec<_>>>()?;
@@ -73,8 +82,11 @@ fn main() -> Result<()> {
     let service = Arc::new(Service::new(&home, false)?);
     time("unlock an empty desk (Argon2)", || service.sign_in("", PASSPHRASE))?;
     service.settle(PATIENCE, |_| {})?;
+    if days > 0 {
+        return absence::measure((&coalition, replicas), &service, folder.path(), days, rng);
+    }
     service.lock();
-    println!("{threads} tips, {:.1} MB of text", fill(&coalition, threads, rng)? as f64 / 1e6);
+    println!("{threads} tips, {:.1} MB of text", fill(&coalition, threads, rng)?.0 as f64 / 1e6);
 
     drop(replicas.pop());
     time("mailbox: catch up from an empty disk", || {
@@ -93,11 +105,13 @@ fn main() -> Result<()> {
     pages(service)
 }
 
-fn found(witness: &TcpListener, rng: &mut Rng) -> Result<Coalition> {
+fn found(authority: &TcpListener, days_ago: u64, rng: &mut Rng) -> Result<Coalition> {
     let mut spec = Spec::named(Params::default(), 1, 0, 1);
-    spec.start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    spec.authorities[0].witness.peers = witness.local_addr()?.to_string().parse()?;
-    for (address, port) in spec.newsrooms[0].replicas.iter_mut().zip(free_ports(3)?) {
+    spec.start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64 - days_ago * 86_400_000;
+    spec.authorities[0].authority = authority.local_addr()?.to_string().parse()?;
+    let servers =
+        spec.newsrooms[0].replicas.iter_mut().chain([&mut spec.authorities[0].witness.peers]);
+    for (address, port) in servers.zip(free_ports(4)?) {
         *address = format!("127.0.0.1:{port}").parse()?;
     }
     Ok(Coalition::generate(spec, rng)?)
@@ -105,6 +119,16 @@ fn found(witness: &TcpListener, rng: &mut Rng) -> Result<Coalition> {
 
 fn options(coalition: &Coalition, identity: &Identity) -> Options {
     Options { identity: Some(identity.clone()), ..Options::new(&coalition.network) }
+}
+
+/// It gives the replicas the time.
+fn witness(coalition: &Coalition) -> Result<Running<Witness>> {
+    let (network, identity) = (coalition.network.clone(), coalition.authorities[0].witness.clone());
+    let peers = Some(network.genesis().seats[0].body.witness_address.peers.to_string().parse()?);
+    let options = Options { peers, ..options(coalition, &identity) };
+    Ok(Node::spawn(options, MemoryDisk::new(), |io| {
+        Witness::open(lanternwire_witness::Config { network, identity }, io)
+    })?)
 }
 
 fn replica(coalition: &Coalition, n: usize, folder: &Path) -> Result<Running<Mailbox>> {
@@ -122,8 +146,8 @@ fn caught_up(replica: Running<Mailbox>) -> Result<Running<Mailbox>> {
     Ok(replica)
 }
 
-/// Stores tips of 40 to 4,000 bytes, log-uniform, and returns their total length.
-fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
+/// Stores tips of 40 to 4,000 bytes, log-uniform. Returns their total length, and the card.
+fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<(usize, NewsroomCard)> {
     let (network, params) = (&coalition.network, coalition.network.genesis().params);
     let replicas = &network.genesis().newsrooms[0].replicas;
     let peers: Vec<Peer> = replicas
@@ -178,7 +202,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<usize> {
         puts += 3;
         wait(|| Ok(filler.with(|filler, _| filler.synced)? == puts))?;
     }
-    Ok(bytes)
+    Ok((bytes, card))
 }
 
 fn pages(service: Arc<Service>) -> Result<()> {
