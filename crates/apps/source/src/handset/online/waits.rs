@@ -25,15 +25,19 @@ impl Rig {
                 break;
             } else if round % self.params.slot_rounds == 0 {
                 let is_lost = self.world.rng().random_bool(loss);
-                self.world.watch(move |passing| {
-                    let is_packet = passing.from == phone && passing.bytes.len() > 1500;
-                    if is_lost && is_packet { Fate::Lose } else { Fate::Pass }
-                });
+                self.lose_packets_of(Vec::from_iter(is_lost.then_some(phone)));
             }
             self.run(1);
         }
         self.set_offline(false);
         (self.world.elapsed() - began).as_secs_f64() / 60.0
+    }
+
+    fn lose_packets_of(&mut self, phones: Vec<lanternwire_world::Node>) {
+        self.world.watch(move |passing| {
+            let is_lost = phones.contains(&passing.from) && passing.bytes.len() > 1500;
+            if is_lost { Fate::Lose } else { Fate::Pass }
+        });
     }
 
     fn pause(&mut self) {
@@ -43,10 +47,10 @@ impl Rig {
 }
 
 #[track_caller]
-fn assert_within(median: f64, p95: f64, trial: impl FnMut(usize) -> f64) {
-    let mut minutes = Vec::from_iter((0..TRIALS).map(trial));
+fn assert_within(median: f64, p95: f64, trials: impl IntoIterator<Item = f64>) {
+    let mut minutes = Vec::from_iter(trials);
     minutes.sort_by(f64::total_cmp);
-    let found = (minutes[TRIALS / 2], minutes[TRIALS * 95 / 100 - 1]);
+    let found = (minutes[minutes.len() / 2], minutes[minutes.len() * 95 / 100 - 1]);
     println!("{found:.1?} of {minutes:.1?}");
     assert!(found.1 <= p95, "p95 is too long: {found:.1?}");
     assert!(found.0 <= median, "the median is too long: {found:.1?}");
@@ -55,31 +59,77 @@ fn assert_within(median: f64, p95: f64, trial: impl FnMut(usize) -> f64) {
 #[test]
 fn nine_hundred_bytes_go_from_an_open_app_to_an_open_desk_in_six_minutes() {
     let mut rig = usual();
-    assert_within(6.0, 9.0, |earlier| {
-        rig.with(|phone, io| phone.delete(ThreadId(earlier as u32), io)).unwrap();
-        rig.pause();
-        rig.send(&"x".repeat(900));
-        rig.minutes(0.05, |rig| rig.tips().len() == earlier + 2)
-    });
+    assert_within(
+        6.0,
+        9.0,
+        (0..TRIALS).map(|earlier| {
+            rig.with(|phone, io| phone.delete(ThreadId(earlier as u32), io)).unwrap();
+            rig.pause();
+            rig.send(&"x".repeat(900));
+            rig.minutes(0.05, |rig| rig.tips().len() == earlier + 2)
+        }),
+    );
 }
 
 #[test]
 fn a_thousand_bytes_reach_an_open_app_in_eight_minutes_and_seldom_over_twelve() {
     let mut rig = usual();
-    assert_within(8.0, 12.0, |earlier| {
-        rig.with(|phone, io| phone.delete(ThreadId(earlier as u32), io)).unwrap();
-        rig.send("tip");
-        rig.until(200, "it arrives", |rig| rig.tips().len() == earlier + 2);
-        rig.pause();
-        let thread = rig.shown.borrow()[earlier + 1].thread.clone();
-        let reply = Reply::new(Default::default(), &"x".repeat(1000));
-        rig.world.with(rig.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
-        rig.minutes(0.05, |rig| rig.replies().len() == 1)
-    });
+    assert_within(
+        8.0,
+        12.0,
+        (0..TRIALS).map(|earlier| {
+            rig.with(|phone, io| phone.delete(ThreadId(earlier as u32), io)).unwrap();
+            rig.send("tip");
+            rig.until(200, "it arrives", |rig| rig.tips().len() == earlier + 2);
+            rig.pause();
+            let thread = rig.shown.borrow()[earlier + 1].thread.clone();
+            let reply = Reply::new(Default::default(), &"x".repeat(1000));
+            rig.world.with(rig.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
+            rig.minutes(0.05, |rig| rig.replies().len() == 1)
+        }),
+    );
+}
+
+impl Rig {
+    /// Copies of the stopped phone are unlocked side by side, each in another round. In turn, their
+    /// waits would add up to several of these short days.
+    fn minutes_from_unlocks(&mut self, loss: f64) -> Vec<f64> {
+        let (disk, slot_rounds) = (self.world.disk(self.phone).clone(), self.params.slot_rounds);
+        let (mut waiting, mut minutes) = (Vec::new(), Vec::new());
+        for round in 0..DAY / 2 {
+            if waiting.len() + minutes.len() < 4 * TRIALS {
+                let network = self.coalition.network.clone();
+                let open = move |io: &mut Io| Handset::open(network.clone(), io);
+                let copy = self.world.add(Place::default(), open);
+                self.world.kill(copy);
+                *self.world.disk(copy) = disk.clone();
+                let own = std::mem::replace(&mut self.phone, copy);
+                self.start();
+                self.phone = own;
+                waiting.push((copy, round, false));
+            }
+            waiting.retain_mut(|(copy, began, is_lost)| {
+                if (round - *began).is_multiple_of(slot_rounds) {
+                    *is_lost = self.world.rng().random_bool(loss);
+                }
+                let threads = self.world.get(*copy).unwrap().threads().unwrap();
+                let is_done = threads[0].messages.iter().any(|one| one.state == Progress::Received);
+                if is_done {
+                    minutes.push(self.params.rounds(round - *began).as_secs_f64() / 60.0);
+                    self.world.kill(*copy);
+                    *self.world.disk(*copy) = Default::default();
+                }
+                !is_done
+            });
+            self.lose_packets_of(waiting.iter().filter(|it| it.2).map(|it| it.0.0).collect());
+            self.run(1);
+        }
+        assert!(waiting.is_empty(), "{} replies never came", waiting.len());
+        minutes
+    }
 }
 
 #[test]
-#[should_panic(expected = "the median is too long")]
 fn with_the_desk_14_days_away_and_40_percent_lost_they_take_six_and_seldom_over_14() {
     let mut rig = usual();
     rig.run(100);
@@ -90,12 +140,8 @@ fn with_the_desk_14_days_away_and_40_percent_lost_they_take_six_and_seldom_over_
     rig.world.start(rig.phone).unwrap();
     rig.run(100);
     rig.stop();
-    let disk = rig.world.disk(rig.phone).clone();
-    assert_within(6.0, 14.0, |_| {
-        rig.world.kill(rig.phone);
-        *rig.world.disk(rig.phone) = disk.clone();
-        rig.pause();
-        rig.start();
-        rig.minutes(0.4, |rig| rig.replies().len() == 1)
-    });
+    assert_within(6.0, 14.0, rig.minutes_from_unlocks(0.4));
+    // The table then runs out of days, and a phone needs one more answer, to learn its date.
+    rig.run(3 * DAY);
+    assert_within(8.0, 14.0, rig.minutes_from_unlocks(0.4));
 }
