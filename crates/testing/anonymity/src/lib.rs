@@ -45,6 +45,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         scale::hits::jobs,
         running::reads::jobs,
         running::copies::jobs,
+        scale::alone::jobs,
         running::surround::jobs,
         running::complaints::jobs,
         running::strip::jobs,

@@ -29,7 +29,7 @@ const SHORTEST_TIP: usize = 2;
 /// With fewer, the bound would let through an enemy who is right 55% of the time.
 const TRIALS: usize = 2000;
 /// With these it is 51.5%.
-const FULL_TRIALS: usize = 18_000;
+pub const FULL_TRIALS: usize = 18_000;
 /// They are shared among this many networks, which run side by side.
 const NETWORKS: u64 = 4;
 

@@ -12,7 +12,7 @@ use lanternwire_machine::Io;
 use lanternwire_mailbox::Mailbox;
 use lanternwire_message::{MessageId, Reply};
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{HOPS, MailboxId, Params, Round, bulk};
+use lanternwire_protocol::{HOPS, MailboxId, Params, Round, bulk, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
     Desk, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found,
@@ -32,6 +32,16 @@ pub struct Setup {
     pub replicas: usize,
     pub phones: usize,
     pub flaw: Option<Flaw>,
+    /// Entries hold back every other slot's receipt and answer, so phones ride as often as they may.
+    pub forces_rides: bool,
+}
+
+impl Setup {
+    /// With a cascade for rides to take, and time for them between slots.
+    pub fn riding(self) -> Self {
+        let params = Params { slot_rounds: 3, ..self.params };
+        Self { params, cascades: 2, forces_rides: true, ..self }
+    }
 }
 
 impl Default for Setup {
@@ -47,6 +57,7 @@ impl Default for Setup {
             replicas: 1,
             phones: 1,
             flaw: None,
+            forces_rides: false,
         }
     }
 }
@@ -62,6 +73,7 @@ pub struct Net {
     pub desk: Handle<Desk>,
     shown: Tips,
     relays: Arc<Mutex<Shared>>,
+    forces_rides: bool,
 }
 
 impl Net {
@@ -102,6 +114,7 @@ impl Net {
             desk,
             shown,
             relays,
+            forces_rides: setup.forces_rides,
         };
         net.watch(|_| {});
         net
@@ -130,10 +143,13 @@ impl Net {
 
     /// Shows every message to `is_lost`, in place of any watcher.
     pub fn lose(&mut self, mut is_lost: impl FnMut(&Passing) -> bool + 'static) {
+        let (params, forces_rides) = (self.params, self.forces_rides);
         self.world.watch(move |passing| {
             let evidence = || matches!(bulk::decode(passing.bytes), Ok(Message::Evidence(_)));
             if is_lost(passing) || passing.via == Via::Link && evidence() {
                 Fate::Lose
+            } else if forces_rides && is_held_back(passing, &params) {
+                Fate::Delay(params.round())
             } else {
                 Fate::Pass
             }
@@ -174,6 +190,13 @@ impl Net {
         };
         self.with(self.desk, reply).expect("it has a text");
     }
+}
+
+fn is_held_back(passing: &Passing, params: &Params) -> bool {
+    let slot = passing.at.div_duration_f64(params.rounds(params.slot_rounds)) as u64;
+    slot.is_multiple_of(2)
+        && matches!(passing.via, Via::Response(_))
+        && matches!(codec::decode(passing.bytes), Ok(Response::Accepted(_) | Response::Answered(_)))
 }
 
 fn add_seats(world: &mut World, coalition: &Coalition) -> Vec<Handle<Server>> {

@@ -17,7 +17,7 @@ use lanternwire_world::{Node, Passing, Via};
 use rand::seq::SliceRandom;
 
 use super::net::{Net, Setup};
-use super::phone::Flaw;
+use super::phone::{Flaw, assert_many_rides};
 use super::relay::{Glimpse, Passage};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
@@ -39,16 +39,22 @@ enum Damage {
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let control = move |damage, flaw, question, case| {
-        let samples = sample(effort.seed, effort.share(1000), damage, Some(flaw));
+        let samples =
+            sample(effort.seed, effort.share(1000), damage, Setup { flaw: Some(flaw), ..usual() });
         guess(&samples, Sample::seen).control(question, case)
     };
     let damaging = move |damage, case| {
-        let samples = sample(effort.seed, effort.share(4000), Some(damage), None);
+        let samples = sample(effort.seed, effort.share(4000), Some(damage), usual());
         guess(&samples, Sample::seen).within(Kind::Defence, 0.5, DAMAGING, case)
     };
     let (some, all) = (Damage::ToNewsroom, Damage::All);
     vec![
         job(move || watch(effort)),
+        job(move || {
+            let samples = sample(effort.seed, effort.share(4000), None, usual().riding());
+            let case = "the observer, with entries that force rides";
+            guess(&samples, Sample::seen).within(Kind::Defence, 0.5, WATCHING, case)
+        }),
         job(move || control(None, Flaw::Hurries, WATCHING, "sources take extra slots")),
         job(move || damaging(some, "the exit drops only the packets for the newsroom")),
         job(move || control(Some(some), Flaw::TracesDamage, DAMAGING, "phones complain openly")),
@@ -58,7 +64,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 fn watch(effort: Effort) -> Vec<Row> {
-    let samples = sample(effort.seed, effort.trials, None, None);
+    let samples = sample(effort.seed, effort.trials, None, usual());
     let defence = |score: Score, case: &str| score.within(Kind::Defence, 0.5, WATCHING, case);
     let mut rows = vec![defence(guess(&samples, Sample::seen), "an observer of every link")];
     for honest in 0..HOPS {
@@ -142,9 +148,13 @@ impl Wiretap {
     }
 }
 
-fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) -> Vec<Sample> {
-    let mut setup = Setup { phones: PHONES, newsrooms: 11, flaw, ..Setup::default() };
+fn usual() -> Setup {
+    let mut setup = Setup { phones: PHONES, newsrooms: 11, ..Setup::default() };
     setup.params.slot_rounds = SLOT_ROUNDS;
+    setup
+}
+
+fn sample(seed: u64, scored: usize, damage: Option<Damage>, mut setup: Setup) -> Vec<Sample> {
     // A complaint takes about six slots, and must be over before the next window.
     let (packets, slots) = if damage.is_some() { (1, 10) } else { (TIP_PACKETS, 8) };
     if damage.is_some() {
@@ -156,13 +166,13 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
     let watcher = tap.clone();
     net.watch(move |passing| watcher.borrow_mut().see(passing));
     let (mut samples, mut phones, newsroom) = (Vec::new(), net.phones.clone(), net.newsroom());
-    let mut late_tips = 0;
+    let (mut late_tips, mut all_sent) = (0, Vec::new());
     while samples.len() < trials_for(scored) {
         let (first, began) = (net.round(), net.world.elapsed());
         net.relays().meddle = damage.map(|what| dropper(what, first, newsroom) as _);
         phones.shuffle(net.world.rng());
         phones.iter().step_by(2).for_each(|phone| net.write(*phone, packets));
-        net.run(slots * SLOT_ROUNDS);
+        net.run(slots * setup.params.slot_rounds);
         let (mut window, mut told) = (Vec::new(), Vec::new());
         let (mut seen, hops) = (tap.take(), std::mem::take(&mut net.relays().hops));
         for (index, &phone) in phones.iter().enumerate() {
@@ -170,6 +180,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
                 phone.forget(io);
                 std::mem::take(&mut phone.sent)
             });
+            all_sent.extend(&sent);
             let is_source = index % 2 == 0;
             let mut sent = sent.iter().filter(|one| one.round >= first).peekable();
             let is_told = damage.is_none() || sent.peek().is_some_and(|one| one.is_piece);
@@ -183,13 +194,16 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, flaw: Option<Flaw>) 
             let followed = std::array::from_fn(|honest| follow(&packets, &hops, honest, newsroom));
             window.push(Sample {
                 is_source,
-                links: measures(&sightings, began, &net.params, flaw.is_some()),
+                links: measures(&sightings, began, &net.params, setup.flaw.is_some()),
                 followed,
             });
         }
         compare(&mut window);
         // Damage falls on the first slot, and the enemy is told in whose that carried a piece.
         samples.extend(window.into_iter().zip(told).filter_map(|(one, told)| told.then_some(one)));
+    }
+    if setup.forces_rides {
+        assert_many_rides(&all_sent);
     }
     assert!(late_tips <= 2 + samples.len() / 40, "{late_tips} tips missed their windows");
     samples

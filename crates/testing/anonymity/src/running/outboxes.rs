@@ -3,73 +3,105 @@
 
 use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
+use lanternwire_message::{Answer, Payload};
 use rand::{Rng as _, SeedableRng};
 
+use super::broken::Forgery;
 use super::net::{Net, Setup};
+use super::phone::assert_many_rides;
 use crate::report::Score;
-use crate::scale::counts::{Belief, Carried, QUESTION, Ranks, Setting, WINDOW};
+use crate::scale::counts::{Belief, Carried, MOST_RIDES, QUESTION, Ranks, Setting, WINDOW};
 use crate::{Bound, Effort, Job, Kind, Row, job};
 
-const PHONES: usize = 60;
+/// As many innocent phones run beside them.
+const SOURCES: usize = 60;
 const PIECES: usize = 10;
 const NEWSROOMS: usize = 8;
 
+const ALONE: Setting = Setting {
+    newsrooms: NEWSROOMS as f64,
+    pace: PACE,
+    reads: false,
+    stored: 1.0,
+    batch: 0.0,
+    noise: (0.0, 0.0),
+    alone: 1.0,
+    rides: (0.0, 0.0),
+    refused: 0.0,
+};
+
 pub fn jobs(effort: Effort) -> Vec<Job> {
-    vec![job(move || compare(effort))]
-}
-
-fn compare(effort: Effort) -> Vec<Row> {
-    let newsrooms = NEWSROOMS as f64;
-    let setting = Setting {
-        newsrooms,
-        pace: PACE,
-        reads: false,
-        stored: 1.0,
-        batch: 0.0,
-        noise: (0.0, 0.0),
-        alone: 1.0,
+    let agrees = move || {
+        let (modelled, above) = compare(ALONE, "each alone", effort);
+        let Bound::AtMost(most) = above.bound else { unreachable!("that is what `within` sets") };
+        vec![Row { bound: Bound::AtLeast(2.0 * modelled - most), ..above.clone() }, above]
     };
-    let modelled = Ranks::of(setting.odds(PIECES, 20_000, effort.seed)).first();
-    let odds = watch(setting, effort);
-    let score = Score { trials: odds.len(), share: Ranks::of(odds).first() };
-    let case =
-        format!("running phones, each alone, for which the model gives {:.0}%", 100.0 * modelled);
-    let above = score.within(Kind::Limit, modelled, QUESTION, &case);
-    let Bound::AtMost(most) = above.bound else { unreachable!("that is what `within` sets") };
-    vec![Row { bound: Bound::AtLeast(2.0 * modelled - most), ..above.clone() }, above]
+    // Without noise, a second sight of a piece would add nothing.
+    let noise = (2.0 * ALONE.newsrooms, 1.0);
+    let meddled = Setting { rides: (MOST_RIDES, 1.0), refused: 0.5, noise, ..ALONE };
+    let how = "with rides forced and answers withheld, spoilt and replayed";
+    vec![job(agrees), job(move || compare(meddled, how, effort).1)]
 }
 
-/// The enemy's likelihood ratio for each source.
-fn watch(setting: Setting, effort: Effort) -> Vec<f64> {
-    let mut setup = Setup { phones: PHONES, newsrooms: NEWSROOMS, ..Setup::default() };
+fn compare(setting: Setting, how: &str, effort: Effort) -> (f64, Row) {
+    let modelled = Ranks::of(setting.odds(PIECES, effort.share(20_000).max(4000), effort.seed));
+    let (modelled, [odds, innocent]) = (modelled.first(), watch(setting, effort));
+    let score = Score { trials: odds.len(), share: Ranks::among(&odds, &innocent).first() };
+    let case = format!("running phones, {how}, for which the model gives {:.0}%", 100.0 * modelled);
+    (modelled, score.within(Kind::Limit, modelled, QUESTION, &case))
+}
+
+fn start(setting: Setting, seed: u64) -> Net {
+    let mut setup = Setup { phones: 2 * SOURCES, newsrooms: NEWSROOMS, ..Setup::default() };
     (setup.params.relay_loops, setup.params.witness_loops) = (0, 0);
-    let (mut net, rng) = (Net::start(&setup, effort.seed), &mut Rng::seed_from_u64(effort.seed));
-    let (phones, newsroom, mut odds) = (net.phones.clone(), net.newsroom(), Vec::new());
-    while odds.len() < effort.share(600).max(2 * PHONES) {
+    let setup = if setting.rides.0 > 0.0 { setup.riding() } else { setup };
+    let (mut net, mut rng) = (Net::start(&setup, seed), Rng::seed_from_u64(!seed));
+    let intruder = move |_, _: &Payload| match rng.random_bool(setting.refused) {
+        // Each complaint takes slots from the tip, which is of no use to this enemy.
+        true if rng.random_ratio(1, 50) => Some(Forgery::Junk),
+        true => Some(Forgery::Answer(Answer::Nothing)),
+        false => rng.random_bool(setting.refused).then_some(Forgery::Replay),
+    };
+    net.with(net.replicas[0], |server, _| server.intruder = Some(Box::new(intruder)));
+    net
+}
+
+/// The enemy's likelihood ratio for each source, and for each innocent phone.
+fn watch(setting: Setting, effort: Effort) -> [Vec<f64>; 2] {
+    let (mut net, rng) = (start(setting, effort.seed), &mut Rng::seed_from_u64(effort.seed));
+    let (phones, newsroom, mut odds) = (net.phones.clone(), net.newsroom(), [vec![], vec![]]);
+    let slot_rounds = net.params.slot_rounds;
+    while odds[0].len() < effort.share(600).max(2 * SOURCES) {
         // The last window's padding has to leave first.
-        net.run(WINDOW as u64);
+        net.run(WINDOW as u64 * slot_rounds);
         let first = net.round();
-        let begins = Vec::from_iter(phones.iter().map(|_| rng.random_range(0..WINDOW)));
+        let begins = Vec::from_iter((0..SOURCES).map(|_| rng.random_range(0..WINDOW)));
         for slot in 0..=setting.slots(PIECES) {
             let writers = phones.iter().zip(&begins).filter(|(_, begins)| **begins == slot);
             writers.for_each(|(phone, _)| net.write(*phone, PIECES));
-            net.run(1);
+            net.run(slot_rounds);
         }
-        for phone in &phones {
-            let sent = net.with(*phone, |phone, io| {
+        net.relays().hops.clear();
+        for (index, phone) in phones.iter().enumerate() {
+            let mut sent = net.with(*phone, |phone, io| {
                 phone.forget(io);
                 std::mem::take(&mut phone.sent)
             });
+            sent.retain(|one| one.slot >= first);
+            sent.sort_by_key(|one| one.slot);
+            if setting.rides.0 > 0.0 {
+                assert_many_rides(&sent);
+            }
             let mut belief = Belief::new(setting, PIECES);
-            for one in sent.iter().filter(|one| one.round >= first) {
-                let carried = match (one.is_piece, one.mailbox == newsroom) {
+            for tries in sent.chunk_by(|one, other| one.slot == other.slot) {
+                let carried = match (tries[0].is_piece, tries[0].mailbox == newsroom) {
                     (true, true) => Carried::OwnCell,
                     (true, false) => Carried::OtherCell,
                     (false, _) => Carried::NoPiece,
                 };
-                belief.observe(setting.fits(carried, 0.0, rng));
+                belief.observe(setting.fits(carried, &vec![0.0; tries.len()], rng));
             }
-            odds.push(belief.odds());
+            odds[index / SOURCES].push(belief.odds());
         }
     }
     odds

@@ -44,11 +44,19 @@ pub struct Phone {
 #[derive(Clone, Copy, Debug)]
 pub struct Truth {
     pub round: Round,
+    /// That of its slot, which is earlier for a ride.
+    pub slot: Round,
     pub mailbox: MailboxId,
     pub is_tip: bool,
     /// Of a tip or a blank.
     pub is_piece: bool,
     pub digest: Digest,
+}
+
+/// An experiment on rides would otherwise pass if there were none.
+pub fn assert_many_rides(sent: &[Truth]) {
+    let rides = sent.iter().filter(|one| one.round > one.slot).count();
+    assert!(5 * rides > sent.len(), "{rides} of {} packets were rides", sent.len());
 }
 
 impl Phone {
@@ -102,9 +110,10 @@ impl Phone {
                     let is_tip = self.carrying.contains(&slot);
                     self.sent.push(Truth {
                         round: sent.batch.round,
+                        slot: slot.round,
                         mailbox: sent.mailbox,
                         is_tip,
-                        is_piece: self.pieces.remove(&slot),
+                        is_piece: self.pieces.contains(&slot),
                         digest: sent.digest(0),
                     });
                 }

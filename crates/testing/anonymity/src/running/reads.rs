@@ -13,14 +13,15 @@ use lanternwire_protocol::{Share, codec};
 use rand::{Rng as _, SeedableRng};
 
 use super::broken::Forgery;
+use super::mailbox::FULL_TRIALS;
 use super::net::{Net, Setup};
-use super::phone::{Flaw, ME};
+use super::phone::{Flaw, ME, assert_many_rides};
 use crate::game::{Trial, play, trials_for};
 use crate::report::Score;
 use crate::scale::hits::QUESTION;
-use crate::{Effort, Job, Kind, job};
+use crate::{Effort, Figure, Job, Kind, Report, job};
 
-const WINDOW_ROUNDS: u64 = 12;
+const WINDOW_SLOTS: u64 = 12;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Case {
@@ -32,18 +33,17 @@ enum Case {
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let defence = move |case, words| {
-        guess(effort.seed, effort.share(4000).max(300), case).within(
-            Kind::Defence,
-            0.5,
-            QUESTION,
-            words,
-        )
+        let score = guess(effort.seed, effort.share(FULL_TRIALS).max(300), case);
+        Report::from(score.within(Kind::Defence, 0.5, QUESTION, words)).headed(Figure::MailboxGuess)
     };
     let cloned = "a running phone that forgets which tags it has sent";
     vec![
         job(move || defence(Case::Records, "a running phone's payloads")),
         job(move || {
-            defence(Case::Meddles, "the same, if answers are withheld, spoilt and replayed")
+            defence(
+                Case::Meddles,
+                "the same, with rides forced and answers withheld, spoilt and replayed",
+            )
         }),
         job(move || guess(effort.seed, 100, Case::Cloned).control(QUESTION, cloned)),
     ]
@@ -53,10 +53,11 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
     let mut setup = Setup { newsrooms: 1, flaw: Some(Flaw::OneMailbox), ..Setup::default() };
     (setup.params.relay_loops, setup.params.witness_loops) = (0, 0);
     (setup.params.round_ms, setup.params.stored_share) = (400, Share(500));
+    let setup = if case == Case::Meddles { setup.riding() } else { setup };
     let (mut net, mut rng) = (Net::start(&setup, seed), Rng::seed_from_u64(seed));
     let (phone, payloads) = (net.phones[0], Rc::new(RefCell::new(Vec::new())));
     net.write(phone, 2);
-    net.run(80);
+    net.run(80 * setup.params.slot_rounds);
     let opened = payloads.clone();
     let intruder = move |_, payload: &Payload| {
         opened.borrow_mut().push(payload.clone());
@@ -85,7 +86,7 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
                 phone.phones.look(ME, None);
             }
         });
-        net.run(WINDOW_ROUNDS);
+        net.run(WINDOW_SLOTS * setup.params.slot_rounds);
         let payloads = payloads.take();
         let sent = Vec::from_iter(payloads.iter().filter_map(Payload::tag));
         let counts = [
@@ -105,5 +106,8 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
     let (written, fetched) =
         (trials.iter().filter(|it| it.truth).count(), net.with(phone, |phone, _| phone.replies));
     assert!(2 * fetched > written, "{fetched} of {written} replies came");
+    if setup.forces_rides {
+        net.with(phone, |phone, _| assert_many_rides(&phone.sent));
+    }
     play(&trials)
 }

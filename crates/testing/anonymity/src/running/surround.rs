@@ -5,26 +5,23 @@
 
 use lanternwire_protocol::packet::mailbox_of;
 use lanternwire_protocol::{Hop, Params};
-use rand::seq::IndexedRandom;
 
 use super::net::{Net, Setup};
 use crate::report::Score;
-use crate::{Effort, Figure, Job, Kind, Report, job};
-
-const QUESTION: &str = "Where did a surrounded phone's packet go?";
+use crate::scale::alone::{NEWSROOMS, QUESTION, busiest, model};
+use crate::{Effort, Job, Kind, job};
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
     let (noisy, plain) = (Params::proposed().relay_loops, Params::default().relay_loops);
-    let limit = move |hops, expected, case| {
-        run(effort.seed, effort.share(1000), hops).within(Kind::Limit, expected, QUESTION, case)
+    let limit = move |hops, how| {
+        let modelled = model(effort.seed, hops, 1, 1).share;
+        let case = format!("running, {how}, for which the model gives {:.1}%", 100.0 * modelled);
+        run(effort.seed, effort.share(1000), hops).within(Kind::Limit, modelled, QUESTION, &case)
     };
     vec![
-        job(move || {
-            let case = "a hostile entry and exit, with three honest relays between";
-            Report::from(limit((3, noisy), 0.045, case)).headed(Figure::NewsroomGuess)
-        }),
-        job(move || limit((3, plain), 0.16, "the same, on a network whose hops add no noise")),
-        job(move || limit((1, plain), 0.25, "four hostile relays, on such a network")),
+        job(move || limit((3, noisy), "with three honest relays")),
+        job(move || limit((3, plain), "with three that add no noise")),
+        job(move || limit((1, plain), "with one that adds none")),
         job(move || {
             run(effort.seed, effort.share(100), (0, plain)).control(QUESTION, "no relay adds loops")
         }),
@@ -32,7 +29,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 fn run(seed: u64, rounds: usize, (honest, relay_loops): (usize, u16)) -> Score {
-    let mut setup = Setup { newsrooms: 40, ..Setup::default() };
+    let mut setup = Setup { newsrooms: NEWSROOMS, ..Setup::default() };
     (setup.params.witness_loops, setup.params.relay_loops) = (0, relay_loops);
     let mut net = Net::start(&setup, seed);
     net.relays().meddle = Some(Box::new(move |load| {
@@ -44,12 +41,11 @@ fn run(seed: u64, rounds: usize, (honest, relay_loops): (usize, u16)) -> Score {
     net.run(rounds as u64 + 1);
     let sent = net.with(net.phones[0], |phone, _| phone.sent.clone());
     let hops = std::mem::take(&mut net.relays().hops);
-    Score::of(sent.iter().filter(|one| one.round >= first).map(|truth| {
-        // The mailbox with the most packets is the likeliest.
-        let outputs = &hops[&truth.round][Hop::EXIT.index()].outputs;
-        let slices: Vec<_> = outputs.chunk_by(|a, b| mailbox_of(a) == mailbox_of(b)).collect();
-        let most = slices.iter().map(|slice| slice.len()).max();
-        let largest: Vec<_> = slices.iter().filter(|slice| Some(slice.len()) == most).collect();
-        largest.choose(net.world.rng()).is_some_and(|slice| mailbox_of(&slice[0]) == truth.mailbox)
+    Score::of(sent.iter().filter(|one| one.round >= first && one.is_piece).map(|truth| {
+        let (mut counts, lowest) = ([0; NEWSROOMS], net.newsroom().0);
+        let outputs = hops[&truth.round][Hop::EXIT.index()].outputs.iter();
+        let newsrooms = outputs.filter_map(|output| mailbox_of(output).0.checked_sub(lowest));
+        newsrooms.for_each(|newsroom| counts[usize::from(newsroom)] += 1);
+        busiest(&counts, net.world.rng()) == usize::from(truth.mailbox.0 - lowest)
     }))
 }

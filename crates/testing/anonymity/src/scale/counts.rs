@@ -18,10 +18,16 @@ pub const QUESTION: &str = "Who wrote this tip, by what broken mailboxes count?"
 
 const READING: &str = "Who reads replies, by what broken mailboxes count?";
 
+/// The case that the report's headline gives.
+const HEADLINE: &str = "sleepy, with forced rides";
+
 /// The slots in one of which the tip begins.
 pub const WINDOW: usize = 60;
 
 const SUSPECTS: i32 = 20;
+
+/// Each ride is earned by a slot that had none.
+pub const MOST_RIDES: f64 = 0.5;
 
 /// What a slot carries: a cell or a loop, to the tip's newsroom or another, or else no piece.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,12 +57,18 @@ pub struct Setting {
     pub noise: (f64, f64),
     /// The share of a suspect's slots in which a hostile entry admits nobody else.
     pub alone: f64,
+    /// The share of its slots that are made to ride, and of those rides in which it is alone.
+    pub rides: (f64, f64),
+    /// The share of its packets that the newsroom's mailbox leaves unconfirmed. The model's phones
+    /// send those again at once, which suits the enemy better than the shipped pauses do.
+    pub refused: f64,
 }
 
 /// The enemy's belief about one phone, in three hypotheses: no tip, a tip under way, and one that
 /// has gone. They are scaled so that the first sums to 1.
 pub struct Belief {
     places: [f64; PLACES],
+    repeats: [f64; PLACES],
     idle: [[f64; MAX_PIECES]; PLACES],
     /// For cells and for loops, by the pieces that have gone.
     sending: [Vec<f64>; 2],
@@ -72,14 +84,29 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let no_blanks = Setting { stored: 1e-6, noise: (0.0, 0.0), ..sleepy };
     let (quiet, honest) =
         (Setting { noise: (0.0, 0.0), ..sleepy }, Setting { alone: 0.0, ..sleepy });
+    // With one lane a ride has only one cascade to take, so the enemy picks the slots that suit it.
+    let riding = Setting { rides: (MOST_RIDES, sleepy.alone / MOST_RIDES), ..sleepy };
+    let busy_riding = Setting { rides: (MOST_RIDES, busy.alone), ..busy };
+    let refusing = |refused, setting| Setting { refused, ..setting };
     let most = Bound::AtMost;
     let cases = [
         ("sleepy", sleepy, 2, Kind::Limit, most(0.1)),
         ("sleepy", sleepy, 10, Kind::Limit, most(0.18)),
-        ("sleepy", sleepy, 63, Kind::Limit, most(0.38)),
-        ("busy", busy, 2, Kind::Limit, most(0.18)),
-        ("busy", busy, 10, Kind::Limit, most(0.46)),
-        ("busy", busy, 63, Kind::Limit, most(0.92)),
+        ("sleepy", sleepy, 63, Kind::Limit, most(0.32)),
+        (HEADLINE, riding, 2, Kind::Limit, most(0.1)),
+        (HEADLINE, riding, 10, Kind::Limit, most(0.18)),
+        (HEADLINE, riding, 63, Kind::Limit, most(0.42)),
+        ("that, and half is refused", refusing(0.5, riding), 2, Kind::Limit, most(1.0)),
+        ("that, and half is refused", refusing(0.5, riding), 10, Kind::Limit, most(1.0)),
+        ("that, and half is refused", refusing(0.5, riding), 63, Kind::Limit, most(1.0)),
+        ("or nine tenths", refusing(0.9, riding), 10, Kind::Limit, most(1.0)),
+        ("busy", busy, 2, Kind::Limit, most(0.17)),
+        ("busy", busy, 10, Kind::Limit, most(0.39)),
+        ("busy", busy, 63, Kind::Limit, most(0.87)),
+        ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(1.0)),
+        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(1.0)),
+        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(1.0)),
+        ("that, and half is refused", refusing(0.5, busy_riding), 10, Kind::Limit, most(1.0)),
         ("sleepy, with honest entries", honest, 10, Kind::Limit, most(0.14)),
         ("sleepy, with no noise", quiet, 10, Kind::Limit, most(0.9)),
         ("sleepy, with mixing defeated", unmixed, 10, Kind::Limit, most(0.95)),
@@ -97,10 +124,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
             let least = Bound::AtLeast(if pieces == 10 { 100_000.0 } else { 50_000.0 });
             let rank = row("median rank", ranks.median(), Unit::Suspects, least);
             match (name, pieces) {
-                ("sleepy", 10) => Report::from(first)
+                (HEADLINE, 10) => Report::from(first)
                     .headed(Figure::FirstOf20)
                     .join(Report::from(rank).headed(Figure::Rank10)),
-                ("sleepy", 63) => {
+                (HEADLINE, 63) => {
                     Report::from(first).join(Report::from(rank).headed(Figure::Rank63))
                 }
                 _ => first.into(),
@@ -147,6 +174,8 @@ impl Setting {
             batch,
             noise: (loops, stored * (2.0 - stored)),
             alone: 1.0 / 3.0,
+            rides: (0.0, 0.0),
+            refused: 0.0,
         }
     }
 
@@ -155,9 +184,21 @@ impl Setting {
         [own * stored, own * (1.0 - stored), (1.0 - own) * stored, (1.0 - own) * (1.0 - stored)]
     }
 
+    /// The chance that a piece in each place is sent again.
+    fn repeats(self) -> [f64; PLACES] {
+        [self.refused, self.refused, 0.0, 0.0]
+    }
+
+    /// The share of an innocent phone's pieces that go to each place.
+    fn shares(self) -> [f64; PLACES] {
+        let (places, repeats) = (self.places(self.stored), self.repeats());
+        let sent: [f64; PLACES] = std::array::from_fn(|at| places[at] / (1.0 - repeats[at]));
+        sent.map(|one| one / sent.iter().sum::<f64>())
+    }
+
     /// The slots for which a suspect is watched.
     pub fn slots(self, pieces: usize) -> usize {
-        WINDOW + (pieces as f64 / self.pace) as usize + 24
+        WINDOW + (pieces as f64 / self.pace / (1.0 - self.refused)) as usize + 24
     }
 
     /// For each of so many sources, the likelihood ratio that the enemy gives it.
@@ -166,8 +207,10 @@ impl Setting {
         let trial = |_| {
             let mut belief = Belief::new(self, pieces);
             for carried in self.source(pieces, rng) {
-                let others = if rng.random_bool(self.alone) { 0.0 } else { self.batch };
-                belief.observe(self.fits(carried, others, rng));
+                let crowd = |alone| if rng.random_bool(alone) { 0.0 } else { self.batch };
+                let crowds = [self.alone, self.rides.1].map(crowd);
+                let tries = 1 + usize::from(rng.random_bool(self.rides.0));
+                belief.observe(self.fits(carried, &crowds[..tries], rng));
             }
             belief.odds()
         };
@@ -200,26 +243,28 @@ impl Setting {
                 let [own, stored] = [1.0 / self.newsrooms, self.stored].map(|p| rng.random_bool(p));
                 (place, left) = (kinds[usize::from(own)][usize::from(stored)], padded_len(1, rng));
             }
-            left -= 1;
+            left -= usize::from(!rng.random_bool(self.repeats()[place as usize]));
             place
         };
         Vec::from_iter((0..settling + self.slots(pieces)).map(slot)).split_off(settling)
     }
 
-    /// For each thing that the suspect may have carried, its chance times how well it explains a
-    /// batch's counts. `others` is the number of phones that share the batch.
-    pub fn fits(self, carried: Carried, others: f64, rng: &mut Rng) -> [f64; PLACES + 1] {
-        let (phones, noise) = (self.places(self.stored), self.places(self.noise.1));
+    /// For each thing that the suspect may have carried, its chance times how well it explains the
+    /// counts. `crowds` has the number of other phones in the batch of each of the slot's tries.
+    pub fn fits(self, carried: Carried, crowds: &[f64], rng: &mut Rng) -> [f64; PLACES + 1] {
+        let (phones, noise) = (self.shares(), self.places(self.noise.1));
         std::array::from_fn(|kind| {
-            let (chance, mean) = match kind {
-                PLACES => {
-                    (1.0 - self.pace, (others + self.noise.0 / self.pace) * (1.0 - self.pace))
-                }
-                _ => (self.pace, others * self.pace * phones[kind] + self.noise.0 * noise[kind]),
+            let fit = |others: &f64| {
+                let mean = match kind {
+                    PLACES => (others + self.noise.0 / self.pace) * (1.0 - self.pace),
+                    _ => others * self.pace * phones[kind] + self.noise.0 * noise[kind],
+                };
+                let mean = mean.max(1e-9);
+                let rest = Poisson::new(mean).expect("the mean is positive").sample(rng);
+                (rest + f64::from(kind == carried as usize)) / mean
             };
-            let mean = mean.max(1e-9);
-            let rest = Poisson::new(mean).expect("the mean is positive").sample(rng);
-            chance * (rest + f64::from(kind == carried as usize)) / mean
+            let chance = if kind == PLACES { 1.0 - self.pace } else { self.pace };
+            chance * crowds.iter().map(fit).product::<f64>()
         })
     }
 }
@@ -229,9 +274,12 @@ impl Belief {
         let places = setting.places(setting.stored);
         // An envelope lasts for its n-th piece with chance 1/n.
         let mean: f64 = (1..=MAX_PIECES).map(|n| 1.0 / n as f64).sum();
-        let idle = places.map(|place| std::array::from_fn(|age| place / (age + 1) as f64 / mean));
+        let idle = setting
+            .shares()
+            .map(|place| std::array::from_fn(|age| place / (age + 1) as f64 / mean));
         Self {
             places,
+            repeats: setting.repeats(),
             idle,
             sending: [vec![0.0; pieces], vec![0.0; pieces]],
             own: match setting.reads {
@@ -247,13 +295,14 @@ impl Belief {
     pub fn observe(&mut self, fits: [f64; PLACES + 1]) {
         for state in [&mut self.idle, &mut self.done] {
             let mut ended = 0.0;
-            for (ages, fit) in state.iter_mut().zip(fits) {
+            for ((ages, fit), repeats) in state.iter_mut().zip(fits).zip(self.repeats) {
                 for age in (0..MAX_PIECES).rev() {
                     let ends = if age + 1 == MAX_PIECES { 1.0 } else { 1.0 / (age + 2) as f64 };
-                    ended += ages[age] * ends;
-                    let goes_on = ages[age] * (1.0 - ends) * fit;
+                    let stored = ages[age] * (1.0 - repeats);
+                    ended += stored * ends;
+                    let goes_on = stored * (1.0 - ends) * fit;
                     ages.get_mut(age + 1).into_iter().for_each(|next| *next += goes_on);
-                    ages[age] *= fits[PLACES];
+                    ages[age] *= fits[PLACES] + repeats * fit;
                 }
             }
             (0..PLACES).for_each(|at| state[at][0] += ended * self.places[at] * fits[at]);
@@ -262,9 +311,10 @@ impl Belief {
         for (own, sending) in self.sending.iter_mut().enumerate() {
             sending[0] += chances[own] * f64::from(self.slot < WINDOW) / WINDOW as f64;
             for gone in (0..sending.len()).rev() {
-                let moved = sending[gone] * fits[own];
+                let repeats = if gone == 0 { 0.0 } else { self.repeats[own] };
+                let moved = sending[gone] * (1.0 - repeats) * fits[own];
                 *sending.get_mut(gone + 1).unwrap_or(&mut self.done[own][age]) += moved;
-                sending[gone] *= fits[PLACES];
+                sending[gone] *= fits[PLACES] + repeats * fits[own];
             }
         }
         let total: f64 = self.idle.as_flattened().iter().sum();
@@ -293,6 +343,14 @@ impl Ranks {
             f64::min(above - weight / 2.0, 1.0)
         };
         Self(odds.into_iter().map(share).collect())
+    }
+
+    /// By comparing them with innocent phones' ratios, which holds even if the enemy's model is wrong.
+    pub fn among(odds: &[f64], innocent: &[f64]) -> Self {
+        let above = |own| innocent.iter().filter(|other| *other > own).count() as f64;
+        let mut shares = Vec::from_iter(odds.iter().map(|own| above(own) / innocent.len() as f64));
+        shares.sort_by(f64::total_cmp);
+        Self(shares)
     }
 
     /// How often the source ranks first of twenty suspects.

@@ -1,6 +1,7 @@
 //! Experiments at full size: 2,000,000 phones, 300 relays and 49 mailboxes. They run the shipped
 //! cohorts, cascade order and placement, and build no packets.
 
+pub mod alone;
 pub mod counts;
 pub mod cutting;
 pub mod fishing;
