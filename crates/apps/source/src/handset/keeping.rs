@@ -16,8 +16,9 @@ use crate::diary::Diary;
 use crate::vault::{Key, Plain, Vault};
 use crate::{SourceError, patch};
 
-/// The beat is a quarter of a round, within these.
-const BEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// So many beats take a slot's time, but each takes between these two.
+const BEATS_A_SLOT: u32 = 16;
+const BEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(3));
 
 /// Is told once what it waits for is on disk, or why it can't be.
 pub type Waiter = mpsc::Sender<Option<String>>;
@@ -187,7 +188,8 @@ impl Handset {
         }
         self.was_on_screen = true;
         if io.now.steady >= self.beat_at {
-            self.beat_at = io.now.steady + (self.roster().params.round() / 4).clamp(BEAT.0, BEAT.1);
+            let slot = self.roster().params.rounds(self.roster().params.slot_rounds);
+            self.beat_at = io.now.steady + (slot / BEATS_A_SLOT).clamp(BEAT.0, BEAT.1);
             if self.recent.is_spent() {
                 self.write_whole(self.problem.is_some(), io).ok();
             }

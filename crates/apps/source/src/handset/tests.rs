@@ -49,9 +49,9 @@ impl Watched {
         phone
     }
 
-    fn run(&mut self, phone: &mut Handset, seconds: u64) {
-        for _ in 0..seconds {
-            self.now = self.now + Duration::from_secs(1);
+    fn run(&mut self, phone: &mut Handset, beats: u64) {
+        for _ in 0..beats {
+            self.now = self.now + Duration::from_secs(3);
             self.lend(|io| phone.poll(io));
         }
     }
@@ -223,14 +223,14 @@ impl Watched {
         self.lend(|io| phone.keep_draft(draft(text), replaces, io)).unwrap()
     }
 
-    /// Runs the phone until it says that all is on disk, and returns the seconds that this took.
+    /// Runs the phone until it says that all is on disk, and returns the beats that this took.
     fn confirm(&mut self, phone: &mut Handset) -> u64 {
         let (answer, began) = (phone.when_kept(), self.now);
         while answer.try_recv() != Ok(None) {
-            assert!(self.now - began < Duration::from_secs(100));
+            assert!(self.now - began < Duration::from_secs(300));
             self.run(phone, 1);
         }
-        (self.now - began).as_secs()
+        (self.now - began).as_secs() / 3
     }
 
     fn after_power_cut(&mut self, seed: u64) -> Handset {

@@ -23,7 +23,7 @@ const STATES: usize = 2;
 const LEN: usize = (STATES + CAPACITY) * PAGE;
 
 /// The pieces written on each beat, while the app is on screen.
-const PIECES_A_BEAT: usize = 4;
+const PIECES_A_BEAT: usize = 3;
 
 /// A set of pages.
 type Pages = u128;

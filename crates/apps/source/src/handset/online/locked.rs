@@ -58,7 +58,7 @@ impl Rig {
     /// Waits as the page does before it answers a button.
     fn await_kept(&mut self) {
         let answer = self.with(|phone, _| phone.when_kept());
-        self.until(20, "it is on disk", |_| answer.try_recv() == Ok(None));
+        self.until(20.max(3 * self.params.slot_rounds), "it is on disk", |_| answer.try_recv() == Ok(None));
     }
 }
 
@@ -203,6 +203,28 @@ fn an_idle_phones_slots_write_under_17_and_a_half_mb_a_day() {
         pages * 4096 * (86_400 / rig.params.rounds(rig.params.slot_rounds).as_secs()) / slots;
     println!("{daily} bytes a day, from {slots} slots");
     assert!(slots >= 399 && daily < 17_500_000);
+}
+
+#[test]
+fn a_phone_on_screen_writes_600_kb_a_minute_and_keeps_a_short_tip_within_three_seconds() {
+    let mut rig =
+        Rig::new(Params { lanes: 1, relay_loops: 0, witness_loops: 0, ..Params::default() });
+    for (bytes, seconds) in [(900, 3), (10_000, 18), (65_536, 120)] {
+        rig.run(12 * rig.params.slot_rounds);
+        rig.send(&"x".repeat(bytes));
+        let (answer, began) = (rig.with(|phone, _| phone.when_kept()), rig.world.elapsed());
+        let most = Duration::from_millis(1000 * seconds + 100);
+        assert!(rig.world.run_until(most, |_| answer.try_recv() == Ok(None)), "{bytes} bytes");
+        println!("{bytes} bytes were kept in {:?}", rig.world.elapsed() - began);
+    }
+    let (phone, writes) = rig.meter();
+    rig.run(20 * rig.params.slot_rounds);
+    rig.world.with(phone, |phone, io| phone.0.show(Duration::MAX, io));
+    writes.take();
+    rig.world.run_for(Duration::from_mins(32));
+    let each = writes.take().iter().map(|(_, pages)| pages * 4096).sum::<u64>() / 32;
+    println!("{each} bytes a minute");
+    assert!((300_000..610_000).contains(&each));
 }
 
 /// At 60 slots a day, five slots are two hours and 17 are seven.
