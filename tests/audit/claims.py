@@ -210,7 +210,8 @@ class Batch:
     def replicas(self, mailbox: int) -> list[bytes]:
         seats, newsrooms = self.directory.seats, self.directory.newsrooms
         in_order = [0] * len(seats) + [1] * len(newsrooms)
-        holders = self.directory.holders if self.directory.params.rules > 4 else in_order
+        stated = [1 if holder == 3 else holder for holder in self.directory.holders]
+        holders = stated if self.directory.params.rules > 4 else in_order
         at = holders[:mailbox].count(holders[mailbox])
         if holders[mailbox] == 0:
             return [seats[at].witness]

@@ -131,7 +131,7 @@ class Unplaced:
     endpoint: Endpoint
 
 
-Holder = IntEnum("Holder", "SEAT NEWSROOM WITHDRAWN", start=0)
+Holder = IntEnum("Holder", "SEAT NEWSROOM WITHDRAWN SUCCESSOR", start=0)
 
 
 @dataclass(frozen=True)
@@ -209,9 +209,10 @@ class Directory:
 
     @property
     def holders(self) -> list[Holder]:
-        """For each mailbox id that was ever issued."""
+        """For each mailbox id that was ever issued. A successor counts as a newsroom."""
+        stated = [{Holder.SUCCESSOR: Holder.NEWSROOM}.get(it, it) for it in self.stated_holders]
         in_order = [Holder.SEAT] * len(self.seats) + [Holder.NEWSROOM] * len(self.newsrooms)
-        return self.stated_holders if self.params.rules > FOURTH else in_order
+        return stated if self.params.rules > FOURTH else in_order
 
     def mailboxes(self, kind: Holder) -> list[int]:
         return [mailbox for mailbox, holder in enumerate(self.holders) if holder == kind]

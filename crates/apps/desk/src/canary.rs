@@ -22,6 +22,8 @@ const PHONE: PhoneId = PhoneId(0);
 pub(crate) struct Canary {
     params: Params,
     conversation: Conversation,
+    /// Its conversation's names, whether or not the newsroom is a successor.
+    pub(crate) threads: [ThreadId; 2],
     /// Only a desk that stays open flies one.
     phone: Option<Phones>,
     /// The round from which one has been awaited, and that in which the last was sent, which is
@@ -54,7 +56,8 @@ impl Canary {
         let secret = Secret(Digest::of("lanternwire/1/canary", &[root.seed()]).0);
         let conversation = Conversation::new(&secret, mailbox, 0);
         let (phone, awaited, flying, arrived, answered) = Default::default();
-        Self { params, conversation, phone, awaited, flying, arrived, answered }
+        let threads = [None, Some(root.id())].map(|successor| conversation.thread_at(successor));
+        Self { params, conversation, threads, phone, awaited, flying, arrived, answered }
     }
 
     pub(crate) fn start(
@@ -71,13 +74,9 @@ impl Canary {
         self.phone.is_some()
     }
 
-    pub(crate) fn thread(&self) -> ThreadId {
-        self.conversation.thread()
-    }
-
     /// Returns whether the tip is a canary, which is not to be stored.
     pub(crate) fn catch(&mut self, thread: ThreadId, text: &str, now: Option<Round>) -> bool {
-        let ours = thread == self.thread();
+        let ours = self.threads.contains(&thread);
         if ours && self.flying.is_some_and(|sent| sent.to_string() == text) {
             (self.awaited, self.flying, self.arrived) = (None, None, now);
         }
@@ -120,6 +119,7 @@ impl Canary {
         let Some(card) = phone.card(self.conversation.mailbox()).ok().filter(|_| due) else {
             return wait;
         };
+        phone.roster().into_iter().for_each(|roster| self.conversation.address(roster));
         if !self.conversation.work(card, WORK_STEP) {
             return Duration::ZERO;
         }

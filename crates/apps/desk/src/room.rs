@@ -35,7 +35,7 @@ impl Desk {
         let mut live = BTreeSet::new();
         if intake != Intake::All {
             live.extend(self.store.all().filter(|one| one.is_live()).map(|one| one.key.id()));
-            live.insert(self.canary.thread());
+            live.extend(self.canary.threads);
         }
         self.inbox.set_intake(intake, live, now);
     }

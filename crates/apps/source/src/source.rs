@@ -389,7 +389,10 @@ impl Source {
     /// Does the newsroom's work on the caller's thread, where it holds up no call.
     fn worked(&self, mut conversation: Conversation) -> Result<Conversation, SourceError> {
         let mailbox = conversation.mailbox();
-        if let Some(card) = self.with(move |phone, _| phone.likely_card(mailbox))? {
+        let (card, roster) =
+            self.with(move |phone, _| Ok((phone.likely_card(mailbox)?, phone.roster().clone())))?;
+        conversation.address(&roster);
+        if let Some(card) = card {
             conversation.work(&card, u64::MAX);
         }
         Ok(conversation)

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Rng, Secret};
-use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
+use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round};
 use rand::Rng as _;
 
 use crate::rank::Ranking;
@@ -27,13 +27,15 @@ const REMEMBERED: usize = 1024;
 pub struct Conversation {
     ranking: Ranking,
     mailbox: MailboxId,
-    key: ThreadKey,
+    first_key: ThreadKey,
     /// The work's solution, or how far the search has come.
     nonce: u64,
     tips: u32,
     pub reader: Reader,
     shown: BTreeMap<MessageId, Era>,
     last_reply: Option<MessageId>,
+    /// Its newsroom's root key, if that has replaced another. It then has another key than its first.
+    successor: Option<NodeId>,
 }
 
 impl Conversation {
@@ -43,7 +45,8 @@ impl Conversation {
         Self {
             ranking: Ranking(Secret(Digest::of("lanternwire/1/ranking", &parts).0)),
             mailbox,
-            key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
+            first_key: ThreadKey(Secret(Digest::of("lanternwire/1/thread-key", &parts).0)),
+            successor: None,
             nonce: 0,
             tips: 0,
             reader: Reader::default(),
@@ -61,15 +64,45 @@ impl Conversation {
     /// Reads one as versions 0.1.0 to 0.4.0 stored it. It needs [`Conversation::take_ranking`].
     pub fn read_released(stored: &mut impl std::io::Read) -> std::io::Result<Self> {
         type Polls = (BTreeMap<Era, u32>, Option<(MessageId, Assembly)>);
-        let (mailbox, key, nonce, tips, _, shown, last_reply): (_, _, _, _, Polls, _, _) =
+        let (mailbox, first_key, nonce, tips, _, shown, last_reply): (_, _, _, _, Polls, _, _) =
             BorshDeserialize::deserialize_reader(stored)?;
         let (ranking, reader) = (Ranking(Secret::default()), Reader::default());
-        Ok(Self { ranking, mailbox, key, nonce, tips, reader, shown, last_reply })
+        Ok(Self {
+            ranking,
+            mailbox,
+            first_key,
+            successor: None,
+            nonce,
+            tips,
+            reader,
+            shown,
+            last_reply,
+        })
     }
 
     /// Takes the secret behind tips' ranks from another that has the same restore secret.
     pub fn take_ranking(&mut self, other: Self) {
         self.ranking = other.ranking;
+    }
+
+    /// Takes the key that goes with its newsroom's root key. Call it before any work or sealing.
+    pub fn address(&mut self, directory: &Directory) {
+        let successor = directory.successor_root(self.mailbox);
+        if directory.is_in_service(self.mailbox) && self.successor != successor {
+            (self.successor, self.nonce) = (successor, 0);
+        }
+    }
+
+    fn key(&self) -> ThreadKey {
+        self.key_at(self.successor)
+    }
+
+    /// No desk has ever had the ranking's secret, so a thief of an earlier desk's threads can't follow.
+    fn key_at(&self, successor: Option<NodeId>) -> ThreadKey {
+        successor.map_or(self.first_key.clone(), |root| {
+            let parts: [&[u8]; 2] = [&self.ranking.0.0, &root.0];
+            ThreadKey(Secret(Digest::of("lanternwire/1/successor-thread-key", &parts).0))
+        })
     }
 
     pub fn mailbox(&self) -> MailboxId {
@@ -78,18 +111,23 @@ impl Conversation {
 
     /// The name that the desk has for this conversation.
     pub fn thread(&self) -> ThreadId {
-        self.key.id()
+        self.thread_at(self.successor)
+    }
+
+    /// The same, given the root key of a newsroom that is a successor.
+    pub fn thread_at(&self, successor: Option<NodeId>) -> ThreadId {
+        self.key_at(successor).id()
     }
 
     /// See [`ThreadKey::hand_over_code`].
     pub fn hand_over_code(&self) -> String {
-        self.key.hand_over_code()
+        self.key().hand_over_code()
     }
 
     /// Spends up to `hashes` more on the work that the card asks for, and says whether it is done.
     /// It is done once for a conversation, and [`Conversation::write`] finishes what is left.
     pub fn work(&mut self, card: &NewsroomCard, hashes: u64) -> bool {
-        let puzzle = self.key.puzzle(&card.network, self.mailbox);
+        let puzzle = self.key().puzzle(&card.network, self.mailbox);
         let (wanted, end) = (card.work_bits.min(MAX_WORK_BITS), self.nonce.saturating_add(hashes));
         let found = (self.nonce..=end).find(|nonce| puzzle.bits(*nonce) >= wanted);
         self.nonce = found.unwrap_or(end);
@@ -98,14 +136,14 @@ impl Conversation {
 
     /// Takes over the work that a copy of it has done.
     pub fn take_work(&mut self, copy: &Self) {
-        if copy.key == self.key {
+        if copy.key() == self.key() {
             self.nonce = self.nonce.max(copy.nonce);
         }
     }
 
     /// Whether its work can have been done for this network: no early nonce beats the one found.
     pub fn has_worked_for(&self, network: &Digest) -> bool {
-        let puzzle = self.key.puzzle(network, self.mailbox);
+        let puzzle = self.key().puzzle(network, self.mailbox);
         let found = puzzle.bits(self.nonce);
         (0..self.nonce.min(COMPARED_NONCES)).all(|nonce| puzzle.bits(nonce) < found)
     }
@@ -149,7 +187,7 @@ impl Conversation {
 
     /// Whether the letter says that a journalist has opened any sealing of this tip.
     pub fn is_read(&self, tip: &SealedTip, letter: &Letter) -> bool {
-        [tip.id, self.key.later_id(tip.id)].iter().any(|id| letter.read.contains(&id.start()))
+        [tip.id, self.key().later_id(tip.id)].iter().any(|id| letter.read.contains(&id.start()))
     }
 
     /// How many of the `written` messages a reply's writer had seen. `unread` gives one by its place,
@@ -161,7 +199,7 @@ impl Conversation {
         unread: impl Fn(u32) -> Option<&'a SealedTip>,
     ) -> u32 {
         let is_named = |tip: &SealedTip| {
-            [tip.id, self.key.later_id(tip.id)].iter().any(|id| id.start() == answers.name)
+            [tip.id, self.key().later_id(tip.id)].iter().any(|id| id.start() == answers.name)
         };
         let place = answers.number.checked_sub(self.tips.saturating_sub(written));
         let place = place.filter(|place| *place < written && unread(*place).is_none_or(is_named));
@@ -181,7 +219,7 @@ impl Conversation {
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
-        let (thread, nonce, seen) = (self.key.clone(), self.nonce, self.seen());
+        let (thread, nonce, seen) = (self.key(), self.nonce, self.seen());
         Tip { thread, nonce, written, number, seen, text: text.into(), stamp, former, rank }
             .seal(params, card, rng)
     }
@@ -200,12 +238,12 @@ impl Conversation {
     /// A tag for one of the reader's wants, or `None` if no date is left for now. Store the
     /// conversation before the tag leaves, or a crash would have it given out again.
     pub fn read(&mut self, want: Want, now: (&Params, Round), periods: Periods) -> Option<Read> {
-        self.reader.read(&self.key.reply_key(self.series()), want, now, periods)
+        self.reader.read(&self.key().reply_key(self.series()), want, now, periods)
     }
 
     /// Takes the answer to a read, given its packet's round.
     pub fn take(&mut self, read: &Read, answer: &Answer, sent: (&Params, Round)) -> Learnt {
-        let key = self.key.reply_key(self.series());
+        let key = self.key().reply_key(self.series());
         self.reader.take(&key, (read, answer), sent, |id| self.shown.contains_key(&id))
     }
 

@@ -106,7 +106,8 @@ impl Delta {
             new.directory.holders.clone_from(&base.holders);
         }
         let Directory { params, holders, .. } = &new.directory;
-        let has_none = params.rules.has_fifth_layout() && !holders.contains(&Holder::Newsroom);
+        let has_none = params.rules.has_fifth_layout()
+            && holders.iter().all(|one| one.kind() != Holder::Newsroom);
         if new.directory.newsrooms.is_empty() && !has_none {
             new.directory.newsrooms.clone_from(&base.newsrooms);
         }

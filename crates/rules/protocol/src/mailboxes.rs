@@ -15,6 +15,8 @@ pub enum Holder {
     Newsroom,
     /// Nobody any longer.
     Withdrawn,
+    /// A newsroom whose root key has been replaced under rules 5. Its conversations have a key for each root.
+    Successor,
 }
 
 /// A newsroom that takes no more tips. This outlasts its listing, so its conversations keep its name.
@@ -30,6 +32,11 @@ impl Holder {
     /// The holders in a genesis, and under rules 1 to 4: first the seats, then the newsrooms.
     pub(crate) fn in_order(seats: usize, newsrooms: usize) -> Vec<Self> {
         [vec![Self::Seat; seats], vec![Self::Newsroom; newsrooms]].concat()
+    }
+
+    /// A successor is a newsroom like any other.
+    pub(crate) fn kind(self) -> Self {
+        if self == Self::Successor { Self::Newsroom } else { self }
     }
 }
 
@@ -72,6 +79,12 @@ impl Directory {
         self.newsroom_mailboxes().find(|(_, one)| one.root == root).map(|(id, _)| id)
     }
 
+    /// The root key of a newsroom that is a [`Holder::Successor`].
+    pub fn successor_root(&self, mailbox: MailboxId) -> Option<NodeId> {
+        let is_one = self.holders.get(usize::from(mailbox.0)) == Some(&Holder::Successor);
+        is_one.then(|| self.mailbox_owner(mailbox))?
+    }
+
     pub fn closure(&self, mailbox: MailboxId) -> Option<&Closure> {
         self.closures.iter().find(|one| one.mailbox == mailbox)
     }
@@ -108,6 +121,13 @@ impl Directory {
         self.holders.push(Holder::Newsroom);
     }
 
+    /// Notes that a newsroom's root key has been replaced, if these rules can state that.
+    pub fn mark_successor(&mut self, mailbox: MailboxId) {
+        if self.params.rules.has_fifth_layout() {
+            self.holders[usize::from(mailbox.0)] = Holder::Successor;
+        }
+    }
+
     /// Takes a newsroom off the list, and its id out of service.
     pub fn remove_newsroom(&mut self, mailbox: MailboxId) -> Option<Newsroom> {
         let at = self.index_among(Holder::Newsroom, mailbox)?;
@@ -128,7 +148,7 @@ impl Directory {
 
     /// Whether every seat and newsroom has exactly one id, in a way that these rules can state.
     pub(crate) fn has_sound_holders(&self) -> bool {
-        let count = |kind| self.holders.iter().filter(|holder| **holder == kind).count();
+        let count = |kind| self.holders.iter().filter(|holder| holder.kind() == kind).count();
         let listed = (self.seats.len(), self.newsrooms.len());
         match self.params.rules.has_fifth_layout() {
             true => (count(Holder::Seat), count(Holder::Newsroom)) == listed,
@@ -143,11 +163,11 @@ impl Directory {
         wanted: impl Fn(Holder) -> bool + Clone,
     ) -> impl Iterator<Item = MailboxId> + Clone {
         let numbered = (0..=u16::MAX).zip(&self.holders);
-        numbered.filter(move |(_, holder)| wanted(**holder)).map(|(id, _)| MailboxId(id))
+        numbered.filter(move |(_, holder)| wanted(holder.kind())).map(|(id, _)| MailboxId(id))
     }
 
     fn index_among(&self, kind: Holder, mailbox: MailboxId) -> Option<usize> {
         let (holder, earlier) = self.holders.get(..=usize::from(mailbox.0))?.split_last()?;
-        (*holder == kind).then(|| earlier.iter().filter(|one| **one == kind).count())
+        (holder.kind() == kind).then(|| earlier.iter().filter(|one| one.kind() == kind).count())
     }
 }

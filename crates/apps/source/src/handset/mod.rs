@@ -286,7 +286,7 @@ impl Handset {
         Ok(self.open_vault()?.papers.history.get_mut(&thread).ok_or(Refused::UnknownThread)?)
     }
 
-    fn roster(&self) -> &Roster {
+    pub(crate) fn roster(&self) -> &Roster {
         self.rosters.back().expect("the founding roster is held until others push it out")
     }
 

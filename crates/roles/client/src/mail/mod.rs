@@ -193,6 +193,7 @@ impl Mail {
 
     pub(crate) fn follow(&mut self, outbox: &mut Outbox, cx: &mut Context) {
         for (&id, thread) in &mut self.threads {
+            thread.conversation.address(cx.view.newest());
             let mailbox = thread.conversation.mailbox();
             let card = cx.view.likely_card(mailbox, cx.round);
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));

@@ -50,11 +50,3 @@ fn a_phone_reads_a_new_roots_first_letter_though_it_was_stored_meanwhile() {
     });
     assert_eq!(taken, [true, false, true]);
 }
-
-#[test]
-#[should_panic(expected = "the stolen key is still the conversation's")]
-fn a_key_from_the_old_roots_desk_is_of_no_use_under_the_new_root() {
-    let (mut mail, id, stolen) = opened();
-    let taken = [1, 2].map(|root| takes_letter(&mut mail, id, root, &stolen));
-    assert!(!taken[1], "the stolen key is still the conversation's");
-}

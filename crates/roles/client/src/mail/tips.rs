@@ -224,7 +224,8 @@ impl Unread {
                     heading.written = Era::of(params, cx.view.confirmed.round());
                 }
                 let sealed = conversation.seal(params, card, *heading, text.clone(), cx.rng);
-                self.tip.id = if is_first { sealed.id } else { self.tip.id };
+                // It changes only with the conversation's key.
+                self.tip.id = sealed.id;
                 Some(sealed)
             }
             None => self.tip.rewrap(card, cx.rng),

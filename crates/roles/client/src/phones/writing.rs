@@ -87,6 +87,7 @@ impl Phones {
     ) -> Result<MessageId, Refused> {
         self.check_room(phone, &text.into())?;
         let mut conversation = Conversation::new(&Secret(io.rng.random()), mailbox, 0);
+        conversation.address(self.view.newest());
         conversation.work(self.card(mailbox)?, u64::MAX);
         let thread = self.open_thread(phone, conversation)?;
         self.follow_up(phone, thread, text, io)

@@ -121,6 +121,7 @@ fn succeed(ledger: &Ledger, directory: &mut Directory, record: &mut Record, chan
         directory.newsrooms = listed;
         let mailbox = directory.mailbox_of_newsroom(new.root);
         directory.closures.retain(|one| Some(one.mailbox) != mailbox);
+        mailbox.into_iter().for_each(|mailbox| directory.mark_successor(mailbox));
         admit(ledger, directory, record, &change.admission);
     }
 }

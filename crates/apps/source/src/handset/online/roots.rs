@@ -53,7 +53,8 @@ impl Rig {
             *self.world.disk(new) = disk;
             self.world.start(new).unwrap();
         }
-        add_later_desk(&mut self.world, network, (mailbox, newsroom), &root, &self.shown);
+        self.desk =
+            add_later_desk(&mut self.world, network, (mailbox, newsroom), &root, &self.shown);
         self.run(3 * self.params.epoch_rounds);
         (root.id(), new)
     }
@@ -88,6 +89,42 @@ fn an_earlier_releases_cleared_tip_is_in_doubt_after_a_new_root_though_the_phone
 #[test]
 fn so_is_one_to_a_newsroom_that_joined_later_though_the_locked_phone_has_restarted() {
     assert_eq!(after_a_new_root(false, true), Some(Progress::InDoubt), "its source is not told");
+}
+
+#[test]
+fn a_key_from_the_old_roots_desk_is_of_no_use_under_the_new_root() {
+    let mut rig = Rig::new(Params { epoch_rounds: 30, keep_rounds: 60 * ERA, ..params() });
+    rig.deliver("tip");
+    let mut root = rig.coalition.newsrooms[0].root.id();
+    for desk in 1..=2 {
+        root = rig.admit(NEWSROOM, Some(root));
+        rig.until(100, "the unread tip goes again", |rig| rig.tips().len() == desk + 1);
+        let (shown, forged) =
+            (rig.shown.borrow().clone(), Reply::new(Default::default(), "forged"));
+        let (new, stolen) = shown.split_last().unwrap();
+        let is_new = stolen.iter().all(|old| old.thread != new.thread);
+        assert!(is_new && new.worked, "the stolen key is still the conversation's");
+        rig.world.with(rig.desk, |desk, _| {
+            desk.0.reply(&stolen[0].thread, forged).unwrap();
+            desk.0.mark_read(&new.thread, stolen[0].id);
+        });
+        rig.answer(desk, "true");
+        rig.look();
+        assert_eq!((rig.replies(), rig.state()), (vec!["true".into(); desk], Progress::Stored));
+    }
+    let tip = rig.shown.borrow()[2].clone();
+    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    rig.run(8);
+    rig.look();
+    assert_eq!(rig.state(), Progress::Read);
+
+    // Its phrase leads to the same thread.
+    rig.with(|phone, io| {
+        let seed = phone.record(ThreadId(0)).unwrap().seed.clone();
+        phone.delete(ThreadId(0), io).unwrap();
+        phone.start(seed.clone(), seed.conversation().restored(io.rng)).unwrap();
+    });
+    rig.until(100, "the reply comes again", |rig| rig.replies() == ["true"]);
 }
 
 #[test]
