@@ -45,7 +45,7 @@ fn send(mask: &[u8]) -> usize {
     for slot in 0..12 {
         let outcome = [Outcome::Stored, Outcome::Lost, Outcome::Refused(NodeId(rng.random()))];
         if let Some(leaving) = outbox.next(|_| true) {
-            outbox.settle(leaving.id, outcome[slot % 3]);
+            outbox.settle(leaving.id, outcome[slot % 3], rng);
             left += 1;
         }
         file.slot(&mut outbox, disk, rng).unwrap();

@@ -37,7 +37,8 @@ class Envelope:
         self.is_opened, self.refusals = True, 0
 
     def note_refusal(self) -> None:
-        self.pause, self.refusals = (1 << min(self.refusals, 11)) - 1, self.refusals + 1
+        self.pause = SystemRandom().randint(0, 4 << min(self.refusals, 9))
+        self.refusals += 1
 
 
 def marker(secret: bytes, index: int) -> bytes:

@@ -210,7 +210,7 @@ impl Post {
                 };
                 if let Some(outbox) = self.outboxes.get_mut(&cx.phone) {
                     cargo.query.inspect(|(query, _)| outbox.land(query.label, cargo.was_shown));
-                    outbox.settle(id, outcome);
+                    outbox.settle(id, outcome, cx.rng);
                 }
                 // What another tag has found would pass for a miss.
                 if let Some((query, slot)) = cargo.query

@@ -32,6 +32,9 @@ const STOCK: usize = 64;
 /// An envelope is dropped once it has been refused through this many exits in a row.
 const REFUSALS: u32 = 12;
 
+/// In slots.
+const LONGEST_PAUSE: u16 = 2048;
+
 /// The dropped envelopes that it remembers.
 const DROPS_KEPT: usize = 32;
 
@@ -407,7 +410,7 @@ impl Outbox {
     }
 
     /// Takes the end of a try at a piece from [`Outbox::next`].
-    pub fn settle(&mut self, id: PieceId, outcome: Outcome) -> Option<()> {
+    pub fn settle(&mut self, id: PieceId, outcome: Outcome, rng: &mut Rng) -> Option<()> {
         let place = self.queue.iter().position(|one| one.header.label == id.label)?;
         let Envelope { header, pieces, .. } = &mut self.queue[place];
         let at = usize::from(header.front.wrapping_sub(id.number));
@@ -415,7 +418,9 @@ impl Outbox {
         match outcome {
             Outcome::Lost => {}
             Outcome::Refused(exit) => {
-                header.pause = (1 << header.refusals) - 1;
+                // Each retry is one more packet for a broken mailbox to count. Spread out at random,
+                // they tell it no more than the first would have.
+                header.pause = rng.random_range(0..=LONGEST_PAUSE.min(4 << header.refusals));
                 header.refusals = (header.refusals + 1).min(REFUSALS as u8 - 1);
                 header.exits |= 1 << (exit.0[0] % u32::BITS as u8);
                 if header.exits.count_ones() >= REFUSALS {

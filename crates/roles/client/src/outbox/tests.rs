@@ -69,7 +69,7 @@ impl Bench {
         self.stock();
         let leaving = self.outbox.next(|_| true).unwrap();
         leaving.query.inspect(|query| self.outbox.land(query.label, true));
-        self.outbox.settle(leaving.id, outcome);
+        self.outbox.settle(leaving.id, outcome, &mut self.rng);
         self.stock();
         leaving
     }
@@ -112,11 +112,11 @@ fn nothing_of_an_envelope_leaves_before_its_opener_is_stored() {
     let (stub, _) = bench.add(0, 3);
     let opener = bench.outbox.next(|_| true).unwrap().id;
     assert!(stub.holds(opener) && !stub.holds(bench.outbox.next(|_| true).unwrap().id));
-    bench.outbox.settle(opener, Outcome::Stored);
+    bench.outbox.settle(opener, Outcome::Stored, &mut bench.rng);
     let [second, third] = [(); 2].map(|()| bench.outbox.next(|_| true).unwrap().id);
-    bench.outbox.settle(third, Outcome::Stored);
+    bench.outbox.settle(third, Outcome::Stored, &mut bench.rng);
     assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: true });
-    bench.outbox.settle(second, Outcome::Stored);
+    bench.outbox.settle(second, Outcome::Stored, &mut bench.rng);
     assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
 }
 
@@ -152,8 +152,9 @@ fn a_withdrawn_tip_is_not_taken_for_stored_if_the_vault_forgets_the_withdrawal()
 
 #[test]
 fn a_refused_envelope_lets_ever_more_pass_and_twelve_exits_drop_it_but_one_exit_does_not() {
-    for exits in [1, 12] {
-        let mut bench = Bench::new(1);
+    let mut firsts = Vec::new();
+    for (seed, exits) in (0..20).zip([1, 12].into_iter().cycle()) {
+        let mut bench = Bench::new(seed);
         let (stub, _) = bench.add(0, 2);
         let mut gaps = Vec::new();
         for refusal in 0..12 {
@@ -162,19 +163,26 @@ fn a_refused_envelope_lets_ever_more_pass_and_twelve_exits_drop_it_but_one_exit_
                 bench.stock();
                 let piece = bench.outbox.next(|_| true).unwrap().id;
                 if stub.holds(piece) {
-                    bench.outbox.settle(piece, Outcome::Refused(NodeId([refusal % exits; 32])));
+                    bench.outbox.settle(
+                        piece,
+                        Outcome::Refused(NodeId([refusal % exits; 32])),
+                        &mut bench.rng,
+                    );
                     break gaps.push(passed);
                 }
-                bench.outbox.settle(piece, Outcome::Stored);
+                bench.outbox.settle(piece, Outcome::Stored, &mut bench.rng);
                 passed += 1;
             }
         }
-        assert_eq!(gaps[..6], [0, 0, 1, 3, 7, 15]);
+        assert!((0..).zip(&gaps).all(|(tries, gap)| *gap <= 2 << tries), "{gaps:?}");
+        assert!(gaps[0] == 0 && gaps.iter().sum::<u32>() > 500, "{gaps:?}");
+        firsts.push(gaps[1]);
         bench.save();
         bench.restart();
         let is_dropped = bench.outbox.follow(id(0), &stub) == Course::Dropped { opened: false };
         assert_eq!(is_dropped, exits == 12);
     }
+    assert!(firsts.iter().sum::<u32>() > 20 && firsts.iter().any(|gap| *gap != firsts[0]));
 }
 
 #[test]
@@ -315,7 +323,11 @@ fn no_tag_leaves_twice_through_power_cuts_failed_writes_and_a_rotten_state() {
                         left.extend((!is_cut).then_some(tag));
                         bench.outbox.land(label, !is_cut);
                     }
-                    bench.outbox.settle(id, [Outcome::Stored, Outcome::Lost][step as usize % 2]);
+                    bench.outbox.settle(
+                        id,
+                        [Outcome::Stored, Outcome::Lost][step as usize % 2],
+                        &mut bench.rng,
+                    );
                 }
             }
             if bench.rng.random_ratio(1, if is_cut { 2 } else { 10 }) {

@@ -55,6 +55,8 @@ pub enum Shortcut {
 #[derive(Clone, Copy, Default)]
 pub struct Meter {
     pub written: u64,
+    /// Of those bytes, the ones in its journal of cells.
+    pub journaled: u64,
     pub syncs: u64,
     /// From the slice's arrival to its delivery: the world's time, plus the real time that
     /// the machine took.
@@ -127,10 +129,11 @@ impl Server {
 
     fn run<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut dyn Machine, &mut Io) -> T) -> T {
         let mut actions = Vec::new();
-        let disk = &mut WatchedDisk::new(io.disk, |_, change| {
+        let disk = &mut WatchedDisk::new(io.disk, |file, change| {
             match change {
                 DiskChange::Write { len, .. } => {
                     self.meter.written += len as u64;
+                    self.meter.journaled += if file.starts_with("cells") { len as u64 } else { 0 };
                 }
                 DiskChange::Sync => self.meter.syncs += 1,
                 _ => {}

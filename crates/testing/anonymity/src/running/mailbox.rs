@@ -100,7 +100,7 @@ fn links(sample: &Sample) -> Vec<f64> {
 }
 
 fn writes(sample: &Sample) -> Vec<f64> {
-    let each = sample.meters.iter().flat_map(|meter| [meter.written, meter.syncs]);
+    let each = sample.meters.iter().flat_map(|meter| [meter.written, meter.journaled, meter.syncs]);
     each.map(|count| count as f64).collect()
 }
 

@@ -28,6 +28,7 @@ const ALONE: Setting = Setting {
     alone: 1.0,
     rides: (0.0, 0.0),
     refused: 0.0,
+    paused: 0.0,
 };
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
@@ -38,7 +39,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     };
     // Without noise, a second sight of a piece would add nothing.
     let noise = (2.0 * ALONE.newsrooms, 1.0);
-    let meddled = Setting { rides: (MOST_RIDES, 1.0), refused: 0.5, noise, ..ALONE };
+    let meddled = Setting { rides: (MOST_RIDES, 1.0), refused: 0.5, paused: 0.5, noise, ..ALONE };
     let how = "with rides forced and answers withheld, spoilt and replayed";
     vec![job(agrees), job(move || compare(meddled, how, effort).1)]
 }

@@ -38,7 +38,7 @@ pub fn model(seed: u64, (honest, loops): (usize, u16), tries: usize, witnesses: 
     let added = tries * honest * (noise + usize::from(loops.min(Params::MOST_LOOPS)));
     Score::of((0..TRIALS).map(|_| {
         let mut counts = [0; MAILBOXES];
-        counts[0] = 1;
+        counts[0] = tries as u32;
         (0..added).for_each(|_| counts[rng.random_range(0..mailboxes)] += 1);
         busiest(&counts[..NEWSROOMS], rng) == 0
     }))

@@ -20,6 +20,7 @@ const READING: &str = "Who reads replies, by what broken mailboxes count?";
 
 /// The case that the report's headline gives.
 const HEADLINE: &str = "sleepy, with forced rides";
+const REFUSING: &str = "sleepy, with forced rides and half refused";
 
 /// The slots in one of which the tip begins.
 pub const WINDOW: usize = 60;
@@ -59,16 +60,19 @@ pub struct Setting {
     pub alone: f64,
     /// The share of its slots that are made to ride, and of those rides in which it is alone.
     pub rides: (f64, f64),
-    /// The share of its packets that the newsroom's mailbox leaves unconfirmed. The model's phones
-    /// send those again at once, which suits the enemy better than the shipped pauses do.
+    /// The share of its packets that the newsroom's mailbox leaves unconfirmed.
     pub refused: f64,
+    /// The share of its turns that an envelope for that newsroom then gives to others. The shipped
+    /// pauses make it at least `refused`.
+    pub paused: f64,
 }
 
 /// The enemy's belief about one phone, in three hypotheses: no tip, a tip under way, and one that
 /// has gone. They are scaled so that the first sums to 1.
 pub struct Belief {
     places: [f64; PLACES],
-    repeats: [f64; PLACES],
+    turns: [[f64; 3]; PLACES],
+    stored: f64,
     idle: [[f64; MAX_PIECES]; PLACES],
     /// For cells and for loops, by the pieces that have gone.
     sending: [Vec<f64>; 2],
@@ -87,7 +91,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     // With one lane a ride has only one cascade to take, so the enemy picks the slots that suit it.
     let riding = Setting { rides: (MOST_RIDES, sleepy.alone / MOST_RIDES), ..sleepy };
     let busy_riding = Setting { rides: (MOST_RIDES, busy.alone), ..busy };
-    let refusing = |refused, setting| Setting { refused, ..setting };
+    let refusing = |refused, setting| Setting { refused, paused: refused, ..setting };
+    let eager = Setting { refused: 0.8, ..riding };
     let most = Bound::AtMost;
     let cases = [
         ("sleepy", sleepy, 2, Kind::Limit, most(0.1)),
@@ -96,17 +101,18 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (HEADLINE, riding, 2, Kind::Limit, most(0.1)),
         (HEADLINE, riding, 10, Kind::Limit, most(0.18)),
         (HEADLINE, riding, 63, Kind::Limit, most(0.42)),
-        ("that, and half is refused", refusing(0.5, riding), 2, Kind::Limit, most(1.0)),
-        ("that, and half is refused", refusing(0.5, riding), 10, Kind::Limit, most(1.0)),
-        ("that, and half is refused", refusing(0.5, riding), 63, Kind::Limit, most(1.0)),
-        ("or nine tenths", refusing(0.9, riding), 10, Kind::Limit, most(1.0)),
+        (REFUSING, refusing(0.5, riding), 2, Kind::Limit, most(0.1)),
+        (REFUSING, refusing(0.5, riding), 10, Kind::Limit, most(0.18)),
+        (REFUSING, refusing(0.5, riding), 63, Kind::Limit, most(0.42)),
+        ("or four fifths", refusing(0.8, riding), 10, Kind::Limit, most(0.18)),
+        ("the same, if phones make no pause", eager, 10, Kind::Control, Bound::AtLeast(0.24)),
         ("busy", busy, 2, Kind::Limit, most(0.17)),
         ("busy", busy, 10, Kind::Limit, most(0.39)),
         ("busy", busy, 63, Kind::Limit, most(0.87)),
-        ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(1.0)),
-        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(1.0)),
-        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(1.0)),
-        ("that, and half is refused", refusing(0.5, busy_riding), 10, Kind::Limit, most(1.0)),
+        ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(0.17)),
+        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(0.5)),
+        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(0.96)),
+        ("that, and half refused", refusing(0.5, busy_riding), 10, Kind::Limit, most(0.55)),
         ("sleepy, with honest entries", honest, 10, Kind::Limit, most(0.14)),
         ("sleepy, with no noise", quiet, 10, Kind::Limit, most(0.9)),
         ("sleepy, with mixing defeated", unmixed, 10, Kind::Limit, most(0.95)),
@@ -130,6 +136,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
                 (HEADLINE, 63) => {
                     Report::from(first).join(Report::from(rank).headed(Figure::Rank63))
                 }
+                (REFUSING, 10 | 63) => vec![first, rank].into(),
                 _ => first.into(),
             }
         })
@@ -176,6 +183,7 @@ impl Setting {
             alone: 1.0 / 3.0,
             rides: (0.0, 0.0),
             refused: 0.0,
+            paused: 0.0,
         }
     }
 
@@ -184,21 +192,31 @@ impl Setting {
         [own * stored, own * (1.0 - stored), (1.0 - own) * stored, (1.0 - own) * (1.0 - stored)]
     }
 
-    /// The chance that a piece in each place is sent again.
-    fn repeats(self) -> [f64; PLACES] {
-        [self.refused, self.refused, 0.0, 0.0]
+    /// In a slot that carries a piece: the chance that the front envelope in each place lets another
+    /// pass, that it sends its last piece again, and that it goes on.
+    fn turns(self) -> [[f64; 3]; PLACES] {
+        let sends = 1.0 - self.paused;
+        let own = [self.paused, sends * self.refused, sends * (1.0 - self.refused)];
+        [own, own, [0.0, 0.0, 1.0], [0.0, 0.0, 1.0]]
     }
 
-    /// The share of an innocent phone's pieces that go to each place.
+    /// The share of the time for which an innocent phone's front envelope is in each place.
+    fn fronts(self) -> [f64; PLACES] {
+        let (places, turns) = (self.places(self.stored), self.turns());
+        let times: [f64; PLACES] = std::array::from_fn(|at| places[at] / turns[at][2]);
+        times.map(|one| one / times.iter().sum::<f64>())
+    }
+
+    /// The share of its pieces that go to each.
     fn shares(self) -> [f64; PLACES] {
-        let (places, repeats) = (self.places(self.stored), self.repeats());
-        let sent: [f64; PLACES] = std::array::from_fn(|at| places[at] / (1.0 - repeats[at]));
-        sent.map(|one| one / sent.iter().sum::<f64>())
+        let ([cells, loops, ..], stored) = (self.fronts(), self.stored);
+        let own = (cells + loops) * (1.0 - self.paused);
+        Self { newsrooms: 1.0 / own, ..self }.places(stored)
     }
 
     /// The slots for which a suspect is watched.
     pub fn slots(self, pieces: usize) -> usize {
-        WINDOW + (pieces as f64 / self.pace / (1.0 - self.refused)) as usize + 24
+        WINDOW + (pieces as f64 / self.pace / self.turns()[0][2]) as usize + 24
     }
 
     /// For each of so many sources, the likelihood ratio that the enemy gives it.
@@ -226,10 +244,12 @@ impl Setting {
     /// What a source's slots carry. Its tip takes the place of whatever blank is leaving.
     fn source(self, pieces: usize, rng: &mut Rng) -> Vec<Carried> {
         use Carried::*;
-        let (mut place, mut left) = (OwnCell, 0);
-        let (settling, begins) = (4 * MAX_PIECES, rng.random_range(0..WINDOW));
+        let (mut place, mut left, mut is_new) = (OtherCell, 0, false);
+        let settling = (4.0 * MAX_PIECES as f64 / self.turns()[0][2]) as usize;
+        let begins = rng.random_range(0..WINDOW);
         let slot = |slot| {
             if slot == settling + begins {
+                is_new = true;
                 (place, left) = match self.reads {
                     true => (if rng.random_bool(self.stored) { OwnCell } else { OwnLoop }, pieces),
                     false => (OwnCell, padded_len(pieces, rng)),
@@ -238,12 +258,18 @@ impl Setting {
             if !rng.random_bool(self.pace) {
                 return NoPiece;
             }
-            if left == 0 {
+            let ([passes, repeats, _], lot) = (self.turns()[place as usize], rng.random::<f64>());
+            let is_begun = !std::mem::take(&mut is_new);
+            if is_begun && lot < passes {
+                return if rng.random_bool(self.stored) { OtherCell } else { OtherLoop };
+            } else if is_begun && lot < passes + repeats {
+                return place;
+            } else if left == 0 {
                 let kinds = [[OtherLoop, OtherCell], [OwnLoop, OwnCell]];
                 let [own, stored] = [1.0 / self.newsrooms, self.stored].map(|p| rng.random_bool(p));
                 (place, left) = (kinds[usize::from(own)][usize::from(stored)], padded_len(1, rng));
             }
-            left -= usize::from(!rng.random_bool(self.repeats()[place as usize]));
+            left -= 1;
             place
         };
         Vec::from_iter((0..settling + self.slots(pieces)).map(slot)).split_off(settling)
@@ -275,11 +301,12 @@ impl Belief {
         // An envelope lasts for its n-th piece with chance 1/n.
         let mean: f64 = (1..=MAX_PIECES).map(|n| 1.0 / n as f64).sum();
         let idle = setting
-            .shares()
+            .fronts()
             .map(|place| std::array::from_fn(|age| place / (age + 1) as f64 / mean));
         Self {
             places,
-            repeats: setting.repeats(),
+            turns: setting.turns(),
+            stored: setting.stored,
             idle,
             sending: [vec![0.0; pieces], vec![0.0; pieces]],
             own: match setting.reads {
@@ -293,16 +320,22 @@ impl Belief {
 
     /// Takes one slot's [`Setting::fits`].
     pub fn observe(&mut self, fits: [f64; PLACES + 1]) {
+        let passed = self.stored * fits[Carried::OtherCell as usize]
+            + (1.0 - self.stored) * fits[Carried::OtherLoop as usize];
+        let stays = |place: usize| {
+            let [passes, repeats, _] = self.turns[place];
+            fits[PLACES] + passes * passed + repeats * fits[place]
+        };
         for state in [&mut self.idle, &mut self.done] {
             let mut ended = 0.0;
-            for ((ages, fit), repeats) in state.iter_mut().zip(fits).zip(self.repeats) {
+            for (place, ages) in state.iter_mut().enumerate() {
                 for age in (0..MAX_PIECES).rev() {
                     let ends = if age + 1 == MAX_PIECES { 1.0 } else { 1.0 / (age + 2) as f64 };
-                    let stored = ages[age] * (1.0 - repeats);
-                    ended += stored * ends;
-                    let goes_on = stored * (1.0 - ends) * fit;
+                    let moves = ages[age] * self.turns[place][2];
+                    ended += moves * ends;
+                    let goes_on = moves * (1.0 - ends) * fits[place];
                     ages.get_mut(age + 1).into_iter().for_each(|next| *next += goes_on);
-                    ages[age] *= fits[PLACES] + repeats * fit;
+                    ages[age] *= stays(place);
                 }
             }
             (0..PLACES).for_each(|at| state[at][0] += ended * self.places[at] * fits[at]);
@@ -311,10 +344,11 @@ impl Belief {
         for (own, sending) in self.sending.iter_mut().enumerate() {
             sending[0] += chances[own] * f64::from(self.slot < WINDOW) / WINDOW as f64;
             for gone in (0..sending.len()).rev() {
-                let repeats = if gone == 0 { 0.0 } else { self.repeats[own] };
-                let moved = sending[gone] * (1.0 - repeats) * fits[own];
+                let (moves, stays) =
+                    if gone == 0 { (1.0, fits[PLACES]) } else { (self.turns[own][2], stays(own)) };
+                let moved = sending[gone] * moves * fits[own];
                 *sending.get_mut(gone + 1).unwrap_or(&mut self.done[own][age]) += moved;
-                sending[gone] *= fits[PLACES] + repeats * fits[own];
+                sending[gone] *= stays;
             }
         }
         let total: f64 = self.idle.as_flattened().iter().sum();
