@@ -28,7 +28,7 @@ fn main() -> ExitCode {
     let cases: [(&str, Prepare, bool); 4] = [
         ("recipient", &|secret| agree(secret, points), false),
         ("sender, ladder", &|secret| offer(secret, &points), false),
-        ("sender, table", &|secret| offer(secret, &[points[0]; 24]), false),
+        ("sender, table", &|secret| offer(secret, &[points[0]; 64]), false),
         ("leaky control", &|secret| leak(secret, agree(secret, points)), true),
     ];
     println!("{:16} {:>12} {:>10} {:>11}", "", "instructions", "same path", "largest |t|");

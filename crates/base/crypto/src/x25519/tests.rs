@@ -97,7 +97,7 @@ fn offers_match_when_recipients_come_back_in_later_calls() {
     let mut rng = Rng::seed_from_u64(4);
     let known: Vec<MixKey> = (0..100).map(|_| MixSecret::generate(&mut rng).public()).collect();
     for _ in 0..200 {
-        let mut draw = || vec![known[rng.random_range(..known.len())]; rng.random_range(1..32)];
+        let mut draw = || vec![known[rng.random_range(..known.len())]; rng.random_range(1..96)];
         let recipients = [draw(), draw(), draw()].concat();
         let secrets: Vec<Secret> = recipients.iter().map(|_| Secret(rng.random())).collect();
         let pairs: Vec<(&Secret, MixKey)> = secrets.iter().zip(recipients).collect();
