@@ -2,7 +2,10 @@
 
 import io
 import json
+import os
+import subprocess
 import zipfile
+from difflib import SequenceMatcher
 from pathlib import Path
 
 import pytest
@@ -45,6 +48,23 @@ def test_the_desk_exports_the_very_pixels_that_the_source_was_shown(
     )
     # Two decoders round differently.
     assert sum(abs(one - other) for one, other in zip(ours, theirs, strict=True)) < len(ours)
+
+
+def test_a_photographed_page_of_small_print_stays_legible(phone: Phone, tmp_path: Path) -> None:
+    lines, photo, shown = memo(50, seed=2), tmp_path / "page.jpg", tmp_path / "shown.jpg"
+    photo.write_bytes(photograph(scene(lines)))
+    phone.json("picture", photo, "--out", shown)
+    # A reader would enlarge it too, and pass over the table and the stamp.
+    text = Image.open(shown).convert("L").resize((2400, 3200)).crop((300, 450, 2110, 2880))
+    text.save(enlarged := tmp_path / "enlarged.pgm")
+    options = ["--psm", "6", "-c", "thresholding_method=2", "-c", "thresholding_kfactor=0.2"]
+    alone = os.environ | {"OMP_THREAD_LIMIT": "1"}
+    read = subprocess.check_output(["tesseract", enlarged, "-", *options], env=alone, text=True)
+    words = " ".join(lines).split()
+    same = SequenceMatcher(None, words, read.split(), autojunk=False).get_matching_blocks()
+    share = sum(run.size for run in same) / len(words)
+    print(f"Tesseract reads {share:.0%} of the words")
+    assert share >= 0.85
 
 
 @pytest.mark.parametrize(
