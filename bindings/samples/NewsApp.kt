@@ -1,4 +1,4 @@
-// Runs a phone in an Android app, on screen and in the background. It has never been compiled.
+// Runs a phone in an Android app, on screen and in the background. It has never met the real SDK.
 //
 // Name NewsApp in the manifest's <application>, put genesis.bin among the assets, and depend on the
 // archive, net.java.dev.jna:jna (@aar), androidx.work:work-runtime-ktx and androidx.lifecycle:lifecycle-process.

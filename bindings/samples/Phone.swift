@@ -1,4 +1,4 @@
-// Runs a phone in an iOS app, on screen and in the background. It has never been compiled.
+// Runs a phone in an iOS app, on screen and in the background. It has never met the real SDK.
 //
 // Make one Phone while the app launches. In Info.plist, list "lanternwire.run" under
 // BGTaskSchedulerPermittedIdentifiers and "fetch" under UIBackgroundModes.
@@ -40,7 +40,7 @@ final class Phone {
     }
 
     private func on(_ name: Notification.Name, call: @escaping () -> Void) {
-        NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { [queue] _ in
+        _ = NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { [queue] _ in
             let time = UIApplication.shared.beginBackgroundTask()
             queue.async {
                 call()

@@ -6,7 +6,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
 from lanternwire import Source, new_passphrase
 
 from support import ROOT, until
@@ -38,16 +37,10 @@ def test_the_installed_wheels_sample_sends_a_tip_with_no_passphrase(demo, tmp_pa
     until(run)
 
 
-@pytest.mark.parametrize(
-    ("sample", "generated"),
-    [
-        ("NewsApp.kt", "kotlin/lanternwire/lanternwire.kt"),
-        ("Phone.swift", "swift/Lanternwire.swift"),
-    ],
-)
-def test_a_sample_that_cannot_be_compiled_here_makes_only_calls_that_exist(sample, generated):
-    """With its first argument's label, where the language has those."""
-    bindings = (ROOT / "target/bindings" / generated).read_text().replace("`", "")
-    calls = re.findall(r"\b[sS]ource\.(\w+\((?:\w+:|\))?)", (SAMPLES / sample).read_text())
-    assert len(set(calls)) >= 7
-    assert [call for call in calls if not re.search(f"func? {re.escape(call)}", bindings)] == []
+def test_the_swift_samples_make_only_calls_that_exist():
+    """With their first arguments' labels. This is for machines that can't run `.ci/phones swift`."""
+    bindings = (ROOT / "target/bindings/swift/Lanternwire.swift").read_text()
+    samples = "".join(sample.read_text() for sample in SAMPLES.glob("*.swift"))
+    calls = set(re.findall(r"\b[sS]ource\.(\w+\((?:\w+:|\))?)", samples))
+    assert len(calls) >= 14
+    assert [call for call in calls if f"func {call}" not in bindings] == []
