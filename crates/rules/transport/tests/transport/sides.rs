@@ -87,7 +87,10 @@ impl Link {
         let sender = Sender { peer: PEER, outgoing, sides, is_mate: true };
         for Release { side, frame, probe, .. } in self.shaper.release(&mut [sender], now) {
             let len = match &frame {
-                Frame::Piece(_, bytes) | Frame::Padding(bytes) => bytes.len(),
+                Frame::Piece(_, bytes)
+                | Frame::Padding(bytes)
+                | Frame::Short(bytes)
+                | Frame::Numbered(_, bytes) => bytes.len(),
                 _ => 0,
             };
             let (rate, free) = &mut self.connections[side.unwrap_or(SIDES)];
@@ -146,6 +149,17 @@ fn short_messages_come_once_and_in_order_though_the_main_connection_and_a_side_s
     assert!(link.heard.iter().map(|(_, byte)| *byte).eq(0..50));
     let waits = link.heard.iter().map(|(at, byte)| *at - began - 100 * MS * u32::from(*byte));
     assert!(waits.max() < Some(ROUND / 4), "{:?}", link.heard);
+}
+
+#[test]
+fn a_doors_packets_go_only_once_though_the_main_connection_is_held_up() {
+    let mut link = Link::new(100 * MS, QUICK);
+    link.connections[SIDES].1 = link.now + ROUND;
+    for byte in 0..5 {
+        link.outgoing.push_short(vec![byte; 100_000].into(), 0, BATCH, Awake(link.now));
+    }
+    (0..5000).for_each(|_| link.tick());
+    assert_eq!((link.heard.len(), link.sent), (5, 500_000));
 }
 
 #[test]
