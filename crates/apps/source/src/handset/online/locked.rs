@@ -58,7 +58,9 @@ impl Rig {
     /// Waits as the page does before it answers a button.
     fn await_kept(&mut self) {
         let answer = self.with(|phone, _| phone.when_kept());
-        self.until(20.max(3 * self.params.slot_rounds), "it is on disk", |_| answer.try_recv() == Ok(None));
+        self.until(20.max(3 * self.params.slot_rounds), "it is on disk", |_| {
+            answer.try_recv() == Ok(None)
+        });
     }
 }
 
