@@ -45,4 +45,7 @@ The exit goes on without a mailbox after a round. Waiting longer would delay eve
 So those phones do go without an answer, and send again. The test used to ask that they needn't.
 
 What was wrong is that a trace named the mailbox, though it had signed for the packets in time. The exit and the entry now add such a delivery to their trails, and a trace finds the packets delivered.
-Verdicts that are chains of steps leave it out, so their format is unchanged. The lab still asks at once, and so counts those tries as named.
+Verdicts that are chains of steps leave it out, so their format is unchanged.
+
+That was half a cure. On a starved host, a fifth of the siege still named sound links for 1,082 tries, most of them a mailbox's. Three things were missing. A mailbox dropped a slice unopened once its exit had gone on,
+so there was nothing to add. Witnesses' late deliveries were not kept. And a trace that was made at once came before any of them. A mailbox now opens such slices last, until the tenth round, and a trace names none before then.

@@ -288,7 +288,9 @@ impl Inquiries {
                     self.step(batch, Need::Trail, view, io);
                 }
             }
-            (Need::Trail, Some(Response::Trail(trail))) => self.search(batch, *trail, events, io),
+            (Need::Trail, Some(Response::Trail(trail))) => {
+                self.search(batch, *trail, view, events, io)
+            }
             (Need::Trail, Some(Response::Declined(Decline::Busy, _))) => {
                 self.traces.entry(batch).and_modify(|trace| trace.was_busy = true);
             }
@@ -303,14 +305,29 @@ impl Inquiries {
     }
 
     /// Ends the traces that this trail settles. The rest wait for another server's.
-    fn search(&mut self, batch: BatchId, trail: Trail, events: &mut Vec<Event>, io: &mut Io) {
+    fn search(
+        &mut self,
+        batch: BatchId,
+        trail: Trail,
+        view: &View,
+        events: &mut Vec<Event>,
+        io: &mut Io,
+    ) {
         let Some(Trace { packets, roster: Some(roster), .. }) = self.traces.get_mut(&batch) else {
             return;
         };
         let Ok(chain) = Chain::check(roster, trail) else { return };
-        let mut trees = Trees::default();
+        let (mut trees, mut again) = (Trees::default(), None);
+        let settled = view.clock.map(|clock| clock.at(batch.round, Schedule::SLICES_SETTLED));
         packets.retain(|sent| {
             let Some(verdict) = trace_with(&chain, sent, &mut trees) else { return true };
+            // A mailbox that is only late may still sign for the packet.
+            if matches!(&verdict, Verdict::Stalled { stall, .. } if matches!(**stall, Stall::Slice(..)))
+                && settled > Some(io.now.steady)
+            {
+                again = settled;
+                return true;
+            }
             events.push(Event::Traced {
                 sent: sent.clone(),
                 verdict: Some(verdict),
@@ -320,6 +337,9 @@ impl Inquiries {
         });
         if packets.is_empty() {
             self.end_trace(batch, None, events, io);
+        } else if let Some(again) = again {
+            self.step(batch, Need::Trail, view, io);
+            self.errands.delay((batch, Need::Trail), again);
         }
     }
 

@@ -2,8 +2,8 @@
 //!
 //! An exit tries another replica after a quarter of a round and gives up after a round. Served in
 //! order of arrival, a mailbox that is behind would answer every slice too late, and each replica
-//! would open it. So the work that can still be in time comes first, and what nobody waits for any
-//! more is dropped unopened.
+//! would open it. So the work that can still be in time comes first, and a slice that its exit has
+//! gone on without comes last. Signing for that before the tenth round still clears their link.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{BatchId, HOPS, Params, Round, Slice};
+use lanternwire_protocol::{BatchId, HOPS, Params, Round, Schedule, Slice, Step};
 
 use crate::intake::{Opened, is_timely, may_bring};
 
@@ -120,7 +120,7 @@ impl Backlog {
         self.claimed[0].extend(batches.into_iter().take(room));
     }
 
-    /// Drops the slices whose senders have given up. Call it before each turn.
+    /// Drops the slices that are of no more use. Call it before each turn.
     pub fn keep_time(&mut self, round: Round, now: Awake) {
         if std::mem::replace(&mut self.round, round) != round {
             self.taken.clear();
@@ -131,7 +131,12 @@ impl Backlog {
             self.last_late = Some(now);
         }
         let before = self.waiting.len();
-        self.waiting.retain(|one| now - one.asked < one.life(&self.params));
+        let mut waiting = std::mem::take(&mut self.waiting);
+        waiting.retain(|one| {
+            let limit = Schedule::limit(one.slice.receipt.body.batch.round, Step::DELIVERED);
+            one.is_awaited(&self.params, now) || one.known && round < limit && !self.is_claimed(one)
+        });
+        self.waiting = waiting;
         self.lapsed += (before - self.waiting.len()) as u64;
     }
 
@@ -144,11 +149,9 @@ impl Backlog {
         openable: impl Fn(&BatchId) -> bool,
     ) -> Option<Waiting> {
         let rank = |one: &Waiting| {
-            let batch = one.slice.receipt.body.batch;
-            let claimed =
-                self.claimed.iter().any(|all| all.contains(&(batch.strand(), batch.round)));
+            let is_spare = (self.is_claimed(one), !one.is_awaited(&self.params, now));
             let passed_on = now - one.since > self.nudge() && !one.is_begun();
-            (claimed, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
+            (is_spare, one.is_carried(), passed_on, self.taken.get(&one.from), Reverse(one.since))
         };
         let is_able = |one: &Waiting| openable(&one.slice.receipt.body.batch);
         let (turn, unopened) = (self.packets_a_turn(), |one: &Waiting| one.unopened(&self.params));
@@ -165,6 +168,11 @@ impl Backlog {
         let next = self.waiting.remove(able.min_by_key(|(_, one)| rank(one))?.0);
         *self.taken.entry(next.from).or_default() += self.cost(&next);
         Some(next)
+    }
+
+    fn is_claimed(&self, one: &Waiting) -> bool {
+        let batch = one.slice.receipt.body.batch;
+        self.claimed.iter().any(|all| all.contains(&(batch.strand(), batch.round)))
     }
 
     /// Takes back a slice that its turn did not finish.
@@ -206,11 +214,11 @@ impl Waiting {
         self.opened.packets.len() + self.opened.in_pool() > 0
     }
 
-    /// How long its sender waits: an exit for a round, or a little longer for a large slice, and a
-    /// witness for two.
-    fn life(&self, params: &Params) -> Duration {
+    /// Whether its sender still waits: an exit does for a round, or a little longer for a large
+    /// slice, and a witness for two.
+    fn is_awaited(&self, params: &Params, now: Awake) -> bool {
         let work = params.schedule().slice_work(self.slice.packets.len());
-        params.rounds(1 + u64::from(self.is_carried())) + work
+        now - self.asked < params.rounds(1 + u64::from(self.is_carried())) + work
     }
 
     /// Whether a witness brought it, after its exit had given up.
@@ -268,10 +276,12 @@ mod tests {
     }
 
     #[test]
-    fn a_slice_that_its_exit_has_given_up_on_is_never_opened_and_fresh_ones_come_first() {
+    fn a_slice_that_its_exit_has_gone_on_without_is_opened_last_and_only_before_its_tenth_round() {
         let mut backlog = holding([slice(1, 0, 0), slice(2, 0, 2000), slice(3, 0, 3900)]);
-        assert_eq!((drain(&mut backlog, 4100), backlog.lapsed), (vec![3, 2], 1));
+        assert_eq!((drain(&mut backlog, 4100), backlog.lapsed), (vec![3, 2, 1], 0));
         assert!(backlog.is_behind(at(4100)) && !backlog.is_behind(at(8100)));
+        let opened = |ms| drain(&mut holding([slice(1, 0, 0)]), ms).len();
+        assert_eq!([39_900, 40_100].map(opened), [1, 0]);
     }
 
     #[test]
@@ -282,8 +292,12 @@ mod tests {
 
     /// An exit that is hindered waits for longer than a round.
     #[test]
-    fn a_slice_is_kept_for_a_round_after_its_exit_last_sent_it() {
-        let backlog = || holding([slice(1, 0, 0), slice(1, 0, 3000)]);
+    fn a_slice_that_a_peer_has_opened_is_kept_for_a_round_after_its_exit_last_sent_it() {
+        let backlog = || {
+            let mut backlog = holding([slice(1, 0, 0), slice(1, 0, 3000)]);
+            backlog.claim([(1, Round(0))]);
+            backlog
+        };
         assert_eq!([6900, 7100].map(|ms| drain(&mut backlog(), ms).len()), [1, 0]);
     }
 

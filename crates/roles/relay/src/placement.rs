@@ -116,7 +116,7 @@ impl Placement {
             Evidence::Refusal(one) => {
                 return self.pipeline.take_word(batch, Word::Refusal(one), cx);
             }
-            Evidence::Delivery(late) => return self.pipeline.take_late_delivery(*late),
+            Evidence::Delivery(late) => return self.pipeline.take_late_delivery(*late, cx),
             other => return self.proofs.take(Some(from), other, &self.place, cx),
         }
         self.pipeline.take_steps(from, (step, false), cx);

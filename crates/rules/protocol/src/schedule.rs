@@ -58,7 +58,9 @@ impl Schedule {
     pub const ASKED_BY: u32 = Self::OVERDUE_FROM + 75;
     /// One that still has neither then asks the entry itself.
     pub const ENTRY_ASKED: Range<u32> = Self::ASKED_BY + 25..Self::ASKED_BY + 50;
-    /// One that has no final verdict by then asks every witness at once. They have one by now.
+    /// By then an entry's trail holds every late delivery. No trace names a mailbox sooner.
+    pub const SLICES_SETTLED: u32 = 100 * Self::DELIVERY_ROUNDS as u32 + 50;
+    /// A phone that has no final verdict by then asks every witness at once. They have one by now.
     pub const ALL_ASKED: Range<u32> = Self::SETTLED_BY - 55..Self::SETTLED_BY - 25;
     /// It then takes the best that it has been given.
     pub const SETTLED_BY: u32 = 100 * Self::VERDICT_ROUNDS as u32 - 5;

@@ -177,14 +177,16 @@ impl Pipeline {
         if is_gathering(held, cx) && !held.parcels.iter().any(|one| one.is_awaited(&self.place)) {
             self.gather(batch, cx);
         }
-        self.take_late_delivery(delivery);
+        self.take_late_delivery(delivery, cx);
     }
 
-    /// Keeps a newsroom's signature for a slice that the exit went on without. No trace of those
+    /// Keeps a mailbox's signature for a slice that the exit went on without. No trace of those
     /// packets then names the mailbox.
-    pub fn take_late_delivery(&mut self, late: Signed<Delivery>) {
+    pub fn take_late_delivery(&mut self, late: Signed<Delivery>, cx: &Cx) {
+        // The entry is shown the last of them as the limit's round begins.
+        let limit = Schedule::limit(late.body.batch.round, Step::DELIVERED);
         if let Some(held) = self.batches.get_mut(&late.body.batch)
-            && self.place.roster.newsroom(late.body.mailbox).is_some()
+            && cx.round < limit + u64::from(self.place.hop != Hop::EXIT)
         {
             held.is_unsaved |= held.chain.add_late_delivery(late);
         }

@@ -118,6 +118,10 @@ impl HeldBatch {
 
     pub fn is_held(&self, now: Round) -> bool {
         let until = match self.returned.as_ref().filter(|_| self.parcels.is_empty()) {
+            // A late delivery may still come.
+            Some((returned, _)) if !self.chain.failed().is_empty() => {
+                *returned + Schedule::DELIVERY_ROUNDS
+            }
             Some((returned, _)) => *returned + RETURNED_ROUNDS,
             None => Schedule::last_held(self.chain.batch().round),
         };

@@ -199,20 +199,20 @@ fn strained_relays_grant_a_staller_no_more_than_others_do() {
 
 /// The exit can't keep every other mailbox's answers waiting for one, so it goes on without it.
 #[test]
-fn a_mailbox_that_alone_is_overloaded_for_two_rounds_is_not_named() {
+fn a_mailbox_that_alone_is_overloaded_for_seven_rounds_is_not_named() {
     let mut rig = Rig::with(1, params(), 5, 40);
-    let (replicas, until) = (rig.mailboxes.clone(), rig.world.elapsed() + ROUND * 3);
+    let (exit, until) = (rig.at(4).0, rig.world.elapsed() + ROUND * 8);
     rig.meddle(move |passing, message| match message {
-        Message::Delivery(..) if replicas.contains(&passing.from) => {
+        Message::Delivery(..) if passing.to == exit => {
             Fate::Delay(until.saturating_sub(passing.at))
         }
         _ => Fate::Pass,
     });
-    rig.run(8);
+    rig.run(4);
     let unanswered = std::mem::take(&mut rig.tally.in_failed_slices);
     let count = unanswered.len();
     rig.world.with(rig.phones, |phones, _| unanswered.into_iter().for_each(|it| phones.trace(it)));
-    rig.run(2);
+    rig.run(11);
     let delivered = rig.tally.traced.iter().filter(|one| matches!(one, Verdict::Delivered(_)));
     assert!(count > 0 && delivered.count() == count, "the mailbox is named");
     rig.assert_only_late();
