@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
-use lanternwire_protocol::{
-    BadDirectory, Bundle, Certified, Epoch, HOPS, MAX_RELAYS, Roster, codec,
-};
+use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, Roster, codec};
 use rand::seq::IteratorRandom;
 
 use crate::clock::micros;
@@ -150,7 +148,7 @@ impl Follower {
         }
     }
 
-    fn take_pong(&mut self, from: NodeId, mut pong: Pong, io: &mut Io) {
+    fn take_pong(&mut self, from: NodeId, pong: Pong, io: &mut Io) {
         let Some(seat) = self.newest().witnesses().position(|id| id == from) else { return };
         let now = io.now;
         if !self.newest().cascades.is_empty() {
@@ -175,7 +173,6 @@ impl Follower {
         } else {
             self.ask_for_older(from, io);
         }
-        pong.closed.1.truncate(MAX_RELAYS / HOPS);
         let fetched = self.heard.get(&from).and_then(|heard| heard.fetched);
         let is_behind = pong.epoch < self.newest().epoch;
         self.heard.insert(from, Heard { pong, at: now.steady, is_behind, fetched });

@@ -296,7 +296,7 @@ impl Follower {
         believed.max_by_key(votes).unwrap_or_default()
     }
 
-    /// A witness's reply to a ping, less `closed`, `standing` and `bulletin`.
+    /// A witness's reply to a ping, less `standing` and `bulletin`.
     pub fn pong(&mut self, from: NodeId, ping: &Ping, now: Now) -> Pong {
         let is_placed = self.clock.wants_reminding(now) && self.last_placed().contains(&from);
         if let Some(time) = ping.time.filter(|_| is_placed) {

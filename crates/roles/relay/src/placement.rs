@@ -20,11 +20,9 @@ pub struct Placement {
     pub place: Place,
     pub admission: Admission,
     pub pipeline: Pipeline,
-    proofs: Proofs,
+    pub proofs: Proofs,
     /// The round of the last chores.
     renewed: Round,
-    /// Whether the witnesses may take the cascade for closed. They are shown the next batch back.
-    was_closed: bool,
 }
 
 impl Placement {
@@ -35,7 +33,6 @@ impl Placement {
             pipeline: Pipeline::new(place.clone(), cx),
             proofs: Proofs::default(),
             renewed: cx.round,
-            was_closed: cx.node.began_before_start(place.roster.starts),
             place,
         };
         let Self { place, admission, pipeline, .. } = &mut placement;
@@ -137,7 +134,7 @@ impl Placement {
 
     /// What blame needs to know of this cascade, besides its events.
     pub fn scene(&self) -> Scene<'_> {
-        Scene { place: &self.place, is_convicted: self.proofs.lie().is_some() }
+        Scene { place: &self.place, is_convicted: self.proofs.liar().is_some() }
     }
 
     /// Whether nothing more can arrive, so that the mix key may be erased.
@@ -175,7 +172,7 @@ impl Placement {
         self.admission.tell_doors(|batch, step| self.pipeline.has_step(batch, step), cx);
         let late_with =
             [cx.round, cx.round + 1].map(|round| blame.late_with(&self.place, round, cx));
-        let leave = Leave { is_convicted: self.proofs.lie().is_some(), late_with };
+        let leave = Leave { is_convicted: self.proofs.liar().is_some(), late_with };
         wait = wait.min(self.admission.poll(leave, cx));
         let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();
         let (closing, until) = self.admission.mind_entry(room, cx);
@@ -188,15 +185,12 @@ impl Placement {
 
     fn pass_events(&mut self, blame: &mut Blame, cx: &mut Cx) {
         for event in self.admission.take_events() {
-            self.was_closed |=
-                matches!(event, admission::Event::Ungranted(..) | admission::Event::Draining(_));
             match event {
                 admission::Event::Posted(placard) => self.pipeline.expect(&placard, cx),
                 other => blame.read_admission(other, self.scene(), cx),
             }
         }
         for event in self.pipeline.take_events() {
-            self.was_closed |= matches!(event, pipeline::Event::Lost(..));
             match event {
                 pipeline::Event::Caught(found) => self.proofs.take(None, found, &self.place, cx),
                 pipeline::Event::Entered(batch, receipt) => {
@@ -206,25 +200,12 @@ impl Placement {
                     self.admission.tell_phones(batch, Ending::Verdict(verdict), cx);
                 }
                 pipeline::Event::Answered(returns, tree, answers) => {
-                    if self.ground(cx.round).is_none() && std::mem::take(&mut self.was_closed) {
-                        let back =
-                            Message::Evidence(Evidence::Return(Box::new(returns[0].clone())));
-                        cx.node.follower.tell_witnesses(&back, cx.io);
-                    }
                     let batch = returns[0].body.batch;
                     self.admission.tell_phones(batch, Ending::Answers(returns, tree, answers), cx);
                 }
                 other => blame.read_pipeline(other, self.scene(), cx),
             }
         }
-    }
-
-    /// The statement that has the cascade closed in a round, if this hop knows of one.
-    pub fn ground(&self, round: Round) -> Option<Message> {
-        let lost = || self.pipeline.trouble(round, true).map(Evidence::from);
-        let drain = self.admission.drain().filter(|own| own.body.batch.round <= round);
-        let evidence = self.proofs.lie().cloned().or_else(lost).map(Message::Evidence);
-        evidence.or_else(|| Some(Message::Drain(Box::new(drain?.clone()))))
     }
 
     /// Says again what others may have missed: messages to a peer out of reach are dropped.
@@ -236,14 +217,6 @@ impl Placement {
             self.place.announce(&Message::Drain(Box::new(drain.clone())), cx);
         }
         self.proofs.repeat(&self.place, cx);
-        let Some(ground) = self.ground(cx.round) else { return };
-        let listed = |closed: &(_, Vec<u16>)| {
-            closed.0 != self.place.roster.epoch || closed.1.contains(&self.place.cascade)
-        };
-        let pongs = cx.node.follower.pongs(cx.io.now);
-        let unaware =
-            Vec::from_iter(pongs.filter(|(_, pong)| !listed(&pong.closed)).map(|(id, _)| id));
-        unaware.into_iter().for_each(|witness| cx.send(witness, &ground));
     }
 }
 

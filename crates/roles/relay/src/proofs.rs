@@ -13,13 +13,13 @@ use crate::node::{Cx, Place};
 pub struct Proofs {
     /// Each relay that has been accused, and whether of a lie. So each is passed on once.
     seen: BTreeSet<(NodeId, bool)>,
-    lie: Option<Evidence>,
+    lie: Option<(NodeId, Evidence)>,
 }
 
 impl Proofs {
-    /// The first proof. While a relay holds one it grants nothing.
-    pub fn lie(&self) -> Option<&Evidence> {
-        self.lie.as_ref()
+    /// Whom the first proof convicts. While a relay holds one it grants nothing.
+    pub fn liar(&self) -> Option<NodeId> {
+        Some(self.lie.as_ref()?.0)
     }
 
     /// Takes evidence that a mate or a witness has shown, or that this relay has found for itself.
@@ -51,14 +51,14 @@ impl Proofs {
                 "the cascade is closed: relay {} signed a lie",
                 key.0.short()
             );
-            self.lie = Some(evidence);
+            self.lie = Some((key.0, evidence));
         }
     }
 
     /// Once a round. A mate that has missed or forgotten the proof would hold the closed rounds
     /// against its neighbour, and a witness that lists the cascade may have missed it too.
     pub fn repeat(&self, place: &Place, cx: &mut Cx) {
-        let Some(proof) = self.lie.clone().map(Message::Evidence) else { return };
+        let Some(proof) = self.lie.clone().map(|lie| Message::Evidence(lie.1)) else { return };
         let seats = &place.roster.seats;
         let turn = (cx.round.0 as usize + place.hop.index()) % seats.len();
         cx.send(seats[turn].body.witness, &proof);

@@ -1,8 +1,6 @@
 //! What a relay tells its volunteer: totals, its cascades, and any sanction with what to do.
 
-use lanternwire_evidence::accused;
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Epoch, Evidence, MailboxId, NodeId, Reason, Round, Says, Standing};
+use lanternwire_protocol::{Epoch, MailboxId, NodeId, Reason, Round, Says, Standing, Word};
 use serde::{Deserialize, Serialize};
 
 use crate::Relay;
@@ -169,21 +167,21 @@ impl Relay {
 }
 
 fn describe(placement: &Placement, blame: &Blame, now: Round) -> CascadeStatus {
-    let Placement { place, admission, pipeline, .. } = placement;
+    let Placement { place, admission, pipeline, proofs, .. } = placement;
     let round = now.max(place.roster.starts);
-    let by_entry = || {
-        let late = pipeline.trouble(round, false).map(|word| Message::Evidence(word.into()));
-        let drain = blame.drain().filter(|one| place.carries(&one.body.batch));
-        let ground = late.or(drain.cloned().map(Box::new).map(Message::Drain));
-        let lacks = admission.lacks(round).map(|hop| format!("hop {hop} has granted no room"));
-        ground.as_ref().map(why_closed).or(lacks).unwrap_or("its entry has closed it".into())
-    };
     let says = admission.says(round);
-    let why = match says {
-        Some(Says::Open(_)) => None,
-        _ => placement.ground(round).as_ref().map(why_closed),
-    };
-    let why = why.or_else(|| (says == Some(Says::Closed)).then(by_entry));
+    let drain = admission.drain().or(blame.drain()).map(|one| &one.body);
+    let drain = drain.filter(|one| place.carries(&one.batch) && one.batch.round <= round);
+    let reasons = [
+        proofs.liar().map(|liar| format!("relay {} signed a lie", liar.short())),
+        drain.map(|drain| format!("hop {} is draining", drain.hop)),
+        pipeline.trouble(round).map(why_stopped),
+    ];
+    let lacks = admission.lacks(round).map(|hop| format!("hop {hop} has granted no room"));
+    let by_entry =
+        (says == Some(Says::Closed)).then(|| lacks.unwrap_or("its entry has closed it".into()));
+    let why = reasons.into_iter().flatten().next().or(by_entry);
+    let why = why.filter(|_| !matches!(says, Some(Says::Open(_))));
     let state = match () {
         () if why.is_some() => CascadeState::Closed,
         () if round > now => CascadeState::Upcoming,
@@ -204,22 +202,17 @@ fn describe(placement: &Placement, blame: &Blame, now: Round) -> CascadeStatus {
     }
 }
 
-fn why_closed(ground: &Message) -> String {
-    match ground {
-        Message::Drain(drain) => format!("hop {} is draining", drain.body.hop),
-        Message::Evidence(Evidence::Proof(proof)) => {
-            format!("relay {} signed a lie", accused(proof).0.short())
-        }
-        Message::Evidence(Evidence::Notice(notice)) => {
+fn why_stopped(word: &Word) -> String {
+    match word {
+        Word::Notice(notice) => {
             let (hop, round) = (notice.body.hop, notice.body.batch.round);
             let other = notice.body.against().unwrap_or(hop);
             format!("hop {hop} says that its link with hop {other} is late with round {round}")
         }
-        Message::Evidence(Evidence::Refusal(refusal)) => {
+        Word::Refusal(refusal) => {
             let (hop, round) = (refusal.body.hop, refusal.body.batch.round);
             format!("hop {hop} refused round {round}: {}", explain(refusal.body.reason))
         }
-        _ => String::new(),
     }
 }
 

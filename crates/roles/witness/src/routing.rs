@@ -4,7 +4,7 @@ use lanternwire_directory::BadChange;
 use lanternwire_evidence::batch_of;
 use lanternwire_machine::{Bytes, CallId, Io, NodeId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{Evidence, Hop, Owed, Standing, bulk};
+use lanternwire_protocol::{Evidence, Standing, bulk};
 
 use crate::Witness;
 use crate::accounts::Spending;
@@ -28,8 +28,7 @@ impl Witness {
         let Some(message) = station.follower.handle(from, message, io) else { return };
         match message {
             Message::Ping(ping) if accounts.allow(from, Spending::Pings, station) => {
-                let news = (charges.closures.spoken_against(station), self.bulletins.last.clone());
-                station.answer_ping(from, &ping, news, &self.loops, io);
+                station.answer_ping(from, &ping, self.bulletins.last.clone(), &self.loops, io);
                 station.liaison.heard(from, *ping, io);
             }
             Message::Private(private)
@@ -59,7 +58,7 @@ impl Witness {
                     cases.take_delivery(from, delivery, station, io);
                 }
             }
-            Message::Carried(batch, Hop::EXIT, Owed::Slice(mailbox)) => {
+            Message::Carried(batch, mailbox) => {
                 cases.note_carrier(from, &batch, mailbox, station);
             }
             Message::Evidence(evidence) => {

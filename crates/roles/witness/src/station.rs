@@ -169,12 +169,11 @@ impl Station {
         self.pinged.keys().copied().filter(|id| self.standing(*id) != Standing::Unknown)
     }
 
-    /// `closed` lists the running cascades against which it holds a word.
     pub fn answer_ping(
         &mut self,
         from: NodeId,
         ping: &Ping,
-        (closed, bulletin): (Vec<u16>, Option<Signed<Bulletin>>),
+        bulletin: Option<Signed<Bulletin>>,
         loops: &Loops,
         io: &mut Io,
     ) {
@@ -184,7 +183,6 @@ impl Station {
         let last = self.last_pings.insert(from, self.listened).unwrap_or_default();
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
         let pong = Pong {
-            closed: (roster.epoch, closed),
             served: entry.map(|entry| (entry, loops.service.of(entry))),
             bulletin,
             standing: self.standing(from),

@@ -8,9 +8,9 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Group, Hop, MailboxId, NodeId, Owed, Placard, Pleas,
-    Progress, Proof, Receipt, Return, Ride, Round, Signed, Slice, Stamp, Standing, Token, Trail,
-    Verdict, Version,
+    Descriptor, Drain, Epoch, Evidence, Group, MailboxId, NodeId, Owed, Placard, Pleas, Progress,
+    Proof, Receipt, Return, Ride, Round, Signed, Slice, Stamp, Standing, Token, Trail, Verdict,
+    Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -45,8 +45,8 @@ pub enum Message {
     /// Like `WantTrail`, but the trail comes without its lists. A running relay always answers a
     /// witness, with an empty trail if it knows nothing of the batch or of its epoch.
     WantStatements(BatchId),
-    /// One witness to the others: "this hop gave me what it owed, and I have passed it on."
-    Carried(BatchId, Hop, Owed),
+    /// One witness to the others: "the exit gave me this failed slice, and I have passed it on."
+    Carried(BatchId, MailboxId),
     /// One witness to another: all that it has on a batch that is past a limit. It need not have
     /// enough for a verdict.
     Seen(Box<crate::Account>),
@@ -96,8 +96,6 @@ pub struct Pong {
     /// Its newest directory, and the digest of its key ring.
     pub epoch: Epoch,
     pub keys: Digest,
-    /// The running epoch's cascades against which it holds a word, which need not be sent again.
-    pub closed: (Epoch, Vec<u16>),
     /// The sender's standing, if it is a relay.
     pub standing: Standing,
     /// For relays to pass on to phones.

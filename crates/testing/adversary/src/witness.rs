@@ -140,7 +140,7 @@ impl HostileWitness {
                 self.witness.liaison_mut().submit(report);
                 self.offences += 1;
                 if framing {
-                    self.pester(batch, (hop, relay), io);
+                    self.pester(batch, relay, io);
                 }
             }
         }
@@ -152,14 +152,16 @@ impl HostileWitness {
     }
 
     /// Asks for batches past, present and to come, and claims to have carried what it hasn't.
-    fn pester(&self, batch: BatchId, (hop, relay): (Hop, NodeId), io: &mut Io) {
+    fn pester(&self, batch: BatchId, relay: NodeId, io: &mut Io) {
         for round in [self.round - 30, self.round - 12, self.round - 1, self.round, self.round + 3]
         {
             for owed in [Owed::Batch, Owed::Receipt, Owed::Return] {
                 io.send(relay, codec::encode(&Message::Produce(BatchId { round, ..batch }, owed)));
             }
         }
-        self.witness.follower().tell_witnesses(&Message::Carried(batch, hop, Owed::Batch), io);
+        self.witness
+            .follower()
+            .tell_witnesses(&Message::Carried(batch, lanternwire_protocol::MailboxId(0)), io);
     }
 
     /// Rewrites the pongs to half of the servers.
@@ -171,8 +173,6 @@ impl HostileWitness {
                 && let Ok(Message::Pong(mut pong)) = codec::decode(bytes)
             {
                 pong.time = pong.time.map(|time| time + 5000 * params.round_ms);
-                pong.closed.1 =
-                    (0..self.witness.follower().newest().cascades.len() as u16).collect();
                 pong.standing = Standing::Expelled { epoch: Epoch(1) };
                 pong.epoch = pong.epoch + 1;
                 *bytes = codec::encode(&Message::Pong(pong));

@@ -261,15 +261,12 @@ impl Pipeline {
         self.tracker.get(batch)?.verdict(self.place.hop)
     }
 
-    /// Why the newest batch that is lost, or else only late, has stopped, unless a later one is back.
-    pub fn trouble(&self, now: Round, is_lost: bool) -> Option<Word> {
+    /// Why the newest batch that is lost or late has stopped, unless a later one is back.
+    pub fn trouble(&self, now: Round) -> Option<&Word> {
         let is_news = |one: &&Tracked| {
             one.chain.next_step().is_some() && now <= Schedule::last_held(one.chain.batch().round)
         };
-        let newer = self.tracker.all().rev().take_while(is_news);
-        newer
-            .filter(|one| one.is_lost() == is_lost)
-            .find_map(|one| one.word(self.place.hop).cloned())
+        self.tracker.all().rev().take_while(is_news).find_map(|one| one.word(self.place.hop))
     }
 
     pub fn sightings(&self) -> impl Iterator<Item = Sighting> + Clone {

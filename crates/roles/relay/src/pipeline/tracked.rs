@@ -305,7 +305,7 @@ impl Tracked {
     }
 
     /// Messages to a peer out of reach are dropped. Past the limit only the ends of the link go on,
-    /// more slowly, for a relay that comes back.
+    /// more slowly, for a relay or a witness that comes back.
     fn repeat(&mut self, place: &Place, step: Step, cx: &mut Cx) -> Duration {
         let (params, now, is_an_end) =
             (cx.params(), cx.io.now.steady, step.link().contains(&place.hop));
@@ -321,9 +321,11 @@ impl Tracked {
         }
         self.repeated = now;
         if self.batch().round < cx.round {
-            let word = self.word(place.hop).filter(|_| is_an_end).cloned();
-            let word = word.map(|word| Message::Evidence(word.into()));
-            [self.newest()].into_iter().chain(word).for_each(|one| place.tell_mates(&one, cx));
+            place.tell_mates(&self.newest(), cx);
+            if let Some(word) = self.word(place.hop).filter(|_| is_an_end) {
+                let tell = if self.has_missed_limit { Place::announce } else { Place::tell_mates };
+                tell(place, &Message::Evidence(word.clone().into()), cx);
+            }
         }
         gap
     }

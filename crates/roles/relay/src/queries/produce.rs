@@ -21,15 +21,16 @@ pub fn serve(placements: &mut Placements, from: NodeId, batch: &BatchId, owed: O
             no_record(from, batch, cx)
         };
     };
-    let owed_to = match owed {
-        Owed::Batch => place.next(),
-        Owed::Return => place.previous(),
-        Owed::Receipt | Owed::Slice(_) | Owed::Step(_) => None,
+    let is_entitled = match owed {
+        Owed::Batch => place.next() == Some(from),
+        Owed::Return => place.previous() == Some(from),
+        Owed::Slice(_) | Owed::Step(_) => witness,
+        Owed::Receipt => false,
     };
     // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
     let is_recent = cx.round <= batch.round + Schedule::RECENT_ROUNDS
         || cx.node.signer.ledger().is_at_hand(batch);
-    if !witness && owed_to != Some(from) || !is_recent {
+    if !is_entitled || !is_recent {
         return;
     }
     cx.page(batch).evidence().for_each(|evidence| cx.show(from, evidence));
@@ -45,12 +46,10 @@ pub fn serve(placements: &mut Placements, from: NodeId, batch: &BatchId, owed: O
             return placement.admission.retract(*batch, cx);
         }
     }
-    if produce_recorded(&place, from, batch, owed, cx).is_err() {
-        let restarted = cx.node.began_before_start(batch.round);
-        let reason = if restarted { Reason::Restarted } else { Reason::DiskFull };
+    if produce_recorded(from, batch, owed, cx).is_err() {
         match placement {
-            Some(placement) => placement.pipeline.refuse(*batch, reason, cx),
-            None => drop(place.refusal(*batch, reason, cx)),
+            Some(placement) => placement.pipeline.refuse(*batch, Reason::Restarted, cx),
+            None => drop(place.refusal(*batch, Reason::Restarted, cx)),
         }
     }
 }
@@ -89,48 +88,31 @@ fn produce_step(
     cx.send(to, &Message::Trail(Box::new(known)));
 }
 
-/// A restart or a full disk has taken what is owed.
+/// A restart has taken what is owed.
 struct Lost;
 
 /// Answers for a batch that is not in memory.
-fn produce_recorded(
-    place: &Place,
-    from: NodeId,
-    batch: &BatchId,
-    owed: Owed,
-    cx: &mut Cx,
-) -> Result<(), Lost> {
-    let (page, witness) = (cx.page(batch), cx.is_witness(from));
+fn produce_recorded(from: NodeId, batch: &BatchId, owed: Owed, cx: &mut Cx) -> Result<(), Lost> {
+    let page = cx.page(batch);
     let forgotten =
         cx.node.follower.clock().is_settled(cx.io.now) && cx.node.began_before_start(batch.round);
-    let Some(receipt) = page.receipt.clone() else {
-        if witness && page.refusal(place.hop).is_none() {
-            no_record(from, batch, cx);
-        }
-        return Ok(());
-    };
+    let Some(receipt) = page.receipt.clone() else { return Ok(()) };
+    let hop = receipt.body.hop;
     cx.show(from, Evidence::Receipt(Box::new(receipt)));
     let Some(returned) = page.returned.clone() else {
-        let is_accounted_for = page.words().any(|word| word.hop() >= place.hop);
+        let is_accounted_for = page.words().any(|word| word.hop() >= hop);
         return if forgotten && !is_accounted_for { Err(Lost) } else { Ok(()) };
     };
-    // The return was synced. A restart then took its answers or a failed slice, or a restart or a
-    // full disk took the trail that shows the next hop's receipt. A witness reports a relay that
-    // gives neither these nor a refusal.
+    // The return was synced, and a restart then took its answers or a failed slice.
     let lost = match owed {
         Owed::Slice(mailbox) => {
             let had_expired = cx.node.began_before_start(Schedule::last_held(batch.round) + 1);
             forgotten && !had_expired && returned.body.failed.contains(&mailbox)
         }
-        Owed::Batch => witness && place.next().is_some() && is_trail_lost(batch, cx),
-        Owed::Receipt | Owed::Return | Owed::Step(_) => forgotten && !witness,
+        _ => forgotten,
     };
     cx.show(from, Evidence::Return(Box::new(returned)));
     if lost { Err(Lost) } else { Ok(()) }
-}
-
-fn is_trail_lost(batch: &BatchId, cx: &mut Cx) -> bool {
-    cx.round < batch.round + cx.params().list_rounds && !cx.node.trails.holds(batch)
 }
 
 /// Takes back this relay's own receipt, which a lost disk has taken from its ledger. Only a relay

@@ -7,7 +7,7 @@ use lanternwire_machine::{Bytes, Io, NodeId};
 use lanternwire_protocol::packet::{mailbox_of, packet_len};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Owed, Signed, Slice, codec,
+    BatchId, Delivery, Evidence, HOPS, Hop, MailboxId, Signed, Slice, codec,
 };
 
 use super::Cases;
@@ -54,8 +54,7 @@ impl Cases {
         }
         case.finish_errand(slice.mailbox);
         self.carried += 1;
-        let carried = Message::Carried(batch, Hop::EXIT, Owed::Slice(slice.mailbox));
-        station.follower.tell_witnesses(&carried, io);
+        station.follower.tell_witnesses(&Message::Carried(batch, slice.mailbox), io);
         None
     }
 

@@ -30,7 +30,7 @@ impl Cases {
         match (case.map(|case| case.add(evidence)), evidence) {
             (Some(Err(_)), _) => Heard::Forged,
             (Some(Ok(true)), Evidence::Notice(_) | Evidence::Refusal(_)) => Heard::Charge,
-            (None, _) | (_, Evidence::Return(_)) => Heard::Unasked,
+            (None, _) => Heard::Unasked,
             (Some(Ok(_)), _) => Heard::Filed,
         }
     }

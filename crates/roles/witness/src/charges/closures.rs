@@ -157,13 +157,6 @@ impl Closures {
         Health { closed: self.closing(epoch, cascade), returned }
     }
 
-    /// The running cascades with a word against them that no later return has answered.
-    pub fn spoken_against(&self, Station { follower, round, .. }: &Station) -> Vec<u16> {
-        let roster = follower.running(*round);
-        let cascades = 0..roster.cascades.len() as u16;
-        cascades.filter(|cascade| self.closing(roster.epoch, *cascade).is_some()).collect()
-    }
-
     pub fn history(&self) -> Vec<Closed> {
         self.history.iter().copied().collect()
     }

@@ -88,11 +88,8 @@ impl Charges {
                 (recent && station.outlook(now).can_carry_to(*mailbox), Spending::Slices)
             }
             Evidence::Notice(_) | Evidence::Refusal(_) => (true, Spending::Statements),
-            Evidence::Return(one) => {
-                let returned = self.closures.health(batch.epoch, batch.cascade).returned;
-                (one.body.hop == Hop::ENTRY && returned < Some(batch.round), Spending::Statements)
-            }
-            Evidence::Receipt(_) | Evidence::Silence(_) | Evidence::Delivery(_) => return None,
+            Evidence::Receipt(_) | Evidence::Return(_) => return None,
+            Evidence::Silence(_) | Evidence::Delivery(_) => return None,
         };
         is_useful.then_some(kind)
     }
@@ -174,9 +171,6 @@ impl Charges {
                 let cause = lapse.offence().map_or(Cause::Refusal, |_| Cause::Lapse);
                 station.liaison.note_lapse(lapse, io.now);
                 ((one.signer, blame), (cause, one.body.hop))
-            }
-            (_, Evidence::Return(one)) if one.body.hop == Hop::ENTRY => {
-                return Some(Event::Returned(batch));
             }
             _ => return None,
         };

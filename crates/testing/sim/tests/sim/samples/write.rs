@@ -92,7 +92,7 @@ impl Samples {
         });
         let messages = [
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
-            Message::Carried(batch, hop, Owed::Return),
+            Message::Carried(batch, lanternwire_protocol::MailboxId(4)),
             Message::WantStatements(batch),
             Message::Dispute(Box::new(Signed::new(
                 Dispute { batch, hop, against: hop.previous().unwrap() },
