@@ -188,8 +188,12 @@ impl Tracked {
             // It may be for another version of the batch.
             self.chain.push_bare_receipt(own).ok();
         }
+        // No other hop expects the batch, so to none of them is it a lapse that excuses later rounds.
+        let calls_off =
+            |word: &Word| matches!(word, Word::Refusal(one) if one.body.hop == Hop::ENTRY);
+        let is_promised = self.is_promised && !self.words.iter().any(calls_off);
         let next = match self.chain.next_step() {
-            Some(Step::FIRST) => Step::FIRST.next().filter(|_| self.is_promised),
+            Some(Step::FIRST) => Step::FIRST.next().filter(|_| is_promised),
             next => next,
         };
         let has_moved = std::mem::replace(&mut self.next, next) != next;

@@ -150,6 +150,17 @@ fn an_entry_that_promises_no_batch_and_sends_none_is_disputed_by_the_second_hop(
     assert_eq!(disputes(&rig), [(1, 0)]);
 }
 
+/// Only the second hop expects its batch, so its refusal must excuse no round there either.
+#[test]
+fn an_entry_whose_disk_fails_before_it_signs_is_disputed_by_the_second_hop_alone() {
+    let mut rig = lone();
+    rig.run(3);
+    rig.run_into_round(ROUND * 7 / 8);
+    rig.world.disk(rig.at(0)).set_full(true);
+    rig.run(30);
+    assert_eq!((disputes(&rig), setback(&rig, 0)), (vec![(1, 0)], Some(Mishap::Disk)));
+}
+
 #[test]
 fn a_long_drain_is_not_disputed_though_only_the_entry_was_told() {
     let mut rig = lone();
