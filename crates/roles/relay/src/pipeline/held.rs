@@ -144,10 +144,12 @@ impl HeldBatch {
     }
 
     /// Notes the first copy of something. A long one may wait its turn on a full line, where a second
-    /// would only hold up what is behind it, so its copies are a round apart.
+    /// would only hold up what is behind it, so its copies are a round apart. With room to spare the
+    /// first may go sooner, so that one lost message makes no link late.
     pub fn note_sent(&mut self, to: NodeId, what: Owed, bytes: &[u8], cx: &Cx) {
         if bulk::is_long(bytes) {
-            let next = cx.io.now.steady + cx.params().round();
+            let eighths = if cx.node.is_overloaded() { 8 } else { 3 };
+            let next = cx.io.now.steady + cx.params().round() * eighths / 8;
             self.resent.insert((to, what), Resent { count: 0, next, is_long: true });
         }
     }

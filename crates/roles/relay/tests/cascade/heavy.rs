@@ -9,7 +9,7 @@ use lanternwire_adversary::relay::Behaviour::DropNoAck;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Action, Bytes, Duration, Input, Machine};
 use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_protocol::{Hop, Owed, Params, Round, codec};
+use lanternwire_protocol::{Hop, Owed, Params, Round, bulk, codec};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, params};
@@ -163,6 +163,22 @@ fn a_batch_that_is_sent_at_the_last_moment_cuts_no_later_link_that_needs_over_a_
     let across = |hop: usize| (rig.id(hop), Hop::new(1 - hop).unwrap());
     assert_eq!(disputes, [0, 1].map(across).into());
     rig.assert_promises();
+}
+
+/// A connection that breaks loses what it was carrying, and neither end may have a setback to plead.
+#[test]
+fn a_long_message_that_is_lost_once_makes_no_link_late() {
+    let mut rig = Rig::with(1, params(), 5, 200);
+    let (third, mut lost) = (rig.at(2).into(), Vec::new());
+    rig.meddle(move |passing, message| {
+        let kind = std::mem::discriminant(message);
+        let is_first = passing.to == third && bulk::is_long(passing.bytes) && !lost.contains(&kind);
+        lost.extend(is_first.then_some(kind));
+        if is_first { Fate::Lose } else { Fate::Pass }
+    });
+    rig.run(6);
+    assert_eq!([1, 3].map(|hop| rig.status(hop)["resends"].as_u64()), [Some(1); 2]);
+    assert_eq!(rig.tap().named(), [].into());
 }
 
 #[test]
