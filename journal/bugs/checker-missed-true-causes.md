@@ -10,3 +10,7 @@
 
 In seed 73000196 a withholder was not suspended. Witnesses had reported it in time, but full disks and drains had left so few relays live that the document's cap released it at once, as it must.
 The checker reckoned the cap from the relays that outlive the run, and waived the check if any later document was at that cap. It now takes each document's own live relays, and waives only for a document that holds the charge.
+
+## A dropper behind another
+
+In seed 82001270 an exit ignored a batch that a hostile second hop had already kept, and the checker wanted the exit's link cut for it. It now goes by the first batch that was sent to that relay.

@@ -66,6 +66,7 @@ impl Run<'_> {
         }
         let suspended = any(&|one| one.suspended.contains(&id));
         let place = self.place(node, cheat);
+        let place = if behaviour == DropNoAck { self.first_dropped(node, place?) } else { place };
         // Blame for a silence can fairly stop at a neighbour that is hostile or down as well. And
         // a cascade that another relay has closed sends empty batches, for which nobody waits.
         let alone = place.is_some_and(|(batch, hop)| {
@@ -103,6 +104,24 @@ impl Run<'_> {
             }
             _ => None,
         }
+    }
+
+    /// A relay also ignores a batch that has stopped further up, and that can cut no link of its own.
+    /// One that ignores them all is then judged by the first that was sent to it.
+    fn first_dropped(
+        &self,
+        node: Node,
+        (first, hop): (BatchKey, usize),
+    ) -> Option<(BatchKey, usize)> {
+        let orders = &self.cast.plan.hostile[&node];
+        let until =
+            if orders.share >= 1.0 && !orders.once { self.last_round() } else { first.round + 1 };
+        let sent = self.record.crossings.keys().filter(|leg| {
+            (leg.cargo, leg.to) == (Cargo::Batch, node)
+                && (first.round..until).contains(&leg.batch.round)
+        });
+        let batch = if hop == 0 { first } else { sent.map(|leg| leg.batch).min()? };
+        Some((batch, self.relays_of(&batch).position(|one| one == node)?))
     }
 
     /// Whether an obstructor's cascade stayed as it was for longer than a rest takes, though all who
