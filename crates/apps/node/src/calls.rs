@@ -2,7 +2,6 @@
 //!
 //! Every call that is not hung up ends in exactly one [`Input::Ended`].
 
-use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
@@ -12,6 +11,7 @@ use lanternwire_machine::{Address, Awake, CallId, Input, NodeId};
 use lanternwire_transport::channel::{Caller, Reply, Sealer};
 use mio::event::Event;
 use mio::net::TcpStream;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 use socket2::{Domain, SockRef, Socket, Type};
 
@@ -31,7 +31,7 @@ const LONG: usize = 1024;
 
 pub struct Calls {
     lines: Slab<Line>,
-    calls: HashMap<CallId, usize>,
+    calls: FxHashMap<CallId, usize>,
     ready: Vec<usize>,
     /// Lines whose host is being looked up or dialled, or that the bandwidth cap holds back.
     waiting: Vec<usize>,
@@ -68,7 +68,7 @@ impl Calls {
     pub fn new(options: &Options) -> Self {
         Self {
             lines: Slab::new(),
-            calls: HashMap::new(),
+            calls: FxHashMap::default(),
             ready: Vec::new(),
             waiting: Vec::new(),
             sealer: Sealer::new(options.network),

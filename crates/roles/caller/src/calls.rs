@@ -4,10 +4,11 @@
 //! taken up once, and if it then fails, its sender keeps no other at that door for the term. Other
 //! doors and later terms see nothing of this, so a door can't mark a phone by it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Address, Bytes, CallId, Io, NodeId, Steady};
 use lanternwire_protocol::Digest;
+use rustc_hash::FxHashMap;
 
 use crate::guess::Precedent;
 use crate::{Sender, TryId};
@@ -16,9 +17,9 @@ use crate::{Sender, TryId};
 pub struct Calls {
     last: u64,
     /// Never iterated.
-    users: HashMap<CallId, User>,
-    /// By their sender's number.
-    kept: BTreeMap<(u32, CallId), Kept>,
+    users: FxHashMap<CallId, User>,
+    /// By their sender's number, the oldest first. Never iterated.
+    kept: FxHashMap<u32, Vec<(CallId, Kept)>>,
     /// By sender's number, a term's seed and the doors at which an untried call failed in that term.
     forgetful: BTreeMap<u32, (Digest, BTreeSet<NodeId>)>,
 }
@@ -63,18 +64,14 @@ impl Calls {
         door: NodeId,
         io: &mut Io,
     ) -> Option<(CallId, Kept)> {
+        let (own, now) = (self.kept.get_mut(&sender.number)?, io.now.steady);
+        let found = own.iter().rposition(|(_, one)| one.door == door && now < one.until);
+        let found = found.map(|at| own.remove(at));
+        self.users.extend(found.map(|(call, _)| (call, User::Try(id))));
         // A door that has died, or is hostile, never ends a call.
-        let now = io.now.steady;
-        while let Some((call, _)) = { self.of(sender.number).find(|(_, one)| one.until <= now) } {
-            self.hang_up(call, io);
-        }
-        let found = self.of(sender.number).filter(|(_, one)| one.door == door).last();
-        if let Some((call, _)) = found {
-            self.kept.remove(&(sender.number, call));
-            self.users.insert(call, User::Try(id));
-        }
-        if sender.home.is_some() {
-            self.release(sender.number, io);
+        for (call, _) in own.extract_if(.., |(_, one)| sender.home.is_some() || one.until <= now) {
+            self.users.remove(&call);
+            io.hang_up(call);
         }
         found
     }
@@ -86,7 +83,7 @@ impl Calls {
             return self.hang_up(call, io);
         }
         self.users.insert(call, User::Kept(sender.number));
-        self.kept.insert((sender.number, call), kept);
+        self.kept.entry(sender.number).or_insert_with(|| Vec::with_capacity(1)).push((call, kept));
     }
 
     /// Notes that an untried call gave no response.
@@ -99,12 +96,12 @@ impl Calls {
     }
 
     pub fn has_untried(&self, sender: u32) -> bool {
-        self.of(sender).any(|(_, one)| one.is_untried)
+        self.kept.get(&sender).into_iter().flatten().any(|(_, one)| one.is_untried)
     }
 
     /// Hangs up all of a sender's kept calls.
     pub fn release(&mut self, sender: u32, io: &mut Io) {
-        while let Some((call, _)) = { self.of(sender).next() } {
+        for (call, _) in self.kept.remove(&sender).into_iter().flatten() {
             self.hang_up(call, io);
         }
     }
@@ -112,13 +109,8 @@ impl Calls {
     pub fn hang_up(&mut self, call: CallId, io: &mut Io) {
         let Some(user) = self.users.remove(&call) else { return };
         if let User::Kept(sender) = user {
-            self.kept.remove(&(sender, call));
+            self.kept.entry(sender).and_modify(|own| own.retain(|(kept, _)| *kept != call));
         }
         io.hang_up(call);
-    }
-
-    fn of(&self, sender: u32) -> impl Iterator<Item = (CallId, Kept)> {
-        let own = self.kept.range((sender, CallId(0))..=(sender, CallId(u64::MAX)));
-        own.map(|((_, call), kept)| (*call, *kept))
     }
 }

@@ -13,13 +13,14 @@ mod checks;
 mod guess;
 mod tries;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Answered, Response, Status};
 use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Ride, Roster, Round, Verdict};
+use rustc_hash::FxHashMap;
 
 use crate::calls::Calls;
 pub use crate::checks::Checks;
@@ -33,7 +34,7 @@ pub const MOST_CALLS: usize = 3;
 pub struct Caller<K> {
     next: u64,
     /// Never iterated.
-    open: HashMap<TryId, (K, Try)>,
+    open: FxHashMap<TryId, (K, Try)>,
     calls: Calls,
     timers: Timers<TryId>,
     pub checks: Checks,

@@ -3,7 +3,7 @@
 //! A try makes one packet, for the batch that the directory gives its whole group. Nothing here
 //! depends on what the payload is.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use lanternwire_caller::{Accepted, Caller, Plan, TryId};
@@ -12,6 +12,7 @@ use lanternwire_machine::{Io, Steady, Timers};
 use lanternwire_protocol::packet::{self, Route};
 use lanternwire_protocol::{BatchId, MailboxId, Network, Roster, Round, Schedule, Verdict};
 use rand::Rng as _;
+use rustc_hash::FxHashMap;
 
 use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
@@ -26,7 +27,7 @@ const BUILT_AT_ONCE: usize = 256;
 pub struct Flights {
     pub caller: Caller<Attempt>,
     /// Never iterated where the order could matter.
-    open: HashMap<Attempt, Flight>,
+    open: FxHashMap<Attempt, Flight>,
     /// Those whose packets are yet to be built, with whether they have left their lane's own cascade.
     invited: VecDeque<(Attempt, BatchId, Roster, bool)>,
     timers: Timers<Attempt>,

@@ -258,6 +258,13 @@ impl Relay {
             (Body::Terms(..) | Body::Responses(_) | Body::Moved, _) => {
                 return self.door.hear(from, signal, cx);
             }
+            // Each door sends these at every step, and they concern only the entry's next.
+            (Body::Requests(_), Some(placement)) if placement.place.carries(&batch) => {
+                placement.take_signal(from, signal, cx);
+                self.rest_at =
+                    placement.admission.next_step().into_iter().fold(self.rest_at, Ord::min);
+                return;
+            }
             (_, Some(placement)) if placement.place.carries(&batch) => {
                 placement.take_signal(from, signal, cx)
             }
@@ -399,8 +406,7 @@ impl Relay {
 
 /// The longest wait between two polls. It ends on a step of the public port, so that one waking serves both.
 fn next_look(cx: &Cx) -> Duration {
-    let (gap, step) = (cx.params().schedule().knock_gap(), cx.params().schedule().step());
-    gap - Duration::from_nanos_u128((cx.io.now.steady.0 + gap).as_nanos() % step.as_nanos())
+    cx.step_within(cx.params().schedule().knock_gap()) - cx.io.now.steady
 }
 
 /// The messages that a relay reads from one server in a round.

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
-use lanternwire_machine::{Action, Awake, Bytes, Disk, Io, NodeId, RequestId, Task, Worker};
+use lanternwire_machine::{
+    Action, Awake, Bytes, Disk, Duration, Io, NodeId, RequestId, Steady, Task, Worker,
+};
 use lanternwire_protocol::packet::{self, Layer};
 use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
 use lanternwire_protocol::{
@@ -264,6 +266,12 @@ impl<'a, 'b> Cx<'a, 'b> {
     pub fn let_in(&self, room: u32, round: Round) -> u32 {
         let (params, time) = (self.params(), self.node.follower.clock().time(self.io.now));
         params.schedule().let_in(room, time.saturating_sub(params.rounds(round.0)))
+    }
+
+    /// The public port's last step within this time from now. Work that is due then costs no waking.
+    pub fn step_within(&self, time: Duration) -> Steady {
+        let (Steady(end), step) = (self.io.now.steady + time, self.params().schedule().step());
+        Steady(end - Duration::from_nanos_u128(end.as_nanos() % step.as_nanos()))
     }
 
     /// The response that shows a phone a placard, with the bulletins if it needs them.

@@ -1,6 +1,5 @@
 //! The machine that joins a phone's public half to its private one.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
@@ -8,6 +7,7 @@ use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Round, codec};
 use lanternwire_store::snapshot;
+use rustc_hash::FxHashMap;
 
 use crate::calendar::Calendar;
 use crate::exits::ExitChecks;
@@ -63,7 +63,7 @@ pub struct Phones {
     calendar: Calendar,
     flights: Flights,
     /// The slots that are not over. Never iterated.
-    journeys: HashMap<Slot, Journey>,
+    journeys: FxHashMap<Slot, Journey>,
     /// When each ride begins, and when each try should have its receipt.
     ride_timers: Timers<Attempt>,
     inquiries: Inquiries,
@@ -156,7 +156,7 @@ impl Phones {
             unsaved: false,
             is_asking: false,
             flights,
-            journeys: HashMap::new(),
+            journeys: FxHashMap::default(),
             ride_timers: Timers::default(),
             config,
             view,

@@ -203,6 +203,11 @@ impl Admission {
         }
     }
 
+    /// When an entry next looks at what doors have sent.
+    pub fn next_step(&self) -> Option<Steady> {
+        self.entry.as_ref().map(|entry| entry.next_step)
+    }
+
     /// Tells a batch's phones how it has ended, if this is its entry.
     pub fn tell_phones(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
         if let Some(entry) = &mut self.entry {

@@ -287,7 +287,7 @@ impl Door {
                 counter.or_insert_with(|| Counter::new(entry, cx.io.rng)).knock(batch, cx);
             }
         }
-        let gap = params.schedule().knock_gap();
+        let gap = crate::next_look(cx);
         if time < posted { gap.min(posted - time) } else { gap }
     }
 

@@ -37,7 +37,7 @@ pub struct Entry {
     offered: BTreeMap<Round, Offered>,
     audiences: BTreeMap<BatchId, Audience>,
     /// When it may next peel and divide, and whether anything has come since it last did.
-    next_step: Steady,
+    pub next_step: Steady,
     has_work: bool,
 }
 
@@ -277,7 +277,7 @@ impl Entry {
         if !self.has_work || now < self.next_step {
             return if self.has_work { self.next_step - now } else { Duration::MAX };
         }
-        (self.has_work, self.next_step) = (false, now + cx.params().schedule().step());
+        (self.has_work, self.next_step) = (false, cx.step_within(cx.params().schedule().step()));
         for (round, offered) in &mut self.offered {
             let (Some(intake), mut news) = (&mut offered.intake, News::default()) else { continue };
             intake.peel(&mut news);
