@@ -59,14 +59,21 @@ fn a_kept_call_serves_further_sealed_requests_without_a_second_seal() {
     assert_eq!(server.node.traffic().unwrap().open_connections, 1);
 }
 
-/// A door takes as many uploads as it has invited, so one that came uninvited would take another's place.
+/// A door takes an uninvited upload on that word.
 #[test]
-fn a_request_that_was_not_invited_never_passes_for_an_upload_though_its_call_is_sealed() {
+fn a_kept_calls_request_counts_as_sealed_only_once_the_call_is() {
     let (server, caller) = (Probe::start(entry()), Probe::start(options()));
-    invite(CALL, &caller, &server);
+    let is_next_sealed = || {
+        caller.act(Action::Resume { call: CALL, bytes: "hold".into() });
+        let (request, is_sealed) = next_request(&server);
+        finish(request, &caller, &server);
+        is_sealed
+    };
+    turn_away(CALL, &caller, &server);
+    assert!(!is_next_sealed());
+    invite_again(&caller, &server);
     upload(&caller, &server);
-    caller.act(Action::Resume { call: CALL, bytes: "hold".into() });
-    assert!(!next_request(&server).1);
+    assert!(is_next_sealed());
 }
 
 #[test]

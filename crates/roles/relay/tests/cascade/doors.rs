@@ -269,6 +269,31 @@ fn an_upload_cannot_use_up_another_calls_invitation() {
     assert_eq!(counter.why(thief), Some(Decline::Busy));
 }
 
+#[test]
+fn a_guess_gets_a_place_only_where_a_hello_would() {
+    let told = [(0, 1), (0, 2), (400, 1)].map(|(hellos, parts)| {
+        let mut counter = Counter::new(1000);
+        counter.rig.run_for(ROUND * 5 / 8);
+        let round = counter.rig.round() + 1;
+        // The first of these rushes earns the door a larger share.
+        for _ in 0..2 {
+            (0..hellos).for_each(|_| _ = counter.send(0, 2, &counter.hello(round)));
+            counter.rig.run_for(ROUND / 32);
+        }
+        let (sent, door) = (counter.packet(round), counter.rig.roster.cascades[0][2].id);
+        let handling = Handling { guess: Some(parts), stamp: sent.token().stamp(parts) };
+        let guess = Request::Submit { batch: sent.batch, handling, packet: sent.packet(0).into() };
+        // Another round's invitation seals the call.
+        let call = counter.send(0, 2, &counter.hello(round - 1));
+        let upload = (door, codec::encode(&guess));
+        counter.rig.world.with(counter.callers[0], |caller, _| caller.1.insert(call.1, upload));
+        counter.rig.run(3);
+        (counter.is_accepted(call), counter.why(call))
+    });
+    let refused = (false, Some(Decline::AskFirst));
+    assert_eq!(told, [(true, None), refused, refused]);
+}
+
 /// A hostile door passes on a packet that was built for a round of two parts, and asks for its token.
 #[test]
 fn an_entry_takes_no_packet_that_was_built_for_other_parts_and_a_false_stamp_spoils_no_other_copy()
