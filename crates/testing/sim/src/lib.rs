@@ -38,6 +38,10 @@ const ASSEMBLY_ROUNDS: u64 = 6;
 const LOOKS_A_ROUND: u32 = 8;
 /// The record is thinned once in this many rounds.
 const TIDYING_ROUNDS: u64 = 256;
+/// In a network of this many relays, a round has only that many ticks. Inputs then come in bursts,
+/// and a trip takes about as long as on real machines.
+const LARGE_RELAYS: u32 = 200;
+const LARGE_TICKS: u32 = 100;
 
 pub type Driven = Box<dyn Machine + Send>;
 
@@ -274,5 +278,8 @@ fn world(plan: &Plan) -> World {
     let given = plan.scenario.delay_ms.map(|ends| ends.map(|ms| Duration::from_millis(ms.into())));
     let [least, most] = given.unwrap_or([slowest / 4, slowest]);
     world.set_delay(least..=most);
+    if given.is_none() && plan.count(Role::Relay) >= LARGE_RELAYS {
+        world.set_tick(params.round() / LARGE_TICKS);
+    }
     world
 }

@@ -90,10 +90,15 @@ impl World {
     /// A world in which bytes, connections and computing take time.
     pub fn with_limits(seed: u64, wall_ms: u64, limits: Limits) -> Self {
         let tick = (limits.params.round() / TICKS_A_ROUND).min(limits.round_trip / TICKS_A_TRIP);
-        let (tick, wires) = (tick.max(TICK), Some(Wires::new(limits)));
-        let mut world = Self { tick, wires, ..Self::new(seed, wall_ms) };
+        let mut world = Self { wires: Some(Wires::new(limits)), ..Self::new(seed, wall_ms) };
+        world.set_tick(tick);
         world.set_delay(limits.round_trip / 2..=limits.round_trip / 2);
         world
+    }
+
+    /// Moves time in steps of this size, to which every arrival, job and timer is rounded up. Call it first.
+    pub fn set_tick(&mut self, tick: Duration) {
+        self.tick = tick.max(TICK);
     }
 
     /// Puts a node behind a line, in a world with limits.
