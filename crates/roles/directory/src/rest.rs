@@ -82,6 +82,9 @@ impl Rest {
     /// A first rest. A relay that lapses twice within this many rounds of one term also sits out as
     /// many, or until the draw, so that its free lapses can't be strung together.
     pub const SHORT_ROUNDS: u64 = 128;
+    /// A later one lasts at least this long, however short terms are. Obstructors are found one after
+    /// another, and the first must not be back before the last is out.
+    pub const LONG_ROUNDS: u64 = 4 * Self::SHORT_ROUNDS;
 
     /// Each rest is remembered for this long, two at most at a time. Until then the next is a long one.
     pub const MEMORY_MS: u64 = 86_400_000;

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{Cascade, Epoch, HOPS, NodeId, Round};
 
-use crate::{Candidate, Ledger};
+use crate::{Candidate, Ledger, Rest};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
@@ -32,6 +32,14 @@ impl Term {
     /// but a slow link takes up to 64 rounds in one cascade to dispute.
     pub fn stint(rounds: u64) -> u64 {
         rounds.div_ceil((rounds / 100).max(1))
+    }
+
+    /// The end of a short rest that begins `at` so many rounds into a term of that many `rounds`. It
+    /// ends at a reset if it can, or its cascade would stay broken for another whole stint.
+    pub fn short_rest(at: u64, rounds: u64) -> u64 {
+        let latest = at + Rest::SHORT_ROUNDS;
+        let reset = latest - latest % Self::stint(rounds);
+        if at + Rest::SHORT_ROUNDS / 5 < reset && reset < rounds { reset } else { latest }
     }
 
     /// Whether any of these cascades is not five relays that were drawn together.

@@ -9,7 +9,7 @@ use lanternwire_protocol::{Epoch, HOPS, Mishap, NodeId, Round, Setback, Standing
 
 use super::Grounds;
 use crate::item::Subject;
-use crate::{Item, Ledger, Membership, Record, Rest, Settled};
+use crate::{Item, Ledger, Membership, Record, Rest, Settled, Term};
 
 /// Follows the sanctions, for a directory that `starts` in that round.
 pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &mut Record) {
@@ -109,8 +109,12 @@ impl Judge<'_> {
             is_first &= *restored <= self.now;
             *restored = (self.now + self.memory()).min(*restored).max(self.now) + self.memory();
         }
-        let short = is_first.then(|| self.starts + Rest::SHORT_ROUNDS);
-        let until = short.map_or(rest.until, |short| short.min(rest.until));
+        let rounds = self.ledger.roster().term_rounds();
+        let drawn = self.ledger.roster().due() - rounds;
+        let until = match is_first {
+            true => rest.until.min(drawn + Term::short_rest((self.starts - drawn.0).0, rounds)),
+            false => rest.until.max(self.starts + Rest::LONG_ROUNDS),
+        };
         record.rests.resting.push(Rest { until, ..rest });
     }
 

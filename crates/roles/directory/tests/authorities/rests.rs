@@ -94,7 +94,8 @@ fn short(document: &Document) -> Round {
 }
 
 fn long(document: &Document) -> Round {
-    document.directory().due() + Rest::TERMS * u64::from(TERM)
+    let terms = document.directory().due() + Rest::TERMS * u64::from(TERM);
+    terms.max(document.directory().starts + Rest::LONG_ROUNDS)
 }
 
 #[test]
@@ -133,7 +134,19 @@ fn a_disputed_cascades_other_relays_are_placed_again_within_four_rounds() {
 }
 
 #[test]
-fn each_later_rest_lasts_this_term_and_two_more_for_both_ends_though_one_is_fresh() {
+fn a_first_rest_ends_at_a_reset_which_puts_the_drawn_cascades_back() {
+    let mut rig = started_in_earnest(32);
+    let drawn = rig.latest();
+    rig.run_to(rig.round() + 4);
+    dispute(&rig, 0, 3, 2);
+    assert_eq!(pairs(&rig.next_within(6)).len(), 1);
+    let reset = rig.next_within(100);
+    assert!(reset.directory().starts < drawn.directory().starts + 104 && pairs(&reset).is_empty());
+    assert!(!reset.record.term.is_patched(&reset.directory().cascades));
+}
+
+#[test]
+fn each_later_rest_is_long_for_both_ends_though_one_is_fresh() {
     let mut rig = running(30);
     let relay = rig.place(1).2.id();
     quarrel(&mut rig, relay, false);

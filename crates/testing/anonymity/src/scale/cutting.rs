@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_directory::{Rest, Term, draw, repair};
+use lanternwire_directory::{Term, draw, repair};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId, Params};
 use rand::seq::IndexedRandom;
@@ -35,6 +35,8 @@ struct Enemy {
     pleads: bool,
     /// Whether it breaks only cascades that have much to give, and risks no long rest.
     is_thrifty: bool,
+    /// Whether it then spares those in which it has one end.
+    keeps_ends: bool,
     /// The most cascades that it breaks for one repair.
     most: usize,
 }
@@ -46,25 +48,30 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (false, false, 6, "cut six links for each repair"),
         (false, false, usize::MAX, "cut every link that helps"),
     ];
-    let measure = move |aim, (pleads, is_thrifty, most, how)| {
+    let measure = move |aim, keeps_ends, (pleads, is_thrifty, most, how)| {
         job(move || {
             let (hops, bound, what): (&[usize], _, _) = match aim {
                 Aim::Ends => (&[0, 4], 1.1, "a hostile entry and exit"),
                 Aim::Whole => (&[0, 1, 2, 3, 4], AIM, "wholly hostile"),
             };
-            let (rng, enemy) =
-                (&mut Rng::seed_from_u64(effort.seed), Enemy { aim, pleads, is_thrifty, most });
-            // It misses by little, which fewer terms would not show.
-            let misses = aim == Aim::Ends && is_thrifty && !pleads;
-            let (terms, bound) = match misses {
-                true => (TERMS, Bound::Missed { aim: bound, most: 1.2 }),
-                false => (effort.share(TERMS).max(100), Bound::AtMost(bound)),
+            let (rng, enemy) = (
+                &mut Rng::seed_from_u64(effort.seed),
+                Enemy { aim, pleads, is_thrifty, keeps_ends, most },
+            );
+            let bound = match keeps_ends {
+                true => Bound::AtMost(bound),
+                false => Bound::Missed { aim: bound, most: 1.35 },
             };
+            // These are near their aim, and fewer terms would not show on which side.
+            let is_close = aim == Aim::Ends && is_thrifty && !pleads;
+            let terms = if is_close { TERMS } else { effort.share(TERMS).max(100) };
             let all = Vec::from_iter((0..terms).flat_map(|_| enemy.term(rng)));
             together(&all, hops, Kind::Limit, bound, &format!("{what}, if they {how}"))
         })
     };
-    [Aim::Ends, Aim::Whole].into_iter().flat_map(|aim| ways.map(|way| measure(aim, way))).collect()
+    let bolder = measure(Aim::Ends, false, (false, true, 6, "also give up single ends for that"));
+    let each = |aim| ways.map(|way| measure(aim, true, way));
+    [Aim::Ends, Aim::Whole].into_iter().flat_map(each).chain([bolder]).collect()
 }
 
 impl Enemy {
@@ -83,7 +90,7 @@ impl Enemy {
             for ends in &lost {
                 let ends = &ends[..2 - usize::from(self.pleads)];
                 let is_first = ends.iter().all(|end| !rested.contains_key(end));
-                let until = if is_first { round + Rest::SHORT_ROUNDS } else { u64::MAX };
+                let until = if is_first { Term::short_rest(round, rounds) } else { u64::MAX };
                 rested.extend(ends.iter().map(|end| (*end, until)));
             }
             let away = rested.iter().filter(|(_, until)| **until > round).map(|one| *one.0);
@@ -110,7 +117,11 @@ impl Enemy {
         let holds_one = running.iter().any(|one| hostile(one) == HOPS);
         let worth = |one: &Cascade| match self.aim {
             Aim::Ends if is_hostile(&one[0]) && is_hostile(&one[HOPS - 1]) => 0,
-            Aim::Ends if self.is_thrifty && (is_hostile(&one[0]) || is_hostile(&one[HOPS - 1])) => {
+            Aim::Ends
+                if self.is_thrifty
+                    && self.keeps_ends
+                    && (is_hostile(&one[0]) || is_hostile(&one[HOPS - 1])) =>
+            {
                 0
             }
             Aim::Ends => one[1..HOPS - 1].iter().filter(|relay| is_hostile(relay)).count(),

@@ -30,9 +30,7 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     report.broken.into_iter().chain((!holds).then_some(figures)).collect()
 }
 
-/// About one deal in three meets the target, so the first that doesn't ends the test.
 #[test]
-#[should_panic(expected = "tips took too many slots")]
 fn tips_get_past_relays_that_answer_only_witnesses() {
     for seed in 12..20 {
         let misses = misses_on(seed, &["witnesses_only"]);
