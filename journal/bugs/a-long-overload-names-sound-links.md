@@ -73,5 +73,31 @@ A link went from 0.7 rounds a batch to 2.7 with no warning, after the next two r
 
 A line that carries nothing for long enough still loses its batch, and is then named. The promise of ten rounds requires that.
 
-**Open again.** Once replies from a table, noise in the lab and rides were merged, one of the four seeds named sound links for 597 tries. It is not known whether rides cause that,
-or whether the fixes above passed by their deal. The test is an expected failure again.
+## Open again, and why
+
+Once replies from a table, noise and rides were merged, two of the four seeds named sound links. We suspected rides, and found none among the calls. The fixes above had passed by their deal.
+A count of new connections by round showed about 800 while cascades were open, and 3,000 to 7,000 after a closing or a new epoch.
+
+| Cause | Fix |
+| --- | --- |
+| Only an unbroken run of `Full` kept a phone at home. `Busy`, silence or a closed round sent it to another door and back, and after a new epoch a full door says `Busy` to everyone | One backoff for every kind of failure, which a receipt only halves |
+| A wary phone still called a second door after a closed placard | It makes one call |
+| A kept call that met a full line was taken for a path that forgets, so its phone dialled anew all term | A wary phone draws no such lesson |
+| A trip in an overload takes about seven rounds, which is when phones collect at two more doors. An entry sent 620 KB of responses a round, and its batch waited seven rounds behind them | A wary phone collects only if its call breaks |
+| The room went back to the full as soon as a late batch had crossed | An overloaded relay whose link was lately late grants less |
+
+Whether a link is named is too rare to measure by, so we also counted the slow crossings of batches, of about 470 a run. Other changes were merged between the groups of rows.
+
+| Change | Seeds | Over 1.5 rounds, a run | Over 2.5 | Seeds that name a link | `overload-third`, a second |
+| --- | --- | --- | --- | --- | --- |
+| None | 4 | 20 | 5.3 | 2 | |
+| The first three | 4 | 17 | 3.8 | 0 | |
+| Those, and half the room for 6 rounds after any lateness | 8 | 3.1 | 0.6 | 1 | |
+| That, and the fourth | 6 | 4.2 | 0.5 | 0 | 1,594, against 1,879 with none |
+| The first four alone | 8 | 20 | 2.0 | 1 | 1,648 |
+| Those, and half once a notice has stood half a round | 6 | 9.3 | 1.2 | 0 | 1,230 |
+| Those, and half from a second spell | 6 | 5.8 | 0.5 | 0 | 1,333 |
+| With a cap on the transport's second copies, and a 12th less for each late round in 32 | 4 | 8.0 | 1.8 | 0 | 2,236 |
+| **Chosen:** that cap, and a quarter less for each in 16, down to half | 4 | 3.8 | 0.8 | 0 | |
+
+The phones' rules halved the calls, and were not enough. Every rule for the room cost `overload-third` its floor while the start of a spike made links late. The cap ended most of that lateness.

@@ -22,8 +22,6 @@ from .statements import Acceptance, belonging, check_return
 from .verdicts import ReceiptExhibit
 
 MOST_CALLS, EARLY_ROUNDS, HELLO_SLOTS = 3, 4, 16
-# The full slots in a row after which a phone tries another door than its home.
-FULL_SLOTS = 8
 # In rounds from the start of the packet's own.
 GIVEN_UP_BY, COLLECTED_FROM, OVERDUE_FROM = 3, 7, 8.25
 
@@ -87,7 +85,7 @@ class Try:
         # Those of them whose call is new, and has brought nothing yet.
         self._opening: set[Door] = set()
         # The calls that it may make before the entry has the packet.
-        self._earned = MOST_CALLS - 1
+        self._earned = 1 if plan.is_wary else MOST_CALLS - 1
         self._due = float(plan.round + GIVEN_UP_BY)
         self._needs_door = True
         self._has_heard = self._was_busy = self.is_full = self._taken = self._over = False
@@ -108,10 +106,6 @@ class Try:
     def _is_placed(self) -> bool:
         return bool(self.batch) and (self._taken or not self._is_guess)
 
-    def strays(self, full_slots: int) -> bool:
-        """Whether the next slot draws its first door, so that no home can shut its phone out."""
-        return full_slots % FULL_SLOTS == 0 if self.is_full else not self._acceptance
-
     async def run(self) -> Carried | None:
         try:
             await self._hand_over()
@@ -129,8 +123,6 @@ class Try:
     async def _hand_over(self) -> None:
         plan, last = self.plan, self.plan.round + GIVEN_UP_BY
         while not (self._taken or self._over) and (now := self.network.now()) < last:
-            if now >= self._due and plan.is_wary:
-                self._earned = len(self.called)
             if self._needs_door or now >= self._due:
                 self._needs_door, self._due = False, last
                 may_call = len(self.called) < self._earned and now < plan.round + 1
@@ -199,7 +191,7 @@ class Try:
         assert self.batch and self.sent
         request = wire.collect_request(self.batch, packet_digest(0, self.sent.packet))
         first, overdue = self.plan.round + COLLECTED_FROM, self.plan.round + OVERDUE_FROM
-        due = first + random.uniform(0, 0.25)
+        due = overdue if self.plan.is_wary else first + random.uniform(0, 0.25)
         while len(self.called) < MOST_CALLS:
             await self._wait(due, lambda: not self._lines)
             # The other phones of a door that has died come at the same moment.
@@ -261,7 +253,8 @@ class Try:
             pass
         finally:
             term = self.certified.directory.term_seed
-            if kept:
+            # A full line is as silent as a path that forgets.
+            if kept and (has_spoken or not self.plan.is_wary):
                 self._kept.note(kept, door.id, term, has_spoken)
             if call and call.is_kept and is_first:
                 self._kept.precedent = self._precedent
@@ -270,7 +263,7 @@ class Try:
                 call.close()
         if not has_spoken:
             # A refused connection has cost the network nothing.
-            self._earned = MOST_CALLS
+            self._earned = min(self._earned + 1, MOST_CALLS)
         del self._lines[door]
         self._greeted.discard(door)
         self._needs_door = True
@@ -306,11 +299,10 @@ class Try:
                 require(outcome.named and outcome.mailbox is None, "it didn't fail")
                 self._over = True
             case wire.Declined(wire.Why.CLOSED) if not self._is_placed:
-                self._earned = MOST_CALLS
+                self._earned = min(self._earned + 1, MOST_CALLS)
                 raise Invalid("the door takes no packets")
             case wire.Declined(wire.Why.BUSY):
                 self._was_busy = True
-                self._earned = len(self.called) if self.plan.is_wary else self._earned
                 raise Invalid("the door is full")
             case _:
                 raise Invalid("the door declined, or sent what no door does")

@@ -17,6 +17,8 @@ from .rides import SLOTS, Allowance, Journey, lead
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
+# The most slots in a row without a place after which a phone tries another door than its home.
+LONGEST_STAY = 8
 
 
 class Slots:
@@ -28,7 +30,7 @@ class Slots:
         self.is_wary = self.strays = False
         self._home, self._kept, self.rides = random.getrandbits(16), Kept(), Allowance()
         self._last: int | None = None
-        self._waking = self._full = 0
+        self._waking = self._missed = self._backoff = 0
 
     async def wait(self) -> None:
         """Sleeps until it is time to call for the next slot. A slow path makes that earlier."""
@@ -63,6 +65,15 @@ class Slots:
 
     def _note_end(self, one: Try) -> None:
         self._waking = 0 if one.sent else self._waking
-        if not one.plan.ride:
-            self._full = self._full + 1 if one.is_full else 0
-            self.is_wary, self.strays = one.was_crowded, one.strays(self._full)
+        if one.plan.ride:
+            return
+        if one.is_accepted:
+            self._backoff //= 2
+        elif one.is_full:
+            self._backoff = LONGEST_STAY - 1
+        elif self.strays or one.was_crowded and not self.is_wary:
+            self._backoff = min(2 * self._backoff + 1, LONGEST_STAY - 1)
+        missed = 0 if one.is_accepted else self._missed + 1
+        self.strays = missed > self._backoff
+        self._missed = 0 if self.strays else missed
+        self.is_wary = self._backoff > 1 or one.was_crowded

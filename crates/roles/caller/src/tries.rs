@@ -81,9 +81,9 @@ enum State {
 impl Try {
     pub fn new(plan: Plan) -> Self {
         Self {
+            earned: if plan.is_wary { 1 } else { MOST_CALLS - 1 },
             plan,
             lines: Vec::new(),
-            earned: MOST_CALLS - 1,
             stage: Stage::Handing(None),
             due: None,
             has_heard: false,
@@ -167,9 +167,8 @@ impl Try {
                 self.was_busy |= why == Decline::Busy;
                 match why {
                     Decline::AskFirst if state == State::Guessing => return self.ask_first(cx),
-                    Decline::Busy if self.plan.is_wary => self.earned = self.lines.len(),
                     // No load makes a door say this, so no load comes of another call.
-                    Decline::Closed if self.batch().is_none() => self.earned = MOST_CALLS,
+                    Decline::Closed if self.batch().is_none() => self.earn_a_call(),
                     _ => {}
                 }
                 self.fail(line, cx)
@@ -183,7 +182,7 @@ impl Try {
         let line = &mut self.lines[line];
         let Some(response) = response else {
             // A refused connection has cost the network nothing.
-            return self.earned = MOST_CALLS;
+            return self.earn_a_call();
         };
         line.is_untried = false;
         line.state = match (line.state, response) {
@@ -197,6 +196,10 @@ impl Try {
         if !std::mem::replace(&mut self.has_heard, true) && line.state != State::Open {
             (cx.report)(Report::Path(path));
         }
+    }
+
+    fn earn_a_call(&mut self) {
+        self.earned = MOST_CALLS.min(self.earned + 1);
     }
 
     /// Greets the door that would not take a guess.
@@ -313,7 +316,11 @@ impl Try {
     fn wait(&mut self, cx: &mut Cx) -> Option<End> {
         if let Stage::Handing(_) = std::mem::replace(&mut self.stage, Stage::Waiting) {
             self.drop_greetings(cx);
-            self.due = Some(self.at(Schedule::COLLECTED_FROM) + self.scatter(cx));
+            // In a full network a late answer is still on its way, and a copy would hold up the next.
+            self.due = Some(match self.plan.is_wary {
+                true => self.at(Schedule::OVERDUE_FROM),
+                false => self.at(Schedule::COLLECTED_FROM) + self.scatter(cx),
+            });
         }
         None
     }
@@ -390,10 +397,7 @@ impl Try {
         self.due.take_if(|due| *due <= now)?;
         match (&self.stage, &self.sent) {
             (Stage::Handing(_), _) if now >= self.at(Schedule::GIVEN_UP_BY) => Some(self.lost()),
-            (Stage::Handing(_), _) => {
-                self.earned = if self.plan.is_wary { self.lines.len() } else { self.earned };
-                self.move_on(cx)
-            }
+            (Stage::Handing(_), _) => self.move_on(cx),
             (Stage::Waiting, Some(sent)) if now < self.at(Schedule::OVERDUE_FROM) => {
                 let collect = Request::Collect { batch: sent.batch, packet: sent.digest(0) };
                 let next = match self.lines.len() < MOST_CALLS && self.dial(&collect, cx) {
@@ -500,7 +504,8 @@ impl Try {
         let Line { call, door, is_done, was_kept, is_untried, .. } = self.lines[line];
         let (sender, term) = (self.plan.sender, self.plan.roster.term_seed);
         self.lines[line].state = State::Spent;
-        if is_untried {
+        // A full line is as silent as a path that forgets.
+        if is_untried && !self.plan.is_wary {
             cx.calls.note_forgotten(sender, door, term);
         }
         if line == 0 && is_done {

@@ -25,8 +25,8 @@ const SLEPT_SLOTS: u64 = 4;
 const WAKING_SLOTS: u8 = 3;
 
 /// A full network has no room for new connections, so there a phone leaves its home only after this
-/// many slots in a row.
-const FULL_SLOTS: u8 = 8;
+/// many slots in a row without a place.
+const LONGEST_STAY: u8 = 8;
 
 pub struct Calendar {
     cohorts: Vec<Cohort>,
@@ -51,8 +51,9 @@ struct Habit {
     /// Picks the door that it calls first, unless it strays for a slot.
     home: u16,
     strays: bool,
-    /// The slots in a row that an entry has signed were full, up to [`FULL_SLOTS`].
-    full: u8,
+    /// The slots in a row without a place since it last left, and how many more than one it bears.
+    missed: u8,
+    backoff: u8,
     /// The round of its last slot, less its high bits.
     last: Option<u32>,
     /// The slots left in which it is waking.
@@ -95,22 +96,26 @@ impl Calendar {
         Sender { number: phone.0, home: Some(home), strays }
     }
 
-    /// Whether its last slot found the network crowded.
+    /// Whether it has lately found the network crowded.
     pub fn is_wary(&self, phone: PhoneId) -> bool {
         self.habits[phone.0 as usize].is_wary
     }
 
     /// A home can leave its phone no second call: by making it wary, by feigning a slow path, or by
-    /// showing a full placard. So a slot that got no place is followed by one at another door.
+    /// showing a full placard. So a slot that got no place is followed by one at another door. That
+    /// costs two connections, so a phone backs off if it didn't help, or if the network is full.
     pub fn note_end(&mut self, phone: PhoneId, end: &End) {
-        let habit = &mut self.habits[phone.0 as usize];
-        habit.full = if matches!(end, End::Full) { habit.full % FULL_SLOTS + 1 } else { 0 };
-        habit.is_wary = matches!(end, End::Full | End::Crowded);
-        habit.strays = match end {
-            End::Lost | End::Crowded => true,
-            End::Full => habit.full == FULL_SLOTS,
-            End::Answered(..) | End::Failed(..) | End::Left(_) => false,
+        let Habit { missed, backoff, strays, is_wary, .. } = &mut self.habits[phone.0 as usize];
+        let has_tried_another = *strays || !*is_wary && matches!(end, End::Crowded);
+        (*missed, *backoff) = match end {
+            End::Answered(..) | End::Failed(..) | End::Left(_) => (0, *backoff / 2),
+            End::Full => (*missed + 1, LONGEST_STAY - 1),
+            _ if has_tried_another => (1, (2 * *backoff + 1).min(LONGEST_STAY - 1)),
+            End::Lost | End::Crowded => (*missed + 1, *backoff),
         };
+        *strays = *missed > *backoff;
+        *missed = if *strays { 0 } else { *missed };
+        *is_wary = *backoff > 1 || matches!(end, End::Crowded);
     }
 
     /// Notes a slot that the phone takes.

@@ -30,6 +30,9 @@ const OWN_PROOF_BYTES: usize = 350;
 const SHOWN_BYTES: usize = 2200;
 /// Slow links and refusals can bring the room down to this fraction of the usual, and no further.
 const FLOOR: usize = 16;
+/// Under overload each late round takes this fraction off the usual room, down to half. A line that
+/// is often a little late has nothing in hand for the calls that a failure brings.
+const LATE_CUT: usize = 4;
 
 /// What a link may take whatever its load: a round trip across the world, and a sync.
 const DELAY: Duration = Duration::from_millis(500);
@@ -47,6 +50,8 @@ pub struct Room {
     pub refused: u64,
     /// Whether any of them met a full round, and not a closed one.
     pub is_crowded: bool,
+    /// The recent rounds in which one of its links was late, if it is overloaded.
+    pub late_rounds: usize,
     pub lane: LaneLoad,
     /// The bytes a second that the link to each of its mates has shown.
     pub rates: BTreeMap<NodeId, u64>,
@@ -70,7 +75,12 @@ impl Room {
         let shown = neighbours.into_iter().map(|id| self.rates.get(&id).copied()).min().flatten();
         let rate = params.least_line.max(shown.unwrap_or(0));
         let fits = room_on(rate, params).min(self.carried.unwrap_or(usize::MAX));
-        self.left_by_refusals(rate, params).clamp(floor(params), fits.max(usual_room(params)))
+        let usual = usual_room(params);
+        let most = match self.late_rounds {
+            0 => fits.max(usual),
+            late => usual - usual * late.min(LATE_CUT / 2) / LATE_CUT,
+        };
+        self.left_by_refusals(rate, params).clamp(floor(params), most)
     }
 
     /// Whether the phones that it turns away leave the least line under half of the usual room.

@@ -294,3 +294,17 @@ fn a_witness_gives_up_the_calls_that_it_no_longer_uses_though_their_doors_dont()
     // Each of two lanes has a loop a round, which is out for two and then kept for four.
     assert!(open <= 2 * (2 + 4) + 2, "{open}");
 }
+
+/// Each slot away from home costs the full lines two new connections.
+#[test]
+fn a_phone_that_every_door_turns_away_soon_calls_one_door_a_slot_and_seldom_leaves_home() {
+    let mut rig = lane(5);
+    let (_, home) = settled(&mut rig);
+    rig.lie(|_, request| {
+        request.asks_place().map(|_| Response::Declined(Decline::Busy, Status::default()))
+    });
+    rig.run(8 * SLOT);
+    let (slots, home) = (greetings(&mut rig, 24, |_| Fate::Pass), rig.node(home));
+    assert!(slots.len() >= 20 && slots.values().all(|hellos| hellos.len() == 1), "{slots:?}");
+    assert_eq!(slots.values().filter(|hellos| hellos[0].0 != home).count(), 3);
+}

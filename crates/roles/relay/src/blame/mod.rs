@@ -12,6 +12,8 @@ mod spells;
 mod tally;
 mod vitals;
 
+use std::collections::BTreeSet;
+
 use lanternwire_machine::{Awake, Duration, NodeId, Steady};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Mishap, Round, Schedule, Signed};
@@ -38,6 +40,8 @@ pub struct Blame {
     napped_on: Option<(BatchId, Awake)>,
     /// The newest round in which a link was late or nothing was carried, whoever's doing that was.
     last_bad: Option<Round>,
+    /// The recent rounds in which one of its own links was late.
+    late_rounds: BTreeSet<Round>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
@@ -134,6 +138,7 @@ impl Blame {
     /// One of its own links is late with a batch, or has lost it. It owns to any strain since.
     fn note_trouble(&mut self, batch: BatchId, with: NodeId, cx: &Cx) {
         let earlier = self.troubled.replace((cx.round, with));
+        self.late_rounds.insert(cx.round);
         if self.vitals.napped(batch.round..) {
             let is_new = self.spells.standing().all(|(one, _)| one.round >= batch.round);
             match earlier.filter(|(last, other)| *other == with && *last + Tally::ROUNDS > cx.round)
@@ -253,6 +258,8 @@ impl Blame {
             *self = Self::default();
         }
         let is_new = std::mem::replace(&mut self.round, round) != round;
+        self.late_rounds.retain(|late| *late + Schedule::HOLD_ROUNDS > round);
+        cx.node.room.late_rounds = if cx.node.is_overloaded() { self.late_rounds.len() } else { 0 };
         let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);

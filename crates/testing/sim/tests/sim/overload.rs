@@ -77,7 +77,6 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
 
 /// When a cascade closes, its phones' calls must not fill the lines of batches that are on their way.
 #[test]
-#[should_panic(expected = "sound links were named")]
 fn a_long_overload_names_no_sound_link_though_relays_fail_in_it() {
     let others = std::thread::scope(|scope| {
         [14000101, 14000102, 14000103]
