@@ -79,8 +79,11 @@ fn timed_hop(
         peel_all(layer, secret, input).into_iter().map(Option::unwrap).collect()
     });
     let (digests_in, mut order): (Vec<_>, Vec<_>) = watch.time("  packet digests", BATCH, |_| {
-let output = Vec::from_iter(peeled.iter().map(|one| &one.packet[..]));
-(packet_digests(link, input), packet_digests(link + 1, &output).into_iter().zip(0..).collect())
+        let output = Vec::from_iter(peeled.iter().map(|one| &one.packet[..]));
+        (
+            packet_digests(link, input),
+            packet_digests(link + 1, &output).into_iter().zip(0..).collect(),
+        )
     });
     let _output = watch.time("  sort and gather", BATCH, |_| {
         order.sort_unstable();
@@ -102,7 +105,7 @@ let output = Vec::from_iter(peeled.iter().map(|one| &one.packet[..]));
         sealed
     });
     let [back_in, back_out]: [Vec<Digest>; 2] = watch.time("  answer digests", BATCH, |_| {
-[answer_digests(&answers_in, len_in), answer_digests(&answers_out, len_out)]
+        [answer_digests(&answers_in, len_in), answer_digests(&answers_out, len_out)]
     });
     watch.time("  four trees", BATCH, |_| {
         let digests_out = order.iter().map(|(digest, _)| *digest).collect();
