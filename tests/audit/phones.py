@@ -31,9 +31,18 @@ GROUPS, FEWEST_DOORS = 6, 5
 
 
 def lane_doors(relays: list[Any], term_seed: bytes, lane: int, params: Any) -> list[Value]:
-    ring = sorted(relays, key=lambda relay: hashed("lanternwire/1/door", term_seed + relay.id))
-    start, end = lane * len(ring) // params.lanes, (lane + 1) * len(ring) // params.lanes
-    return (ring[start:] + ring[:start])[: max(end - start, FEWEST_DOORS)]
+    lanes, count = params.lanes, len(relays)
+    sizes = [max(len(range(at, count, lanes)), min(FEWEST_DOORS, count)) for at in range(lanes)]
+    lots = {hashed("lanternwire/1/door", term_seed + relay.id): relay for relay in relays}
+    seated: list[list[bytes]] = [[] for _ in sizes]
+    while len(seated[lane]) < sizes[lane]:
+        for lot in sorted(lots):
+            picks = [int.from_bytes(lot[at : at + 2], "little") % lanes for at in range(0, 32, 2)]
+            picks += [*range(picks[-1], lanes), *range(picks[-1])]
+            free = [at for at in picks if len(seated[at]) < sizes[at] and lot not in seated[at]]
+            if free:
+                seated[free[0]].append(lot)
+    return [lots[lot] for lot in seated[lane]]
 
 
 @dataclass

@@ -84,6 +84,7 @@ class Try:
         self._greeted: set[Door] = set()
         # Those of them whose call is new, and has brought nothing yet.
         self._opening: set[Door] = set()
+        self._uploaded: set[Door] = set()
         # The calls that it may make before the entry has the packet.
         self._earned = 1 if plan.is_wary else MOST_CALLS - 1
         self._due = float(plan.round + GIVEN_UP_BY)
@@ -113,8 +114,16 @@ class Try:
                 await self._collect()
             return self._carried
         finally:
-            for line in self._lines.values():
-                line.cancel()
+            for door in list(self._lines):
+                self._leave(door)
+
+    def _leave(self, door: Door) -> None:
+        """Hangs up, but hears out a first call that is merely slow."""
+        line = self._lines.pop(door)
+        if door == self.called[0] and (self._kept.is_trying or door in self._uploaded):
+            self._kept.hear_out(line)
+        else:
+            line.cancel()
 
     async def _wait(self, until: float, done: Callable[[], object] = bool) -> None:
         """Returns at a time in rounds, or once the try is over or `done` holds."""
@@ -158,6 +167,10 @@ class Try:
             or self.network.path > 1 / 4
         ):
             return None
+        # A token takes longer than an invitation, and an untried call must leave time for another.
+        left = plan.round + 1 - self.network.now()
+        if self._kept.is_trying and left < 4 * self.network.path + 1 / 6:
+            return None
         self._greeted.discard(door)
         own = directory.batch(way(directory, plan.group, plan.round, None, None), plan.round)
         self._build(own, last.parts)
@@ -181,7 +194,8 @@ class Try:
         now, path = self.network.now(), self.network.path
         left = max(self.plan.round + 1 - now, 0)
         share = left - min(left, 1) / 2
-        if self._kept.has_untried_at(self.called[-1].id):
+        is_trying = self._kept.is_trying and len(self.called) == 1
+        if is_trying or self._kept.has_untried_at(self.called[-1].id):
             self._due = now + max(min(share, left - 1.5 * path - 1 / 8), min(path, 1 / 8))
         else:
             self._due = now + max(share, 2 * path)
@@ -215,7 +229,7 @@ class Try:
 
     def _hang_up_greetings(self) -> None:
         while self._greeted:
-            self._lines.pop(self._greeted.pop()).cancel()
+            self._leave(self._greeted.pop())
 
     async def _converse(self, door: Door, request: bytes) -> None:
         network, is_first = self.network, door == self.called[0]
@@ -229,8 +243,13 @@ class Try:
                 call.go_on(door.id, guess)
             else:
                 call.ask(request)
-            while not (self._over or call.is_over):
+            while not call.is_over:
                 response = await call.receive()
+                self._kept.is_trying &= not is_first
+                if self._over or door not in self._lines:
+                    has_spoken = True
+                    require(not isinstance(response, wire.Shown), "it has no packet for this door")
+                    continue
                 is_refused = (
                     isinstance(response, wire.Declined) and response.why == wire.Why.ASK_FIRST
                 )
@@ -261,6 +280,8 @@ class Try:
                 self._kept.keep(call, door.id, term, network.now() + network.params.slot_rounds + 2)
             elif call:
                 call.close()
+        if door not in self._lines:
+            return
         if not has_spoken:
             # A refused connection has cost the network nothing.
             self._earned = min(self._earned + 1, MOST_CALLS)
@@ -352,7 +373,7 @@ class Try:
         """Gives up any packet that it has built, and the call that has it."""
         self.batch = self.sent = None
         for door in self._lines.keys() - self._greeted:
-            self._lines.pop(door).cancel()
+            self._leave(door)
             self._needs_door = not self._lines
 
     def _build(self, first: BatchId, parts: int) -> None:
@@ -370,6 +391,7 @@ class Try:
 
     def _upload(self, door: Door) -> bytes:
         assert self.batch and self.sent
+        self._uploaded.add(door)
         self._allow_for_door()
         guess = self._parts if self._is_guess else None
         handling = wire.Handling(guess, self.sent.stamp(self._parts))

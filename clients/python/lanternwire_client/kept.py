@@ -28,6 +28,9 @@ class Kept:
         self._tried: Call | None = None
         # The doors at which an untried call has failed, each with that term's seed.
         self._forgetful: dict[bytes, bytes] = {}
+        # Whether the call that was last taken up is untried, and has said nothing yet.
+        self.is_trying = False
+        self._slow: list[asyncio.Task[None]] = []
         self.precedent: Precedent | None = None
 
     @property
@@ -53,8 +56,15 @@ class Kept:
             self._watcher.cancel()
         self._held, self._watcher = (door, until, call), asyncio.create_task(self._watch(call))
 
+    def hear_out(self, line: asyncio.Task[None]) -> None:
+        """Lets a call that its try has left go on, until the next one begins."""
+        self._slow.append(line)
+
     async def take(self, door: bytes, now: float) -> Call | None:
         """Gives the call if it is to this door and still good, and otherwise hangs it up."""
+        while self._slow:
+            self._slow.pop().cancel()
+        self.is_trying = self.has_untried_at(door)
         held, self._held = self._held, None
         if not (held and self._watcher):
             return None

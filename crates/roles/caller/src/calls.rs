@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Address, Bytes, CallId, Io, NodeId, Steady};
 use lanternwire_protocol::Digest;
+use lanternwire_protocol::wire::Response;
 use rustc_hash::FxHashMap;
 
 use crate::guess::Precedent;
+use crate::tries::is_last;
 use crate::{Sender, TryId};
 
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub struct Kept {
     /// When the door gives it up.
     pub until: Steady,
     pub is_untried: bool,
+    /// Whether its door has yet to have its last word, since another was quicker.
+    pub is_owed: bool,
     /// If its last packet was answered.
     pub precedent: Option<Precedent>,
 }
@@ -65,7 +69,8 @@ impl Calls {
         io: &mut Io,
     ) -> Option<(CallId, Kept)> {
         let (own, now) = (self.kept.get_mut(&sender.number)?, io.now.steady);
-        let found = own.iter().rposition(|(_, one)| one.door == door && now < one.until);
+        let found =
+            own.iter().rposition(|(_, one)| one.door == door && now < one.until && !one.is_owed);
         let found = found.map(|at| own.remove(at));
         self.users.extend(found.map(|(call, _)| (call, User::Try(id))));
         // A door that has died, or is hostile, never ends a call.
@@ -95,8 +100,25 @@ impl Calls {
         doors.insert(door);
     }
 
+    /// Takes a response, or the end, of a call that no try is using.
+    pub fn hear_idle(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
+        if let (Some(User::Kept(sender)), Some(response)) = (self.users.get(&call), response)
+            && let Some(own) = self.kept.get_mut(sender)
+            && let Some((_, kept)) = own.iter_mut().find(|(id, one)| *id == call && one.is_owed)
+        {
+            // Its path was only slow.
+            self.forgetful.entry(*sender).and_modify(|(_, doors)| _ = doors.remove(&kept.door));
+            kept.is_owed = !is_last(&response);
+            let is_invitation = kept.is_owed && matches!(response, Response::Shown(_));
+            if !is_invitation {
+                return;
+            }
+        }
+        self.hang_up(call, io);
+    }
+
     pub fn has_untried(&self, sender: u32) -> bool {
-        self.kept.get(&sender).into_iter().flatten().any(|(_, one)| one.is_untried)
+        self.kept.get(&sender).into_iter().flatten().any(|(_, one)| one.is_untried && !one.is_owed)
     }
 
     /// Hangs up all of a sender's kept calls.

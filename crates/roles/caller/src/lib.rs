@@ -149,7 +149,7 @@ impl<K: Copy> Caller<K> {
     pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         match self.calls.user(call) {
             Some(id) => self.act(id, io, |one, cx| one.hear(call, response, cx)),
-            None => self.calls.hang_up(call, io),
+            None => self.calls.hear_idle(call, response, io),
         }
     }
 

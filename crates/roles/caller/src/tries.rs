@@ -61,6 +61,7 @@ struct Line {
     was_asked: bool,
     /// Whether its door has had the last word, so that the call could serve again.
     is_done: bool,
+    has_failed: bool,
     state: State,
 }
 
@@ -327,6 +328,7 @@ impl Try {
 
     /// A door has hung up, or said what no honest one would.
     fn fail(&mut self, line: usize, cx: &mut Cx) -> Option<End> {
+        self.lines[line].has_failed = true;
         self.leave(line, cx);
         match self.stage {
             Stage::Handing(_) if self.is_building() || self.is_invited() => None,
@@ -429,7 +431,11 @@ impl Try {
         let Some(&(door, ref address)) = self.choose_door(cx) else { return false };
         let kept = is_first.then(|| cx.calls.take(cx.id, *sender, door, cx.io)).flatten();
         let precedent = kept.and_then(|(_, kept)| kept.precedent);
-        let guess = precedent.and_then(|one| self.guess(one, cx));
+        // A token takes longer than an invitation, and an untried call must leave time for another.
+        let spare = 4 * self.plan.path + self.plan.roster.params.round() / 6;
+        let is_untried = kept.is_some_and(|(_, kept)| kept.is_untried);
+        let has_time = !is_untried || cx.io.now.steady + spare <= self.plan.ends;
+        let guess = precedent.filter(|_| has_time).and_then(|one| self.guess(one, cx));
         let call = match kept {
             Some((call, _)) if guess.is_some() => call,
             Some((call, _)) => {
@@ -450,9 +456,10 @@ impl Try {
             door,
             dialled,
             was_kept,
-            is_untried: kept.is_some_and(|(_, kept)| kept.is_untried),
+            is_untried,
             was_asked: !is_hello,
             is_done: false,
+            has_failed: false,
             state,
         });
         self.precedents.0 = self.precedents.0.or(precedent);
@@ -499,21 +506,25 @@ impl Try {
         }
     }
 
-    /// Only the first call is kept, and whatever its door has said.
+    /// Only the first call is kept, and whatever its door has said. One that is merely slow is heard
+    /// out, or slowness would bring new connections, and those more slowness.
     fn leave(&mut self, line: usize, cx: &mut Cx) {
-        let Line { call, door, is_done, was_kept, is_untried, .. } = self.lines[line];
+        let Line { call, door, is_done, has_failed, was_asked, was_kept, is_untried, .. } =
+            self.lines[line];
         let (sender, term) = (self.plan.sender, self.plan.roster.term_seed);
         self.lines[line].state = State::Spent;
-        // A full line is as silent as a path that forgets.
-        if is_untried && !self.plan.is_wary {
-            cx.calls.note_forgotten(sender, door, term);
-        }
-        if line == 0 && is_done {
+        let is_owed = !is_done && !has_failed && (was_asked || is_untried);
+        if line == 0 && (is_done || is_owed) {
             let until = cx.io.now.steady + self.plan.roster.params.kept_for();
-            let kept = Kept { door, until, is_untried: !was_kept, precedent: self.precedents.1 };
+            let kept =
+                Kept { door, until, is_untried: !was_kept, is_owed, precedent: self.precedents.1 };
             cx.calls.keep(call, sender, kept, term, cx.io);
         } else {
             cx.calls.hang_up(call, cx.io);
+        }
+        // A full line is as silent as a path that forgets.
+        if is_untried && !self.plan.is_wary {
+            cx.calls.note_forgotten(sender, door, term);
         }
     }
 
@@ -541,7 +552,7 @@ impl Try {
 }
 
 /// Whether a door has nothing to add to this response.
-fn is_last(response: &Response) -> bool {
+pub fn is_last(response: &Response) -> bool {
     match response {
         Response::Shown(shown) => !matches!(shown.placard.body.says, Says::Open(_)),
         other => {

@@ -3,6 +3,8 @@
 //! Both follow from the directory, and the second also from the witnesses' bulletins. So phones,
 //! doors and entries each work them out alone, and the phones of one group stay together.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, NodeId};
 
@@ -18,10 +20,7 @@ pub struct Group {
 
 /// Every relay of a directory, dealt out to the lanes by the term's seed.
 #[derive(Debug)]
-pub struct Doors {
-    ring: Vec<(NodeId, Address)>,
-    lanes: usize,
-}
+pub struct Doors(Vec<Vec<(NodeId, Address)>>);
 
 /// The order in which each lane takes an epoch's cascades in one round.
 ///
@@ -50,27 +49,47 @@ impl Group {
 }
 
 impl Doors {
-    /// A lane has this many doors at least, and shares them with its neighbours if need be.
+    /// A lane has this many doors at least, and shares them with other lanes if need be.
     pub const FEWEST: usize = 5;
 
+    /// Relays take turns to join the first lane of their own choosing that has room. So a repair that
+    /// drops one moves only a few others, and most phones keep their homes and their calls.
     pub fn deal(directory: &Directory) -> Self {
-        let relays = directory.relays().map(|(id, endpoint)| (id, endpoint.public()));
-        let mut ring: Vec<_> = relays.collect();
-        let seed = &directory.term_seed.0;
-        ring.sort_by_cached_key(|(id, _)| Digest::of("lanternwire/1/door", &[seed, &id.0]));
-        Self { ring, lanes: directory.params.lanes.into() }
+        let lot = |id: NodeId| Digest::of("lanternwire/1/door", &[&directory.term_seed.0, &id.0]);
+        let mut relays = Vec::from_iter(directory.relays().map(|(id, at)| (lot(id), id, at)));
+        relays.sort_unstable_by_key(|(lot, ..)| *lot);
+        relays.dedup_by_key(|(lot, ..)| *lot);
+        let (count, lanes) = (relays.len(), usize::from(directory.params.lanes));
+        let size =
+            |lane| (count / lanes + usize::from(lane < count % lanes)).max(Self::FEWEST.min(count));
+        let (mut doors, mut open) = (vec![Vec::new(); lanes], BTreeSet::from_iter(0..lanes));
+        for (lot, id, endpoint) in relays.iter().cycle() {
+            let wanted: [usize; 16] = std::array::from_fn(|at| {
+                usize::from(u16::from_le_bytes([lot.0[2 * at], lot.0[2 * at + 1]])) % lanes
+            });
+            let others = open.range(wanted[15]..).chain(open.range(..wanted[15]));
+            let mut choices =
+                wanted.iter().filter(|lane| open.contains(lane)).chain(others).copied();
+            if let Some(lane) = choices.find(|lane| doors[*lane].iter().all(|(door, _)| door != id))
+            {
+                doors[lane].push((*id, endpoint.public()));
+                if doors[lane].len() == size(lane) {
+                    open.remove(&lane);
+                }
+            } else if open.is_empty() {
+                break;
+            }
+        }
+        Self(doors)
     }
 
     /// A lane's doors. One that the directory doesn't have has none.
     pub fn of(&self, lane: u16) -> impl Iterator<Item = &(NodeId, Address)> + Clone {
-        let (count, lane) = (self.ring.len(), usize::from(lane));
-        let [first, next] = [lane, lane + 1].map(|lane| lane * count / self.lanes);
-        let doors = if lane < self.lanes { (next - first).max(Self::FEWEST.min(count)) } else { 0 };
-        (first..first + doors).map(move |at| &self.ring[at % count])
+        self.0.get(usize::from(lane)).into_iter().flatten()
     }
 
     pub fn lanes_of(&self, door: NodeId) -> impl Iterator<Item = u16> {
-        (0..self.lanes as u16).filter(move |lane| self.of(*lane).any(|(id, _)| *id == door))
+        (0..self.0.len() as u16).filter(move |lane| self.of(*lane).any(|(id, _)| *id == door))
     }
 }
 

@@ -58,7 +58,7 @@ impl Phones {
         };
         let Some((round, phone)) = caller.owner(call).map(|one| (one.round(), one.slot.phone))
         else {
-            return caller.reply(call, None, io);
+            return caller.reply(call, Some(update), io);
         };
         let is_sound = self.view.take_directory(update, Some(phone), io);
         match self.view.directories.running_for(phone, round).filter(|_| is_sound) {

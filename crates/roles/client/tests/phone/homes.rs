@@ -242,6 +242,31 @@ fn a_new_term_moves_the_home_and_leaves_no_call_behind() {
     assert_eq!(unconfirmed(&rig, phone), 0);
 }
 
+/// In the call's first slot its answer is overtaken, and in the second, while it is untried, all that it says.
+#[test]
+fn a_home_that_is_slow_for_a_slot_or_two_costs_no_connections_afterwards() {
+    for (slow_slot, most) in [(0, 0), (1, 1)] {
+        let mut rig = Rig::new(Params { round_ms: 4000, slot_rounds: SLOT, ..params() }, 5);
+        let (phone, round) = (rig.phones(1), rig.params.round());
+        let mut first = None;
+        let slots = greetings(&mut rig, 8, move |passing| {
+            let is_upload = matches!(codec::decode(passing.bytes), Ok(Request::Submit { .. }));
+            if passing.from == phone.0 && is_upload {
+                first.get_or_insert((passing.to, passing.at));
+            }
+            let is_slow = |(home, began)| {
+                let slot = (passing.at + round - began).as_secs() / (4 * SLOT);
+                (passing.from, passing.to, slot) == (home, phone.0, slow_slot)
+            };
+            if first.is_some_and(is_slow) { Fate::Delay(2 * round) } else { Fate::Pass }
+        });
+        let slots = Vec::from_iter(slots.into_values());
+        let (early, later) = slots.split_at(slow_slot as usize + 1);
+        assert_eq!(connections(early).len(), 2, "it calls a second door: {slots:?}");
+        assert!(connections(later).difference(&connections(early)).count() <= most, "{slots:?}");
+    }
+}
+
 /// A path that takes `way` each way, and two round trips more for a handshake. It forgets a call
 /// which has been idle for half a slot, and tells neither end.
 fn forgetful_path(phone: Node, round: Duration, way: Duration) -> impl FnMut(&Passing) -> Fate {

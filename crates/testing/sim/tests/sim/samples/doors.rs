@@ -1,10 +1,12 @@
 //! `vectors/doors.json` is what this code makes. After a deliberate change, `UPDATE_VECTORS=1`
 //! writes it anew.
 
+use std::collections::BTreeSet;
+
 use lanternwire_client::Cohort;
 use lanternwire_protocol::{
     BatchId, Certified, Digest, Doors, Epoch, GROUPS, Group, Health, NodeId, Offer, Order,
-    RelayEntry, Ride, Round, codec,
+    RelayEntry, Ride, Round, Unplaced, codec,
 };
 use serde_json::{Value, json};
 
@@ -96,4 +98,27 @@ fn the_vectors_for_parts_and_groups_hold() {
     }
     let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
     assert!(stored == made, "the rules for parts or groups have changed");
+}
+
+#[test]
+fn a_repair_that_drops_a_relay_moves_few_homes_and_doubles_only_one_doors_load() {
+    let sampled = wire::unhex(&wire::stored()["directories"][0]);
+    let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
+    let endpoint = std::mem::take(&mut directory.cascades)[0][0].endpoint.clone();
+    let relay = |n: u16| Unplaced {
+        id: NodeId(Digest::of("", &[&n.to_le_bytes()]).0),
+        endpoint: endpoint.clone(),
+    };
+    directory.params.lanes = 60;
+    let mut homes = |without: u16| {
+        directory.unplaced = (0..300).filter(|n| *n != without).map(relay).collect();
+        let doors = Doors::deal(&directory);
+        Vec::from_iter((0..60).flat_map(|lane| doors.of(lane)).map(|(id, _)| *id))
+    };
+    let (before, mut moved) = (homes(300), 0);
+    for after in (0..100).map(homes) {
+        assert_eq!((after.len(), BTreeSet::from_iter(&after).len()), (300, 299));
+        moved += before.iter().zip(&after).filter(|(one, other)| one != other).count();
+    }
+    assert!(moved < 100 * 300 / 15, "{moved}");
 }
