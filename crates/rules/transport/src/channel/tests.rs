@@ -89,8 +89,8 @@ impl Call {
         for (request, then) in [("again", Then::Listen(&key())), ("another", Then::Close)] {
             call.caller.resume(request.into(), &mut call.rng);
             let last = matches!(then, Then::Close);
-            let Ok(Arrival::Plain(bytes, was_invited)) = call.up() else { panic!("it is plain") };
-            assert_eq!((bytes, was_invited), (request.into(), last));
+            let Ok(Arrival::Plain(bytes, is_sealed)) = call.up() else { panic!("it is plain") };
+            assert_eq!((bytes, is_sealed), (request.into(), true));
             assert_eq!(call.down("yes".into(), then), Ok(Reply { bytes: "yes".into(), last }));
         }
         call
