@@ -6,7 +6,7 @@ A message holds 64 KiB, and a photographed page is 4 MB with its place and camer
 
 ## Spending the bytes
 
-The pages are synthetic photographs (`tests/photos.py`): A4, askew, shaded and noisy, at 12 million pixels. No real camera's file was tried. The figures are the words that Tesseract
+The pages are synthetic photographs (`tests/photos.py`): A4, askew, shaded and noisy, at 12 million pixels. No phone's own file was tried. The figures are the words that Tesseract
 reads right from 50 lines of 11-point type, at the best quality that fits, from one page each.
 
 | Longer side | `image`'s JPEG encoder | Trellis and progressive, usual tables | The same, flat tables |
@@ -23,7 +23,13 @@ To a model's eye the first two are legible, and the last barely.
 
 Not built: black and white, which loses stamps and alters evidence; and AVIF, whose decoder would put much more code before strangers' bytes.
 
-`source picture` takes 0.03 s of CPU for a small drawing, 0.8 for a screenshot, 2.2 for 12 million pixels and 3.2 for 50 million.
+The size was first found by shrinking from the largest, by a rule that suited print. Grain loses bytes far faster, so one step took a noisy picture down to 16 KB of its 60. It is now a secant search from
+the size that a page usually gets, which also saves the slowest encoding.
+
+Colour profiles were dropped with the other metadata, unapplied. That left Adobe RGB 9.7 levels of 255 out on average and ProPhoto 19.7, where the encoding alone costs about 4. A screenshot's colours also showed its screen's profile. Applied, they are 4.2 and 4.7 out. A CMYK profile still isn't (20.4), since the decoder gives only RGB.
+We tried 54 files, most made from real photographs: each format's rotation tag, five samplings, CMYK, 16 bits, animations, and up to 200 million pixels. The only other fault was that an arithmetic JPEG was called damaged.
+
+With the first search, `source picture` took 0.03 s of CPU for a small drawing, 0.8 for a screenshot, 2.2 for 12 million pixels and 3.2 for 50 million. The new one takes 0.6, 1.4 and 2.0 for the last three, in single runs.
 
 ## Carrying it
 

@@ -70,18 +70,44 @@ fn a_running_phone_sleeps_between_its_slots_whether_or_not_a_tip_is_leaving() {
     }
 }
 
+/// Whether a packet was answered in it. It must be over by its deadline.
+fn run_for(rig: &mut Rig, app: Handle<Watched>, seconds: u64) -> bool {
+    let time = Duration::from_secs(seconds);
+    let begin = |app: &mut Watched, io: &mut Io| (app.0.phone.answered, app.0.run_for(time, io));
+    let (answered, over) = rig.world.with(app, begin).unwrap();
+    rig.world.run_for(time + Duration::from_millis(10));
+    over.try_recv().unwrap().unwrap();
+    rig.world.get(app).unwrap().0.phone.answered > answered
+}
+
+/// An hour is a whole number of slots, so a timer that misses a phone's slot once may do so every time.
 #[test]
-fn a_run_of_a_minute_carries_a_packet_and_nothing_wakes_the_phone_after_it() {
+fn a_run_of_a_minute_from_a_cold_start_carries_a_packet_whenever_it_begins() {
+    for (seconds, least) in [(60, 24), (27, 8)] {
+        let (mut rig, app) = app(None, false);
+        let path = Fate::Delay(Duration::from_millis(300));
+        rig.world.watch(move |it| if it.from == app.0 { path } else { Fate::Pass });
+        let carried = (0..24).filter(|_| {
+            rig.world.kill(app);
+            // Each begins two seconds later in its slot than the last.
+            rig.world.run_for(Duration::from_secs(2 * 48 + 2 - seconds));
+            rig.world.start(app).unwrap();
+            run_for(&mut rig, app, seconds)
+        });
+        let carried = carried.count();
+        println!("{carried} of 24 runs of {seconds} s");
+        assert!(carried >= least);
+    }
+}
+
+#[test]
+fn nothing_wakes_a_phone_after_a_run_even_if_that_reached_nobody() {
     let (mut rig, app) = app(None, false);
     for is_cut_off in [false, true] {
         let node = app.0;
         rig.world
             .watch(move |it| if is_cut_off && it.from == node { Fate::Lose } else { Fate::Pass });
-        let minute = Duration::from_secs(60);
-        let over = rig.world.with(app, |app, io| app.0.run_for(minute, io)).unwrap();
-        rig.world.run_for(minute + Duration::from_millis(10));
-        over.try_recv().unwrap().unwrap();
-        assert!(rig.world.get(app).unwrap().0.phone.answered >= 1);
+        assert_eq!(run_for(&mut rig, app, 60), !is_cut_off);
         assert_eq!(watch(&mut rig, app).0, 0.0);
     }
 }
