@@ -100,7 +100,7 @@ def test_the_export_menu_opens_closes_and_downloads_from_the_keyboard(
     editor.keyboard.press("Escape")
     expect(menu).to_be_hidden()
     with editor.expect_download() as download:
-        for name in ("e", "ArrowUp", "Enter"):
+        for name in ("e", "ArrowUp", "ArrowUp", "Enter"):
             editor.keyboard.press(name)
     name = editor.inner_text("#head h2").lower().replace(" ", "-")
     assert re.fullmatch(rf"{name}-\d{{4}}-\d\d-\d\d\.csv", download.value.suggested_filename)
