@@ -2,7 +2,7 @@
 
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Bulletin, Listing, Schedule, Signed, codec};
+use lanternwire_protocol::{Bulletin, Cascades, Epoch, Listing, Schedule, Signed, codec};
 
 use crate::station::Station;
 use crate::troubles::Troubles;
@@ -19,6 +19,8 @@ pub struct Bulletins {
     pub last: Option<Signed<Bulletin>>,
     next_push: Steady,
     next_warning: Steady,
+    /// The troubled cascades that every relay has been sent. `last` may have gone only in some pongs.
+    warned: (Epoch, Cascades),
 }
 
 impl Bulletins {
@@ -38,7 +40,7 @@ impl Bulletins {
         let last = self.last.as_ref().map(|one| &one.body);
         let may_warn = now >= self.next_warning.max(self.next_push);
         let is_news = last.is_none_or(|last| {
-            let is_new = |cascade| last.epoch != epoch || !last.troubled.has(cascade);
+            let is_new = |cascade| self.warned.0 != epoch || !self.warned.1.has(cascade);
             listings.iter().any(|one| !last.listings.contains(one))
                 || may_warn && troubles.cascades(epoch).iter().any(is_new)
         });
@@ -60,6 +62,7 @@ impl Bulletins {
         let bulletin = Bulletin { time_ms, epoch, listings, troubled: troubles.cascades(epoch) };
         let signed = Signed::new(bulletin, &station.identity);
         if is_news {
+            self.warned = (epoch, signed.body.troubled.clone());
             self.next_push = now + params.round() / PUSHES_A_ROUND;
             let message = codec::encode(&Message::Bulletin(signed.clone()));
             station.running_relays().for_each(|relay| io.send(relay, message.clone()));

@@ -1,13 +1,13 @@
 //! Cascades that lose a relay come back within rounds, and traffic crosses over at once.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use lanternwire_evidence::accused;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Evidence, Round, codec};
+use lanternwire_protocol::{Evidence, Round, Schedule, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{Record, Report};
 use lanternwire_world::Fate;
@@ -56,9 +56,9 @@ fn killing_five_relays_costs_one_cascade() {
     assert_eq!(last, 7);
 }
 
-/// The cascades that returned a batch in the last round to begin within four of a fault.
-fn carrying_four_rounds_on(relays: u32, fault: &str, at_s: f64) -> usize {
-    let mut simulation = Simulation::of(&format!(
+/// With rounds of 4 s, a document needs only two rounds' notice.
+fn with_long_rounds(relays: u32, fault: &str, at_s: f64) -> Simulation {
+    Simulation::of(&format!(
         r#"name = "four-rounds"
         seed = 1
         duration_s = 60
@@ -66,7 +66,12 @@ fn carrying_four_rounds_on(relays: u32, fault: &str, at_s: f64) -> usize {
         traffic = {{ phones = 12, rate = 1 }}
         params = {{ relay_loops = 0, witness_loops = 1 }}
         fault = [{{ at_s = {at_s}, role = "relay", {fault} }}]"#
-    ));
+    ))
+}
+
+/// The cascades that returned a batch in the last round to begin within four of a fault.
+fn carrying_four_rounds_on(relays: u32, fault: &str, at_s: f64) -> usize {
+    let mut simulation = with_long_rounds(relays, fault, at_s);
     simulation.run_to(Duration::from_secs_f64(at_s));
     let fourth = simulation.cast().round_at(simulation.now_ms()) + 4;
     simulation.run_to(Duration::from_secs(48));
@@ -88,6 +93,24 @@ fn within_four_rounds_of_a_tenth_dying_or_falling_silent_all_the_rest_carry() {
 fn within_four_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
     let carrying = |at_s| carrying_four_rounds_on(31, r#"kind = "kill", count = 1"#, at_s);
     assert_eq!([20.0, 21.3, 22.6].map(carrying), [6; 3]);
+}
+
+#[test]
+fn every_relay_is_warned_of_the_cascades_that_a_kill_has_stopped_before_rides_leave() {
+    let mut simulation = with_long_rounds(50, r#"kind = "kill", count = 2"#, 20.0);
+    simulation.run_to(Duration::from_secs(20));
+    let warnings = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen = warnings.clone();
+    simulation.watch(move |passing| {
+        if let Ok(Message::Bulletin(one)) = codec::decode(passing.bytes)
+            && one.body.troubled.iter().next().is_some()
+        {
+            seen.borrow_mut().insert((passing.from, passing.to));
+        }
+        Fate::Pass
+    });
+    simulation.world.run_for(Duration::from_secs(4) * Schedule::RIDES.start / 100);
+    assert_eq!(warnings.borrow().len(), 4 * 50);
 }
 
 #[test]
