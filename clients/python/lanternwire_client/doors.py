@@ -86,7 +86,7 @@ class Try:
         self._opening: set[Door] = set()
         self._uploaded: set[Door] = set()
         # The calls that it may make before the entry has the packet.
-        self._earned = 1 if plan.is_wary else MOST_CALLS - 1
+        self._earned = 1 if plan.is_wary or plan.ride else MOST_CALLS - 1
         self._due = float(plan.round + GIVEN_UP_BY)
         self._needs_door = True
         self._has_heard = self._was_busy = self.is_full = self._taken = self._over = False

@@ -82,7 +82,8 @@ enum State {
 impl Try {
     pub fn new(plan: Plan) -> Self {
         Self {
-            earned: if plan.is_wary { 1 } else { MOST_CALLS - 1 },
+            // A ride has little time for a second door, and its calls are nearly all new.
+            earned: if plan.is_wary || plan.ride.is_some() { 1 } else { MOST_CALLS - 1 },
             plan,
             lines: Vec::new(),
             stage: Stage::Handing(None),

@@ -239,6 +239,10 @@ impl Loops {
         let inherited = self.outstanding.review(self.round, io.disk).into_iter();
         let mut signs = Vec::from_iter(inherited.map(Box::new).map(Sign::Inherited));
         for (id, one) in &mut self.flying {
+            let BatchId { round, epoch, cascade, .. } = one.sent.batch;
+            if round + 1 < self.round {
+                self.troubles.note_trouble(Aim { round, epoch, cascade }, *id);
+            }
             if one.due.take_if(|due| *due <= self.round).is_some() {
                 signs.push(Sign::Missing(
                     Box::new(Sent::clone(&one.sent)),

@@ -130,12 +130,26 @@ fn rides_from_cascades_that_dawdle_avoid_each_other_and_spread_over_the_rest() {
 }
 
 #[test]
+fn phones_stop_riding_once_every_cascade_is_seen_to_be_slow() {
+    let (mut rig, phones, _) = saved_up_with(Params { lanes: 3, witness_loops: 1, ..params() }, 60);
+    let step = rig.params.round() / 2;
+    on_links(&mut rig, move |_, hop| if hop < 2 { Fate::Delay(step) } else { Fate::Pass });
+    rig.run(3);
+    let at_first = rides(&rig, phones);
+    rig.run(3 * SLOT_ROUNDS);
+    assert_eq!(rides(&rig, phones), at_first);
+}
+
+#[test]
 fn a_slot_whose_ride_stops_too_makes_a_second() {
     let (mut rig, phones, now) = saved_up(120);
     let stay = rig.params.round() * 8 / 10;
-    on_links(&mut rig, move |batch, _| match (now + 2..now + 4).contains(&batch.round) {
-        true => Fate::Delay(stay),
-        false => Fate::Pass,
+    // An entry's own link would also hold up what it says to the second hop as a door.
+    on_links(&mut rig, move |batch, hop| {
+        match hop > 0 && (now + 2..now + 4).contains(&batch.round) {
+            true => Fate::Delay(stay),
+            false => Fate::Pass,
+        }
     });
     rig.run(8);
     let slots = |is_counted: fn(&Event) -> Option<Round>| {

@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 use lanternwire_machine::{Awake, Duration, NodeId, Origin, RequestId, Rng, Steady};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Handling, Response};
-use lanternwire_protocol::{BatchId, Digest, Offer, Placard, Round, Says, Schedule, Signed, codec};
+use lanternwire_protocol::{
+    BatchId, Digest, Health, Offer, Placard, Round, Says, Schedule, Signed, codec,
+};
 use rand::Rng as _;
 
 use super::Caller;
@@ -115,9 +117,11 @@ impl Counter {
             return Duration::MAX;
         }
         let (now, standstill) = (cx.io.now.awake, cx.params().schedule().standstill());
-        let left = standstill.saturating_sub(now - *self.moved.get_or_insert(now));
-        if !left.is_zero() {
-            return left;
+        let stood = now - *self.moved.get_or_insert(now);
+        // Where most cascades are slow a ride would do no better, and its call would slow them more.
+        let patience = standstill * (1 + u32::from(stood >= standstill && are_most_troubled(cx)));
+        if stood < patience {
+            return patience - stood;
         }
         self.has_stopped = true;
         let stopped = codec::encode(&Response::Stopped);
@@ -303,4 +307,15 @@ impl Counter {
             .flatten()
             .for_each(|one| cx.decline(one.request, Decline::Unknown));
     }
+}
+
+/// Whether the bulletins call over half of the open cascades troubled.
+fn are_most_troubled(cx: &mut Cx) -> bool {
+    let (round, roster) = (cx.round, cx.node.follower.running(cx.round).clone());
+    cx.node.follower.news(cx.io.now).is_some_and(|news| {
+        let all =
+            (0..roster.cascades.len() as u16).map(|one| news.health(&roster.batch(one, round)));
+        let count = |health| all.clone().filter(|one| *one == health).count();
+        count(Health::Troubled) > count(Health::Sound)
+    })
 }

@@ -97,20 +97,22 @@ fn within_four_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
 
 #[test]
 fn every_relay_is_warned_of_the_cascades_that_a_kill_has_stopped_before_rides_leave() {
-    let mut simulation = with_long_rounds(50, r#"kind = "kill", count = 2"#, 20.0);
-    simulation.run_to(Duration::from_secs(20));
-    let warnings = Rc::new(RefCell::new(BTreeSet::new()));
-    let seen = warnings.clone();
-    simulation.watch(move |passing| {
-        if let Ok(Message::Bulletin(one)) = codec::decode(passing.bytes)
-            && one.body.troubled.iter().next().is_some()
-        {
-            seen.borrow_mut().insert((passing.from, passing.to));
-        }
-        Fate::Pass
-    });
-    simulation.world.run_for(Duration::from_secs(4) * Schedule::RIDES.start / 100);
-    assert_eq!(warnings.borrow().len(), 4 * 50);
+    for at_s in [20.0, 24.0, 28.0] {
+        let mut simulation = with_long_rounds(50, r#"kind = "kill", count = 2"#, at_s);
+        simulation.run_to(Duration::from_secs_f64(at_s));
+        let warnings = Rc::new(RefCell::new(BTreeSet::new()));
+        let seen = warnings.clone();
+        simulation.watch(move |passing| {
+            if let Ok(Message::Bulletin(one)) = codec::decode(passing.bytes)
+                && one.body.troubled.iter().next().is_some()
+            {
+                seen.borrow_mut().insert((passing.from, passing.to));
+            }
+            Fate::Pass
+        });
+        simulation.world.run_for(Duration::from_secs(4) * Schedule::RIDES.start / 100);
+        assert_eq!(warnings.borrow().len(), 4 * 50);
+    }
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl Shares {
     }
 
     /// Gives a new door an equal share, which the others make room for at the next division. One
-    /// that brings rides has a single group's, so it starts with less.
+    /// that brings rides has few of them, so it starts with less.
     pub fn add(&mut self, door: NodeId, brings: Brings) -> u32 {
         let equal = self.room.div_ceil((self.doors.len() + 1).max(Doors::FEWEST) as u32);
         let packets = if brings == Brings::Rides { equal.div_ceil(4) } else { equal };
@@ -141,7 +141,9 @@ impl Shares {
             for ((door, share), need) in self.doors.iter_mut().zip(needs) {
                 let spare = self.room.saturating_sub(used) * weight(share.brings) / weights;
                 let new = (need.min(level(share.brings)) + spare).max(1);
-                if new.abs_diff(share.packets) > share.packets / 32 {
+                // Hundreds of doors may bring rides, and each new one changes every other's spare room.
+                let is_ample = share.brings == Brings::Rides && need <= new.min(share.packets / 2);
+                if new.abs_diff(share.packets) > share.packets / if is_ample { 2 } else { 32 } {
                     share.packets = new;
                     changed.push((*door, new));
                 }
