@@ -12,6 +12,7 @@ In the full siege on separate machines, the healthy spike made 33,000 new calls 
 | If a second door invited first, an untried call counted as forgotten by its path, and that phone kept no call for the rest of the term. Slowness thus made connections for good | A late response takes that back |
 
 A guess had made the last more likely, since its first response is a token, which takes longer than an invitation. An untried call now guesses only if there is time for that.
+Two smaller wastes went too, unmeasured: a second call that is too late to be invited, and a guess just after a slot that fetched a directory.
 
 ## Dealing doors
 

@@ -134,7 +134,8 @@ class Try:
         while not (self._taken or self._over) and (now := self.network.now()) < last:
             if self._needs_door or now >= self._due:
                 self._needs_door, self._due = False, last
-                may_call = len(self.called) < self._earned and now < plan.round + 1
+                takes = self.network.path if self.called else 0
+                may_call = len(self.called) < self._earned and now + takes < plan.round + 1
                 if may_call and (door := self._dial(self._hello())):
                     self._greeted.add(door)
                     self._allow_for_door()
@@ -408,6 +409,7 @@ class Try:
         self.network.hear(answered.status)
         last, terms = self._before, (self.batch.epoch, self._parts)
         is_calm = not self._has_moved and answered.status.epoch <= self.batch.epoch
+        is_calm &= self.batch.epoch == self.plan.certified.directory.epoch
         is_calm &= not last or (last.epoch, last.parts) == terms
         self._precedent = Precedent(*terms, is_calm)
         answer, failed = None, returned.failed

@@ -25,6 +25,7 @@ pub struct Try {
     pub due: Option<Steady>,
     has_heard: bool,
     was_busy: bool,
+    was_behind: bool,
     /// What the packet is built for.
     aim: Option<Aim>,
     /// What its first call's last slot showed, and what this one has.
@@ -90,6 +91,7 @@ impl Try {
             due: None,
             has_heard: false,
             was_busy: false,
+            was_behind: false,
             aim: None,
             precedents: (None, None),
             sent: None,
@@ -115,7 +117,7 @@ impl Try {
     pub fn update(&mut self, roster: Roster, cx: &mut Cx) -> Option<End> {
         if !self.is_building() && self.batch().is_none() && roster.epoch > self.plan.roster.epoch {
             self.drop_guess(cx);
-            self.plan.roster = roster;
+            (self.plan.roster, self.was_behind) = (roster, true);
         }
         None
     }
@@ -222,7 +224,7 @@ impl Try {
         let Aim { batch: BatchId { epoch, .. }, parts, has_moved, .. } = self.aim?;
         let is_same =
             self.precedents.0.is_none_or(|last| (last.epoch, last.parts) == (epoch, parts));
-        let is_calm = is_same && !has_moved && answered.status.epoch <= epoch;
+        let is_calm = is_same && !has_moved && !self.was_behind && answered.status.epoch <= epoch;
         Some(Precedent { epoch, parts, is_calm })
     }
 
@@ -347,8 +349,10 @@ impl Try {
     /// Greets another door, if that is earned and there is still time. Otherwise it waits for the
     /// calls that are open.
     pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
+        // A further call whose invitation would come too late is only load, on lines that are slow already.
+        let takes = if self.lines.is_empty() { Duration::ZERO } else { self.plan.path };
         if self.lines.len() < self.earned
-            && cx.io.now.steady < self.plan.ends
+            && cx.io.now.steady + takes < self.plan.ends
             && self.dial(&self.hello(), cx)
         {
             self.allow_for_door(cx);
