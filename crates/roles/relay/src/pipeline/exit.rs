@@ -74,8 +74,8 @@ pub fn cut(receipt: &Signed<Receipt>, output: &Tree, packets: &[Bytes]) -> Vec<P
         let path = output.path(run.clone());
         let slice = Slice { receipt: receipt.clone(), mailbox, path, packets: Bytes::new() };
         let message = bulk::encode(&Message::Slice(Box::new(slice)), &packets[run.clone()]);
-        let message = Stored::Memory(message);
-        Parcel { mailbox, message, run, replica: 0, retries: 0, delivered: None }
+        let (len, message) = (message.len(), Stored::Memory(message));
+        Parcel { mailbox, message, len, run, replica: 0, retries: 0, delivered: None }
     };
     slices(output.leaves()).map(parcel).collect()
 }
@@ -165,6 +165,7 @@ impl Pipeline {
             return;
         };
         parcel.delivered = Some((delivery.clone(), set));
+        parcel.message = Stored::Memory(Bytes::new());
         if let Some(replica) = replica {
             mailboxes.preferred.insert(mailbox, replica);
             mailboxes.down.remove(&mailbox);
@@ -208,8 +209,7 @@ impl Pipeline {
         let (params, now) = (cx.params(), cx.io.now);
         // The last slice is in line here behind all the others, and a mailbox's work grows with its
         // own. A second copy would only add to both.
-        let (schedule, sizes) =
-            (params.schedule(), held.parcels.iter().map(|one| one.message.in_memory().len()));
+        let (schedule, sizes) = (params.schedule(), held.parcels.iter().map(|one| one.len));
         let work =
             schedule.transit(sizes.clone().sum()) + schedule.slice_work(sizes.max().unwrap_or(0));
         let nudge = schedule.nudge() + work;

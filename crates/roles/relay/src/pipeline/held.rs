@@ -54,8 +54,9 @@ struct Resent {
 /// One mailbox's slice of one batch.
 pub struct Parcel {
     pub mailbox: MailboxId,
-    /// The encoded slice.
+    /// The encoded slice, until it is delivered, and its length.
     pub message: Stored,
+    pub len: usize,
     pub run: std::ops::Range<usize>,
     /// The replica that was asked last.
     pub replica: usize,

@@ -17,11 +17,13 @@ impl Pipeline {
         let stored = match owed {
             Owed::Batch => held.onward.clone(),
             Owed::Return => held.returned.clone().and_then(|it| it.1).map(Stored::Memory),
-            Owed::Slice(mailbox) if let Some(signed) = held.chain.delivery(mailbox) => {
-                return cx.show(to, Evidence::Delivery(Box::new(signed.clone())));
-            }
             Owed::Slice(mailbox) => {
-                held.parcels.iter().find(|one| one.mailbox == mailbox).map(|it| it.message.clone())
+                let parcel = held.parcels.iter().find(|one| one.mailbox == mailbox);
+                let signed = parcel.and_then(|one| Some(&one.delivered.as_ref()?.0));
+                if let Some(signed) = held.chain.delivery(mailbox).or(signed) {
+                    return cx.show(to, Evidence::Delivery(Box::new(signed.clone())));
+                }
+                parcel.map(|one| one.message.clone())
             }
             Owed::Receipt | Owed::Step(_) => None,
         };
