@@ -1,22 +1,82 @@
-//! Keeping a server's batch buffers from one round to the next.
+//! Keeping a server's batch buffers from one round to the next, while it is small.
 //!
 //! By default glibc hands large freed blocks back to the kernel, so each round's buffers are
-//! faulted in and zeroed afresh, a page at a time. It also keeps a heap for each thread.
+//! faulted in and zeroed afresh, a page at a time. It also keeps a heap for each thread. But in a
+//! spike a third of a heap that keeps everything is holes (`journal/a-relays-memory.md`).
 
-/// Tells the allocator to reuse freed blocks of any size, whichever thread freed them.
-/// It applies to the whole process.
-pub fn keep_freed_memory() {
+/// The allocator's settings, which apply to the whole process.
+pub struct Memory {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    {
-        use nix::libc::{M_ARENA_MAX, M_MMAP_MAX, M_TRIM_THRESHOLD, mallopt};
-        // Free memory past this, at the top of the heap, still goes back.
-        const KEEP: i32 = 256 << 20;
-        for (setting, value) in [(M_ARENA_MAX, 1), (M_MMAP_MAX, 0), (M_TRIM_THRESHOLD, KEEP)] {
-            // SAFETY: `mallopt` takes two integers and the allocator's own lock.
-            #[allow(unsafe_code, reason = "no safe wrapper exists")]
-            unsafe {
-                mallopt(setting, value);
+    sizes: Option<std::fs::File>,
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code, reason = "no safe wrapper exists")]
+mod glibc {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
+    use nix::libc::{
+        _SC_PAGESIZE, M_ARENA_MAX, M_MMAP_MAX, M_MMAP_THRESHOLD, M_TRIM_THRESHOLD, malloc_trim,
+        mallopt, sysconf,
+    };
+
+    /// Twice what a relay needs at the steady load.
+    const SMALL: usize = 112 << 20;
+
+    fn set(setting: i32, value: i32) {
+        // SAFETY: `mallopt` takes two integers and the allocator's own lock.
+        unsafe { mallopt(setting, value) };
+    }
+
+    impl super::Memory {
+        /// Has freed blocks of any size reused, whichever thread freed them.
+        pub fn keep_freed() -> Self {
+            set(M_ARENA_MAX, 1);
+            set(M_MMAP_MAX, 0);
+            set(M_MMAP_THRESHOLD, 1 << 20);
+            set(M_TRIM_THRESHOLD, SMALL as i32);
+            Self { sizes: File::open("/proc/self/statm").ok() }
+        }
+
+        /// Once the process is large, gives its holes back, and has large blocks leave none.
+        pub fn sweep(&self) {
+            let is_large = self.resident() > Some(SMALL);
+            set(M_MMAP_MAX, if is_large { 1 << 12 } else { 0 });
+            if is_large {
+                // SAFETY: as for `mallopt`.
+                unsafe { malloc_trim(0) };
             }
         }
+
+        fn resident(&self) -> Option<usize> {
+            let mut line = [0; 64];
+            let len = self.sizes.as_ref()?.read_at(&mut line, 0).ok()?;
+            let pages: usize =
+                str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()?;
+            // SAFETY: `sysconf` takes an integer.
+            Some(pages * unsafe { sysconf(_SC_PAGESIZE) } as usize)
+        }
     }
+
+    #[test]
+    fn a_large_process_gives_back_the_holes_in_its_heap() {
+        let memory = super::Memory::keep_freed();
+        let mut blocks = Vec::from_iter((0..256).map(|_| vec![1u8; 900 << 10]));
+        let _kept =
+            std::hint::black_box(Vec::from_iter(blocks.iter_mut().step_by(15).map(std::mem::take)));
+        drop(std::hint::black_box(blocks));
+        assert!(memory.resident().unwrap() > 2 * SMALL);
+        memory.sweep();
+        assert!(memory.resident().unwrap() < SMALL);
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+impl Memory {
+    pub fn keep_freed() -> Self {
+        Self {}
+    }
+
+    pub fn sweep(&self) {}
 }

@@ -18,6 +18,7 @@ use crate::clock::Clock;
 use crate::handle::{Command, MAX_COMMANDS};
 use crate::hindrance::Hindrance;
 use crate::links::Links;
+use crate::memory::Memory;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::net::{Net, Source};
@@ -42,6 +43,7 @@ pub struct Node<M> {
     machine: M,
     lent: Lent,
     workers: Workers,
+    memory: Option<Memory>,
     poller: Poll,
     events: Events,
     net: Net,
@@ -83,9 +85,7 @@ impl<M: Machine + 'static> Node<M> {
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
         let descriptor_limit = crate::raise_descriptor_limit()?;
-        if options.peers.is_some() {
-            crate::memory::keep_freed_memory();
-        }
+        let memory = options.peers.is_some().then(Memory::keep_freed);
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
         let mut clock = Clock::of(&options);
@@ -130,6 +130,7 @@ impl<M: Machine + 'static> Node<M> {
             machine,
             lent,
             workers,
+            memory,
             poller,
             events: Events::with_capacity(1024),
             net,
@@ -254,6 +255,7 @@ impl<M: Machine + 'static> Node<M> {
             self.sweep_at = self.net.now.steady + SWEEP;
             // A generator can be run again from its start, and would give back every erased key.
             (self.lent.rng, self.net.rng) = (Rng::from_os_rng(), Rng::from_os_rng());
+            self.memory.iter().for_each(Memory::sweep);
             self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
             self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
         }
