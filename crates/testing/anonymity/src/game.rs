@@ -29,6 +29,21 @@ pub fn trials_for(scored: usize) -> usize {
     (scored * LEARNING).div_ceil(LEARNING - 1)
 }
 
+/// Shares trials among networks that run at once. `sample` gets a seed and its share.
+pub fn side_by_side<T: Send>(
+    seed: u64,
+    scored: usize,
+    sample: impl Fn(u64, usize) -> Vec<T> + Sync,
+) -> Vec<T> {
+    const NETWORKS: u64 = 4;
+    let (each, sample) = (scored.div_ceil(NETWORKS as usize), &sample);
+    let part = |n| move || sample(seed.wrapping_mul(NETWORKS) ^ n, each);
+    std::thread::scope(|scope| {
+        let parts: Vec<_> = (0..NETWORKS).map(|n| scope.spawn(part(n))).collect();
+        parts.into_iter().flat_map(|one| one.join().expect("the network ran")).collect()
+    })
+}
+
 /// The share of right guesses, with both kinds of trial weighted equally.
 pub fn play(trials: &[Trial]) -> Score {
     let (learning, scored) = trials.split_at(trials.len() / LEARNING);

@@ -91,7 +91,8 @@ fn page(report: &Report) -> Markup {
 
 /// An image that stands alone, with suspects on a scale of powers of ten.
 fn plot(plot: &Plot) -> Markup {
-    const COLOURS: [&str; 5] = ["#17794a", "#1f66c9", "#c0362c", "#b87400", "#7a3fb0"];
+    const COLOURS: [&str; 7] =
+        ["#17794a", "#1f66c9", "#c0362c", "#b87400", "#7a3fb0", "#0b8793", "#475063"];
     const POWERS: u32 = 4;
     let packets = plot.curves.iter().map(|curve| curve.suspects.len()).max().unwrap_or(2);
     let x = |packet: usize| 70 + 670 * (packet - 1) / (packets - 1);
@@ -100,9 +101,9 @@ fn plot(plot: &Plot) -> Markup {
         (1..).zip(&curve.suspects).map(|(n, one)| format!("{},{} ", x(n), y(of(one)))).collect()
     };
     html! {
-        svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 760 460" font-family="sans-serif"
+        svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 760 480" font-family="sans-serif"
             font-size="13" fill="#475063" {
-            rect width="760" height="460" fill="#fff" {}
+            rect width="760" height="480" fill="#fff" {}
             text x="70" y="28" font-size="17" font-weight="bold" fill="#1f2430" { (plot.title) }
             text x="740" y="28" text-anchor="end" { "dashed: weighted by likelihood" }
             @for suspects in (0..=POWERS).map(|power| f64::from(10_u32.pow(power))) {

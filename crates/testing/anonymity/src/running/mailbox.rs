@@ -17,7 +17,7 @@ use rand::Rng as _;
 use super::broken::{Meter, Server, Shortcut};
 use super::net::{Net, Setup};
 use super::phone::{Flaw, ME};
-use crate::game::{Trial, play, trials_for};
+use crate::game::{Trial, play, side_by_side, trials_for};
 use crate::report::Score;
 use crate::{Effort, Figure, Job, Kind, Report, job};
 
@@ -30,8 +30,6 @@ const SHORTEST_TIP: usize = 2;
 const TRIALS: usize = 2000;
 /// With these it is 51.5%.
 pub const FULL_TRIALS: usize = 18_000;
-/// They are shared among this many networks, which run side by side.
-const NETWORKS: u64 = 4;
 
 /// Two periods: time for the shortest tip's slices, its pool and the desk's note.
 const WINDOW_ROUNDS: u64 = 8;
@@ -65,12 +63,9 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 fn watch(effort: Effort) -> Report {
-    let scored = effort.share(FULL_TRIALS).max(TRIALS).div_ceil(NETWORKS as usize);
-    let part = |n| move || sample(effort.seed.wrapping_mul(NETWORKS) ^ n, scored, Case::Shipped);
-    let samples: Vec<_> = std::thread::scope(|scope| {
-        let parts: Vec<_> = (0..NETWORKS).map(|n| scope.spawn(part(n))).collect();
-        parts.into_iter().flat_map(|one| one.join().expect("the network ran")).collect()
-    });
+    let scored = effort.share(FULL_TRIALS).max(TRIALS);
+    let samples =
+        side_by_side(effort.seed, scored, |seed, scored| sample(seed, scored, Case::Shipped));
     let defence =
         |seen: View, case| guess(&samples, seen).within(Kind::Defence, 0.5, QUESTION, case);
     let rows = vec![

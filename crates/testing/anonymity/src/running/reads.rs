@@ -16,7 +16,7 @@ use super::broken::Forgery;
 use super::mailbox::FULL_TRIALS;
 use super::net::{Net, Setup};
 use super::phone::{Flaw, ME, assert_many_rides};
-use crate::game::{Trial, play, trials_for};
+use crate::game::{Trial, play, side_by_side, trials_for};
 use crate::report::Score;
 use crate::scale::hits::QUESTION;
 use crate::{Effort, Figure, Job, Kind, Report, job};
@@ -50,6 +50,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
 }
 
 fn guess(seed: u64, scored: usize, case: Case) -> Score {
+    play(&side_by_side(seed, scored, |seed, scored| sample(seed, scored, case)))
+}
+
+fn sample(seed: u64, scored: usize, case: Case) -> Vec<Trial> {
     let mut setup = Setup { newsrooms: 1, flaw: Some(Flaw::OneMailbox), ..Setup::default() };
     (setup.params.relay_loops, setup.params.witness_loops) = (0, 0);
     (setup.params.round_ms, setup.params.stored_share) = (400, Share(500));
@@ -109,5 +113,5 @@ fn guess(seed: u64, scored: usize, case: Case) -> Score {
     if setup.forces_rides {
         net.with(phone, |phone, _| assert_many_rides(&phone.sent));
     }
-    play(&trials)
+    trials
 }

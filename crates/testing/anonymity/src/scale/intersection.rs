@@ -35,6 +35,8 @@ struct Model {
     pace: f64,
     /// Hostile entries take a quarter of each cohort.
     refusing: bool,
+    /// Hostile entries make their cohorts ride, and so scatter them over the other cascades.
+    riding: bool,
     /// Hostile doors turn every phone away.
     shutting: bool,
     /// They do so by saying that they are busy, after which a phone tries one door in its next slot.
@@ -48,6 +50,7 @@ const USUAL: Model = Model {
     spell: None,
     pace: PACE,
     refusing: false,
+    riding: false,
     shutting: false,
     feigning: false,
     cohorts: true,
@@ -92,12 +95,20 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let feigning = Model { shutting: true, feigning: true, ..USUAL };
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
+    let slower = Model { pace: 0.6, ..USUAL };
     let cases = [
         (SLEEP, "always awake", Model { awake: 1.0, ..USUAL }, vec![limit(longest, 2700.0)]),
         (SLEEP, "awake 9 slots in 10", USUAL, usual),
         (SLEEP, "awake 1 slot in 10", sleepy, vec![limit(1, 250.0), limit(3, 2.0)]),
         (SLEEP, "awake 1 slot in 10, ten minutes at a time", spells, vec![limit(SHORT, 2.0)]),
         (OTHERS, "a third of the entries refuse", refusing, vec![limit(SHORT, 2.0)]),
+        (OTHERS, "they force rides", Model { riding: true, ..USUAL }, vec![limit(3, 20.0)]),
+        (
+            OTHERS,
+            "tips take three slots in five",
+            slower,
+            vec![Mark { count: Count::Weighted, ..limit(SHORT, 550.0) }],
+        ),
         (OTHERS, "a third of the doors refuse", Model { shutting: true, ..USUAL }, shut),
         (OTHERS, "a third of the doors feign to be busy", feigning, busy),
         (OTHERS, "they take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
@@ -227,8 +238,8 @@ impl Model {
         })
     }
 
-    /// The cascade that takes a phone's packet, if one does.
-    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<u16> {
+    /// The cascade that takes a phone's packet, if one does, and that of its ride.
+    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<[u16; 2]> {
         let (directory, lane) = (&term.directory, phone.lane);
         let group = Group { lane: (lane % u32::from(directory.params.lanes)) as u16, index: 0 };
         let count = directory.cascades.len() as u16;
@@ -236,7 +247,8 @@ impl Model {
             if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
         let entry = &directory.cascades[usize::from(cascade)][0];
         let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
-        (!is_refused && !phone.is_shut_out).then_some(cascade)
+        let ride = if self.riding && is_hostile(entry) { rng.random_range(1..count) } else { 0 };
+        (!is_refused && !phone.is_shut_out).then_some([cascade, (cascade + ride) % count])
     }
 
     /// Whether every door that a phone calls in its next slot turns it away. It begins at its home,
