@@ -10,7 +10,7 @@ use super::broken::Forgery;
 use super::net::{Net, Setup};
 use super::phone::assert_many_rides;
 use crate::report::Score;
-use crate::scale::counts::{Belief, Carried, MOST_RIDES, QUESTION, Ranks, Setting, WINDOW};
+use crate::scale::counts::{Belief, Carried, NO_RIDES, QUESTION, Ranks, Setting, WINDOW};
 use crate::{Bound, Effort, Job, Kind, Row, job};
 
 /// As many innocent phones run beside them.
@@ -26,7 +26,7 @@ const ALONE: Setting = Setting {
     batch: 0.0,
     noise: (0.0, 0.0),
     alone: 1.0,
-    rides: (0.0, 0.0),
+    rides: NO_RIDES,
     refused: 0.0,
     paused: 0.0,
 };
@@ -39,7 +39,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     };
     // Without noise, a second sight of a piece would add nothing.
     let noise = (2.0 * ALONE.newsrooms, 1.0);
-    let meddled = Setting { rides: (MOST_RIDES, 1.0), refused: 0.5, paused: 0.5, noise, ..ALONE };
+    let meddled =
+        Setting { rides: |saved, _| saved.min(1), refused: 0.5, paused: 0.5, noise, ..ALONE };
     let how = "with rides forced and answers withheld, spoilt and replayed";
     vec![job(agrees), job(move || compare(meddled, how, effort).1)]
 }
@@ -55,7 +56,7 @@ fn compare(setting: Setting, how: &str, effort: Effort) -> (f64, Row) {
 fn start(setting: Setting, seed: u64) -> Net {
     let mut setup = Setup { phones: 2 * SOURCES, newsrooms: NEWSROOMS, ..Setup::default() };
     (setup.params.relay_loops, setup.params.witness_loops) = (0, 0);
-    let setup = if setting.rides.0 > 0.0 { setup.riding() } else { setup };
+    let setup = if setting.refused > 0.0 { setup.riding() } else { setup };
     let (mut net, mut rng) = (Net::start(&setup, seed), Rng::seed_from_u64(!seed));
     let intruder = move |_, _: &Payload| match rng.random_bool(setting.refused) {
         // Each complaint takes slots from the tip, which is of no use to this enemy.
@@ -90,7 +91,7 @@ fn watch(setting: Setting, effort: Effort) -> [Vec<f64>; 2] {
             });
             sent.retain(|one| one.slot >= first);
             sent.sort_by_key(|one| one.slot);
-            if setting.rides.0 > 0.0 {
+            if setting.refused > 0.0 {
                 assert_many_rides(&sent);
             }
             let mut belief = Belief::new(setting, PIECES);

@@ -27,8 +27,23 @@ pub const WINDOW: usize = 60;
 
 const SUSPECTS: i32 = 20;
 
+/// How many rides an enemy forces in a slot, given how many the phone has saved, and whether it would
+/// be alone in each.
+type Forcing = fn(usize, [bool; 2]) -> usize;
+
+pub const NO_RIDES: Forcing = |_, _| 0;
+
+/// With one lane a ride has only one cascade to take, so the enemy picks the slots that suit it.
+const CHOSEN_RIDES: Forcing = |saved, alone| match alone {
+    [true, second] => saved.min(1 + usize::from(second)),
+    [false, true] if saved == MOST_SAVED => 2,
+    [false, _] => 0,
+};
+
+const MOST_RIDES: Forcing = |saved, _| if saved >= 2 { 2 } else { 0 };
+
 /// Each ride is earned by a slot that had none.
-pub const MOST_RIDES: f64 = 0.5;
+const MOST_SAVED: usize = 4;
 
 /// What a slot carries: a cell or a loop, to the tip's newsroom or another, or else no piece.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,8 +73,7 @@ pub struct Setting {
     pub noise: (f64, f64),
     /// The share of a suspect's slots in which a hostile entry admits nobody else.
     pub alone: f64,
-    /// The share of its slots that are made to ride, and of those rides in which it is alone.
-    pub rides: (f64, f64),
+    pub rides: Forcing,
     /// The share of its packets that the newsroom's mailbox leaves unconfirmed.
     pub refused: f64,
     /// The share of its turns that an envelope for that newsroom then gives to others. The shipped
@@ -88,9 +102,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
     let no_blanks = Setting { stored: 1e-6, noise: (0.0, 0.0), ..sleepy };
     let (quiet, honest) =
         (Setting { noise: (0.0, 0.0), ..sleepy }, Setting { alone: 0.0, ..sleepy });
-    // With one lane a ride has only one cascade to take, so the enemy picks the slots that suit it.
-    let riding = Setting { rides: (MOST_RIDES, sleepy.alone / MOST_RIDES), ..sleepy };
-    let busy_riding = Setting { rides: (MOST_RIDES, busy.alone), ..busy };
+    let (riding, busy_riding) =
+        (Setting { rides: CHOSEN_RIDES, ..sleepy }, Setting { rides: MOST_RIDES, ..busy });
     let refusing = |refused, setting| Setting { refused, paused: refused, ..setting };
     let eager = Setting { refused: 0.8, ..riding };
     let most = Bound::AtMost;
@@ -181,7 +194,7 @@ impl Setting {
             batch,
             noise: (loops, stored * (2.0 - stored)),
             alone: 1.0 / 3.0,
-            rides: (0.0, 0.0),
+            rides: NO_RIDES,
             refused: 0.0,
             paused: 0.0,
         }
@@ -223,12 +236,13 @@ impl Setting {
     pub fn odds(self, pieces: usize, trials: usize, seed: u64) -> Vec<f64> {
         let rng = &mut Rng::seed_from_u64(seed);
         let trial = |_| {
-            let mut belief = Belief::new(self, pieces);
+            let (mut belief, mut saved) = (Belief::new(self, pieces), MOST_SAVED);
             for carried in self.source(pieces, rng) {
-                let crowd = |alone| if rng.random_bool(alone) { 0.0 } else { self.batch };
-                let crowds = [self.alone, self.rides.1].map(crowd);
-                let tries = 1 + usize::from(rng.random_bool(self.rides.0));
-                belief.observe(self.fits(carried, &crowds[..tries], rng));
+                let alone = [(); 3].map(|()| rng.random_bool(self.alone));
+                let rides = (self.rides)(saved, [alone[1], alone[2]]);
+                saved = MOST_SAVED.min(saved + usize::from(rides == 0)) - rides;
+                let crowds = alone.map(|is_alone| if is_alone { 0.0 } else { self.batch });
+                belief.observe(self.fits(carried, &crowds[..=rides], rng));
             }
             belief.odds()
         };
