@@ -214,7 +214,8 @@ impl Thread {
             true => wants.iter().all(|want| want.letter.is_none()),
             false => wants.is_empty() && !awaits_desk,
         };
-        let mut goes_on = awaits_desk && is_open && look.tries > 0;
+        let may_pay = |allowance: &Allowance| may_exceed || allowance.left(params, now) > 0;
+        let mut goes_on = awaits_desk && is_open && look.tries > 0 && may_pay(allowance);
         let is_done = wants.is_empty() && !goes_on;
         if std::mem::take(&mut look.wants_second)
             && let [head @ Want { letter: None, .. }] = wants[..]
@@ -223,7 +224,7 @@ impl Thread {
         }
         for want in wants {
             let is_free = want.is_first || want.is_long;
-            let is_paid = is_free || may_exceed || allowance.left(params, now) > 0;
+            let is_paid = is_free || may_pay(allowance);
             let is_pending =
                 pending.iter().any(|(_, it)| (it.side, it.filed) == (want.side, want.filed));
             if is_pending || !is_paid || !want.is_first && look.tries == 0 {
@@ -268,7 +269,6 @@ impl Thread {
         let unread = |number| self.unread.get(&number).map(|one| &one.tip);
         let answers = letter.reply.as_ref().and_then(|reply| reply.answers);
         let seen = answers.map(|answers| conversation.seen_by(answers, self.written, unread));
-        let crossed = seen.filter(|seen| *seen < self.written);
         let is_read = |_: &u32, one: &mut Unread| conversation.is_read(&one.tip, &letter);
         for (number, mut tip) in self.unread.extract_if(.., is_read) {
             tip.withdraw(outbox);
@@ -283,6 +283,9 @@ impl Thread {
             }
         }
         if let Some(Reply { id, text, earlier, posted, .. }) = letter.reply {
+            // An earlier release's reply names no tip, so the receipts up to its own letter's decide.
+            let last_read = (0..self.written).rfind(|number| !self.unread.contains_key(number));
+            let crossed = seen.or(last_read.map(|last| last + 1)).filter(|it| *it < self.written);
             let mailbox = conversation.mailbox();
             let reply = Event::Reply { phone, thread, mailbox, text, id, earlier, posted, crossed };
             cx.events.push(reply);

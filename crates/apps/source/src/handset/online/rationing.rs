@@ -1,5 +1,7 @@
 //! How many reads a phone sends, and which need its source's word.
 
+use lanternwire_client::Addressee;
+
 use super::tables::Reads;
 use super::*;
 
@@ -34,6 +36,36 @@ fn a_phone_reads_16_times_and_four_more_a_day_unless_its_source_asks() {
     rig.lock();
     rig.run(DAY);
     assert_eq!(glances(&mut rig), [2, 2, 0, 0]);
+}
+
+#[test]
+fn a_restored_phone_with_no_allowance_left_ends_its_look_and_sends_its_tip_to_a_new_desk() {
+    let (mut rig, _) = with_a_tip();
+    rig.unlock();
+    rig.with(|phone, io| {
+        let seed = draw_seed(NEWSROOM, io);
+        let id = phone.start(seed.clone(), seed.conversation().restored(io.rng)).unwrap();
+        phone.write(id, crate::drafts::Place::Thread(id.0 + 1), "more".into(), io).unwrap();
+    });
+    rig.until(60, "it arrives", |rig| rig.tips().len() == 2);
+    for _ in 0..10 {
+        rig.lock();
+        rig.unlock();
+        rig.run(12);
+    }
+    rig.lock();
+    rig.world.kill(rig.desk);
+    rig.take_over();
+    rig.run(20);
+    rig.unlock();
+    rig.until(100, "it goes again", |rig| {
+        let phones = &rig.phone().phones;
+        let desk = Addressee::of(phones.card(NEWSROOM).unwrap(), phones.roster().unwrap());
+        !phones.mail_of(ME).is_stranded(ThreadId(1), 0, desk) && !rig.thread(1).busy
+    });
+    rig.lock();
+    rig.unlock();
+    rig.until(30, "the look ends", |rig| !rig.thread(1).busy);
 }
 
 #[test]

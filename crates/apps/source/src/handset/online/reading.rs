@@ -244,3 +244,14 @@ fn a_tip_names_each_of_seventy_replies() {
     rig.follow_up("thank you");
     assert!((0..70).all(|after| rig.shown.borrow()[1].seen.has(reply(after, "").id)));
 }
+
+#[test]
+fn a_reply_that_names_no_tip_stands_ahead_of_those_that_nobody_had_read() {
+    let mut rig = Rig::new(params());
+    rig.deliver("may I ring?");
+    rig.follow_up("may I name you?");
+    let tip = rig.shown.borrow()[0].clone();
+    rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    rig.post(reply(0, "yes"));
+    assert_eq!(rig.texts(), ["may I ring?", "yes", "may I name you?"]);
+}
