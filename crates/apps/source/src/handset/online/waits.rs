@@ -114,7 +114,11 @@ impl Rig {
                 }
                 let threads = self.world.get(*copy).unwrap().threads().unwrap();
                 let is_done = threads[0].messages.iter().any(|one| one.state == Progress::Received);
-                if is_done {
+                // So many reads were lost that the phone has stopped, and says that its source must ask.
+                if !is_done && threads[0].rationed && !threads[0].busy {
+                    println!("a source had to ask");
+                    self.world.with(*copy, |phone, _| phone.phones.look(ME, None));
+                } else if is_done {
                     minutes.push(self.params.rounds(round - *began).as_secs_f64() / 60.0);
                     self.world.kill(*copy);
                     *self.world.disk(*copy) = Default::default();
