@@ -119,7 +119,8 @@ def way(
 
 def ride_rounds(directory: Directory) -> int:
     """In how many rounds after its own a slot may ride."""
-    return min(RIDE_ROUNDS if len(directory.cascades) > 1 else 0, directory.params.slot_rounds - 1)
+    most = RIDE_ROUNDS if len(directory.cascades) > 1 else 0
+    return min(most, directory.params.lanes, directory.params.slot_rounds - 1)
 
 
 def ride_cascade(

@@ -33,7 +33,12 @@ impl Ride {
 
     /// In how many rounds after its own a slot may ride. All are before the phone's next slot.
     pub fn last(directory: &Directory) -> u8 {
-        let most = if directory.cascades.len() > 1 { Schedule::RIDE_ROUNDS } else { 0 };
+        let most = match (directory.cascades.len(), directory.params.lanes) {
+            (0 | 1, _) => 0,
+            // A ride then has no choice of cascade, so an enemy can force just those that it will see.
+            (_, 1) => 1,
+            _ => Schedule::RIDE_ROUNDS,
+        };
         u64::from(most).min(directory.params.slot_rounds - 1) as u8
     }
 

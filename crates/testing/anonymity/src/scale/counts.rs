@@ -28,17 +28,13 @@ pub const WINDOW: usize = 60;
 const SUSPECTS: i32 = 20;
 
 /// How many rides an enemy forces in a slot, given how many the phone has saved, and whether it would
-/// be alone in each.
-type Forcing = fn(usize, [bool; 2]) -> usize;
+/// be alone in the first.
+type Forcing = fn(usize, bool) -> usize;
 
 pub const NO_RIDES: Forcing = |_, _| 0;
 
-/// With one lane a ride has only one cascade to take, so the enemy picks the slots that suit it.
-const CHOSEN_RIDES: Forcing = |saved, alone| match alone {
-    [true, second] => saved.min(1 + usize::from(second)),
-    [false, true] if saved == MOST_SAVED => 2,
-    [false, _] => 0,
-};
+/// With one lane a slot has one ride, whose cascade is no secret. So the enemy picks those that suit it.
+const CHOSEN_RIDES: Forcing = |saved, is_alone| saved.min(is_alone.into());
 
 const MOST_RIDES: Forcing = |saved, _| if saved >= 2 { 2 } else { 0 };
 
@@ -122,9 +118,9 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ("busy", busy, 2, Kind::Limit, most(0.17)),
         ("busy", busy, 10, Kind::Limit, most(0.39)),
         ("busy", busy, 63, Kind::Limit, most(0.87)),
-        ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(0.17)),
-        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(0.5)),
-        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(0.96)),
+        ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(0.19)),
+        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(0.53)),
+        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(0.97)),
         ("that, and half refused", refusing(0.5, busy_riding), 10, Kind::Limit, most(0.55)),
         ("sleepy, with honest entries", honest, 10, Kind::Limit, most(0.14)),
         ("sleepy, with no noise", quiet, 10, Kind::Limit, most(0.9)),
@@ -239,7 +235,7 @@ impl Setting {
             let (mut belief, mut saved) = (Belief::new(self, pieces), MOST_SAVED);
             for carried in self.source(pieces, rng) {
                 let alone = [(); 3].map(|()| rng.random_bool(self.alone));
-                let rides = (self.rides)(saved, [alone[1], alone[2]]);
+                let rides = (self.rides)(saved, alone[1]);
                 saved = MOST_SAVED.min(saved + usize::from(rides == 0)) - rides;
                 let crowds = alone.map(|is_alone| if is_alone { 0.0 } else { self.batch });
                 belief.observe(self.fits(carried, &crowds[..=rides], rng));
