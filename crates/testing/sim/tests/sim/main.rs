@@ -10,6 +10,7 @@ mod failing_disks;
 mod figures;
 mod limits;
 mod lost_disks;
+mod mail;
 mod obstruction;
 mod overload;
 mod repairs;

@@ -1,0 +1,24 @@
+//! How long confirmed mail waits.
+
+use lanternwire_sim::Simulation;
+
+#[test]
+fn a_tip_is_shown_within_a_period_and_all_mail_within_ten_slots_of_the_loads_end() {
+    let report = Simulation::of(
+        r#"name = "periods"
+        seed = 1
+        duration_s = 400
+        network = { relays = 5, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 900 }
+        traffic = { phones = 1200, rate = 25, tip_share = 0.2, reply_share = 0.5, tip_bytes = [100, 3000] }"#,
+    )
+    .finish();
+    assert!(
+        report.broken.is_empty() && report.messages.replies_written > 50,
+        "{:?}",
+        report.broken
+    );
+    let waits = report.messages.mail_rounds;
+    assert!((40.0..=52.0).contains(&waits.tip) && waits.settling <= 120.0, "{waits:?}");
+    // Its journalists answer as a period begins, and its table is up before the next one does.
+    assert!((24.0..=40.0).contains(&waits.reply), "{waits:?}");
+}
