@@ -352,7 +352,7 @@ impl Blame {
         company.tallies.iter_mut().for_each(|tally| tally.forget_old(round));
         let drain = company.drain.clone();
         let is_excused = has_forgotten || drain.is_some() || running.is_convicted;
-        if let Some((lost, side)) = company.rounds.judge(place, round, is_excused) {
+        if let Some((lost, side)) = company.rounds.judge((place.roster.starts, place.hop), round, is_excused) {
             // Its own grant may be what came too late.
             self.own_to_strain(lost - 1, cx);
             self.count(lost, side, Trouble::Lost);

@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_protocol::{Hop, Round, Schedule};
 
-use crate::node::Place;
 use crate::pipeline::Sighting;
 
 /// A relay that owns to a lapse may have left the rounds from that batch's on without a grant, for
@@ -44,7 +43,9 @@ pub struct Rounds {
     ungranted: BTreeMap<Round, Side>,
     /// The rounds of the batches that a lapse has lost.
     lapses: BTreeSet<Round>,
-    /// A mate's dispute has answered for the rounds before this.
+    /// The first round of each recent epoch.
+    starts: BTreeSet<Round>,
+    /// The rounds before this were another cascade's, or have been excused or answered for.
     first: Round,
 }
 
@@ -91,26 +92,51 @@ impl Rounds {
 
     /// Judges the round whose batch should have come by now. Each hop waits two rounds longer than the
     /// one before, which the largest round needs at most on a link that is not slow.
-    pub fn judge(&mut self, place: &Place, now: Round, is_excused: bool) -> Option<(Round, Side)> {
-        let (starts, hop) = (place.roster.starts, place.hop);
+    pub fn judge(&mut self, (starts, hop): (Round, Hop), now: Round, is_excused: bool) -> Option<(Round, Side)> {
         let round = now - (1 + 2 * hop.index() as u64).max(2);
-        self.next = round + 1;
+        // A repair that leaves the five as they were must not cost a hop the rounds that it has yet to judge.
+        if std::mem::replace(&mut self.next, round + 1) != round {
+            self.first = self.first.max(starts);
+        }
+        if is_excused {
+            self.first = now + 1;
+        }
+        self.starts.insert(starts);
         let horizon = round - 2 * LAPSE_ROUNDS;
         self.timely.retain(|one| *one > horizon);
+        self.starts.retain(|one| *one > horizon);
         self.ungranted.retain(|one, _| *one > horizon);
         self.lapses.retain(|one| *one + LAPSE_ROUNDS >= round);
 
-        let is_opening = round < starts + OPENING_ROUNDS && self.timely.last() < Some(&starts);
+        // A new epoch is no excuse for a cascade that had already stopped.
+        let is_opening = self.starts.range(round + 1 - OPENING_ROUNDS..=round).any(|starts| {
+            self.timely.last() < Some(starts)
+                && (*starts <= self.first || self.timely.contains(&(*starts - 1)))
+        });
         let has_lapsed = self.lapses.first().is_some_and(|first| *first <= round);
-        if is_excused
-            || has_lapsed
+        if has_lapsed
             || is_opening
-            || round < starts.max(self.first)
+            || round < self.first
             || self.timely.contains(&round)
         {
             return None;
         }
         let side = self.ungranted.get(&round).copied();
         side.or(hop.previous().map(|_| Side::Before)).map(|side| (round, side))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repairs_every_few_rounds_excuse_only_the_start_of_a_long_stop() {
+        for hop in Hop::all().skip(1) {
+            let mut rounds = Rounds::default();
+            let judge = |now| rounds.judge((Round(now / 4 * 4), hop), Round(now), false);
+            let lost = (100..140).filter_map(judge).map(|(round, _)| round.0).take(20);
+            assert!(lost.eq(105..125), "{hop}");
+        }
     }
 }
