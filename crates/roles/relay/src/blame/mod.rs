@@ -139,7 +139,7 @@ impl Blame {
     fn note_trouble(&mut self, batch: BatchId, with: NodeId, cx: &Cx) {
         let earlier = self.troubled.replace((cx.round, with));
         self.late_rounds.insert(cx.round);
-        if self.vitals.napped(batch.round..) {
+        if self.vitals.napped(batch.round) {
             let is_new = self.spells.standing().all(|(one, _)| one.round >= batch.round);
             match earlier.filter(|(last, other)| *other == with && *last + Tally::ROUNDS > cx.round)
             {
@@ -352,7 +352,9 @@ impl Blame {
         company.tallies.iter_mut().for_each(|tally| tally.forget_old(round));
         let drain = company.drain.clone();
         let is_excused = has_forgotten || drain.is_some() || running.is_convicted;
-        if let Some((lost, side)) = company.rounds.judge((place.roster.starts, place.hop), round, is_excused) {
+        if let Some((lost, side)) =
+            company.rounds.judge((place.roster.starts, place.hop), round, is_excused)
+        {
             // Its own grant may be what came too late.
             self.own_to_strain(lost - 1, cx);
             self.count(lost, side, Trouble::Lost);

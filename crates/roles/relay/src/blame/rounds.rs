@@ -92,7 +92,12 @@ impl Rounds {
 
     /// Judges the round whose batch should have come by now. Each hop waits two rounds longer than the
     /// one before, which the largest round needs at most on a link that is not slow.
-    pub fn judge(&mut self, (starts, hop): (Round, Hop), now: Round, is_excused: bool) -> Option<(Round, Side)> {
+    pub fn judge(
+        &mut self,
+        (starts, hop): (Round, Hop),
+        now: Round,
+        is_excused: bool,
+    ) -> Option<(Round, Side)> {
         let round = now - (1 + 2 * hop.index() as u64).max(2);
         // A repair that leaves the five as they were must not cost a hop the rounds that it has yet to judge.
         if std::mem::replace(&mut self.next, round + 1) != round {
@@ -114,11 +119,7 @@ impl Rounds {
                 && (*starts <= self.first || self.timely.contains(&(*starts - 1)))
         });
         let has_lapsed = self.lapses.first().is_some_and(|first| *first <= round);
-        if has_lapsed
-            || is_opening
-            || round < self.first
-            || self.timely.contains(&round)
-        {
+        if has_lapsed || is_opening || round < self.first || self.timely.contains(&round) {
             return None;
         }
         let side = self.ungranted.get(&round).copied();

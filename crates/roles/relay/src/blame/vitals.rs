@@ -26,6 +26,8 @@ pub struct Vitals {
     /// All that it has slept, and what of that fell in each recent round.
     slept: Duration,
     naps: BTreeMap<Round, Duration>,
+    /// The rounds in which its line broke for a moment.
+    blinks: BTreeSet<Round>,
     /// When it first listened for pongs.
     began: Option<Awake>,
     /// Since when it has pinged four times a round.
@@ -57,6 +59,8 @@ struct Echo {
     /// The best would not do: on a path that jitters, most are far over it.
     usual: Duration,
     trips: u32,
+    /// Whether one of a wary relay's pongs was lost or held up just before.
+    has_skipped: bool,
 }
 
 impl Echo {
@@ -101,7 +105,15 @@ impl Vitals {
                 Duration::from_millis(pong.missed_ms.into()) > patience(since) + slack
             };
             let silence = (came, is_missed(came));
-            let first = Echo { sent, came, unhindered: sent, silence, usual: trip, trips: 1 };
+            let first = Echo {
+                sent,
+                came,
+                unhindered: sent,
+                silence,
+                usual: trip,
+                trips: 1,
+                has_skipped: false,
+            };
             let echo = self.echoes.entry(witness).or_insert(first);
             if echo.sent != sent {
                 // A trip in which the witness stalled says nothing of the line.
@@ -117,6 +129,10 @@ impl Vitals {
                 if delay > RESENT && beat(sent) != beat(echo.sent) {
                     self.resent.entry(round).or_default().insert(witness);
                 }
+                let gap = came - echo.came;
+                echo.has_skipped = is_wary(echo.came)
+                    && gap > length * 7 / 16
+                    && gap.as_millis() <= pong.prompt_ms.into();
                 (echo.sent, echo.came) = (sent, came);
                 echo.unhindered = if delay > FALTER { echo.unhindered } else { sent };
                 counts.then(|| echo.learn(trip));
@@ -126,6 +142,12 @@ impl Vitals {
         let is_queued = |echo: &&Echo| echo.sent - echo.unhindered > patience(echo.came);
         if self.echoes.values().filter(is_queued).count() >= most {
             self.swamp(round);
+        }
+        // A break too short to be borne out can still make a link late, as a short pause can.
+        if self.echoes.values().filter(|echo| echo.has_skipped && is_recent(echo.came)).count()
+            >= most
+        {
+            self.blinks.insert(round);
         }
         if is_silent {
             self.woke = now.steady;
@@ -189,6 +211,7 @@ impl Vitals {
         self.naps.retain(|round, _| *round + Tally::ROUNDS > now);
         self.swamped.retain(|round| *round + Tally::ROUNDS > now);
         self.doubted.retain(|round| *round + Tally::ROUNDS > now);
+        self.blinks.retain(|round| *round + Tally::ROUNDS > now);
         self.deaf.retain(|round| *round + Tally::ROUNDS > now);
         self.resent.retain(|round, _| *round + Tally::ROUNDS > now);
         self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
@@ -198,9 +221,9 @@ impl Vitals {
         self.swamped.last() >= Some(&since)
     }
 
-    /// Whether it has had a short pause, which may have made a busy link late.
-    pub fn napped(&self, rounds: impl RangeBounds<Round>) -> bool {
-        self.naps.range(rounds).any(|(_, nap)| *nap > FALTER)
+    /// Whether it has had a short pause or break, which may have made a busy link late.
+    pub fn napped(&self, since: Round) -> bool {
+        self.naps.range(since..).any(|(_, nap)| *nap > FALTER) || self.blinks.last() >= Some(&since)
     }
 
     /// The recent rounds in which it may have made a link look slow, and the likelier cause.

@@ -50,6 +50,10 @@ impl Pipeline {
             }
         }
         self.report(taken, cx);
+        let held = self.batches.get_mut(&batch).filter(|held| held.chain.receipts().len() == HOPS);
+        if let Some(answers) = held.and_then(|held| held.unchecked.take()) {
+            self.take_answers(*answers, cx);
+        }
     }
 
     pub fn take_answers(&mut self, answers: Answers, cx: &mut Cx) {
@@ -64,6 +68,10 @@ impl Pipeline {
             let compared = returns.try_for_each(|one| held.chain.compare_return(one));
             return self.report(compared, cx);
         }
+        if held.chain.receipts().len() < HOPS {
+            held.unchecked = Some(Box::new(answers));
+            return cx.send(self.place.relay(sender), &Message::Produce(batch, Owed::Receipt));
+        }
         let link = self.place.hop.index() + 1;
         let set = AnswerSet::new(answers.answers, answer_len(&self.place.roster.params, link));
         let taken = set.ok_or(BadTrail::List(link)).and_then(|set| {
@@ -71,10 +79,6 @@ impl Pipeline {
         });
         match taken {
             Ok(set) => self.turn_back(batch, set, None),
-            // A list has been lost.
-            Err(BadTrail::Gap) => {
-                cx.send(self.place.relay(sender), &Message::Produce(batch, Owed::Return))
-            }
             Err(bad) => self.report(Err(bad), cx),
         }
     }

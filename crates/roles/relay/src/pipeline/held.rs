@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Awake, Bytes, Duration, NodeId, Steady};
 use lanternwire_protocol::{
-    BatchId, Delivery, Hop, MailboxId, Owed, Round, Schedule, Signed, bulk,
+    Answers, BatchId, Delivery, Hop, MailboxId, Owed, Round, Schedule, Signed, bulk,
 };
 use lanternwire_signer::{AnswerSet, Pending, Sealed};
 
@@ -32,6 +32,8 @@ pub struct HeldBatch {
     /// How long it had waited, unhindered, when it last tried other ways to the mailboxes.
     pub retried: Duration,
     pub has_looked_again: bool,
+    /// Answers that wait for a list which was lost.
+    pub unchecked: Option<Box<Answers>>,
     /// The mailboxes to which this hop has passed the exit's slice, and whether each has answered.
     pub passed: BTreeMap<MailboxId, bool>,
     /// The round of its return, and the encoded answers for the previous relay.
@@ -83,6 +85,7 @@ impl HeldBatch {
             posted: None,
             retried: Duration::ZERO,
             has_looked_again: false,
+            unchecked: None,
             passed: BTreeMap::new(),
             returned: None,
             sealed: None,

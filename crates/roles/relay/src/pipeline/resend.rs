@@ -12,7 +12,7 @@ impl Pipeline {
     /// Sends what is owed, or to a witness the statement that shows it is no longer owed.
     pub fn resend(&mut self, to: NodeId, batch: BatchId, owed: Owed, cx: &mut Cx) {
         let place = &self.place;
-        let is_behind = self.is_moving(to, true, cx);
+        let is_behind = owed != Owed::Receipt && self.is_moving(to, true, cx);
         let Some(held) = self.batches.get_mut(&batch).filter(|_| !is_behind) else { return };
         let stored = match owed {
             Owed::Batch => held.onward.clone(),
@@ -27,12 +27,17 @@ impl Pipeline {
             }
             Owed::Receipt | Owed::Step(_) => None,
         };
-        let Some(stored) = stored.filter(|_| held.may_resend(to, owed, cx)) else { return };
-        if owed == Owed::Return {
+        if stored.is_none() && owed != Owed::Receipt || !held.may_resend(to, owed, cx) {
+            return;
+        }
+        if matches!(owed, Owed::Receipt | Owed::Return) {
             // Answers can't be checked without every receipt's list.
             let lists = Message::Progress(held.chain.progress_from(place.hop));
             place.carry(to, codec::encode(&lists), cx);
         }
-        stored.fetch(&batch, cx).into_iter().for_each(|bytes| place.carry(to, bytes, cx));
+        stored
+            .and_then(|stored| stored.fetch(&batch, cx))
+            .into_iter()
+            .for_each(|bytes| place.carry(to, bytes, cx));
     }
 }

@@ -23,9 +23,8 @@ pub fn serve(placements: &mut Placements, from: NodeId, batch: &BatchId, owed: O
     };
     let is_entitled = match owed {
         Owed::Batch => place.next() == Some(from),
-        Owed::Return => place.previous() == Some(from),
+        Owed::Receipt | Owed::Return => place.previous() == Some(from),
         Owed::Slice(_) | Owed::Step(_) => witness,
-        Owed::Receipt => false,
     };
     // Anything older is a matter for `WantStatements`, which waits its turn for the disk.
     let is_recent = cx.round <= batch.round + Schedule::RECENT_ROUNDS
