@@ -7,3 +7,5 @@
 - **Test.** Those seeds, kept as scenarios.
 - **Cost.** A stalled batch's phones reach the witnesses within three quarters of a round, and not over ten. Those that get `Busy` ask again a round later.
 - **Left.** That was not enough when [the witnesses failed too](verdicts-late-behind-failed-witnesses.md).
+
+**A second question.** A phone asked the entry once, at *r* + 9½, which is before the sixth step's limit. With its door gone and every witness cut off, seed 16002778 once had such a verdict after 13 rounds. We could not replay that deal, and take this for the cause. The phone now asks again 1¼ rounds later.

@@ -138,7 +138,7 @@ impl Inquiries {
         );
         if let (Ok(entry), Some(clock)) = (packet.roster.relay(&batch, Hop::ENTRY), view.clock) {
             let (key, entry) = ((batch, Need::EntrysVerdict(attempt)), entry.endpoint.public());
-            self.errands.start(key, &Request::Verdict(batch), vec![entry], 2 * view.patience());
+            self.errands.start(key, &Request::Verdict(batch), vec![entry; 2], 2 * view.patience());
             self.errands
                 .delay(key, clock.at(batch.round, io.rng.random_range(Schedule::ENTRY_ASKED)));
         }
@@ -265,7 +265,9 @@ impl Inquiries {
         io: &mut Io,
     ) {
         let pause = |(_, need)| match need {
-            Need::EntrysVerdict(_) | Need::Directory | Need::Trail => Duration::ZERO,
+            Need::Directory | Need::Trail => Duration::ZERO,
+            // The first question comes before the sixth step's limit.
+            Need::EntrysVerdict(_) => view.params().round() * 5 / 4,
             _ => view.params().round(),
         };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };

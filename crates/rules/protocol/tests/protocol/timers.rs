@@ -31,7 +31,7 @@ fn table() -> String {
         ("phone", "Its answer", format!("`r` + {}", Schedule::COLLECTED_FROM / 100), "Asks another door, and half a round later a third"),
         ("phone", "Its answer from any door", format!("`r` + {}", f64::from(Schedule::OVERDUE_FROM) / 100.0), "A sample ask the witnesses"),
         ("phone", "The same, outside the sample", format!("by `r` + {}", Schedule::ASKED_BY / 100), "Asks the witnesses"),
-        ("phone", "A verdict from a door or a witness", format!("by `r` + {}", f64::from(Schedule::ENTRY_ASKED.end) / 100.0), "Asks the entry, once"),
+        ("phone", "A verdict from a door or a witness", format!("by `r` + {}", f64::from(Schedule::ENTRY_ASKED.end) / 100.0), "Asks the entry, twice at most"),
         ("both ends of a link", "The step that it owes", format!("{} awake, or {} for step 6", rounds(schedule.link_time(Step::LAST)), rounds(schedule.link_time(Step::DELIVERED))), "Sign a notice, and grant no round while it stands"),
         ("relay, witness", "The limits of steps 1 to 10", format!("`r` + {} to `r` + {}, a round apart", Schedule::limit(R, Step::FIRST), Schedule::limit(R, Step::LAST)), "Nobody signs the step any more, and the batch is lost"),
         ("relay", "Between reminders", rounds(schedule.nudge()).to_string(), "Repeats its newest step, and asks for what it is owed. The exit tries another replica, or a mate"),
