@@ -134,7 +134,7 @@ def test_a_phone_that_every_door_fails_gives_up_its_slot_within_three_calls(
     assert slots.has_left == (door in (false_token, false_receipt, false_answer))
     if door in (broken, silent, busy):
         assert slots.is_wary == (door is busy or not one.had_news)
-    assert slots.strays == (door != false_answer)
+    assert slots.strays == (door != false_answer and not slots.is_wary)
 
 
 @pytest.mark.parametrize("door", [silent, busy])
