@@ -49,3 +49,6 @@ Verdicts that are chains of steps leave it out, so their format is unchanged.
 
 That was half a cure. On a starved host, a fifth of the siege still named sound links for 1,082 tries, most of them a mailbox's. Three things were missing. A mailbox dropped a slice unopened once its exit had gone on,
 so there was nothing to add. Witnesses' late deliveries were not kept. And a trace that was made at once came before any of them. A mailbox now opens such slices last, until the tenth round, and a trace names none before then.
+
+The lab's crowd makes no trace for a failed slice, since each would fetch megabytes. It went on counting those links as named, and so failed the long overload's test once more.
+The checker now leaves a slice out of `wrongly_named` if it saw the delivery reach the exit in time. It still counts under `named`.

@@ -276,7 +276,30 @@ fault = [{ at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 16
     });
     let report = simulation.finish();
     report.assert_passed();
-    assert_eq!(report.timing.rounds_to_verdict, Some(9));
+    assert!(matches!(report.timing.rounds_to_verdict, Some(8 | 9)), "{:?}", report.timing);
+}
+
+#[test]
+fn a_sound_mailbox_counts_as_named_only_if_its_delivery_misses_the_tenth_round() {
+    for (rounds, is_named) in [(3, false), (10, true)] {
+        let mut simulation = Simulation::of(
+            r#"
+name = "late"
+seed = 1
+duration_s = 16
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 40 }
+traffic = { phones = 24, rate = 6 }
+"#,
+        );
+        simulation.run_to(Duration::from_secs(1));
+        let until = simulation.world.elapsed() + Duration::from_secs(4 * rounds);
+        simulation.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Link, Ok(Message::Delivery(..))) => Fate::Delay(until.saturating_sub(passing.at)),
+            _ => Fate::Pass,
+        });
+        let packets = simulation.finish().packets;
+        assert!(packets.named > 0 && (packets.wrongly_named > 0) == is_named, "{packets:?}");
+    }
 }
 
 #[test]

@@ -116,8 +116,13 @@ impl Run<'_> {
         let orders = &self.cast.plan.hostile[&node];
         let until =
             if orders.share >= 1.0 && !orders.once { self.last_round() } else { first.round + 1 };
+        // It may also be asked to carry one round a broken path.
+        let is_onward = |leg: &Leg| {
+            self.relays_of(&leg.batch).skip_while(|one| *one != leg.from).nth(1) == Some(leg.to)
+        };
         let sent = self.record.crossings.keys().filter(|leg| {
             (leg.cargo, leg.to) == (Cargo::Batch, node)
+                && is_onward(leg)
                 && (first.round..until).contains(&leg.batch.round)
         });
         let batch = if hop == 0 { first } else { sent.map(|leg| leg.batch).min()? };

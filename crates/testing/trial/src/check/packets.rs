@@ -155,7 +155,9 @@ impl Run<'_> {
         let (mut tries, mut cases) = ([0; 2], [Vec::new(), Vec::new()]);
         for ((batch, ends), named) in &self.record.verdicts {
             let (ends, before) = (self.nodes(ends), self.life_until(batch, named.first));
-            if !ends.iter().any(|node| self.is_fair_game(*node, &before)) {
+            if !ends.iter().any(|node| self.is_fair_game(*node, &before))
+                && !self.was_delivered_late(batch, &ends, &named.verdict)
+            {
                 let kind = usize::from(self.is_untimely(&ends, batch, &before));
                 let (at, gist) = (self.seconds(batch.round), gist(&named.verdict));
                 tries[kind] += named.tries;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lanternwire_protocol::{Round, Schedule};
+use lanternwire_protocol::{Round, Schedule, Stall, Step, Verdict};
 
 use super::Run;
 use super::excuse::overlap;
@@ -59,6 +59,25 @@ impl Run<'_> {
         let is_on_a_line = self.cast.plan.scenario.limits.is_some() && crossing.taken_ms.is_some();
         let is_swamped = || [leg.from, leg.to].iter().any(|end| self.was_swamped(*end, &span));
         (is_on_a_line || is_swamped()).then_some(span)
+    }
+
+    /// Whether a verdict is the exit's word on a slice whose delivery then reached it in time. A trace
+    /// finds those packets delivered, but the crowd makes do with that word, which needs no lists.
+    pub(super) fn was_delivered_late(
+        &self,
+        batch: &BatchKey,
+        link: &[Node],
+        verdict: &Verdict,
+    ) -> bool {
+        let (Verdict::Stalled { stall, .. }, [exit, replicas @ ..]) = (verdict, link) else {
+            return false;
+        };
+        let limit = self.cast.start_of(Schedule::limit(batch.round, Step::DELIVERED));
+        let came = |replica: &Node| {
+            let leg = Leg { batch: *batch, cargo: Cargo::Delivery, from: *replica, to: *exit };
+            self.record.crossings.get(&leg)?.taken_ms
+        };
+        matches!(**stall, Stall::Slice(..)) && replicas.iter().filter_map(came).any(|ms| ms < limit)
     }
 
     /// Whether links had cause to be untimely: a spike on lines with limits, or a lack of cores.
