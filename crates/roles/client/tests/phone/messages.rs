@@ -19,8 +19,12 @@ fn the_longest_tip_and_reply_arrive_exactly_through_every_state() {
     text += &"\0".repeat(MAX_TEXT - text.len());
     rig.send(phone, &text);
     rig.until(200, "the tip arrives", |rig| rig.texts() == [&*text]);
-    let slots = rig.phone(phone).count(|event| matches!(event, Event::Offered(_)));
-    let used = rig.phone(phone).count(|event| matches!(event, Event::Carries(..)));
+    let used = Vec::from_iter(rig.phone(phone).events.iter().filter_map(|event| match event {
+        Event::Carries(slot, _) => Some(slot.round.0),
+        _ => None,
+    }));
+    let (slots, used) =
+        ((used[used.len() - 1] - used[0]) / rig.params.slot_rounds + 1, used.len() as u64);
     assert!(slots > used * 11 / 10, "cover stands between its pieces");
     rig.answer(&text);
     rig.until(800, "the reply arrives", |rig| rig.phone(phone).replies() == [&*text]);

@@ -191,7 +191,7 @@ fn two_framing_witnesses_cut_no_link_and_suspend_nobody() {
     let report = Simulation::of(&scenario(2, 90, &adversary("authority", "frame", 2, ""))).finish();
     assert_eq!(report.broken, Vec::<String>::new());
     assert_eq!((report.sanctions.cuts.len(), report.sanctions.suspended.len()), (0, 0));
-    assert!(report.packets.confirmed_share > 0.999);
+    assert!(report.packets.first_try_share > 0.999);
 }
 
 #[test]

@@ -124,7 +124,7 @@ fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
             let phones = format!("phones = 24, real_phones = {real_phones}");
             let traffic = format!("{phones}, rate = 2, awake_s = {awake_s:?}");
             let report = four_cascades(200, &traffic, "").finish();
-            assert_eq!((report.packets.confirmed_share, &report.broken[..]), (1.0, &[][..]));
+            assert_eq!((report.packets.first_try_share, &report.broken[..]), (1.0, &[][..]));
             report.carriage.calls_per_slot.mean
         };
         // Two wakings a slot lose the time before 18% of slots, and a survey is seven calls.

@@ -96,7 +96,7 @@ fn a_false_notice_costs_nobody_a_slot_a_link_or_a_place() {
     let report = run("false", 30, &(light(15) + &hostile("false_notice", 3)));
     let Sanctions { cheats, cuts, rested, .. } = &report.sanctions;
     assert_eq!((cheats.len(), cuts.len(), rested.len()), (3, 0, 0));
-    assert_eq!(report.packets.confirmed_share, 1.0);
+    assert_eq!(report.packets.first_try_share, 1.0);
 }
 
 #[test]
