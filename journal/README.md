@@ -38,6 +38,9 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Five doors, and several batches a round](doors-and-parts.md)
 - [One call a slot](one-call.md)
 - [Keeping the call from slot to slot](kept-calls.md)
+- [Four messages a slot, and why not three](four-messages.md)
+- [A door over UDP](a-udp-door.md)
+- [Keeping calls through repairs and slowness](stable-homes.md)
 - [An entry with more phones than connections](crowded-entries.md)
 - [True bulletins](true-bulletins.md)
 - [Shares under pressure, not caps](fair-ports.md)

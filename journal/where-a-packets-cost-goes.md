@@ -55,9 +55,8 @@ So `one-cascade.toml` still fails. We did not trace where: the entry's thread an
 
 ## Not built
 
-- **Three messages a slot.** It would save two writes and a read, about 40 µs. But the two that would go are the door's refusal before an upload, which keeps an overloaded line usable, and the token that
-  sends a phone to a second door in time. The phone also learns the round's number of parts from the first, and needs that to build its packet. Each wants a replacement.
-- **A UDP door,** which pays only after that.
+[Fewer messages a slot](four-messages.md) and [a UDP door](a-udp-door.md) came later.
+
 - **Flat buffers and fewer syncs.** The copies are spread over a dozen places, and the files' thread has under 2%.
 
 ## With short rounds

@@ -9,6 +9,8 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
 | `late-close` (a plain diff against `e68d909`, for `git apply`) | [cost-of-a-packet.md](../cost-of-a-packet.md) |
 | `late-acceptance` (a plain diff against `d3f0d06`) | [kept-calls.md](../kept-calls.md) |
+| `no-token` (a plain diff against the commit "Let a phone on a kept call upload without a hello") | [four-messages.md](../four-messages.md) |
+| `udp-door` (likewise; a crowd uses it if `UDP_LOSS` gives the share of datagrams to drop) | [a-udp-door.md](../a-udp-door.md) |
 | `mates-name-it` (a plain diff against `fa96c5f`) | [escorts.md](../escorts.md) |
 | `escorts` (a plain diff that puts them back, for `git apply` on the commit that added the file) | [escorts.md](../escorts.md) |
 | `public-tls` (a plain diff against `71bfcdf`) | [the-seal.md](../the-seal.md) |

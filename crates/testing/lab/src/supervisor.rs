@@ -200,7 +200,7 @@ impl Supervisor {
         command.args(["node", &node.to_string()]).arg(&self.folder.0);
         command.arg(std::process::id().to_string()).env("NO_COLOR", "1");
         if node.role == Role::Phones {
-            // A crowd touches each phone's state once in seconds. Huge pages save it a tenth of its time.
+            // A crowd touches each phone's state once in seconds. Huge pages make those misses cheaper.
             command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         }
         self.wires.iter().try_for_each(|wires| wires.enter(node))?;
