@@ -410,3 +410,22 @@ fn a_flood_of_envelopes_that_never_end_loses_and_delays_no_tip_that_is_on_its_wa
     rig.run(8);
     assert!(spills(&mut rig).is_empty() && desk.shown().len() == 41);
 }
+
+#[test]
+#[should_panic(expected = "times what was stored")]
+fn a_replica_whose_copies_come_late_costs_the_desk_little_more_than_one_more_fetch() {
+    let (mut rig, desk) = newsroom_with(quick());
+    let (fetched, mut lots) = (count_pages(&mut rig, desk.node), Vec::new());
+    for step in 0..120 {
+        let (round, cells) = (rig.round(), noise(&mut rig, 20));
+        (1..3).for_each(|replica| hand(&mut rig, replica, round, cells.clone()));
+        lots.push((round, cells));
+        if step >= 16 {
+            let (round, cells) = lots.remove(0);
+            hand(&mut rig, 0, round, cells);
+        }
+        rig.run(1);
+    }
+    let times = fetched.take() as f64 / (120 * 20 * Cell::LEN) as f64;
+    assert!(times < 2.2, "it fetched {times:.1} times what was stored");
+}
