@@ -78,3 +78,39 @@ enemy was counting a lone phone's slices, which is the tilt that another row mea
 
 Now the phone knows no mailbox but the newsroom's, so every round has one slice either way. That is stricter: the whole tip and the desk's fetch fall in the window,
 and no chance slice adds noise. The same enemy gets 49.9% and 50.0%. Every window now counts, where half were thrown away, and the tests run all 2,000.
+
+## Rides, and a mailbox that refuses
+
+The model of counting knew of neither. Both give the enemy more sights of the same piece.
+
+| A sleepy source of ten pieces is first of 20 (2,000 trials) | |
+| --- | --- |
+| As modelled until then | 13.3% |
+| One forced ride in every other slot | 16.6% |
+| And half of the cells refused, or four fifths, with no pause | 22.0%, 27.6% |
+| And half refused, with random pauses | 14.9% |
+| Up to two rides in the slots that the enemy picks, and no refusals (6,000 trials) | 17.9% |
+| **One such ride** (20,000 trials) | 16.5% |
+
+The aim is 18%. So on a network of one lane, where a ride's cascade is no secret, a slot has only one.
+
+The first pause was 0 slots, so a mailbox that refused every other cell doubled a tip's packets for nothing. Fixed pauses would not help either, since the enemy knows when it refused.
+What it learns from *n* packets at unknown times in *T* slots goes with *n*²/*T*. So the *k*th pause must be random, with a mean of at least 2*k*. We took means of 2, 4, 8 and so on.
+We rejected counting refusals over the whole envelope: a flood of twice the ration would then stop every long tip.
+
+The guess at a lone packet's newsroom had been 5.0% of 40 trials, against an aim of 4.5. Even 1,000 running trials have an error of 0.6 points. It is now a model with 200,000, which the running relays check.
+Its first version counted the packet once when it was seen twice, and so said that a ride *helped*.
+
+## Why weighted suspects fell from 704 to 460
+
+Only because of the pace, as in the table of designs above. With polls gone, 40 slots in 49 carry a piece, so a gap in a tip says more about who slept.
+
+| A tip's pieces take | Weighted suspects | Time for a tip |
+| --- | --- | --- |
+| **40 slots in 49** | 460 | 1 |
+| Three in five | 596 | 1.36 |
+| One in two | 704 | 1.63 |
+
+Only a lower pace can restore it, since gaps that fall at random already say least. Spreading a tip's padding between its pieces would lower it for tips alone, and change no count. We modelled that as the middle row, and did not build it.
+It would slow every tip by over a third, for 0.4 bits against an enemy who has the desk's keys. That enemy finds the source at any pace if phones mostly sleep, or by forcing rides, which leave 35 suspects after three packets and one after ten.
+Rides that are drawn in secret made that cheaper: they split a cohort 59 ways, where a group's shared ride split it in six.

@@ -75,3 +75,9 @@ With five packets for each mailbox from each of three honest hops, those are 14%
 
 Noise is derived from the mix secret and the batch, as loops are, so a hop that restarts signs the same receipt. It counts against `relay_loops`, which every hop and witness already checks, so no rule changes.
 The price is that a network founded with `relay_loops = 4` has none. Only cascades that phones use get it, since an idle one would fill every mailbox's disk for nothing.
+
+## Catching up, measured
+
+We had extrapolated 52 minutes for 14 sleepy days, from two hours' cells on one shared core, with the replicas on the same thread. Each page is now opened as a job, up to four at once.
+The whole 21.4 GB then took 176 s on three cores, over loopback from real replicas, for about 400 s of processor time on both sides. So one idle core would have taken about seven minutes: most of the 52 was the busy host.
+We did not time the old reader on this bench.

@@ -53,7 +53,8 @@ An answer is masked under a random label that lies beside its tag. Sealing to a 
 | From an unlock, with the desk 14 days away and 40% lost | 5.7, 9.5 | 6, 14 |
 
 A lost slot there is a lost upload, and the trials came before rides. A day lasts 100 slots, so that weeks can pass. The last row includes a cold start.
-With rides, that row gave 6.5 and 10.8, which misses the aim. We have not traced whether that is chance: a ride carries a random tag, so it saves no read.
+With rides, that row gave 6.5 and 10.8, and we blamed them. But that test has one cascade, and so no ride. Its 60 trials ran in turn and took six of its short days, so most came after the table's last day.
+With 240 phones side by side, day 14 gives 3.9 and 8.3. Day 17 gives 6.9 and 11.5, since the first answer then only brings the table's date.
 
 ## What went wrong
 

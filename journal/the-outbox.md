@@ -45,7 +45,16 @@ The price is that a seized phone shows when the earlier pieces of its unfinished
 Under `strace`, an idle `source serve` on the demo wrote 6.8 KB a slot, and 0.4.0 wrote 553. Linux's own `write_bytes` gave 76 KB and 2,600. We guess that it charges a whole large folio
 for one dirty page, and did not measure at the device.
 
-On screen a phone writes 2 MB a minute, where 0.4.0 wrote 1.1 all day.
+On screen a phone at first wrote 2 MB a minute, where 0.4.0 wrote 1.1 all day. A tip reaches the disk only as fast as an idle phone writes, so less of one is more of the other.
+
+| Beat, and its pieces | MB a minute | Longest wait for a short tip | For 64 KiB |
+| --- | --- | --- | --- |
+| 1 s, four | 2 | 1 s | 15 s |
+| 2 s, one (calculated) | 0.63 | 4 s | 120 s |
+| 2 s, three packed in one page (calculated) | 0.63 | 4 s | 40 s |
+| **3 s, three** | 0.59 | 3 s | 60 s |
+
+Packing would make blanks share pages as tips do, or a seized disk would tell them apart. It gains too little for that. A text that doesn't repeat itself first takes up to 17 more beats to reach the vault.
 
 ## Polls, while they lasted
 
