@@ -2,7 +2,8 @@
 //!
 //! Bytes that were sent after one moment and had left the line by another show a rate that the
 //! line has at least. A late echo only weakens such a proof, so the best recent one is the
-//! estimate. It counts for the peer that gave it, and for all once a second peer has matched it.
+//! estimate. It counts for the peer that gave it. For the others it counts up to the charter's line,
+//! and beyond that once a second peer has matched it.
 //!
 //! Short messages to many peers prove little, because each connection spreads its own bytes out.
 //! While the line is empty, the delay that they share is left out, which gives a guess.
@@ -128,7 +129,11 @@ impl Gauge {
     /// In bytes a second, for what goes to this peer or to the public.
     pub fn rate(&self, peer: Option<NodeId>) -> f64 {
         let shown = |best: &Best| {
-            if peer.is_some() && peer == best.peer { best.first } else { best.second }
+            if peer.is_some() && peer == best.peer {
+                best.first
+            } else {
+                best.second.max(best.first.min(self.promised))
+            }
         };
         self.best.iter().map(shown).fold(self.guess.max(self.least), f64::max)
     }
