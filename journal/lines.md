@@ -116,3 +116,18 @@ Each row is one run of 48 s, on a host whose other cores were busy.
 We had guessed that the threads only lacked priority. One thread is too few at any priority, because the bursts need more than a core. Nicer nodes would work for an ordinary user too,
 but would lose to any other work on the host. The kernel's own delay, netem, is missing from the kernels that we test on, and could not charge for connections. It would save at most the third
 that is not TCP.
+
+## What they cost now
+
+In a whole run of `overload.toml` the lines held 0.006% of 33 million packets too long, though the nodes were starved. They took 30 µs a packet. In a settling `siege-fifth`, with
+35,000 packets a second, their 32 threads still took two cores. Most of that must be their waking every millisecond.
+
+| One cascade at the spike, on four cores, one run each | The lines' CPU, s | µs a packet | p99 of a settled round |
+| --- | --- | --- | --- |
+| A tick of 1 ms | 30.2 | 18 | 1.42 |
+| Of 3 ms | 22.4 | 14 | 1.42 |
+
+A tick is now a 32nd of the round trip. Before that, a profile had 57% in writes to devices, 11% in reads, 10% in sleeping and 12% in our own code. Two fifths of the packets are bare
+acknowledgements. Thinning those, or having the kernel send larger bursts, would save more, and would change the TCP that the lab is there to test. We did neither.
+
+The nodes in those runs were starved by compilers that ran at idle priority. A kernel with `sched_autogroup` shares its cores between sessions first, and a policy counts only within one.

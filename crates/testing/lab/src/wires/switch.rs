@@ -22,7 +22,9 @@ use tun_rs::SyncDevice;
 
 use super::packet::{Flows, Header};
 
-const TICK: Duration = Duration::from_millis(1);
+/// A tick is this fraction of the round trip, within these bounds. Each waking costs as much as a packet.
+const TICKS_A_TRIP: u32 = 32;
+const TICKS: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(3)];
 
 /// The packets read from one device before the others have their turn.
 const TURN_PACKETS: usize = 256;
@@ -134,6 +136,8 @@ impl Worker {
         crate::child::schedule(nix::libc::SCHED_RR, 1);
         let mut events = vec![EpollEvent::empty(); self.ports.len()];
         let (mut scratch, mut second, mut cpu_ms) = (vec![0; 1 << 17], 0, 0);
+        let shortest = self.trips.iter().min().copied().unwrap_or_default();
+        let tick = (shortest / TICKS_A_TRIP).clamp(TICKS[0], TICKS[1]);
         while !stop.load(Ordering::Relaxed) {
             let turn = self.began.elapsed();
             let ready = self.readable.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
@@ -149,7 +153,7 @@ impl Worker {
                 }
             }
             if !is_behind {
-                std::thread::sleep((turn + TICK).saturating_sub(self.began.elapsed()));
+                std::thread::sleep((turn + tick).saturating_sub(self.began.elapsed()));
             }
         }
     }
