@@ -61,3 +61,38 @@ while slots fall, which fill its line whatever it says to them. No room can mend
 
 Slots fall in 60% of a round, so an entry's way in is full for that time at about 3,500 packets on 50 Mbit/s. A wider window would help, and would leave
 less time for a second door. The longer wait has since given way to [a measured one](a-hindered-relay.md). Under overload a packet waits 4 to 7 rounds for its answer.
+
+## Room for three lanes, and for faster lines
+
+A mass failure leaves each open cascade about three lanes, or 24,000 packets a round. At 58% of the line the room was 21,400. And since it came from the charter's line alone, no cascade could use a faster one:
+with rounds of 2 s that was 5,300 packets a second.
+
+### The usual room
+
+68% gives 25,000. That alone hurt under overload, where the entry's own door takes much more of its line than a fifth of each packet's call. All of these are simulated.
+
+| Confirmed a second in the spike | `overload-third`, one run | One cascade of it, the mean of 3 to 6 seeds |
+| --- | --- | --- |
+| 58%, as it was | 1,914 | 995; 932 on later code |
+| 68% | 1,504 | |
+| 68%, less the refusals, down to 58% | 1,758 | |
+| Instead, the entry holds back a sixth of a crowded round (`losing-designs/easing.patch`) | 1,634 | 914 |
+| 68% less the refusals, with the running round's counted too | 1,647 | 898; 843 on later code |
+| **That, and [no copies of bulk](bugs/copies-kept-a-full-line-full.md)** | OVERLOAD | **1,160** |
+| No copies, and a plain 68% | | 1,098 |
+
+We spent four tries on the room, and the larger fault was in the transport. Seeds differ by 10%, so single runs had ranked those tries by chance. Holding back a sixth lost because it also came on top of the cuts for a late batch.
+
+At 3.1 lanes on 250 Mbit/s, one simulated cascade confirms 99.97%. Its lines are about 70% full, and its p99 is 2.3 to 3.1 rounds. In an earlier run it closed one round, which we did not trace, and confirmed 88%. The one change
+between them lets a single peer's rate count for all the others, up to the charter's line.
+
+### More than the usual
+
+| A relay could grant by | Why not, or why |
+| --- | --- |
+| The largest round that it has carried | Not built. A sudden load loses two rounds before any grant has grown |
+| Its line's rate, as two peers have shown it | Not built. Two liars could make it overfill its link to an honest neighbour, and the path or that neighbour's way in may be slower |
+| **The slower of its two links** | Padding measures each before the first batch. A neighbour that lies overfills only its own link |
+
+Hops used to check a round against a constant. Checking it against the grants that they held would have let a later hop promise the entry more than it told the second hop, and so have an honest batch refused. They go by the largest
+grant that each has signed.

@@ -62,10 +62,21 @@ for the first row, as the old driver did, which is why the package turns it off.
 The simulator's TCP model was not changed. It gives 260 ms for the first row and 670 for the second. It has neither BBR's pause
 nor a driver that stops while its machine computes.
 
+## A peer that lies about its delay
+
+A peer that always reported an empty line was sent its own messages ever faster, and their queue stood in the way of everyone else's.
+
+| Mend | Why not, or why |
+| --- | --- |
+| Believe only round trips | Not built. A liar that delays its echoes on an empty line has that much in hand |
+| Ask two other peers about the queue | Not built. Two liars could then slow a sound link until it was late |
+| **Let a burst run only 70 ms ahead of a rate that needs no one peer's word** | That is the charter's line, or what a second peer has matched. The queue stays under 100 ms, and honest crossings pass the same tests of speed |
+
+It leaves two liars together, and a line that is slower than the charter allows. An echo also used to vouch for bytes that were sent after its probe, so a far, honest peer could second a near liar. It no longer does.
+
 ## What is left
 
 - Only the sender's line is ordered. Two peers that send to one relay at once each back off on their own.
-- A peer that lies about its delay can have its own messages sent unpaced. TCP then limits them, as it did before.
 - A line much slower than the first guess of 40 Mbit/s is held by windows, with some loss, until its rate has decayed.
 - A new exit's first slices and their answers take 1.0 s in the simulator, against 0.5 later, even with padding to each mailbox.
   The padding assumes equal slices, and nothing warms the way back.

@@ -1,22 +1,64 @@
 # Where a healthy trip's time goes
 
-On lines of 250 Mbit/s and 80 ms, version 0.4.0's median slot waited 2.2 rounds at the spike. [The roofline](roofline.md) for the slowest is 1.0 to 1.3.
+On lines of 250 Mbit/s and 80 ms, version 0.4.0's slots waited 2.2 rounds at the median of the spike, and 2.66 at the 99th percentile. The aim is 1.6.
 
-We simulated one cascade of that siege once, with 40 newsrooms and nine witnesses, at 667 packets a second and then 2,000. Times are in rounds from the close, for a typical round.
+## The roofline
 
-| Reached | 8,000 packets in one batch | The first of three parts | The last of three |
-| --- | --- | --- | --- |
-| Hop 2 | 0.20 | 0.06 | 0.13 |
-| The exit | 0.59 | 0.22 | 0.29 |
-| The exit's return | 0.76 | 0.31 | 0.39 |
-| The entry again | 1.00 | 0.45 | 0.52 |
+A lane brings 8,000 packets a round at the spike, which go in three parts. With 40 newsrooms each hop adds 205 packets of noise to each. The line carries 30.1 MB/s of payload.
 
-- **With parts, the trip is at its roofline.** A link takes 0.055 rounds for a part, of which its bytes and the path's delay are about 0.045. We had suspected TCP after a pause, and the simulator shows none of that. It models no slow start after idleness, so only real lines can rule that out.
-- **A round in one batch takes twice as long,** and the first nine rounds of the spike were. An entry divides a round by the least load of its last eight, so any thin round begins that again. Packets were nearly twice as long in 0.4.0, which would give about its 2.2. That is inferred, and was not rerun.
-- **Acceptances ahead of the batch** cost the first link 0.07 rounds, for a whole round's batch.
-- **The rest is the wait for the close:** 0.55 rounds at the median, and 0.85 from the first slot. The roofline assumed parts that close one after another. They close together, so the slowest healthy slot waits about 1.4.
+| | Three parts | One batch |
+| --- | --- | --- |
+| Five crossings out, of 4.6 MB or 13 | 0.77 s | 2.15 s |
+| The last part's wait behind the others | 0.31 | |
+| Five and a half crossings back, of 2.0 MB or 5.6 | 0.37 | 1.02 |
+| Twelve delays of 40 ms, and two more while a mailbox copies its slice | 0.56 | 0.56 |
+| Ten steps of sorting, hashing and syncing | 0.15 | 0.30 |
+| The trip | 2.16 s, or 0.54 rounds | 4.03 s, or 1.01 |
+| From the first slot to the close | 0.85 | 0.85 |
+| **The slowest healthy wait** | **1.39** | **1.86** |
 
-[Dividing rounds sooner](unfinished/parts-sooner.md) is the largest gain left.
+## Measured
+
+One cascade, at 667 packets a second and then 2,000. Each column is a typical round of one run, from `trips.jsonl`, in milliseconds from the close. Real processes had four cores and the lab's lines.
+They ran with 10 newsrooms, and so with a quarter of the noise, since 40 took more than those cores had.
+
+| Reached | Simulated: one batch | The last of three | Real: one batch | The last of three |
+| --- | --- | --- | --- | --- |
+| Hop 2 | 590 | 600 | 560 | 540 |
+| The exit | 2,410 | 1,480 | 2,240 | 1,210 |
+| The last mailbox | 3,070 | 1,770 | 3,030 | 1,450 |
+| The exit again | 3,370 | 1,940 | 3,400 | 1,610 |
+| The entry again | 4,590 | 2,560 | 4,400 | 2,120 |
+| The round's p99 wait, in rounds | 2.11 | **1.53** | 2.06 | **1.42** |
+
+With parts, the wait is within a tenth of its roofline. So the gap was the rounds that went in one batch.
+
+| What we suspected | What we found |
+| --- | --- |
+| Parts begin late | Yes: after nine rounds of the spike. It is now one |
+| Doors' traffic goes ahead of batches | About 50 ms on the first link. We left it |
+| TCP starts slowly after a pause | No. With BBR, real crossings take what simulated ones do |
+| Cold links | A process's first round takes 0.6 s more when simulated, and 1.0 s on real lines. Two thirds of that is between the exit and the mailboxes, whose way back nothing warms. A spare relay sent no padding when it was placed again, and now goes by its door's load. We did not measure that by itself |
+| Parts close together | Closing them in turn would save up to 0.4 rounds. Either a part holds whoever came first, which splits cohorts, or each group's slots crowd just before its close. We built neither |
+
+## Dividing sooner
+
+An entry went by the least load of its last eight rounds. It now goes by the round that is running, and a new entry by its own door.
+
+| In the first ten rounds of the spike, simulated | Rounds with a p99 over 2 | Median batch |
+| --- | --- | --- |
+| The least of eight | 9 | 7,998 |
+| The least of two, in an earlier run | 3 | |
+| The running round | 1 | 2,681 |
+
+**The spike's first round still waits 2.1.** A packet is built for its part, so the entry must choose before it sees that round. If the spike's first eight rounds are taken together, their p99 is therefore
+about 2.0, and misses the aim. Holding the first hellos until the doors had counted them would cost every phone its upload without a hello. Raising the parts in mid-round would split cohorts by arrival.
+
+On real processes the count at three quarters of a round came out too low, and a lane of 8,000 has little to spare over three parts of 2,600. Four of nine rounds had two parts, in a run that was short of CPU. With
+a longer allowance for uploads, and small dips ignored, the next run had none.
+
+**The cost** is in crowds. In the spike, 95% of packets were in batches of 2,570 or more. When the load falls by two thirds, one round has parts of 900, as it did before. What is new is that a flood cuts a crowd
+into three after one round, where it needed eight. Cutting it into six still needs eight. FLOODED
 
 ## Relays that are slow on purpose
 

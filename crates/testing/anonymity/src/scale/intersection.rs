@@ -7,7 +7,7 @@ use lanternwire_client::{Cohort, MOST_CALLS};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Digest, Directory, Doors, Group, Order, Params, Roster, Round};
+use lanternwire_protocol::{Digest, Directory, Doors, Order, Params, Roster, Round};
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
@@ -43,6 +43,8 @@ struct Model {
     feigning: bool,
     /// Without cohorts, each phone draws each slot's cascade.
     cohorts: bool,
+    /// The parts into which a flood has each round cut.
+    parts: u8,
 }
 
 const USUAL: Model = Model {
@@ -54,6 +56,7 @@ const USUAL: Model = Model {
     shutting: false,
     feigning: false,
     cohorts: true,
+    parts: 1,
 };
 
 /// A point on a curve that the threat model bounds.
@@ -111,6 +114,12 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ),
         (OTHERS, "a third of the doors refuse", Model { shutting: true, ..USUAL }, shut),
         (OTHERS, "a third of the doors feign to be busy", feigning, busy),
+        (
+            OTHERS,
+            "a flood cuts rounds in three",
+            Model { parts: 3, ..USUAL },
+            vec![limit(SHORT, 250.0)],
+        ),
         (OTHERS, "they take every slot", Model { pace: 1.0, ..USUAL }, vec![control(SHORT, 600.0)]),
         (OTHERS, "no cohorts", Model { cohorts: false, ..USUAL }, vec![control(3, 2.0)]),
     ];
@@ -238,17 +247,21 @@ impl Model {
         })
     }
 
-    /// The cascade that takes a phone's packet, if one does, and that of its ride.
-    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<[u16; 2]> {
+    /// The cascade that takes a phone's packet, if one does, that of its ride, and its part.
+    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<[u16; 3]> {
         let (directory, lane) = (&term.directory, phone.lane);
-        let group = Group { lane: (lane % u32::from(directory.params.lanes)) as u16, index: 0 };
+        let group = Cohort { lane, phase: 0 }.group(&directory.params);
         let count = directory.cascades.len() as u16;
         let cascade =
             if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
         let entry = &directory.cascades[usize::from(cascade)][0];
         let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
         let ride = if self.riding && is_hostile(entry) { rng.random_range(1..count) } else { 0 };
-        (!is_refused && !phone.is_shut_out).then_some([cascade, (cascade + ride) % count])
+        (!is_refused && !phone.is_shut_out).then_some([
+            cascade,
+            (cascade + ride) % count,
+            group.part(self.parts).into(),
+        ])
     }
 
     /// Whether every door that a phone calls in its next slot turns it away. It begins at its home,

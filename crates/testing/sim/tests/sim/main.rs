@@ -17,6 +17,7 @@ mod repairs;
 mod restored_seats;
 mod rests;
 mod returning;
+mod room;
 mod samples;
 mod seats;
 mod seeds;

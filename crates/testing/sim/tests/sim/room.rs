@@ -1,0 +1,49 @@
+//! A round's room follows its cascade's lines, and its parts follow its load.
+
+use lanternwire_machine::Duration;
+use lanternwire_sim::Simulation;
+use lanternwire_trial::Report;
+
+/// Ten rounds of one cascade.
+fn lone(more: &str) -> Report {
+    let mut simulation = Simulation::of(&format!(
+        r#"
+name = "lone"
+seed = 1
+duration_s = 40
+network = {{ relays = 5, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 50 }}
+{more}
+"#
+    ));
+    simulation.settle_within(Duration::from_secs(60));
+    let report = simulation.finish();
+    assert_eq!((report.packets.named, report.packets.silent_losses), (0, 0));
+    report
+}
+
+/// The charter's 16 Mbit/s have room for under half of this load.
+#[test]
+fn a_cascade_carries_more_than_the_charters_line_would_only_if_its_own_lines_are_faster() {
+    let last_share = |mbit_s: u32| {
+        let report = lone(&format!(
+            "limits = {{ relay_mbit_s = {mbit_s}, rtt_ms = 40 }}
+             traffic = {{ phones = 4800, rate = 300, tip_share = 0.001 }}
+             params = {{ least_line = 2_000_000, room_in = 4000, room_out = 4000 }}"
+        ));
+        let last = report.series.iter().rfind(|round| round.at_s < 40.0).unwrap();
+        last.confirmed as f64 / last.offered as f64
+    };
+    let [slow, fast] = [16, 160].map(last_share);
+    assert!((0.2..0.6).contains(&slow) && fast == 1.0, "{slow} {fast}");
+}
+
+#[test]
+fn a_spike_goes_in_parts_from_its_second_round_and_none_is_too_small() {
+    let report = lone(
+        "part_packets = 200
+         traffic = { phones = 3200, rate = 60, tip_share = 0.001 }
+         spike = [{ at_s = 24, for_s = 16, rate = 200 }]",
+    );
+    let batches = report.carriage.batch_packets;
+    assert!(batches.p5 >= 200 && batches.p50 < 300, "{batches:?}");
+}
