@@ -58,7 +58,7 @@ On real processes the count at three quarters of a round came out too low, and a
 a longer allowance for uploads, and small dips ignored, the next run had none.
 
 **The cost** is in crowds. In the spike, 95% of packets were in batches of 2,570 or more. When the load falls by two thirds, one round has parts of 900, as it did before. What is new is that a flood cuts a crowd
-into three after one round, where it needed eight. Cutting it into six still needs eight. FLOODED
+into three after one round, where it needed eight. Cutting it into six still needs eight. In the anonymity suite, ten linked pieces then leave 325 suspects in place of 977.
 
 ## Relays that are slow on purpose
 

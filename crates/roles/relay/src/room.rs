@@ -16,8 +16,8 @@ use crate::admission::LaneLoad;
 /// The part of a line, in percent, that packets may take, and that they and refusals may.
 const PACKETS_PERCENT: u64 = 68;
 const ALL_PERCENT: u64 = 85;
-/// The first refusals come out of the packets' own part, up to this much of the line. A door that has
-/// any is busy for all of the time in which slots fall, and leaves no slack.
+/// This much of the packets' part is there only while the entry's own door has little to do. The first
+/// refusals come out of it, and a single lane gets none of it.
 const SLACK_PERCENT: u64 = 10;
 /// What a connection costs its door's line each way, whatever is said on it.
 const CONNECTION_BYTES: usize = 1000;
@@ -130,6 +130,13 @@ pub fn usual_room(params: &Params) -> usize {
 fn room_on(rate: u64, params: &Params) -> usize {
     let fits = (in_a_round(rate, params) * PACKETS_PERCENT / 100) as usize / cost(params);
     fits.clamp(1, params.max_packets(0))
+}
+
+/// What a single lane's doors may bring of this `room`. A lane that is so busy keeps the entry's door as busy.
+pub fn one_lanes_room(room: usize, params: &Params) -> usize {
+    let line = in_a_round(params.least_line, params) as usize / cost(params);
+    let line = line.max(room * 100 / PACKETS_PERCENT as usize);
+    room.min(line * (PACKETS_PERCENT - SLACK_PERCENT) as usize / 100).max(1)
 }
 
 /// No grant and no slow link brings an open round's room under this.

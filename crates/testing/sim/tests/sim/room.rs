@@ -30,8 +30,8 @@ fn a_cascade_carries_more_than_the_charters_line_would_only_if_its_own_lines_are
              traffic = {{ phones = 4800, rate = 300, tip_share = 0.001 }}
              params = {{ least_line = 2_000_000, room_in = 4000, room_out = 4000 }}"
         ));
-        let last = report.series.iter().rfind(|round| round.at_s < 40.0).unwrap();
-        last.confirmed as f64 / last.offered as f64
+        let last = report.series.iter().filter(|round| (20.0..40.0).contains(&round.at_s));
+        last.map(|round| round.confirmed as f64 / round.offered as f64).sum::<f64>() / 5.0
     };
     let [slow, fast] = [16, 160].map(last_share);
     assert!((0.2..0.6).contains(&slow) && fast == 1.0, "{slow} {fast}");

@@ -92,7 +92,7 @@ impl Entry {
             open,
             full: None,
             is_full: false,
-            shares: Shares::new(room),
+            shares: Shares::new(room, &cx.params()),
             next_news: cx.io.now.steady,
             intake,
         };

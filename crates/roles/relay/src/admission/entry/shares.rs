@@ -10,13 +10,15 @@ use lanternwire_machine::NodeId;
 use lanternwire_protocol::{Doors, Params};
 
 use crate::door::{first_timers_room, most_answers};
-use crate::room::most_taken;
+use crate::room::{most_taken, one_lanes_room};
 
 /// [`Shares::divide`] takes the part of the round that has been let in out of this.
 pub const WHOLE: u32 = 1 << 10;
 
 pub struct Shares {
+    /// What it gives out, which is all that was offered once a second lane's doors have come.
     room: u32,
+    offered: u32,
     doors: BTreeMap<NodeId, Share>,
 }
 
@@ -58,8 +60,12 @@ pub struct Division {
 }
 
 impl Shares {
-    pub fn new(room: u32) -> Self {
-        Self { room, doors: BTreeMap::new() }
+    pub fn new(offered: u32, params: &Params) -> Self {
+        Self {
+            room: one_lanes_room(offered as usize, params) as u32,
+            offered,
+            doors: BTreeMap::new(),
+        }
     }
 
     pub fn doors(&self) -> impl Iterator<Item = (NodeId, u32)> {
@@ -83,6 +89,10 @@ impl Shares {
     /// Gives a new door an equal share, which the others make room for at the next division. One
     /// that brings rides has few of them, so it starts with less.
     pub fn add(&mut self, door: NodeId, brings: Brings) -> u32 {
+        let slots = self.doors.values().filter(|one| one.brings == Brings::Slots).count();
+        if brings == Brings::Slots && slots + 1 >= 2 * Doors::FEWEST {
+            self.room = self.offered;
+        }
         let equal = self.room.div_ceil((self.doors.len() + 1).max(Doors::FEWEST) as u32);
         let packets = if brings == Brings::Rides { equal.div_ceil(4) } else { equal };
         self.doors.entry(door).or_insert(Share { brings, packets, ..Share::default() }).packets
@@ -105,7 +115,7 @@ impl Shares {
     pub fn take_collect(&mut self, door: NodeId, params: &Params) -> Option<Allowed> {
         let share = self.doors.get_mut(&door)?;
         share.collects = share.collects.saturating_add(1);
-        if share.collects as usize > most_taken(self.room as usize, params) {
+        if share.collects as usize > most_taken(self.offered as usize, params) {
             return None;
         }
         let has_room = share.found < most_answers(share.packets);
@@ -176,13 +186,24 @@ mod tests {
 
     /// The shares of a room of 1,000 halfway through the round, and whether it is full.
     fn divided(callers: &[u32]) -> (Vec<u32>, bool) {
-        let mut shares = Shares::new(1000);
+        let mut shares = Shares::new(1000, &Params::default());
         for (door, callers) in (0..).map(|n| NodeId([n; 32])).zip(callers) {
             shares.add(door, Brings::Slots);
             shares.hear(door, *callers);
         }
         let is_full = shares.divide(WHOLE / 2).is_full;
         (shares.doors().map(|(_, share)| share).collect(), is_full)
+    }
+
+    #[test]
+    fn one_lane_gets_less_of_the_usual_room_than_two() {
+        let given = |doors: u8| {
+            let mut shares = Shares::new(25_000, &Params::default());
+            (0..doors).for_each(|n| _ = shares.add(NodeId([n; 32]), Brings::Slots));
+            shares.divide(WHOLE);
+            shares.doors().map(|(_, share)| share).sum::<u32>() / 1000
+        };
+        assert_eq!([5, 10].map(given), [21, 25]);
     }
 
     #[test]
@@ -193,7 +214,7 @@ mod tests {
 
     #[test]
     fn doors_that_claim_a_flood_of_rides_take_nothing_that_slots_need() {
-        let mut shares = Shares::new(1000);
+        let mut shares = Shares::new(1000, &Params::default());
         for n in 0..25 {
             let (brings, callers) =
                 if n < 5 { (Brings::Slots, 80) } else { (Brings::Rides, u32::MAX) };
