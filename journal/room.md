@@ -78,13 +78,22 @@ with rounds of 2 s that was 5,300 packets a second.
 | 68%, less the refusals, down to 58% | 1,758 | |
 | Instead, the entry holds back a sixth of a crowded round (`losing-designs/easing.patch`) | 1,634 | 914 |
 | 68% less the refusals, with the running round's counted too | 1,647 | 898; 843 on later code |
-| **That, and [no copies of bulk](bugs/copies-kept-a-full-line-full.md)** | OVERLOAD | **1,160** |
+| **That, and [no copies of bulk](bugs/copies-kept-a-full-line-full.md)** | 1,743; 1,650 on later code | **1,160** |
 | No copies, and a plain 68% | | 1,098 |
+| **No copies, 68% less the refusals, and 58% for a single lane** | **2,102** | |
+
+Those two figures of `overload-third` with no copies also have the rule that halves an overloaded relay's grant after late links. One late link then costs several rounds at half of the room.
 
 We spent four tries on the room, and the larger fault was in the transport. Seeds differ by 10%, so single runs had ranked those tries by chance. Holding back a sixth lost because it also came on top of the cuts for a late batch.
 
 At 3.1 lanes on 250 Mbit/s, one simulated cascade confirms 99.97%. Its lines are about 70% full, and its p99 is 2.3 to 3.1 rounds. In an earlier run it closed one round, which we did not trace, and confirmed 88%. The one change
 between them lets a single peer's rate count for all the others, up to the charter's line.
+
+### Loans to doors, which gained nothing
+
+On separate machines, doors turned away a million phones, a few hundred at a time even in rounds that were half empty. We guessed that rides came in bursts, through doors that each had a sliver of the room. So we let each door borrow a 16th
+of what was spare (`losing-designs/loans.patch`). In three simulations with withholders, it raised the rides taken by 5, 12 and 8, of 19,000 to 96,000. With a kill on thin lines it confirmed 98.0%, against 98.1%.
+Four fifths of the real refusals came after the kill, when five to eight cascades had twelve lanes and their rides. The small early ones are untraced.
 
 ### More than the usual
 

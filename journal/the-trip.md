@@ -41,6 +41,13 @@ With parts, the wait is within a tenth of its roofline. So the gap was the round
 | Cold links | A process's first round takes 0.6 s more when simulated, and 1.0 s on real lines. Two thirds of that is between the exit and the mailboxes, whose way back nothing warms. A spare relay sent no padding when it was placed again, and now goes by its door's load. We did not measure that by itself |
 | Parts close together | Closing them in turn would save up to 0.4 rounds. Either a part holds whoever came first, which splits cohorts, or each group's slots crowd just before its close. We built neither |
 
+### On separate machines
+
+`siege-fifth-hosts.toml` ran once on 87 machines. In the spike's first eight rounds, with its pauses and a late forwarder, the median slot waited 1.5 to 1.7 rounds after the first. No round's p99 was under 2.0. **So the aim is missed there.**
+
+The median last part reached the exit after 1.7 s, and the way back took 0.7 s, both near the figures above. But the mailboxes took 1.2 s in place of 0.4, and finished with most cascades at the same instant. All 120 replicas shared two hosts, and all
+slices come at once, so we take that for those hosts' cores. We have not run it with more. A lane that moves while its cascade is closed is not foreseen either, so such rounds had three parts of up to 6,000.
+
 ## Dividing sooner
 
 An entry went by the least load of its last eight rounds. It now goes by the round that is running, and a new entry by its own door.

@@ -20,7 +20,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `fixed-ends` (a plain diff for `git apply`; environment variables choose the design, and the tests `cutters` and `flooders` measure it) | [cuts-can-choose-the-exit.md](../bugs/cuts-can-choose-the-exit.md), [fishing.md](../fishing.md) |
 | `end-the-seating-epoch` (a plain diff for `git apply`) | [new-keys-sit-out-repairs.md](../bugs/new-keys-sit-out-repairs.md) |
 | `window` (a plain diff for `git apply`) | [a-long-overload-names-sound-links.md](../bugs/a-long-overload-names-sound-links.md) |
-| `easing` (a plain diff for `git apply`) | [room.md](../room.md) |
+| `easing`, `loans` (plain diffs for `git apply`) | [room.md](../room.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
