@@ -66,6 +66,13 @@ def test_a_source_gets_from_a_new_passphrase_to_a_reply_in_the_browsers_language
         assert mine and theirs and (mine["x"] < theirs["x"]) == (tag == "ar")
         go("receipts", "ask")
         go("receipts-fetch", "receipts")
+        page.goto(address(page, "thread-1"))
+        go("picture-add", "choose")
+        for file, screen in (("LICENSE", "refused"), ("docs/images/source.png", "picture")):
+            page.set_input_files("#file", ROOT / file)
+            go("picture-preview", screen)
+        expect(page.locator("#picture-risk")).to_have_text(said["picture-risk"])
+        go("hand-over", "hand-over")
         for screen in ("clear-1", "phrase-1", "restore", "wipe", "nowhere", "", "delete-1"):
             page.goto(address(page, screen))
             expect_no_english(page, tag, screen or "list")
