@@ -8,6 +8,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Ten steps, and one timer a link](ten-steps.md)
 - [Verdicts as chains of steps](verdicts-as-chains.md)
 - [Rides](rides.md)
+- [The slots that faults and enemies cost](the-tail.md)
 - [Cuts at draws, and pleas that cost a rest](cuts-at-draws.md)
 - [Waivers and detours](waivers-and-detours.md)
 - [Where Lanternwire departs from Miranda](departures-from-miranda.md)

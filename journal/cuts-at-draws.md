@@ -67,3 +67,20 @@ gave its signer a new neighbour to dispute. Free pleas had hidden that. A plea n
 That still let each obstructor rest its first neighbour alone, and we loosened the test to allow it. A review called that what it was. So a plea that most relays make at once rests nobody, and the test is as it was.
 
 **What is worse than before.** A hostile relay can dispute, at no cost, a neighbour that has just had a real setback. That neighbour used to have three free pleas. It now rests at once, and for three terms the second time in a day.
+
+## When a rest ends
+
+A first rest of 128 rounds outlasted one reset, so what its repair had dealt stood for 200. It now ends at the last reset within those rounds.
+
+| Both ends, against chance, over 400 terms | 128 rounds | Until a reset |
+| --- | --- | --- |
+| The thrifty enemy above | 1.12 | 1.05 |
+| The same, if it waits until its rests will outlast a reset | | 1.08 |
+| It also breaks cascades in which it has one end, if it has two relays there | 1.12 | **1.26** |
+| The same, if it has three | **1.32** | 1.20 |
+
+**So the 1.12 was too kind,** and the aim of 1.1 is still missed. We did not build resets that restore drawn positions. By arithmetic they would stop the first enemy, and help the last two.
+Any fresh deal gives a broken cascade one chance in nine, and a hundred short rests of a stint each then come to about 1.18.
+
+Later rests lasted three terms, which with terms of 30 rounds is less than it takes to find five obstructors one after another. Against `witnesses_only`, 0.22 of three cascades carried, and a tip took 4 slots a piece.
+They now last at least 512 rounds. On eight deals a tip then took 1.3 to 1.5.

@@ -51,3 +51,5 @@ A slot that wanted a ride, had none saved, and was then answered late earned one
 - A ride has a random tag, so it carries no read. If it is answered first on a locked phone, the diary misses the first try's late answer, as if that had been lost.
 - The Python client knows the rides' order, and makes none.
 - Repairs still begin five to nine rounds after a death. Three of those are the time for which a silent relay counts as live, which is also what lets it pause for three rounds at no cost.
+
+The fixed list has since given way to a secret draw, and repairs are quicker: see [the-tail.md](the-tail.md).

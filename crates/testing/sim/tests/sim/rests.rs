@@ -334,3 +334,12 @@ fn misses_at_full_size(name: &str, seeded: fn(Scenario) -> Scenario) -> (Report,
     let holds = carriage.carrying_cascades >= 1.8 && carriage.hostile_placed_share <= 0.134;
     (report, (!holds).then_some(figures))
 }
+
+/// Each draw or repair that changes a cascade empties its tallies.
+#[test]
+#[should_panic(expected = "no dawdler rested")]
+fn a_dawdler_rests_though_its_cascade_changes_every_20_rounds() {
+    let network = light(15).replace("epoch_rounds = 900", "epoch_rounds = 20");
+    let report = run("dawdle", 100, &(network + &hostile("dawdle", 1)));
+    assert!(!report.sanctions.rested.is_empty(), "no dawdler rested");
+}
