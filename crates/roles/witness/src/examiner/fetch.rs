@@ -71,8 +71,9 @@ impl Fetch {
         fetch
     }
 
-    /// Asks the other four, if it is time to.
-    pub fn widen(&mut self, freight: &mut Freight, io: &mut Io) {
+    /// Asks the other four, if it is time to. Returns the bytes that this may bring.
+    pub fn widen(&mut self, freight: &mut Freight, io: &mut Io) -> usize {
+        let before = self.asked;
         if self.asked < HOPS
             && self.unchecked.is_empty()
             && !self.is_whole()
@@ -80,6 +81,7 @@ impl Fetch {
         {
             self.ask(HOPS, freight, io);
         }
+        (self.asked - before) * self.expected.0
     }
 
     fn ask(&mut self, upto: usize, freight: &mut Freight, io: &mut Io) {

@@ -143,7 +143,9 @@ impl Trails {
     ) {
         let Means { follower, freight, thrift } = means;
         self.retire(io.now.awake);
-        self.fetches.values_mut().for_each(|fetch| fetch.widen(freight, io));
+        // On a slow line every entry seems slow, and five copies of each trail would slow it further.
+        let copies = self.fetches.values_mut().map(|fetch| fetch.widen(freight, io)).sum();
+        self.bytes.spend(copies, io.now.steady);
         while let Some(batch) = self.next_in_turn(follower, freight, io) {
             let jobs = self.lane(&batch).take(&batch);
             // If its directory has since been dropped, nobody is asked and its time runs out.
