@@ -153,17 +153,24 @@ impl Run<'_> {
     /// and then the rest.
     fn named_without_fault(&self, findings: &mut Findings) -> [u64; 2] {
         let (mut tries, mut cases) = ([0; 2], [Vec::new(), Vec::new()]);
+        let mut late = 0;
         for ((batch, ends), named) in &self.record.verdicts {
             let (ends, before) = (self.nodes(ends), self.life_until(batch, named.first));
-            if !ends.iter().any(|node| self.is_fair_game(*node, &before))
-                && !self.was_delivered_late(batch, &ends, &named.verdict)
-            {
+            if ends.iter().any(|node| self.is_fair_game(*node, &before)) {
+                continue;
+            } else if self.was_delivered_late(batch, &ends, &named.verdict) {
+                late += named.tries;
+            } else {
                 let kind = usize::from(self.is_untimely(&ends, batch, &before));
                 let (at, gist) = (self.seconds(batch.round), gist(&named.verdict));
                 tries[kind] += named.tries;
                 cases[kind].push(format!("{} in {batch}, at {at:.1} s ({gist})", names(ends)));
             }
         }
+        let note = || {
+            format!("{late} of the named tries reached a sound mailbox after its exit had gone on")
+        };
+        findings.notes.extend((late > 0).then(note));
         let [wrong, untimely] = cases;
         findings.broke("verdicts that name sound links", wrong);
         findings.untimely.extend(list("verdicts that name untimely links", untimely));

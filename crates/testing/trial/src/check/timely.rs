@@ -61,7 +61,8 @@ impl Run<'_> {
         (is_on_a_line || is_swamped()).then_some(span)
     }
 
-    /// Whether a verdict is the exit's word on a slice whose delivery then reached it in time. A trace
+    /// Whether a verdict is the exit's word on a slice whose delivery was late, but made its limit.
+    /// A trace
     /// finds those packets delivered, but the crowd makes do with that word, which needs no lists.
     pub(super) fn was_delivered_late(
         &self,
@@ -75,7 +76,11 @@ impl Run<'_> {
         let limit = self.cast.start_of(Schedule::limit(batch.round, Step::DELIVERED));
         let came = |replica: &Node| {
             let leg = Leg { batch: *batch, cargo: Cargo::Delivery, from: *replica, to: *exit };
-            self.record.crossings.get(&leg)?.taken_ms
+            let slice = Leg { cargo: Cargo::Slice, from: *exit, to: *replica, ..leg };
+            let left = self.record.crossings.get(&slice)?.handed_ms?;
+            // An exit waits at least this long, even for a mailbox that failed last time.
+            let wait = self.cast.plan.params.schedule().nudge().as_millis() as u64;
+            self.record.crossings.get(&leg)?.taken_ms.filter(|ms| *ms > left + wait)
         };
         matches!(**stall, Stall::Slice(..)) && replicas.iter().filter_map(came).any(|ms| ms < limit)
     }
