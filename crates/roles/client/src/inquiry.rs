@@ -35,7 +35,8 @@ const LEAST_ROUNDS: u64 = 2;
 /// The rounds over which a failed batch's phones spread their calls to witnesses.
 const SHOWN_WITHIN: u64 = 4;
 
-/// While servers are too busy for a trail, they are asked again this often. The pause before that
+/// While servers are too busy for a trail, or out of reach, they are asked again this often.
+/// The pause before that
 /// is one to two rounds, and doubles each time.
 const BUSY_PASSES: u32 = 5;
 
@@ -92,6 +93,8 @@ struct Trace {
     /// Whether a server was too busy for the trail in this pass, and the passes made for that.
     was_busy: bool,
     passes: u32,
+    /// Whether any server has responded in this pass. If none does, the phone's own line has failed.
+    has_heard: bool,
 }
 
 impl Inquiries {
@@ -274,6 +277,9 @@ impl Inquiries {
         if let (Need::Verdict(attempt), Some(_)) = (need, &response) {
             self.open.entry(attempt).and_modify(|inquiry| inquiry.has_heard = true);
         }
+        if let (Need::Trail, Some(trace)) = (need, self.traces.get_mut(&batch)) {
+            trace.has_heard |= response.is_some();
+        }
         match (need, response) {
             (
                 Need::Verdict(attempt) | Need::LastCall(attempt, _) | Need::EntrysVerdict(attempt),
@@ -383,6 +389,7 @@ impl Inquiries {
     /// No server has given a trail that settles the trace.
     fn end_pass(&mut self, batch: BatchId, view: &View, io: &mut Io) {
         let Some(trace) = self.traces.get_mut(&batch) else { return };
+        trace.was_busy |= !std::mem::take(&mut trace.has_heard);
         if !std::mem::take(&mut trace.was_busy) || trace.passes >= BUSY_PASSES {
             return self.step(batch, Need::LastResort, view, io);
         }

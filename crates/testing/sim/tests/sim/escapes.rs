@@ -280,6 +280,42 @@ fault = [{ at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 16
 }
 
 #[test]
+fn phones_that_lose_their_line_for_many_epochs_still_learn_what_became_of_their_packets() {
+    for longest in [0, 2000] {
+        let mut simulation = Simulation::of(
+            r#"
+name = "choked"
+seed = 1
+duration_s = 600
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 15 }
+traffic = { phones = 24, rate = 1 }
+params = { witness_loops = 1, relay_loops = 0 }
+"#,
+        );
+        simulation.run_to(Duration::from_secs(21));
+        let until = simulation.world.elapsed() + Duration::from_secs(560);
+        let phones =
+            Vec::from_iter(simulation.cast().plan.nodes_of(lanternwire_trial::Role::Phones));
+        let phones = Vec::from_iter(phones.into_iter().map(|node| simulation.node(node).0));
+        let mut has_begun = false;
+        simulation.watch(move |passing| {
+            let is_theirs = phones.contains(&passing.to);
+            has_begun |=
+                is_theirs && matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
+            let is_lost = passing.bytes.len() > longest
+                || matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
+            if is_theirs && has_begun && is_lost && passing.at < until {
+                Fate::Lose
+            } else {
+                Fate::Pass
+            }
+        });
+        let packets = simulation.finish().packets;
+        assert!(packets.confirmed_share < 0.5 && packets.silent_losses == 0, "{packets:?}");
+    }
+}
+
+#[test]
 fn a_sound_mailbox_counts_as_named_only_if_its_delivery_misses_the_tenth_round() {
     for (rounds, is_named) in [(3, false), (10, true)] {
         let mut simulation = Simulation::of(
