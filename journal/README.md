@@ -107,6 +107,11 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [What a packet costs the whole network](cost-of-a-packet.md)
 - [Hashing side by side](hashing-side-by-side.md)
 - [Where a packet's cost goes, and why it has not halved](where-a-packets-cost-goes.md)
+- [BLAKE3 for packets, answers and trees](blake3.md)
+- [The floor of a packet's cost](the-floor.md)
+- [Threads for a busy port](threads-for-a-busy-port.md)
+- [A relay's memory](a-relays-memory.md)
+- [A thousand relays](a-thousand-relays.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
 - [Where a trip's time goes](the-trip.md)

@@ -1,0 +1,66 @@
+# The floor of a packet's cost
+
+The aim was half of 0.4.0's cost for five relays, with the hops' noise, which 0.4.0 lacks. We reached 0.88 of it. We put the floor at 0.56.
+
+## Method
+
+`scenarios/packet-cost.toml` for 72 s: one cascade, 49 mailboxes and 249 added packets at each hop. Release builds ran in pairs, at the same moment, on five cores of a busy Zen 5 with AVX-512.
+One build gave 176 to 216 µs at different moments, so only pairs mean anything.
+
+| Five relays, µs a packet | 0.4.0 | Now |
+| --- | --- | --- |
+| 667 a second | 202, 226, 247 | 176, 198, 216 |
+| 2,000 a second | 189, 194, 231 | 144, 172, 207 |
+
+The third pair at 667 ran under the profiler. The first at 2,000 was short of CPU, and confirmed only 96% and 97%.
+Before this work, noise had taken the cost to 1.11 of 0.4.0's: 261 against 234, in one run of 44 s.
+
+## The parts
+
+`perf record -e cpu-clock --call-graph dwarf` on that third pair, with each sample sorted by its stack. The floor is our estimate. Its first three rows are the benchmark's best passes times 1.4,
+which is what the busy machine did to a ladder. Noise and loops make 6.3 hops of each packet's five.
+
+| µs a packet | 0.4.0 | Now | Floor | From |
+| --- | --- | --- | --- | --- |
+| Exchanges, key schedules, ciphers and hashes | 81 | 53 | 49 | 6.3 hops of 5.5 µs |
+| Building noise | 1 | 7 | 6 | 1.4 layers of 3 µs |
+| Signatures | 6 | 7 | 7 | 65 for each hop and batch, of which 49 are mailboxes' |
+| Phones' sockets, in the kernel | 61 | 52 | 40 | Two writes and a read. There are now three writes |
+| The public port's own code | 26 | 21 | 9 | Its ciphers |
+| Links, in the kernel | 13 | 14 | 14 | As measured |
+| Links' TLS and frames | 16 | 15 | 7 | The cipher, and one copy |
+| Files | 2 | 5 | 3 | An entry's packets, and five trails |
+| Waking | 12 | 10 | 5 | The port's steps and the ten steps |
+| Logic, polling, copies and the allocator | 33 | 33 | 0 | |
+| All | 251 | 218 | 140 | |
+
+So the cryptography is within a tenth of its floor, and the whole is 1.55 times its own. More than half of a write to a phone is the phone's side of loopback, which a real relay doesn't pay.
+
+## Each lever
+
+| Lever | By itself | |
+| --- | --- | --- |
+| [BLAKE3](blake3.md) | 37 µs to 11, with 18% more packets to hash | Kept |
+| The key schedule's lanes, and shared buffers for peeling | 20 to 14, likewise | Kept |
+| Gathering answers before they are sealed | 4.1 to 3.9, likewise | Kept |
+| No waking for the pool's jobs, an idle poll that falls on a step of the port, and less work in an empty turn | With the door's like changes, waking fell from 12 to 10. Not run apart | Kept |
+| Writing a batch's output over its input | Noise makes the output the longer, so the allocator copied the input first: 3 µs | Removed |
+| Huge pages for the heap, by glibc's tunable | 816 against 809 with 100 light relays, and 242 against 258 in one short pair | A tie, as far as we could tell |
+
+## What we did not build
+
+| Idea | It would save | Why not |
+| --- | --- | --- |
+| TLS records of our own, after rustls's handshake | About 7 µs, in three copies | It would replace a reviewed library where a mistake exposes every link |
+| One hash in place of HPKE's schedule | About 8 | It leaves RFC 9180 |
+| Checking mailboxes' signatures as a batch, or by tables | 2 to 4 | Two verifiers that differ on one odd signature could split a cascade |
+| Fewer syncs | Under 2 | Each of the receipt's, the return's and the entry's packets' backs a promise |
+| Summing products' high halves inside the fused multiply, without AVX-512 | 109 operations a product, against 115 | Counted, and too little |
+| Twelve limbs of 21 bits there | It is bound by the multiplier at about 580 cycles a step, against 675 | Counted. It would lose on a shared core |
+
+## Wrong guesses
+
+- We took the copies for the main thing. All the copies that we could remove came to under 5 µs.
+- We took fixed costs for small. A relay that carries almost nothing takes 30 ms a round, which is a quarter of the cost at 667 a second. It woke about 150 times in a round, and each waking
+  cost 120 to 200 µs, since on a shared machine every cache is cold by then. No function stands out in that. Only fewer wakings help: 50 are the port's steps.
+- We compared a dev build with release builds once, and it hid the whole gain.
