@@ -23,6 +23,8 @@ so the two sides of each pair ran at the same moment, and only pairs can be comp
 On 32 quiet cores without AVX-512, with release builds and 30 relays, three runs of each in turn took the first row from 320, 315 and 321 to 298, 306 and 310, and a phone from 206, 216 and 224 to 196, 204 and 206.
 Those count each phone's first slot too, so three slots in ten made a new call.
 
+Release builds with all of these, and with the move to BLAKE3, took a settled phone from 149, 190 and 190 µs to 120, 150 and 151 by our own method. Five relays went from 218, 271 and 279 to 174, 221 and 225.
+
 ## Doing without the hello
 
 The hello did five jobs.
