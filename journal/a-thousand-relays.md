@@ -24,7 +24,7 @@ A cascade carries 2,000 a second, as at the brief's spike, so a relay takes a te
 
 Opening a packet takes 4 µs, or 11 to 21 without AVX-512. That was up to a fifth of a witness's one thread, in bursts, since all slices come at the same moment of a round. The pool now does it, in runs of 128.
 The slice stays in the backlog meanwhile, so repeats, turns and limits work as they did. A short slice that comes alone is still opened at once, since waking a thread costs as much as a dozen packets.
-Checking, answering and sealing stay on the machine's thread, at about 3 µs a packet for a witness and 10 for a replica.
+Checking, answering and sealing stay on the machine's thread. From the profiles we put those at 3 µs a packet for a witness and 10 for a replica.
 
 ## What gives
 

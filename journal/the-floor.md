@@ -5,15 +5,18 @@ The aim was half of 0.4.0's cost for five relays, with the hops' noise, which 0.
 ## Method
 
 `scenarios/packet-cost.toml` for 72 s: one cascade, 49 mailboxes and 249 added packets at each hop. Release builds ran in pairs, at the same moment, on five cores of a busy Zen 5 with AVX-512.
-One build gave 176 to 216 µs at different moments, so only pairs mean anything.
+One build gave 176 to 254 µs at different moments, so only pairs mean anything.
 
 | Five relays, µs a packet | 0.4.0 | Now |
 | --- | --- | --- |
-| 667 a second | 202, 226, 247 | 176, 198, 216 |
+| 667 a second | 202, 226, 247, 289 | 176, 198, 216, 254 |
 | 2,000 a second | 189, 194, 231 | 144, 172, 207 |
 
 The third pair at 667 ran under the profiler. The first at 2,000 was short of CPU, and confirmed only 96% and 97%.
 Before this work, noise had taken the cost to 1.11 of 0.4.0's: 261 against 234, in one run of 44 s.
+
+Three runs in turn on 32 idle cores without AVX-512 gave 373, 364 and 426 against 328, 379 and 321 at 667 a second. At 2,000 they gave 339, 320 and 353 against 298, 347 and 290.
+A mailbox costs an eighth more than in 0.4.0, since noise is over a quarter of what it opens.
 
 ## The parts
 
@@ -56,7 +59,7 @@ So the cryptography is within a tenth of its floor, and the whole is 1.55 times 
 | Checking mailboxes' signatures as a batch, or by tables | 2 to 4 | Two verifiers that differ on one odd signature could split a cascade |
 | Fewer syncs | Under 2 | Each of the receipt's, the return's and the entry's packets' backs a promise |
 | Summing products' high halves inside the fused multiply, without AVX-512 | 109 operations a product, against 115 | Counted, and too little |
-| Twelve limbs of 21 bits there | It is bound by the multiplier at about 580 cycles a step, against 675 | Counted. It would lose on a shared core |
+| Twelve limbs of 21 bits there | It is bound by the multiplier at about 580 cycles a step, against 675 | Counted. We expect it to lose on a shared core |
 
 ## Wrong guesses
 
