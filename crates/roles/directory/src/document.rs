@@ -214,7 +214,9 @@ impl Record {
             Rules::FIRST => codec::bare(self),
             Rules::SECOND => codec::bare(&(self, &self.conduct)),
             Rules::THIRD => codec::bare(&(self, &self.conduct, ThirdRests::from(&self.rests))),
-            Rules::FOURTH => codec::bare(&(self, &self.conduct, &self.rests, self.term.rebuilt)),
+            _ if !rules.has_fifth_layout() => {
+                codec::bare(&(self, &self.conduct, &self.rests, self.term.rebuilt))
+            }
             _ => codec::bare(&(
                 self,
                 &self.conduct,

@@ -88,9 +88,10 @@ impl ReleasedMail {
                 let (sealing, mut addressee, _) =
                     sealings.tips.remove(&(id, number)).unwrap_or((None, oldest, 0));
                 addressee.root = addressee.root.or(oldest.root);
+                let later = written.saturating_sub(number).saturating_sub(1);
                 let heading = match &sealing {
                     Some(sealing) => sealing.heading,
-                    None => conversation.heading_of(params, &tip, written - number - 1),
+                    None => conversation.heading_of(params, &tip, later),
                 };
                 let is_live = state <= State::Stored;
                 let text = is_live.then(|| text_of((id, number), tip.bytes.len())).flatten();
