@@ -9,3 +9,33 @@ The simulator has unlimited cores, and its lines are a model. So two things can 
 2. Is the trip as short over the kernel's TCP, on lines of 250 Mbit/s and 80 ms, as it is in the model?
 
 Each takes the layout on which 0.4.0 was measured, so that the figures compare.
+
+## The first runs
+
+No host had AVX-512, which 0.4.0's had. Their tunnels took about a core each, and the machines under them kept 7% of the CPU at the median, and up to 75%.
+0.4.0 was not run on these hosts, so we can't say how much of the difference is theirs.
+
+| | Full, 117 hosts | 0.4.0 | A fifth, 87 hosts | 0.4.0 |
+| --- | --- | --- | --- | --- |
+| Confirmed | **84.8%** | 92.5% | 95.6% | 88.9% |
+| p50, p95, p99 | 2.16, 9.73, never | 1.0, 4.9, 5.4 | 1.91, 3.82, 6.59 | 1.9, 6.4, 10.6 |
+| New calls and uploads a slot | 1.16, 1.22 | | 0.75, 1.22 | |
+| Slow for the trip; never accepted | 17.2%; 15.7% | | 12.7%; 5.1% | |
+| Tries that named sound links | 21,855 | 0 | 1,761 | 0 |
+| Accepted packets with no verdict | 2,483 | 0 | 0 | 0 |
+| Late verdicts | 287 | | 38 | 3 |
+| The largest relay, MiB | 326 | 411 | 266 | |
+
+Both failed. The same code, simulated, confirmed over 99% of `siege-small`. What the simulator had hidden:
+
+- **A repair moved most phones to another door.** Homes went by a relay's index. With documents 8 s apart, new calls rose from 33,000 a second to 260,000, TCP resent 5% of its segments, and what was confirmed fell by half.
+  Quicker repairs had made this worse. Calls cost nothing in a simulation without `[limits]`.
+- **Slowness brought on rides,** 30,000 a second, each with a call and an upload.
+- **The mailboxes' hosts were full.** Every cascade's slices come at the same moment. In the fifth, relays' links matched the roofline, and the step from the exit to the mailboxes and back took 1.2 s where the model has 0.4.
+- **One host of phones lost its network at 108 s** and never got it back. All 27 unshown messages were its phones'. The packets with no verdict date from then, and we think that they are too.
+- **Witnesses fall behind with trails.** One ended with 3,292 waiting, at about ten a second, so proofs of lies came after 19 to 28 rounds and complaints kept the run from settling.
+- In the fifth, two sound relays rested alone. One had been stopped for 3 s by its host. The other is untraced.
+
+## The question for a second run
+
+Do calls stay kept through repairs, now that doors are dealt by a rule that a repair hardly moves? The mailboxes get twice the hosts, and relays and phones a quarter more, for the slower processors.
