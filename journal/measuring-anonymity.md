@@ -114,3 +114,8 @@ Only because of the pace, as in the table of designs above. With polls gone, 40 
 Only a lower pace can restore it, since gaps that fall at random already say least. Spreading a tip's padding between its pieces would lower it for tips alone, and change no count. We modelled that as the middle row, and did not build it.
 It would slow every tip by over a third, for 0.4 bits against an enemy who has the desk's keys. That enemy finds the source at any pace if phones mostly sleep, or by forcing rides, which leave 35 suspects after three packets and one after ten.
 Rides that are drawn in secret made that cheaper: they split a cohort 59 ways, where a group's shared ride split it in six.
+
+## A full run that didn't finish
+
+We gave the two games on reads 18,000 trials each, so that their bound is 51.5%. A full run had then used 120 core-minutes and 10 GB, with those two and the mailbox's still going, when we had to stop it. It prints only at its end.
+So the models' figures are from their full sizes, run by themselves, and the running ones from the smallest.
