@@ -33,6 +33,7 @@ We kept the last, because a relay at the steady load has 60 MiB and should take 
 ## What is left
 
 In the full siege on separate machines, before the last row, the median relay peaked at 192 MiB, the ninetieth percentile at 245 and the largest at 325. After its first 190 s, the eight largest had all been entries.
+A second siege, with the last row, gave 156, 211 and 268. It had faster hosts and fewer stalls, so not all of that gain is the row's.
 
 An entry must peel a packet to give its token, and must sync it as it came before it signs. Two ways out were worked through, and neither built:
 
