@@ -100,7 +100,7 @@ impl Rounds {
     ) -> Option<(Round, Side)> {
         let round = now - (1 + 2 * hop.index() as u64).max(2);
         // A repair that leaves the five as they were must not cost a hop the rounds that it has yet to judge.
-        if std::mem::replace(&mut self.next, round + 1) != round {
+        if std::mem::replace(&mut self.next, round + 1) != round || self.starts.is_empty() {
             self.first = self.first.max(starts);
         }
         if is_excused {
@@ -130,6 +130,13 @@ impl Rounds {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_exit_counts_no_round_from_before_a_networks_first_epoch() {
+        let mut rounds = Rounds::default();
+        let first = (9..40).find_map(|now| rounds.judge((Round(9), Hop::EXIT), Round(now), false));
+        assert_eq!(first, Some((Round(9 + OPENING_ROUNDS), Side::Before)));
+    }
 
     #[test]
     fn repairs_every_few_rounds_excuse_only_the_start_of_a_long_stop() {
