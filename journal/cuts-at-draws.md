@@ -83,4 +83,4 @@ A first rest of 128 rounds outlasted one reset, so what its repair had dealt sto
 Any fresh deal gives a broken cascade one chance in nine, and a hundred short rests of a stint each then come to about 1.18.
 
 Later rests lasted three terms, which with terms of 30 rounds is less than it takes to find five obstructors one after another. Against `witnesses_only`, 0.22 of three cascades carried, and a tip took 4 slots a piece.
-They now last at least 512 rounds. On eight deals a tip then took 1.3 to 1.5.
+They now last at least 512 rounds. On eight deals a tip then took 1.3 to 1.5 at the median. The p99 met its aim of 12 on those, and was 12.5 and 14.5 on two of the next eight.

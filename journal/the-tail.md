@@ -72,7 +72,7 @@ Those runs ended 44 s after the spike, with messages unshown.
 
 - **Rides fed a network that was slow everywhere.** On 117 machines that were short of processor time, a quarter of the slots rode, with one or two new calls each, and the siege confirmed 84.8%.
   Earning does not prevent that: it allows the most rides when half of the batches stop. The simulated sieges have no lines or computing, and showed none of it.
-  A door now waits twice as long while most cascades are troubled, and a ride calls one door. Neither was measured by itself on machines. An enemy that troubles most cascades can bring that wait about.
+  A door now waits twice as long while most cascades are troubled, and a ride calls one door. Neither was measured by itself. The next siege, with other mends too and on more and faster machines, confirmed 99.77% with a p99 of 2.27. An enemy that troubles most cascades can bring that wait about.
 - **Secret draws have every door talk to every entry.** We have not measured what those small messages cost at full size.
 - **A ride can't make a slot prompt unless a trip takes under about 0.65 rounds.** On those machines it took 0.8 or more even when nobody cheated.
 - **A draw put every relay's ping at the same moment,** so a kill just after it went unseen for a round. Each relay now moves to a moment of its own.
