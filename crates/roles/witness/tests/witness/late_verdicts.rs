@@ -192,3 +192,27 @@ fault = [
         assert!(ends.iter().filter_map(|id| cast.node(*id)).any(at_fault), "{batch}");
     }
 }
+
+/// A known issue. A trail of these batches takes five rounds of the cascade's budget for complaints.
+#[test]
+#[should_panic(expected = "a verdict is late")]
+fn false_complaints_about_large_batches_hold_up_no_verdict() {
+    let mut sim = Simulation::of(
+        r#"
+name = "late-proof"
+seed = 1
+duration_s = 9
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 50 }
+traffic = { phones = 20000, rate = 7000 }
+adversary = [
+    { role = "relay", behaviour = "ack_then_delay", count = 1, from_s = 5, share = 0.01 },
+    { role = "authority", behaviour = "censor", count = 1, from_s = 0 },
+    { role = "client", behaviour = "false_isolation", count = 200, from_s = 0, per_epoch = 100 },
+]
+"#,
+    );
+    sim.settle_within(Duration::from_secs(90));
+    let broken = sim.finish().broken;
+    assert!(broken.iter().all(|one| one.starts_with("late verdicts")), "{broken:#?}");
+    assert!(broken.is_empty(), "a verdict is late: {broken:#?}");
+}
