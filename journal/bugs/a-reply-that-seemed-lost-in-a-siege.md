@@ -30,6 +30,8 @@ The other hosts' 167,774 messages were all shown within 189 s. What kept that ru
 Its desks fetched 95 GB. Two quiet newsrooms' desks took 0.2 and 4.3 GB. In the simulator, a replica whose copies come 16 rounds late makes its desk fetch over three times what was stored, since each late lot
 becomes a pool and later pools are then read again. We take that for the cause, and have not mended it. A replica could leave out late cells that a pool of their period already holds.
 
+A second siege, on faster hosts, showed all 173,682 messages within 159 s of the load's end. Its desks fetched 12 GB.
+
 We thought of having the lab's desks ask for pools at once while a run settles. We didn't, since that would also rescue a desk whose schedule had stalled.
 
 One wait was needless. A desk built its table as the period began, which is when open apps look, so a look often found the last table and waited a period more. The table now goes a slot earlier.
