@@ -39,3 +39,29 @@ Both failed. The same code, simulated, confirmed over 99% of `siege-small`. What
 ## The question for a second run
 
 Do calls stay kept through repairs, now that doors are dealt by a rule that a repair hardly moves? The mailboxes get twice the hosts, and relays and phones a quarter more, for the slower processors.
+
+## The second run
+
+One host of 8 cores merged. Fourteen of 4 took authorities, mailboxes and desks, nine of 3 the witnesses, 75 of 4 the relays, and 50 of 4 the phones, in 150 processes. Settling was stopped at 330 s.
+
+| | Result | Target |
+| --- | --- | --- |
+| Confirmed | 99.765% of 62.4 million | 99.5% |
+| p50, p95, p99 | 0.91, 1.50, 2.27 | p95 1.6, p99 2.5 |
+| New calls and uploads a slot | 0.39, 1.10 | 1.15 uploads |
+| The median batch | 2,810 phones | 2,500 |
+| Named wrongly; lost in silence; unshown | 0; 0; 0 of 173,682 | |
+| Expelled | The 35 liars | |
+| Rounds that an obstructor stalled | 0.52 | 3 |
+| Five relays' µs a packet; the largest relay | 261; 268 MiB | Half of 271; 192 |
+| Slow slots | 0.34% never accepted, 0.24% the kill, 0.14% `drop_no_ack`, 0.04% the trip, 0.10% the rest | |
+
+**Three things changed at once,** so this doesn't say what the stable homes gained. The code had them, and damped rides. There were 30% more cores. And these hosts happened to have AVX-512.
+Calls did stay kept: through the first documents they were 17,000 to 42,000 a second, and not 260,000. We don't know whether the new code holds on the first run's hosts.
+
+**It still failed two promises.**
+
+- Six sound relays rested alone, from 292 s on. Two of the five that the report names had never been paused. This is untraced.
+- Five proofs of lies took 18 to 25 rounds, for the witnesses' backlog of trails.
+
+The margin is thin. After the kill, several periods of 12 s had a p99 of 2.6 to 2.9.
