@@ -1,7 +1,7 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, and what failed. Each is true of its own day, so an older one may
-describe a mechanism that has since been replaced. [bugs/](bugs) has a file for each bug, and [losing-designs/](losing-designs) the code that lost. [unfinished/](unfinished) has work that is not merged.
+describe a mechanism that has since been replaced. [bugs/](bugs) has a file for each bug, and [losing-designs/](losing-designs) the code that lost.
 
 ## The packet's path
 
@@ -9,6 +9,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Verdicts as chains of steps](verdicts-as-chains.md)
 - [Rides](rides.md)
 - [The slots that faults and enemies cost](the-tail.md)
+- [The siege with steps and rides](the-siege-with-rides.md)
 - [Cuts at draws, and pleas that cost a rest](cuts-at-draws.md)
 - [Waivers and detours](waivers-and-detours.md)
 - [Where Lanternwire departs from Miranda](departures-from-miranda.md)

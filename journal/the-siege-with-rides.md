@@ -65,3 +65,10 @@ Calls did stay kept: through the first documents they were 17,000 to 42,000 a se
 - Five proofs of lies took 18 to 25 rounds, for the witnesses' backlog of trails.
 
 The margin is thin. After the kill, several periods of 12 s had a p99 of 2.6 to 2.9.
+
+## Fresh seeds
+
+| From | Code | Passed |
+| --- | --- | --- |
+| 91000000 | Before secret draws and quick repairs | 997 of 1,000. Two rested honest pairs, and are mended. 91000571 is a known issue |
+| 92000000 | The second run's | 1,000 of 1,000 |
