@@ -5,11 +5,11 @@ use lanternwire_sim::Simulation;
 use lanternwire_trial::Report;
 
 /// Ten rounds of one cascade.
-fn lone(more: &str) -> Report {
+fn lone(seed: u64, more: &str) -> Report {
     let mut simulation = Simulation::of(&format!(
         r#"
 name = "lone"
-seed = 1
+seed = {seed}
 duration_s = 40
 network = {{ relays = 5, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 50 }}
 {more}
@@ -22,32 +22,38 @@ network = {{ relays = 5, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_
 }
 
 /// The charter's 16 Mbit/s have room for under half of this load.
-fn last_share(mbit_s: u32) -> f64 {
-    let report = lone(&format!(
-        "limits = {{ relay_mbit_s = {mbit_s}, rtt_ms = 40 }}
+fn last_share(seed: u64, mbit_s: u32) -> f64 {
+    let report = lone(
+        seed,
+        &format!(
+            "limits = {{ relay_mbit_s = {mbit_s}, rtt_ms = 40 }}
              traffic = {{ phones = 4800, rate = 300, tip_share = 0.001 }}
              params = {{ least_line = 2_000_000, room_in = 4000, room_out = 4000 }}"
-    ));
+        ),
+    );
     let last = report.series.iter().filter(|round| (20.0..40.0).contains(&round.at_s));
     last.map(|round| round.confirmed as f64 / round.offered as f64).sum::<f64>() / 5.0
 }
 
 #[test]
 fn a_cascade_carries_more_than_the_charters_line_would_only_if_its_own_lines_are_faster() {
-    let [slow, fast] = [16, 160].map(last_share);
+    let [slow, fast] = [16, 160].map(|mbit_s| last_share(1, mbit_s));
     assert!(slow < 0.6 && fast == 1.0, "{slow} {fast}");
 }
 
 #[test]
 #[should_panic(expected = "it carries too little")]
 fn on_the_charters_line_it_carries_a_fifth_of_that_load() {
-    let share = last_share(16);
-    assert!(share >= 0.2, "it carries too little: {share}");
+    for seed in 1..=16 {
+        let share = last_share(seed, 16);
+        assert!(share >= 0.2, "it carries too little: {share} with seed {seed}");
+    }
 }
 
 #[test]
 fn a_spike_goes_in_parts_from_its_second_round_and_none_is_too_small() {
     let report = lone(
+        1,
         "part_packets = 200
          traffic = { phones = 3200, rate = 60, tip_share = 0.001 }
          spike = [{ at_s = 24, for_s = 16, rate = 200 }]",
