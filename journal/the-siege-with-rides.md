@@ -72,3 +72,6 @@ The margin is thin. After the kill, several periods of 12 s had a p99 of 2.6 to 
 | --- | --- | --- |
 | 91000000 | Before secret draws and quick repairs | 997 of 1,000. Two rested honest pairs, and are mended. 91000571 is a known issue |
 | 92000000 | The second run's | 1,000 of 1,000 |
+
+The long overload on thin lines named and cut a link on one seed of eight. After a fix to the rounds that an exit counts in a new network, seeds 14000100 to 14000127 all pass.
+That fix also changed the deal, and we haven't shown that it removed the cause, so the known issue stays.

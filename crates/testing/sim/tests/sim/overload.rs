@@ -73,13 +73,10 @@ fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_en
     let packets = &ORDEAL.packets;
     assert!(packets.named > 0 && packets.delivered > 0, "{packets:?}");
     assert_eq!(packets.silent_losses, 0, "{:#?}", ORDEAL.broken);
-    // The next test's known failure must hide no other.
-    assert!(ORDEAL.broken.iter().all(|one| one.contains("untimely links")), "{:#?}", ORDEAL.broken);
+    ORDEAL.assert_passed();
 }
 
-/// A known issue. Here a relay's line all but stops for twelve rounds, after its neighbour has died.
 #[test]
-#[should_panic(expected = "sound links were named")]
 fn a_long_overload_stops_no_line_for_longer_than_a_batch_may_take() {
     assert_eq!(ORDEAL.packets.untimely_named, 0, "sound links were named");
 }
