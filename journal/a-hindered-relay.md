@@ -18,7 +18,7 @@ rounds named the wrong link. It did nothing for exits or for CPU.
 ## The rule
 
 The driver measures the time in which its node is **hindered**, and every wait that ends in blame leaves that out.
-Pauses and hindered time together come to at most ⅞ of a round, unless the pause alone is longer. That now binds only [a wait that has been hurried](bugs/surge-of-calls-cuts-links.md). [timers.md](../docs/timers.md) has the details.
+Pauses and hindered time together come to at most ⅞ of a round, unless the pause alone is longer. That now binds only [a wait that has been hurried](bugs/surge-of-calls-cuts-links.md). [timers.md](../docs/spec/timers.md) has the details.
 
 | Simulated, one run each | `overload-third`: confirmed a second, links cut | `overload-tenfold` |
 | --- | --- | --- |

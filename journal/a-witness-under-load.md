@@ -17,7 +17,7 @@ The second and the last turn slowness into blame: eight rounds of patience ran w
 
 ## What we chose
 
-[isolation.md](../docs/isolation.md#under-load) has the rules. They are in `b00458e`, `19a27a5` and `f9f9b27`.
+[isolation.md](../docs/spec/isolation.md#under-load) has the rules. They are in `b00458e`, `19a27a5` and `f9f9b27`.
 
 - **Priority, but not strict.** Complaints come in packets, so under strict priority a flood of them would keep any from being
   examined. Each later duty keeps one turn in 2 to 16.

@@ -1,7 +1,7 @@
 # The audit
 
 The lab's checker calls the product's own judge and client, so a mistake in either could pass both. The audit
-checked the promises a second way, with [its own phones and judge](../docs/outside-audit.md), and read the code that
+checked the promises a second way, with [its own phones and judge](../docs/development/outside-audit.md), and read the code that
 expels and suspends. It was done by a model that wrote none of that code.
 
 ## The records
@@ -37,7 +37,7 @@ own return as the end of what it owed a witness. It now signs a refusal, and los
 were also found separately, in work on the witness.
 
 Reading the mailbox's commits and catch-up, the desk's cursors and marks, and the phone's handling of replies found
-no way to lose or repeat a message beyond the limits in `docs/promises.md`.
+no way to lose or repeat a message beyond the limits in `docs/reference/promises.md`.
 
 ## The lab's checker
 

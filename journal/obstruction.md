@@ -3,7 +3,7 @@
 ## The problem
 
 Only a signed lie expels. A relay that signs nothing false can still keep sources from being heard, so we wrote each way
-that we knew as a behaviour ([lab.md](../docs/lab.md#adversaries)), and measured it before changing anything.
+that we knew as a behaviour ([lab.md](../docs/development/lab.md#adversaries)), and measured it before changing anything.
 
 ## What each did to cascades with one entry
 

@@ -17,7 +17,7 @@ more than three. Phones and witnesses share that code. [doors.md](../docs/spec/d
 | The phone, and the shared caller | 3,115 lines, 54 constants | 2,711 and 42 |
 | The relay, without escorts or disputes | 4,475 and 47 | 4,588 and 46 |
 | A witness's loops | 292 and 6 | 274 and 6 |
-| Rows of `docs/timers.md` for phones, doors, entries and hops | 25 | 24 |
+| Rows of `docs/spec/timers.md` for phones, doors, entries and hops | 25 | 24 |
 
 Lines leave out comments, blanks and tests, and the phone's mail and complaints. Disputes add 588 lines and 12 constants to the relay, so it has grown.
 

@@ -21,7 +21,7 @@ an obstructor carries nothing, and one of its links is disputed after a set time
 | 60 | 19.5 | 35.9 | 35.2 |
 | 100 | 7.8 | 19.8 | 18.9 |
 
-On the shipped state machines, [a simulated day](../docs/simulator.md#a-day-of-terms) gives 35.9 and 19.9.
+On the shipped state machines, [a simulated day](../docs/development/simulator.md#a-day-of-terms) gives 35.9 and 19.9.
 
 With rounds of 4 s, each of twenty proofs in a row, and of eight disputes, had its repair start within four rounds. Three changes make that so:
 the ration went, an epoch may be two rounds long, and an authority that finds damage reports at once unless a relay has only just gone missing.

@@ -101,7 +101,7 @@ the commit that found it, since any change to a machine moves the run.
   to the next hop, which lost power meanwhile, so nobody ever held both. It now shows it at once.
 - A garbler beside a relay that files false notices was not expelled. Every batch that it garbled had already ended in a
   verdict, so no sender was handed those answers, and a proof needs one. The garbler now leaves such batches alone, and
-  `docs/promises.md` states the limit (`a_garbler_is_charged_with_no_answer_that_a_false_notice_kept_from_its_sender`).
+  `docs/reference/promises.md` states the limit (`a_garbler_is_charged_with_no_answer_that_a_false_notice_kept_from_its_sender`).
 - Seed 7164 (`7564f9f`): a garbler at the second hop was not expelled. The entry had lost power, so its answers reached no
   sender. Two witnesses had carried them, with their own loops' among them, and now check those as they pass
   (`garbled_answers_convict_though_only_their_carriers_see_them`).

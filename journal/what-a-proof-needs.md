@@ -41,5 +41,5 @@ garbler is hostile and answers no query, no honest party holds the lists.
 | Returns and lists also travel downstream, under a timer | A fourth thing owed on every link, with its own notices |
 
 We built none of them. Such an entry can already close the phone's connection, which is the same harm and
-equally unprovable. The packet itself was delivered, and the phone sends it again elsewhere. `docs/promises.md`
+equally unprovable. The packet itself was delivered, and the phone sends it again elsewhere. `docs/reference/promises.md`
 lists the limit.

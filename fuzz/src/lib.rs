@@ -1,4 +1,4 @@
-//! What the fuzz targets share. See `docs/simulator.md`.
+//! What the fuzz targets share. See `docs/development/simulator.md`.
 
 use std::sync::LazyLock;
 

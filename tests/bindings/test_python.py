@@ -150,7 +150,8 @@ def test_an_app_gives_a_proxy_and_the_phone_stops_when_that_does(demo, tmp_path)
 
 
 def test_the_guides_sample_runs_on_a_first_start_with_no_network(demo, tmp_path, capsys):
-    [sample] = re.findall(r"```python\n(.*?)```", (ROOT / "docs/apps.md").read_text(), re.DOTALL)
+    guide = (ROOT / "docs/guides/apps.md").read_text()
+    [sample] = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     ports = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
     one, two, public = (port.getsockname()[1] for port in ports)
     places = f"--authority 127.0.0.1:{one} --witness 127.0.0.1:{two} --public-port {public}"

@@ -1,4 +1,4 @@
-"""A year in a coalition's life (docs/coalition.md), on real processes and with tips flowing."""
+"""A year in a coalition's life (docs/guides/coalition.md), on real processes, as tips flow."""
 
 import asyncio
 import json

@@ -51,7 +51,7 @@ def test_the_alerts_are_sound_and_name_only_metrics_that_are_served(demo: dict[s
 
 def test_the_manual_names_only_metrics_that_are_served(demo: dict[str, str]) -> None:
     served = {name for home in HOMES for name in re.findall(r"lanternwire_\w+", scrape(demo, home))}
-    manual = "".join(page.read_text() for page in (ROOT / "docs").glob("*.md"))
+    manual = "".join(page.read_text() for page in (ROOT / "docs").rglob("*.md"))
     named = set(re.findall(r"`(lanternwire_\w*[a-z])[`{]", manual))
     assert named and named <= served
 

@@ -1,4 +1,4 @@
-//! `lanternwire audit`: rebuilds the chain of documents from the genesis. See `docs/audit.md`.
+//! `lanternwire audit`: rebuilds the chain of documents from the genesis. See `docs/reference/audit.md`.
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};

@@ -1,4 +1,4 @@
-//! What a news app embeds. See `docs/apps.md`.
+//! What a news app embeds. See `docs/guides/apps.md`.
 //!
 //! A [`Source`] runs a phone on a thread of its own and sends cover whenever its app lets it. All
 //! that would show it had been used is in the vault, which every phone has and writes alike.

@@ -1,5 +1,5 @@
 //! `lanternwire coalition`: founding a network, and changing it while it runs.
-//! `docs/coalition.md` walks through every step.
+//! `docs/guides/coalition.md` walks through every step.
 
 mod asking;
 mod charters;

@@ -1,4 +1,4 @@
-//! `docs/coalition.md` and `docs/audit.md`, followed step by step on real processes.
+//! `docs/guides/coalition.md` and `docs/reference/audit.md`, followed step by step on real processes.
 
 use std::fs;
 use std::io::Write;

@@ -1,4 +1,4 @@
-//! A founding at a meeting, as `docs/coalition.md` gives it.
+//! A founding at a meeting, as `docs/guides/coalition.md` gives it.
 
 use std::fs;
 use std::path::Path;

@@ -1,7 +1,7 @@
 //! What a server remembers of the time, and when it will go by its wall clock.
 //!
 //! A wall clock is judged by its leap: how far it is past the last confirmed time. The greater the
-//! leap, the longer a server waits for better word. See "Wrong wall clocks" in `docs/timers.md`.
+//! leap, the longer a server waits for better word. See "Wrong wall clocks" in `docs/spec/timers.md`.
 
 use std::collections::BTreeMap;
 

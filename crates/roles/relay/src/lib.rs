@@ -1,5 +1,5 @@
 //! The relay: it peels, shuffles, signs, forwards, and carries answers back. Its rules are in
-//! `docs/spec/rounds.md` and its timers in `docs/timers.md`.
+//! `docs/spec/rounds.md` and its timers in `docs/spec/timers.md`.
 //!
 //! It has four parts, each with its own state. None imports one that is listed after it:
 //!

@@ -2,7 +2,7 @@
 //!
 //! It tells servers the time and the directory, sends loops, takes complaints at a mailbox of its
 //! own, pursues batches that are in doubt, and hands its authority only what it has checked.
-//! `docs/isolation.md` gives the rules, and the limit on every queue.
+//! `docs/spec/isolation.md` gives the rules, and the limit on every queue.
 //!
 //! Each part owns its state, and tells the others what it finds through events. `routing` says
 //! which part gets what, and `duties` in what order they work.

@@ -1,5 +1,5 @@
 //! Every deadline that two roles share, and the inequalities that keep an honest node from being
-//! blamed. The table in `docs/timers.md` is generated from this, by `tests/protocol/timers.rs`.
+//! blamed. The table in `docs/spec/timers.md` is generated from this, by `tests/protocol/timers.rs`.
 
 use std::ops::Range;
 use std::time::Duration;

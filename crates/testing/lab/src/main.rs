@@ -1,5 +1,5 @@
 //! `lanternwire-lab`: runs a scenario on real processes and checks the record against the
-//! promises. `docs/lab.md` is its manual.
+//! promises. `docs/development/lab.md` is its manual.
 //!
 //! Each host's `supervisor` starts that host's nodes and brings about their faults. Every node
 //! appends what it sees to a `tape`, and the tapes go to the `hub` on host 0, which writes the

@@ -1,4 +1,4 @@
-//! Machine-checked models: here, of what one cascade signs in one round. See `docs/model.md`.
+//! Machine-checked models: here, of what one cascade signs in one round. See `docs/development/model.md`.
 //!
 //! A batch is reduced to whether it holds one chosen packet. Whatever has been signed and sent
 //! may reach a hop at any later time. Hostile hops sign anything, or nothing. Honest hops crash at

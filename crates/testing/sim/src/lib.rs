@@ -1,5 +1,5 @@
 //! The deterministic simulator: whole scenarios on the shipped state machines, with the lab's own
-//! load, adversaries and checker. See `docs/simulator.md`.
+//! load, adversaries and checker. See `docs/development/simulator.md`.
 
 mod draw;
 mod faults;

@@ -1,4 +1,4 @@
-//! Seats that change their keys, as `docs/coalition.md` has their operators do it.
+//! Seats that change their keys, as `docs/guides/coalition.md` has their operators do it.
 
 use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::Request;

@@ -1,4 +1,4 @@
-//! The scenario file. `docs/lab.md` describes each key. A parsed scenario is within its limits.
+//! The scenario file. `docs/development/lab.md` describes each key. A parsed scenario is within its limits.
 
 use std::collections::BTreeMap;
 use std::fmt;

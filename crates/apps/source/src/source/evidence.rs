@@ -1,4 +1,4 @@
-//! Pictures, and the way for larger files. See `docs/pictures.md`.
+//! Pictures, and the way for larger files. See `docs/reference/pictures.md`.
 
 use lanternwire_message::Body;
 

@@ -1,4 +1,4 @@
-//! The calls with which an app says when its phone runs. See `docs/apps.md`.
+//! The calls with which an app says when its phone runs. See `docs/guides/apps.md`.
 
 use std::sync::mpsc;
 use std::time::Duration;

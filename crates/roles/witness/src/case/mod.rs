@@ -1,5 +1,5 @@
 //! The pursuit of one batch that is in doubt: asking its relays until it has a final verdict, and
-//! its last signer has answered for it. `docs/isolation.md` gives the rules.
+//! its last signer has answered for it. `docs/spec/isolation.md` gives the rules.
 //!
 //! Time is counted in ticks of the awake clock. It stands still while the witness is behind.
 

@@ -1,11 +1,11 @@
-//! The table of shared deadlines in `docs/timers.md` is what [`Schedule`] says. After a change,
+//! The table of shared deadlines in `docs/spec/timers.md` is what [`Schedule`] says. After a change,
 //! `UPDATE_VECTORS=1` writes it anew.
 
 use std::time::Duration;
 
 use lanternwire_protocol::{Params, Round, Schedule, Step};
 
-const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/timers.md");
+const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/spec/timers.md");
 const HEAD: &str = "| Who | Deadline | Rounds | What happens |\n| --- | --- | --- | --- |\n";
 const R: Round = Round(0);
 
@@ -24,7 +24,7 @@ fn table() -> String {
         ("port, door, entry", "Gathering work", rounds(schedule.step()).to_string(), "Does it together"),
         ("phone", "An invitation, or the entry's token", "half of what is left of `r`".into(), "Calls another door"),
         ("door", "News of a step, once `r` is over", format!("{} awake", rounds(schedule.standstill())), "Tells its phones that the batch has stopped"),
-        ("phone", "Its receipt, or the answer of a batch that has stopped", format!("`r` + 1.{} to 1.{}", Schedule::RIDES.start, Schedule::RIDES.end), "[Rides](spec/phones.md#rides)"),
+        ("phone", "Its receipt, or the answer of a batch that has stopped", format!("`r` + 1.{} to 1.{}", Schedule::RIDES.start, Schedule::RIDES.end), "[Rides](phones.md#rides)"),
         ("phone", "Any token", format!("`r` + {}", Schedule::GIVEN_UP_BY / 100), "Hangs up"),
         ("door, phone", "The next slot on a kept call", rounds(params.kept_for()).to_string(), "Hangs up"),
         ("entry", "A batch that is still out", Schedule::JOURNEY_ROUNDS.to_string(), "Closes its next round"),
@@ -63,6 +63,6 @@ fn the_page_of_timers_shows_the_schedule() {
     }
     assert!(
         page == made,
-        "docs/timers.md is stale: run `UPDATE_VECTORS=1 cargo test -p lanternwire-protocol timers::`"
+        "docs/spec/timers.md is stale: run `UPDATE_VECTORS=1 cargo test -p lanternwire-protocol timers::`"
     );
 }
