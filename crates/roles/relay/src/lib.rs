@@ -42,7 +42,7 @@ use lanternwire_machine::{
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{BatchId, Epoch, Evidence, Params, Round, Schedule, bulk, codec};
 
-pub use blame::{Tally, Trouble};
+pub use blame::{Ground, Plea, Tally, Trouble};
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
 pub use node::{Config, Error};
 pub use room::{allowance, least_room, usual_room};
@@ -124,6 +124,11 @@ impl Relay {
     /// The clock, directories and keys as this relay knows them.
     pub fn follower(&self) -> &lanternwire_follower::Follower {
         &self.node.follower
+    }
+
+    /// The setback that it pleads, if any.
+    pub fn plea(&self) -> Option<Plea> {
+        self.blame.plea()
     }
 
     /// Begins to leave without costing anyone a link: it asks not to be placed again, closes its

@@ -4,7 +4,7 @@ use lanternwire_protocol::{Epoch, MailboxId, NodeId, Reason, Round, Says, Standi
 use serde::{Deserialize, Serialize};
 
 use crate::Relay;
-use crate::blame::Blame;
+use crate::blame::{Blame, Plea};
 use crate::placement::Placement;
 use crate::totals::Totals;
 
@@ -29,6 +29,9 @@ pub struct Status {
     pub draining: bool,
     pub drained: bool,
     pub disk_failed: bool,
+    pub setback: Option<Plea>,
+    /// All the time for which it has lacked a core, its disk or its line.
+    pub hindered_ms: u64,
     pub cascades: Vec<CascadeStatus>,
     pub mix_keys: usize,
     pub batches_held: usize,
@@ -96,6 +99,8 @@ impl Relay {
             draining: node.draining,
             drained: self.is_drained(),
             disk_failed: node.disk_failed,
+            setback: self.plea(),
+            hindered_ms: now.hindered.as_millis() as u64,
             cascades: current.map(|placement| describe(placement, &self.blame, round)).collect(),
             mix_keys: node.signer.key_count(),
             batches_held: batches.clone().count(),

@@ -59,6 +59,8 @@ pub struct Record {
     pub cheats: BTreeMap<Node, Cheat>,
     /// When each honest witness first held a proof against a relay, by relay and witness.
     pub proofs: BTreeMap<(Node, Node), u64>,
+    /// The ground on which each honest relay pleaded a setback for a round.
+    pub setbacks: BTreeMap<(Node, Round), String>,
     /// When each fault really began and ended, by node, kind and start.
     pub outages: BTreeMap<(Node, FaultKind, u64), u64>,
     /// By the second, since 1970, in which it was used.
@@ -251,6 +253,8 @@ pub struct Document {
     pub resting_alone: BTreeSet<NodeId>,
     /// The round that each rest is for, which may be long before the document.
     pub disputed: BTreeMap<NodeId, Round>,
+    /// The disputes in its basis, each with the hop that signed it and the hop that it names.
+    pub disputes: BTreeSet<(BatchKey, [Hop; 2])>,
     /// The relays that it charges with a lapse, whether or not their allowance covers it.
     pub lapsed: BTreeSet<NodeId>,
     pub cuts: BTreeSet<[NodeId; 2]>,
@@ -294,6 +298,7 @@ impl Record {
         merge(&mut self.counts, other.counts, |held, new| *held += new);
         merge(&mut self.arrived, other.arrived, |held, new| *held = new.min(*held));
         merge(&mut self.filed, other.filed, |held, new| *held = new.min(*held));
+        self.setbacks.extend(other.setbacks);
         self.noticed.extend(other.noticed);
         self.returned.extend(other.returned);
         self.uploads += other.uploads;

@@ -17,7 +17,7 @@ use lanternwire_relay::Relay;
 use lanternwire_witness::Witness;
 use serde_json::Value;
 
-use crate::load::{Arrivals, Crossings, Journalist, Observer, Returns, Sources};
+use crate::load::{Arrivals, Crossings, Journalist, Observer, Returns, Setbacks, Sources};
 use crate::{Adversary, Afflictions, Behaviour, Cast, Cheat, Cue, FaultKind, Node, Recorder, Role};
 
 /// A relay's status has this key, set to true, once a planned drain is over. Its driver then stops
@@ -102,6 +102,7 @@ impl Stage {
         }
         let mut relay = Relay::open(config, io)?;
         self.cast.plan.scenario.part_packets.inspect(|least| relay.set_part_packets(*least));
+        let relay = Setbacks(relay, node, self.recorder.clone());
         let opened = self.cue.time(io.now.wall);
         let mut faults = self.cast.plan.faults_of(node);
         let Some(drain) =
@@ -110,7 +111,7 @@ impl Stage {
             return Ok(Box::new(relay));
         };
         let start = drain.start;
-        self.tend(relay, move |relay, stage, now, notes| {
+        self.tend(relay, move |Setbacks(relay, ..), stage, now, notes| {
             if stage.cue.time(now.wall) >= Some(start) {
                 relay.drain();
                 notes[DRAINED] = relay.is_drained().into();

@@ -5,6 +5,7 @@
 //! honest neighbour whose link to it works, that neighbour pleads a setback, so they never rest as
 //! a pair.
 
+mod ground;
 mod neglect;
 mod pleas;
 mod rounds;
@@ -16,8 +17,9 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{Awake, Duration, NodeId, Steady};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Mishap, Round, Schedule, Signed};
+use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Round, Schedule, Signed};
 
+pub use self::ground::{Ground, Plea};
 use self::neglect::Neglect;
 use self::pleas::{AFTERMATH_ROUNDS, Pleading, show};
 use self::rounds::{Rounds, Side};
@@ -32,7 +34,7 @@ use crate::{admission, pipeline};
 pub struct Blame {
     vitals: Vitals,
     /// The last thing that befell this relay, which no neighbour is to answer for.
-    mishap: Option<(Round, Mishap)>,
+    mishap: Option<(Round, Ground)>,
     spells: Spells,
     /// The last round in which one of its links was late, by its own word or a neighbour's, and that neighbour.
     troubled: Option<(Round, NodeId)>,
@@ -145,7 +147,7 @@ impl Blame {
             {
                 // A second spell brings a dispute at once.
                 Some((last, _)) if is_new && last <= batch.round => {
-                    self.befall(cx.round, Mishap::Paused)
+                    self.befall(cx.round, Ground::Napped)
                 }
                 Some(_) => {}
                 None => self.napped_on = Some((batch, cx.io.now.awake + cx.params().round())),
@@ -156,8 +158,10 @@ impl Blame {
     }
 
     fn own_to_strain(&mut self, since: Round, cx: &Cx) {
-        if self.vitals.was_swamped(since) || cx.node.strain.was_on(since) {
-            self.befall(cx.round, Mishap::Swamped);
+        if self.vitals.was_swamped(since) {
+            self.befall(cx.round, Ground::FullLine);
+        } else if cx.node.strain.was_on(since) {
+            self.befall(cx.round, Ground::Strained);
         }
     }
 
@@ -202,7 +206,7 @@ impl Blame {
     }
 
     /// What it held against its neighbours may have been its own doing.
-    fn befall(&mut self, round: Round, mishap: Mishap) {
+    fn befall(&mut self, round: Round, mishap: Ground) {
         self.mishap = Some((round, mishap));
         self.neglect.forget(Round(0)..=round);
         self.company.missed = Some(round);
@@ -230,7 +234,7 @@ impl Blame {
 
     /// The round up to which it answers for its links alone. A neighbour's tally may hold rounds
     /// that this relay missed or made slow, and so fill before its own.
-    fn excuse(&self, now: Round) -> Option<(Round, Mishap)> {
+    fn excuse(&self, now: Round) -> Option<(Round, Ground)> {
         let missed = self
             .mishap
             .filter(|_| self.company.missed.is_some_and(|last| last + Tally::ROUNDS > now));
@@ -263,7 +267,7 @@ impl Blame {
         let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);
-        if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Mishap::Disk)) {
+        if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Ground::Disk)) {
             self.befall(round, mishap);
         }
         self.mind_spells(scenes.clone().map(|(scene, _)| scene), cx);
@@ -286,10 +290,10 @@ impl Blame {
         if let Some((late, _)) = self.napped_on.take_if(|(_, then)| *then <= cx.io.now.awake)
             && self.spells.standing().all(|(batch, _)| batch != late)
         {
-            self.befall(cx.round, Mishap::Paused);
+            self.befall(cx.round, Ground::Napped);
         }
         if self.spells.standing().next().is_some() && cx.node.strain.is_on() {
-            self.befall(cx.round, Mishap::Swamped);
+            self.befall(cx.round, Ground::Strained);
         }
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
         // A crowd makes sound links late. One that stays so still fills the tally, or loses a batch.
@@ -327,11 +331,11 @@ impl Blame {
         company.newest = company.newest.max(batches.clone().map(|one| one.batch.round).max());
         company.rounds.follow(batches, round);
         if !place.has_key(cx) {
-            self.befall(round, Mishap::Disk);
+            self.befall(round, Ground::Disk);
         } else if self.has_forgotten(place, cx)
             && (place.hop == Hop::ENTRY || self.mishap.is_none())
         {
-            self.befall(round, Mishap::Restarted);
+            self.befall(round, Ground::Restarted);
         }
     }
 
@@ -448,10 +452,8 @@ impl Blame {
         company.rounds.write_off(cx.round);
         company.start_afresh();
         // A full line loses an entry's packets and answers without making any link late.
-        let since = round - Schedule::SERVED_ROUNDS;
-        let was_strained = self.vitals.was_swamped(since) || cx.node.strain.was_on(since);
-        if place.hop == Hop::ENTRY && shown.body.against == Hop::ENTRY && was_strained {
-            self.befall(cx.round, Mishap::Swamped);
+        if place.hop == Hop::ENTRY && shown.body.against == Hop::ENTRY {
+            self.own_to_strain(round - Schedule::SERVED_ROUNDS, cx);
         }
         show(place, &shown, Some(from), cx);
         cx.node.follower.tell_witnesses(&Message::Dispute(Box::new(shown)), cx.io);
@@ -474,6 +476,10 @@ impl Blame {
         }
     }
 
+    pub fn plea(&self) -> Option<Plea> {
+        self.pleading.plea()
+    }
+
     /// The drain that it takes to be why no batches come.
     pub fn drain(&self) -> Option<&Signed<Drain>> {
         self.company.drain.as_ref()
@@ -481,6 +487,6 @@ impl Blame {
 }
 
 /// Whether a mishap may be what troubles a batch of this round.
-fn is_aftermath(mishap: Option<(Round, Mishap)>, round: Round) -> bool {
+fn is_aftermath(mishap: Option<(Round, Ground)>, round: Round) -> bool {
     mishap.is_some_and(|(last, _)| round <= last + AFTERMATH_ROUNDS)
 }

@@ -2,11 +2,10 @@
 
 use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{
-    BatchId, Dispute, Hop, Mishap, Pleas, Round, Schedule, Setback, Signed,
-};
+use lanternwire_protocol::{BatchId, Dispute, Hop, Pleas, Round, Schedule, Setback, Signed};
 
 use super::tally::Tally;
+use super::{Ground, Plea};
 use crate::node::{Cx, Node, Place};
 
 /// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
@@ -14,9 +13,13 @@ use crate::node::{Cx, Node, Place};
 pub const AFTERMATH_ROUNDS: u64 = 4;
 
 #[derive(Default)]
-pub struct Pleading(Pleas);
+pub struct Pleading(Pleas, Option<Ground>);
 
 impl Pleading {
+    pub fn plea(&self) -> Option<Plea> {
+        Some(Plea { round: self.0.setback.as_ref()?.body.batch.round, ground: self.1? })
+    }
+
     /// Returns whether it signed one. A dispute is never signed again for the same failure, or it
     /// would outlast the setback that answers it.
     pub fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) -> bool {
@@ -48,11 +51,11 @@ impl Pleading {
     }
 
     /// Gives the pings their pleas. `excuse` is the mishap that it answers for.
-    pub fn plead(&mut self, excuse: Option<(Round, Mishap)>, is_unsure: bool, cx: &mut Cx) {
+    pub fn plead(&mut self, excuse: Option<(Round, Ground)>, is_unsure: bool, cx: &mut Cx) {
         self.0.is_unsure = is_unsure;
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
-        let setback = |((round, cause), reach): ((Round, Mishap), u64)| {
+        let setback = |((round, ground), reach): ((Round, Ground), u64)| {
             (round + Tally::ROUNDS >= now).then_some(())?;
             let rosters = follower.rosters().rev().filter(|one| one.starts <= round + reach);
             let mut recent = rosters.take_while(|one| {
@@ -61,17 +64,22 @@ impl Pleading {
             });
             let (roster, (cascade, hop)) =
                 recent.find_map(|one| Some((one, one.place_of(signer.id())?)))?;
-            Some(Setback { batch: roster.batch(cascade, roster.starts.max(round)), hop, cause })
+            let batch = roster.batch(cascade, roster.starts.max(round));
+            Some((Setback { batch, hop, cause: ground.kind() }, ground))
         };
-        let start = ((follower.clock().round_at_start(), Mishap::Restarted), 0);
+        let start = ((follower.clock().round_at_start(), Ground::Restarted), 0);
         let wanted =
             excuse.and_then(|one| setback((one, AFTERMATH_ROUNDS))).or_else(|| setback(start));
         let Pleas { dispute, setback, .. } = &mut self.0;
         let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
         // After a start it knows the time before it knows its newest place, and an older one's may be spent.
-        if let Some(new) =
-            wanted.filter(|new| setback.as_ref().is_none_or(|held| new.follows(&held.body)))
+        if let Some((new, ground)) =
+            wanted.filter(|(new, _)| setback.as_ref().is_none_or(|held| new.follows(&held.body)))
         {
+            let is_renewed = setback.as_ref().is_some_and(|held| held.body.batch.round + 1 >= now);
+            if self.1.replace(ground) != Some(ground) || !is_renewed {
+                tracing::warn!(?ground, round = %new.batch.round, "its own line or machine has failed it");
+            }
             *setback = Some(signer.sign(new));
         }
         dispute.take_if(|one| !lasts(&one.body.batch, Schedule::RECENT_ROUNDS));

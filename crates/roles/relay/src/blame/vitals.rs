@@ -9,8 +9,9 @@ use std::ops::RangeBounds;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
-use lanternwire_protocol::{Mishap, Round};
+use lanternwire_protocol::Round;
 
+use super::Ground;
 use super::tally::Tally;
 
 /// A pong that takes this much longer than its witness's usual has waited in a full line. A pause
@@ -77,7 +78,7 @@ impl Echo {
 
 impl Vitals {
     /// Gives the mishap that has just been seen, if it is enough to fail a link by itself.
-    pub fn take(&mut self, follower: &Follower, now: Now) -> Option<Mishap> {
+    pub fn take(&mut self, follower: &Follower, now: Now) -> Option<Ground> {
         let (round, length) = (follower.round(now), follower.network().round());
         let slept = now.steady.0.saturating_sub(now.awake.0);
         let nap = slept.saturating_sub(std::mem::replace(&mut self.slept, slept));
@@ -166,10 +167,10 @@ impl Vitals {
         // The witnesses that are back last have a round in which to speak.
         self.doubt.take_if(|(_, until)| is_cut_off || now.awake - *until > length);
         match () {
-            () if is_paused => Some(Mishap::Paused),
-            () if is_silent && self.was_swamped(round - 1) => Some(Mishap::Swamped),
-            () if is_cut_off => Some(Mishap::CutOff),
-            () => self.is_lossy(most).then_some(Mishap::Swamped),
+            () if is_paused => Some(Ground::Paused),
+            () if is_silent && self.was_swamped(round - 1) => Some(Ground::FullLine),
+            () if is_cut_off => Some(Ground::CutOff),
+            () => self.is_lossy(most).then_some(Ground::LossyLine),
         }
     }
 
@@ -227,9 +228,10 @@ impl Vitals {
     }
 
     /// The recent rounds in which it may have made a link look slow, and the likelier cause.
-    pub fn falters(&self) -> (u32, Mishap) {
+    pub fn falters(&self) -> (u32, Ground) {
         let naps = self.naps.values().filter(|nap| **nap > FALTER).count();
-        let cause = if naps > self.swamped.len() { Mishap::Paused } else { Mishap::Swamped };
+        let cause =
+            if naps > self.swamped.len() { Ground::OftenNapped } else { Ground::OftenFullLine };
         ((naps + self.swamped.len()) as u32, cause)
     }
 }

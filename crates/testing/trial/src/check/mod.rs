@@ -9,6 +9,7 @@ mod cost;
 mod excuse;
 mod messages;
 mod packets;
+mod rests;
 mod sanctions;
 mod slow;
 mod spikes;

@@ -41,6 +41,9 @@ pub struct Sanction {
     pub relays: String,
     pub epoch: Epoch,
     pub at_s: f64,
+    /// For a rest, what led to it.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub why: String,
     #[serde(skip)]
     pub(super) nodes: Vec<Node>,
     #[serde(skip)]
@@ -58,12 +61,14 @@ impl Run<'_> {
         let sound = suspended.iter().filter(honest).filter(|one| !self.is_suspension_excused(one));
         findings.broke("sound relays suspended", sound.map(say));
         findings.broke("relays charged with more lapses than they had faults", self.overcharged());
-        let rested = self.first_listed(Document::rests);
+        let mut rested = self.first_listed(Document::rests);
+        rested.iter_mut().for_each(|one| one.why = self.why_rested(&one.nodes, one.epoch));
+        let explain = |one: &Sanction| format!("{} ({})", say(one), one.why);
         let pairs = rested.iter().filter(honest).filter(|one| one.nodes.len() == 2);
-        findings.broke("honest relays that rested as a pair", pairs.map(say));
+        findings.broke("honest relays that rested as a pair", pairs.map(explain));
         let alone = rested.iter().filter(honest).filter(|one| one.nodes.len() == 1);
         let sound = alone.filter(|one| !self.is_rest_excused(one));
-        findings.broke("sound relays that rested alone", sound.map(say));
+        findings.broke("sound relays that rested alone", sound.map(explain));
         findings.broke("documents that place a resting relay", self.epochs_where(places_resting));
         findings.broke("documents with a cut link in a cascade", self.epochs_where(keeps_a_cut));
         let faultless = cuts.iter().filter(honest).filter(|one| !self.is_cut_excused(one));
@@ -116,6 +121,7 @@ impl Run<'_> {
                     relays,
                     epoch: *epoch,
                     at_s: self.seconds(starts),
+                    why: String::new(),
                     nodes,
                     starts,
                 });

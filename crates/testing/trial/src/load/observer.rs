@@ -72,11 +72,18 @@ impl Observer {
                     | Item::Dispute(_)
                     | Item::Setback(_) => None,
                 };
+                let dispute = |item: &Item| match item {
+                    Item::Dispute(Signed { body, .. }) => {
+                        Some(((&body.batch).into(), [body.hop, body.against]))
+                    }
+                    _ => None,
+                };
                 let alone = whole.record.rests.resting.iter().filter(|rest| rest.with.is_none());
                 let document = Document {
                     reported: whole.record.basis.round(whole.directory().thresholds()),
                     live: whole.record.basis.live(roster.thresholds()).into_keys().collect(),
                     charges: whole.record.basis.items.iter().filter_map(charge).collect(),
+                    disputes: whole.record.basis.items.iter().filter_map(dispute).collect(),
                     lapsed: lapsed.map(|one| one.relay).collect(),
                     expelled: whole.record.expelled().collect(),
                     suspended: whole.record.suspended().collect(),

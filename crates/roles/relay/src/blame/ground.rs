@@ -1,0 +1,45 @@
+//! What a relay has seen that makes it plead a setback. The statement gives only the kind.
+
+use lanternwire_protocol::{Mishap, Round};
+use serde::{Deserialize, Serialize};
+
+/// The setback that rides in a relay's pings, as its volunteer is told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plea {
+    /// The round up to which it answers for its links alone.
+    pub round: Round,
+    pub ground: Ground,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ground {
+    Paused,
+    /// A link was late just after a short pause.
+    Napped,
+    /// It has paused for a moment in many rounds.
+    OftenNapped,
+    CutOff,
+    Restarted,
+    Disk,
+    /// A link failed while it lacked a core, its disk or its line.
+    Strained,
+    /// A link failed while a queue stood in its line.
+    FullLine,
+    OftenFullLine,
+    LossyLine,
+}
+
+impl Ground {
+    pub(super) fn kind(self) -> Mishap {
+        match self {
+            Self::Paused | Self::Napped | Self::OftenNapped => Mishap::Paused,
+            Self::CutOff => Mishap::CutOff,
+            Self::Restarted => Mishap::Restarted,
+            Self::Disk => Mishap::Disk,
+            Self::Strained | Self::FullLine | Self::OftenFullLine | Self::LossyLine => {
+                Mishap::Swamped
+            }
+        }
+    }
+}
