@@ -75,3 +75,7 @@ The margin is thin. After the kill, several periods of 12 s had a p99 of 2.6 to 
 
 The long overload on thin lines named and cut a link on one seed of eight. After a fix to the rounds that an exit counts in a new network, seeds 14000100 to 14000127 all pass.
 That fix also changed the deal, and we haven't shown that it removed the cause, so the known issue stays.
+
+## The question for a second fifth
+
+On which ground do sound relays plead on separate machines? The report now says. And is the trip as short as the model's, once the mailboxes have six hosts and not two?
