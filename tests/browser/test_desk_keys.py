@@ -275,3 +275,22 @@ def test_a_tick_that_is_made_while_a_page_loads_takes_the_next_shortcut(
         editor.keyboard.press("h")
     await_turns(editor)
     assert marks(newsroom, word) == [set(), {"held"}]
+
+
+def test_a_key_pressed_on_a_busy_page_sends_once_and_the_next_keys_wait(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    open_thread(editor, newsroom.spare_tip()).fill(REPLY, "Thank you.")
+    settle(editor)
+    editor.focus("#send")
+    with editor.expect_console_message():
+        editor.evaluate(
+            "setTimeout(() => { console.log('busy'); "
+            "for (const end = Date.now() + 1000; Date.now() < end; ); })"
+        )
+    with slow_answers(editor, "*/act*"):
+        editor.keyboard.press("Enter")
+        editor.keyboard.type("hush")
+    await_turns(editor)
+    expect(editor.locator("article.newsroom .text")).to_have_text(["Thank you."])
+    assert editor.input_value(REPLY) == "hush"

@@ -78,6 +78,8 @@ def slow_answers(page: Page, *addresses: str) -> Iterator[Callable[[], None]]:
     link.on("Fetch.requestPaused", lambda event: waiting.append(event))
     patterns = [{"urlPattern": address, "requestStage": "Response"} for address in addresses]
     link.send("Fetch.enable", {"patterns": patterns})
+    # The browser answers before the page knows, and a busy page takes keys ahead of that news.
+    page.evaluate("0")
 
     def await_first() -> None:
         # Any call lets the browser's events in.
