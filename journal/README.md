@@ -70,6 +70,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Showing a tip once, on a desk that can lose its disk](showing-a-tip-once.md)
 - [Confirming a tip without showing that it was written](confirming-without-showing.md)
 - [Measuring anonymity, and the leaks that it found](measuring-anonymity.md)
+- [Attacks, one by one](attacks.md)
 - [A vault that doesn't show whether it was used](the-vault.md)
 
 ## The coalition

@@ -66,3 +66,21 @@ What remains is a fifth of the time in the world's own bookkeeping, on one threa
 We first chose a seed for its long delays, 33 to 133 ms. After 430 rounds there were still 60 cascades, a repair came every eight rounds, and 1,776 links were cut.
 A relay took any pong that was 100 ms slower than the best as a sign that its own line was full, so on such paths it disputed nobody.
 It now goes by the usual round trip. With `delay_ms = [33, 133]` all sixty rest within 40 rounds, and 35.4 cascades carry over half an hour.
+
+## Two whole days in detail
+
+Both runs kept every promise on `f9aefa6`, with a constant 40 ms, eight virtual cores of an AMD EPYC and under 14 GB of memory.
+
+| | 60 obstructors | 100 obstructors |
+| --- | --- | --- |
+| Cascades carrying, on average | 35.9, with 34 wanted | 19.9, with 18 wanted |
+| Hostile share of placed relays, on average | 0.10% | 0.26% |
+| Wholly hostile cascades | None | One, for 48 s |
+| Honest relays suspended | None | None |
+| Honest pairs rested | None of 474 pairs | None of 787 |
+| Most honest relays resting at once | 60 | 100 |
+| Slots confirmed | 96.6% | 90.3% |
+| Slots for a tip's fragment, median and p99 | 2 and 5.5 | 2 and 6.3 |
+| Time to run | 57 minutes | 32 minutes |
+
+These obstructors rest for nearly the whole day, so the runs say little about relays that behave well in order to be placed together.

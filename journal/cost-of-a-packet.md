@@ -112,3 +112,23 @@ that retries refill the only cascade with batches too large for a starved hop, a
 A middle relay costs about 4% more, for long messages in pieces and early peeling. The earlier commit had shown 21.5 some
 hours before, when `nym-outfox`'s hop took 56.7. We first took today's 25.7 in the full `steady` for a miss. Then we timed that hop again,
 and it took 65.5 to 68.7: the machine itself was slower.
+
+## Waits between 0.1.0 and 0.4.0
+
+Zen 5 and Zen 3 are 32 virtual cores of an AMD EPYC, with and without AVX-512. A cluster's machines had 2 to 8 such cores.
+
+These are of `c2fe3f3`, unless a row says otherwise.
+`ebb0eb2` is version 0.1.0, run in turn with `c2fe3f3` on the same machine. Its lab counts a retry as confirmed, and its phones never sleep.
+`steady` had 20 s to settle and `small` 8 s, so in both versions some replies were still on their way.
+
+| Scenario | Machine | Target | Result | |
+| --- | --- | --- | --- | --- |
+| `steady` at `d00dc44`, three runs in turn with version 0.3.0, with `--settle-s 150` | 32 cores of an AMD EPYC, without AVX-512 | 99.99% confirmed, and p99 1.3 | 50%, 56% and 62%, short of CPU, against 28%, 38% and 61%. No link was cut, and nothing was lost in silence. One run of each version kept every promise. The other two left one or two replies unshown when settling was stopped. Those two of this version, and one of 0.3.0, named exits that gave up on a starved witness's mailbox, and one such verdict was late | **Missed** |
+| `steady`, three runs | Zen 3 | The same | 94.1%, 94.9% and 97.8%, short of CPU, with no link named. p99 13. `ebb0eb2` confirms 99.99% to 100% | **Missed** |
+| `steady` | Zen 5, busy | The same | 81%, short of CPU, with no link named | **Missed** |
+| `small` at `6d1dc4f`, three runs in turn with version 0.3.0 | 32 cores of an AMD EPYC | 99.9% | 100% and every promise kept in each. p99 1.21 to 1.23, against 1.24 to 1.26. Five relays took 701 to 708 µs a packet, against 866 to 925 | Met |
+| `small`, three runs | Cluster, 8 cores | 99.9% | 100% in each. p99 1.45 to 1.53, against `ebb0eb2`'s 1.20 to 1.31 | Met |
+| `small`, two runs on each of three machines | Cluster, 4 cores | 80% | 87% to 98% on two machines, and 56% and 62% on the slowest. No link was named. `ebb0eb2` confirms all | **Missed** on one |
+| `doors-shut`, `doors-swallow` | Simulated | 95% | 98.8% and 96.1% | Met |
+| `doors-keep` | Simulated | 95% | 94.7%. Most is lost while two of those relays are entries | **Missed** |
+| `slow-path` | Zen 5 | Tips and replies arrive over a round trip of 3 s | All 92 | Met |

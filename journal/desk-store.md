@@ -22,3 +22,18 @@ member can replace it without anyone else's passphrase. During that, the staff f
 and a crash at any point leaves every file readable.
 
 Reading keys have [a page of their own](reading-keys.md).
+
+## Timings before 0.5.0
+
+Zen 5 and Zen 3 are 32 virtual cores of an AMD EPYC, with and without AVX-512. A cluster's machines had 2 to 8 such cores.
+
+On the Zen 5, busy.
+
+| Path | Small | Large | Command |
+| --- | --- | --- | --- |
+| A desk's inbox, a thread, a search (100 and 100,000 threads; target 200 ms) | 1, 5, 1 ms | 22, 27, 37 ms | `cargo run --release -p lanternwire-desk --example timings -- N` |
+| Unlocking that desk | 158 ms | 310 ms | The same |
+| A desk's full sync | 21 ms | 7.6 s | The same |
+| A mailbox's catch-up from an empty disk | 25 ms | 3.0 s | The same |
+| An audit of 100 documents of 300 relays | | 0.7 s | `lanternwire audit --folder` |
+| `demo --once` | 4.6 to 6.7 s | | |

@@ -94,3 +94,20 @@ didn't find why.
 
 Some runs before `7564f9f` showed agreements of 12 to 24 s. In the logs that we read, the documents had come on time. The timer had started at
 an authority's first report, which may be for a repair that no other wants. It now starts again, and no later run showed one.
+
+## The flood scenarios on 0.1.0
+
+Measured on version 0.1.0. The target is agreement at most 1.2 times as long as in `flood-none`. Epochs are 30 s, so each flood is 120 times as
+dense as it would be with epochs of an hour. Each pair ran in turn on the same cluster machines, with `--witness-hosts`.
+
+| Scenario | Machines | Hostile requests a second | Median agreement, ms, with and without | |
+| --- | --- | --- | --- | --- |
+| `flood-100000`, twice | 12 | 3,300 | 37.5 and 30, against 43 | Met |
+| `flood-5000`, three pairs | 24 for each | 16,700 | 30 and 24.5, 26.5 and 27.5, 33.5 and 33.5. Over all epochs, 1.13 times | Met |
+
+In each run the dropper was expelled in the next document, as without a flood, and 99.99% of packets were confirmed.
+One run of `flood-5000` exits 1: a verdict on one batch named a sound link, for a cause not found.
+
+A witness's link or core gives first. With three witnesses to a cluster machine, `flood-5000` fills their tunnels: exits
+give up on witnesses' slices, and a tenth of the tries name a sound link. On six shared cores, 15,000 clients left 58% of
+packets confirmed and the dropper was expelled one document late. Neither run lost a packet in silence.

@@ -92,7 +92,7 @@ A hop now signs a round before it is free, and the further from the trouble it i
 
 ## Measured
 
-The figures are in [Performance](../docs/performance.md#obstruction). With seed 12 neither hostile relay is an entry, so the first test at full size said nothing of the behaviours on this page. A second draws until one is.
+The figures are [below](#the-figures-before-040). With seed 12 neither hostile relay is an entry, so the first test at full size said nothing of the behaviours on this page. A second draws until one is.
 `obstruct` is the worst that we know over a day, since it takes an honest relay with it. Over 90 rounds `feign_setback` and `witnesses_only` cost a little more.
 
 ## What is left
@@ -106,3 +106,40 @@ These were found by reading, and none has a behaviour.
   the whole room, for 24 rounds. We didn't let an entry plead that it was full, since three hostile doors of one lane can bring that about.
 - After a mishap of its own, a hop may go on pleading for 64 rounds while its neighbour obstructs, and so dispute nobody for 96.
 - While a relay's real trouble lasts into the next epoch, or its neighbour gives it bad rounds soon after, it pleads afresh. A hostile neighbour can then bring it a short rest at no cost.
+
+## The figures before 0.4.0
+
+Simulated at `c2fe3f3`, once for each of the 31 [obstructing behaviours](../docs/development/lab.md). No two honest relays rested as a pair.
+
+```sh
+cargo test -p lanternwire-sim -- rests:: tip_slots:: --ignored --nocapture
+```
+
+With 2 of 15 relays hostile, batches of 2,667 packets and 90 rounds, each runs on one draw as it falls, and on one with a hostile entry. Two of the three cascades are left if both rest, and the target is 1.8.
+Hostile relays never held more than their 13.3% of the places.
+
+| Behaviours | Cascades carrying | Confirmed |
+| --- | --- | --- |
+| `obstruct` | 1.88 to 1.89 | 93% to 97% |
+| `witnesses_only`, `feign_setback`, `deaf`, `deaf_long`, `backdate`, `drain_and_stay`, `quarrel` | 1.84 to 2.03 | 93% to 100% |
+| `choke`, `strangle`, `dawdle` | 2.04 to 2.54 | 93% to 100% |
+| As entries: `keep_answers`, `unposted`, `idle`, `hoard`, `skim`, `stutter`, `cry_wolf` | 2.00 to 2.30 | 96% to 100% |
+| The other 13, and those seven elsewhere | 2.89 to 3 | 97% to 100% |
+
+With a third of the relays using one behaviour, a real phone's tip may take 3 slots a fragment at the median, and 12 at p99. Hostile relays never held more than their third of the places.
+
+| Behaviour | Median | p99 |
+| --- | --- | --- |
+| One that harms no tip, such as `echo` | 1.7 | 4.5 |
+| `witnesses_only`, on eight draws. It misses a target on five | 2.7 to 3.5 | 6.5 to 15 |
+| The same with terms of the default 900 rounds, and not 30, on four draws | 2.0 | 5.5 to 7 |
+| `hoard`, the next worst at the median | 3.0 | 9.5 |
+| `feign_setback`, the next worst at p99 | 2.0 | 10.5 |
+| `fail_slice` | 2.5 | 9.5 |
+| `keep_answers` | 2.5 | 8 |
+| `obstruct` | 2.5 | 7.5 |
+
+The second test fails for that miss, and for `idle`, `unposted` and `skim`: one of its draws makes every entry hostile, and none then rests in time.
+
+`choke.toml` has 10 of 30 relays slow on purpose, for 30 minutes at 2,000 packets a second. It confirms 99.7% in the last ten, against a target of 99%, and 99.3% in all.
+The last of the ten rests after 22 minutes, since only the first slow hop of a cascade shows itself.

@@ -89,3 +89,17 @@ second a host, so it needs about 145.
 ## Not tried
 
 Telling a phone which cascades are closed, to spare the tries. We rejected it: an entry could then steer phones.
+
+## The overload scenarios before 0.4.0
+
+Simulated at `c2fe3f3`, with `lanternwire-lab simulate scenarios/NAME.toml --settle-s 300`. No run may name or cut a sound link, and each must confirm 99% again within 5 rounds of its spike.
+
+| Scenario | Offered a second | Confirmed a second | Target | Rounds to recover | Sound links | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `collapse` | 640 | 636 | 550 | 0 | None named | Met |
+| `overload-third` | 8,000 | 1,844 | 1,700 | 0 | None named | Met |
+| `overload` | 24,000 | 5,283, and 5,117 to 5,281 on four other seeds | 5,100 | 0 | None named | Met |
+| `overload-tenfold` | 19,000 | 909 | 945 | 0 | None named | **Missed** |
+
+`overload` was last run on an earlier, harsher model of TCP. In the last, new phones' first connections alone fill every line. No two honest relays rested as a pair in any of these. The spikes last 30 rounds at most,
+and one that lasted twice as long could make an entry dispute its second hop as slow.

@@ -54,7 +54,7 @@ a lone honest relay: 0.8% each. And the enemy can't both break its best cascades
 It has a price that filling didn't: the enemy gains by taking its own relays away, about 5% of chance for each. I had guessed that
 [charges](charges.md) would cancel that. With six lapses a term and four relays suspended, which it can keep up, the shipped code still gave 1.32. We
 took it because the worst case matters most. Leaving two survivors together would, by arithmetic, save a third of that and give the stopper 1.55.
-[The threat model](../docs/attacks.md#placement) has the shipped code's figures.
+[Attacks, one by one](attacks.md#placement) has the shipped code's figures.
 
 Three things followed:
 

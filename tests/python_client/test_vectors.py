@@ -94,7 +94,6 @@ def test_the_mailbox_opens_the_journeys_packet():
 
 
 def test_a_fresh_packet_opens_under_the_journeys_keys():
-    # The library takes no randomness for ML-KEM, so the journey's last layer can't be made again.
     sent = packet.build(LAYERS, JOURNEY["mailbox"], LINKS[HOPS]["public_key"], PAYLOAD)
     data = sent.packet
     for link, expected in enumerate(sent.answer_keys):

@@ -1,4 +1,4 @@
-//! Pictures, and the way for larger files. See `docs/reference/pictures.md`.
+//! Pictures, and the way for larger files. See `docs/guides/journalist.md`.
 //!
 //! The bytes that a source sent as a picture never leave the desk but in a backup.
 

@@ -29,7 +29,7 @@ pub enum Role {
     Witness,
 }
 
-/// `node.toml`. `docs/guides/volunteer.md` describes each setting.
+/// `node.toml`. `docs/reference/settings.md` describes each setting.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {

@@ -1,4 +1,4 @@
-//! Pictures as evidence. See `docs/reference/pictures.md`.
+//! Pictures as evidence. See `docs/guides/source.md`.
 //!
 //! Only pixels cross each boundary. A phone decodes its source's file and [`prepare`]s a new one, so
 //! that no metadata leaves it. A desk decodes what came and makes another [`safe_copy`], so that no

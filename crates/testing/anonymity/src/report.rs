@@ -17,7 +17,7 @@ pub struct Report {
 /// The figures that sum the report up, for a network whose phones are awake 1% of the time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Figure {
-    /// How often a mailbox tells a tip from a blank, or a poll that hits from one that misses.
+    /// How often a mailbox tells a tip from a blank, or a read that hits from one that misses.
     #[serde(rename = "mailbox_guess")]
     MailboxGuess,
     #[serde(rename = "rank_10")]

@@ -36,7 +36,7 @@ pub enum Phase {
     #[default]
     Starting,
     Loading,
-    /// No new messages or cheating. Outboxes empty, complaints are heard, and replies are polled.
+    /// No new messages or cheating. Outboxes empty, complaints are heard, and replies are read.
     Settling,
     /// No new packets. The driver closes each machine's [`Cue`](crate::Cue).
     Closing,

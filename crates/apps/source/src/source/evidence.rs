@@ -1,4 +1,4 @@
-//! Pictures, and the way for larger files. See `docs/reference/pictures.md`.
+//! Pictures, and the way for larger files. See `docs/guides/source.md`.
 
 use lanternwire_message::Body;
 

@@ -75,7 +75,7 @@ impl Run<'_> {
         self.record.recovered.iter().filter(has_reason).map(|(tip, _)| tip)
     }
 
-    /// Whether deaths and the loss of hostile relays have left too few for a cascade, and so for a poll.
+    /// Whether deaths and the loss of hostile relays have left too few for a cascade, and so for a read.
     fn is_cut_off(&self) -> bool {
         let (plan, last) = (&self.cast.plan, self.epochs.values().next_back());
         let out =

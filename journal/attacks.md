@@ -1,6 +1,6 @@
 # Attacks, one by one
 
-The [threat model](threat-model.md) names the enemy, gives the main figures and says how they are measured. This page has the rest.
+The [threat model](../docs/threat-model.md) names the enemy, gives the main figures and says how they are measured. This entry records each experiment with its control.
 Most of its figures are from a run at full size, made when half of all slots carried a piece. Now four in five do, and the tests hold the present code to the same bounds.
 
 ## Relays and the observer
@@ -17,11 +17,11 @@ every message, and learns from earlier trials in which it is told the truth.
 
 | Did this phone write to the newsroom whose slice failed? (*running*, 400 trials) | Right | Control |
 | --- | --- | --- |
-| Four relays hide the failure from it, and a hostile witness reads its complaint | 50.0% | 100% if no seal covers the [list of failures](spec/packets.md#answers) |
+| Four relays hide the failure from it, and a hostile witness reads its complaint | 50.0% | 100% if no seal covers the [list of failures](../docs/spec/packets.md#answers) |
 
 | Can one phone be sent into another batch than its cohort's? (*running*, 200 slots each) | Sent | Control |
 | --- | --- | --- |
-| An entry refuses a part that doesn't exist | 0% | 100% if witnesses [list](spec/isolation.md#closed-cascades) a cascade on any refusal |
+| An entry refuses a part that doesn't exist | 0% | 100% if witnesses [list](../docs/spec/isolation.md#closed-cascades) a cascade on any refusal |
 | It tells one honest witness that the round is closed, before or after the cohort begins to call | 0% | |
 
 | Which of an honest hop's outputs is this packet? (*running*, chance is 3%) | Right | Control |
@@ -45,10 +45,10 @@ suggest that someone in a cohort is writing, but not who.
 
 ## Linked packets
 
-A mailbox that also has the desk's keys, which is more than [the enemy](threat-model.md#the-enemy) has, can link a tip's pieces and a conversation's reads.
+A mailbox that also has the desk's keys, which is more than [the enemy](../docs/threat-model.md#the-enemy) has, can link a tip's pieces and a conversation's reads.
 With the observer, it then rules out every phone that was missing from any of their batches.
 
-![Suspects left as phones sleep](images/suspects.svg)
+![Suspects left as phones sleep](../docs/images/suspects.svg)
 
 These are medians over 100 conversations (*full size*). Some suspects fit the gaps between packets better than
 others: the figure in brackets is the crowd of equally likely phones that would leave the same doubt.
@@ -59,7 +59,7 @@ others: the figure in brackets is the crowd of equally likely phones that would 
 | For nine slots in ten | 10 | **977** (460) |
 | The same | 69 | 3 |
 | The same, and a third of the entries take only a quarter of each cohort | 10 | 251 |
-| The same, and those entries force [rides](spec/phones.md#rides) instead | 3, 10 | 35, 1 |
+| The same, and those entries force [rides](../docs/spec/phones.md#rides) instead | 3, 10 | 35, 1 |
 | The same, and a third of the doors hang up, or feign to be busy | 10 | 912, 922 |
 | For one slot in ten, ten minutes at a time | 10 | 20 |
 | For one slot in ten, at random | 1, 3 | 278, 4 |
@@ -100,7 +100,7 @@ So **an active and patient mailbox that has the desk's keys finds a source, unle
 
 ## Home doors
 
-A phone calls the same door first throughout a term, and [keeps its call](spec/doors.md#homes) there. A third of phones have a hostile home in any term.
+A phone calls the same door first throughout a term, and [keeps its call](../docs/spec/doors.md#homes) there. A third of phones have a hostile home in any term.
 
 | A home learns | It doesn't learn |
 | --- | --- |
@@ -138,9 +138,9 @@ For 1,000 draws, 100 hostile relays of 300 cut every link that joins one of them
 | Wholly hostile | 1.01 times chance, or 0.4% of cascades | 29.6 times if cuts were mended by swaps between cascades, and never lapsed |
 | The same, if they also bring about any number of repairs and cut the links that those make | 1.14 times chance | 5.3 times if the cuts of a hundred repairs a term all stood |
 
-A [repair](spec/documents.md#repairs) is an early epoch that makes new cascades from the relays of broken ones. The enemy
+A [repair](../docs/spec/documents.md#repairs) is an early epoch that makes new cascades from the relays of broken ones. The enemy
 chooses which break, so a repair spreads those relays over the working cascades. Each that it moves is still a small chance
-of a wholly hostile one, and costs the enemy a [lapse](spec/documents.md#charges), a [rest](spec/documents.md#rests) or a flood. Here it goes on until it
+of a wholly hostile one, and costs the enemy a [lapse](../docs/spec/documents.md#charges), a [rest](../docs/spec/documents.md#rests) or a flood. Here it goes on until it
 holds a whole cascade, for up to 30 repairs in each of 2,000 terms, with no ration, and is let keep that until the draw (*full size*).
 
 | The enemy | Wholly hostile cascades, against chance |
@@ -153,7 +153,7 @@ holds a whole cascade, for up to 30 repairs in each of 2,000 terms, with no rati
 | Control: it stops that one in five, and each gap is filled where it is | 5.93 times |
 | Control: none fails, and each early epoch is a new draw | 4.76 times |
 
-In fact a [reset](spec/documents.md#resets) undoes what repairs made every 100 rounds. The next enemies spend all that they have on one chosen term, and start again
+In fact a [reset](../docs/spec/documents.md#resets) undoes what repairs made every 100 rounds. The next enemies spend all that they have on one chosen term, and start again
 after each reset (*full size*, 500 terms).
 
 | The enemy | Packets in wholly hostile cascades, against chance |
@@ -169,7 +169,7 @@ after each reset (*full size*, 500 terms).
 | Control: it stops a dozen, and repairs have no ration | 4.11 times |
 | Control: it disputes, and there are no resets | 3.24 times |
 
-The aim is wholly hostile cascades at most twice as often as chance. That holds against lapses, disputes and small floods, because repairs that nobody paid for are [rationed](spec/documents.md#the-ration).
+The aim is wholly hostile cascades at most twice as often as chance. That holds against lapses, disputes and small floods, because repairs that nobody paid for are [rationed](../docs/spec/documents.md#the-ration).
 **It is missed for as long as the enemy can flood chosen relays in over a quarter of the cascades at once.** The ration then gives way, so such a flooder holds about one cascade.
 It can't choose which phones use that cascade. `lanternwire-lab anonymity` holds that enemy to 2.1 too, and marks it `missed`.
 
@@ -186,7 +186,7 @@ The next enemy does that wherever it gains most, with a short rest in hand for e
 
 The first misses its aim, and is marked `missed`. A relay has one short rest a day, so that enemy can't keep it up.
 
-A hostile door or hop can make a phone [ride](spec/phones.md#rides), but can't know which cascade the ride will take. A phone makes at most two rides in three slots, and troubling other cascades sends one at most half as many again. So over many slots it doubles its chances, and in any one it can quadruple them (*full size*, 1,000 terms, with no cascade closed).
+A hostile door or hop can make a phone [ride](../docs/spec/phones.md#rides), but can't know which cascade the ride will take. A phone makes at most two rides in three slots, and troubling other cascades sends one at most half as many again. So over many slots it doubles its chances, and in any one it can quadruple them (*full size*, 1,000 terms, with no cascade closed).
 
 | Who can force a ride | A chosen phone's slots that pass a wholly hostile cascade, against chance (aim 2.1) |
 | --- | --- |
@@ -205,7 +205,7 @@ These gains were measured apart, and an enemy can go for several.
 | So do four, with a hostile witness, for a packet that they damage. It costs them a relay, or a suspension if the entry doubles its receipt. It is free if the relays before the honest one keep their lists of answers from honest witnesses | 22% of such packets, with two hostile witnesses (*running*) |
 | An enemy that can knock out a chosen relay, say by flooding its line, for four rounds at a time, can use up its free lapses and have it suspended | Stopping 60 honest relays whenever they come back keeps 57 out, and the hostile share rises from 33% to 41% (model) |
 | In a stalled batch of up to 256 packets, those five can show its trail to one phone alone, and so know whose complaint follows. If they hide the trail from honest witnesses, it costs them at most a suspension | Not measured |
-| A slow or hostile hop can shrink an honest entry's [room](spec/doors.md#the-entry) to a 16th, which turns most of a cohort away | Not measured |
+| A slow or hostile hop can shrink an honest entry's [room](../docs/spec/doors.md#the-entry) to a 16th, which turns most of a cohort away | Not measured |
 | An entry can show a packet's token, and then leave it out. It signs nothing, so nobody can be shown this | The phone loses that slot |
 | With a broken mailbox or a hostile witness, an entry that refuses can narrow a cohort | See [linked packets](#linked-packets) |
 | An entry can close its round to its cohort, who move on and notice nothing, and stay open to one phone at a hostile door. With two hostile witnesses and good timing it can do the reverse | As for an entry that lets in a single suspect. Not measured |
@@ -218,15 +218,15 @@ These gains were measured apart, and an enemy can go for several.
 | A pending complaint is on the phone's disk, under no passphrase. Whoever seizes the phone can follow that one packet as far as the damage, and past it by one hop | It doesn't show whether the packet was a tip |
 | Hostile relays that send a witness or a mailbox 150 MB or more while a long message crosses to it can have that message dropped. Only cascade neighbours have room of their own | A slice must be sent again, and can fail. No link is cut |
 | The mailbox's layer uses X25519 alone. An exit that keeps packets, and later has a quantum computer, can open them | It learns what a broken mailbox would have. Texts, links and doors are hybrid |
-| Whoever has the desk's keys can have a replica [pool](spec/mailbox.md#pools) its cells at once | That dates a tip's pieces to the round |
+| Whoever has the desk's keys can have a replica [pool](../docs/spec/mailbox.md#pools) its cells at once | That dates a tip's pieces to the round |
 | A seized replica shows which cells came together | By the period for up to two hours, by the hour for up to two days, and then by the day |
 | A broken replica can list pools of junk | Its peers copy them, and the desk reads them. That costs disk and time, and hides no tip |
 | A replica can't tell junk from tips. It takes 512 cells a second, and can save that up for six hours | Past that it refuses at random, and tips compete with the flood. The replica's status, an alert and the desk say so |
-| A flood of valid packets makes an entry cut its next round into more [parts](spec/doors.md#parts). It takes 5,200 packets to cut a crowd of 2,600 into three, and 13,000 a round for eight rounds to cut it into six | Each phone then hides among a third or a sixth of its lane. With a third, ten linked pieces leave 325 suspects in place of 977. A hostile entry can do that at will |
+| A flood of valid packets makes an entry cut its next round into more [parts](../docs/spec/doors.md#parts). It takes 5,200 packets to cut a crowd of 2,600 into three, and 13,000 a round for eight rounds to cut it into six | Each phone then hides among a third or a sixth of its lane. With a third, ten linked pieces leave 325 suspects in place of 977. A hostile entry can do that at will |
 | A flood from very many addresses looks like a crowd of phones | It gets a crowd's share of each port and door |
 | A broken mailbox can lose its own newsroom's tips | The phone sends an unread tip again after 5 to 10 days |
-| A relay that feigns a crash is only suspended, and one that refuses batches only loses links | See [isolation](spec/isolation.md) |
+| A relay that feigns a crash is only suspended, and one that refuses batches only loses links | See [isolation](../docs/spec/isolation.md) |
 | An entry that garbles an answer and answers no query leaves no proof | The phone's complaint opens the second hop's layer, which helps only the four above |
 | A relay whose key is stolen, or whose running process is cloned, is not honest | It can be expelled |
-| Using Lanternwire is visible, and so are starting it and asking for a trace | See [the source's guide](reference/phone.md#traces) |
+| Using Lanternwire is visible, and so are starting it and asking for a trace | See [the source's guide](../docs/reference/phone.md#traces) |
 | A stolen backup, with a passphrase of its day, opens later tips | Until `desk rotate --cut-off-backups`. A stolen desk opens none past its next key, unless the thief takes over, or makes a backup of it while the real desk is closed and has not been used on a later day. The real desk reports both |
