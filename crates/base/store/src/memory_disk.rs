@@ -3,7 +3,7 @@
 //! It promises no more than the trait does: a crash keeps, loses or tears each unsynced change
 //! on its own, so a later write can outlive an earlier one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{ErrorKind, Result};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -23,6 +23,8 @@ pub struct MemoryDisk {
 #[derive(Clone, Debug, Default)]
 struct File {
     bytes: Vec<u8>,
+    /// In place of `bytes`, from [`MemoryDisk::pack`] until the file is next used.
+    packed: Box<[Arc<[u8]>]>,
     unsynced: Vec<Change>,
     ever_synced: bool,
     bad_sectors: Range<u64>,
@@ -65,7 +67,23 @@ impl MemoryDisk {
 
     /// The total length of all files.
     pub fn bytes_used(&self) -> u64 {
-        self.files.values().map(|file| file.bytes.len() as u64).sum()
+        self.files.values().map(File::len).sum()
+    }
+
+    /// Has the synced files whose names begin so share the memory of the pieces that they have in
+    /// common. No disk's contents change.
+    pub fn pack(&mut self, prefix: &str, pieces: &mut HashSet<Arc<[u8]>>) {
+        let named = self.files.iter_mut().filter(|(name, _)| name.starts_with(prefix));
+        for (_, file) in named.filter(|(_, it)| it.unsynced.is_empty() && it.packed.is_empty()) {
+            // Cut by content, so that a list gives the same pieces wherever it stands in a file.
+            let bytes = std::mem::take(&mut file.bytes);
+            let share = |piece: &[u8]| {
+                let shared = pieces.get(piece).cloned().unwrap_or_else(|| piece.into());
+                pieces.insert(shared.clone());
+                shared
+            };
+            file.packed = bytes.chunk_by(|a, b| *a != 0xa5 || *b < 0x80).map(share).collect();
+        }
     }
 
     /// Cuts the power. What remains afterwards is durable.
@@ -92,11 +110,22 @@ impl MemoryDisk {
     }
 
     fn file(&mut self, name: &str) -> Result<&mut File> {
-        self.files.get_mut(name).ok_or_else(|| ErrorKind::NotFound.into())
+        self.files.get_mut(name).map(File::unpacked).ok_or_else(|| ErrorKind::NotFound.into())
     }
 }
 
 impl File {
+    fn len(&self) -> u64 {
+        self.packed.iter().fold(self.bytes.len(), |sum, piece| sum + piece.len()) as u64
+    }
+
+    fn unpacked(&mut self) -> &mut Self {
+        if !self.packed.is_empty() {
+            self.bytes = std::mem::take(&mut self.packed).concat();
+        }
+        self
+    }
+
     fn put(&mut self, offset: usize, bytes: &[u8]) {
         let end = offset + bytes.len();
         self.bytes.resize(end.max(self.bytes.len()), 0);
@@ -123,7 +152,7 @@ impl Disk for MemoryDisk {
     }
 
     fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        Ok(self.files.get(name).map(|file| file.bytes.len() as u64))
+        Ok(self.files.get(name).map(File::len))
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
@@ -143,7 +172,7 @@ impl Disk for MemoryDisk {
         if is_full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
             return Err(ErrorKind::StorageFull.into());
         }
-        let file = self.files.entry(name.to_owned()).or_default();
+        let file = self.files.entry(name.to_owned()).or_default().unpacked();
         file.note(offset as usize, Some(bytes));
         file.put(offset as usize, bytes);
         Ok(())

@@ -38,6 +38,9 @@ const ASSEMBLY_ROUNDS: u64 = 6;
 const LOOKS_A_ROUND: u32 = 8;
 /// The record is thinned once in this many rounds.
 const TIDYING_ROUNDS: u64 = 256;
+/// Trails are most of a long run's memory, and five relays keep much the same of each. They are made
+/// to share it once in this many rounds.
+const PACKING_ROUNDS: u64 = 16;
 /// In a network of this many relays, a round has only that many ticks. Inputs then come in bursts,
 /// and a trip takes about as long as on real machines.
 const LARGE_RELAYS: u32 = 200;
@@ -189,6 +192,10 @@ impl Simulation {
         let last = std::mem::replace(&mut self.metered, round);
         if last == round {
             return;
+        }
+        if round.0.is_multiple_of(PACKING_ROUNDS) {
+            let pieces = &mut Default::default();
+            self.nodes.values().for_each(|node| self.world.disk(*node).pack("trail", pieces));
         }
         let second = self.cast().start_of(last) / 1000;
         self.stage.recorder.with(|record| {
