@@ -86,15 +86,19 @@ impl Loose {
         all: bool,
     ) -> Result<(), Error> {
         let all = all || self.periods.values().map(BTreeSet::len).sum::<usize>() >= MAX_CELLS;
-        while let Some(period) = self.periods.first_entry()
+        while let Some(mut period) = self.periods.first_entry()
             && (all || period.key().to + GRACE_ROUNDS <= now)
         {
+            // A late copy has mostly come in a peer's pool already. A further pool of it would have
+            // the desk read all later ones again.
+            let span = *period.key();
+            period.get_mut().retain(|cell| !pools.has(disk, span, cell));
             let (mut draft, cells) = (Draft::new("period"), Vec::from_iter(period.get()));
             let mut pages = cells
                 .chunks(PAGE_CELLS)
                 .map(|page| Vec::from_iter(page.iter().map(|cell| &cell.0[..])).concat());
             let written = pages.try_for_each(|page| draft.push(disk, &page));
-            let made = written.and_then(|()| draft.finish(disk, *period.key()));
+            let made = written.and_then(|()| draft.finish(disk, span));
             let made = made.inspect_err(|_| draft.abandon(disk)).map_err(disk_error)?;
             made.into_iter().for_each(|pool| pools.add(disk, pool));
             period.remove();

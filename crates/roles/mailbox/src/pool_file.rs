@@ -6,7 +6,7 @@ use std::io;
 use lanternwire_machine::Disk;
 use lanternwire_message::{Cell, MessageId};
 use lanternwire_post::download::Paged;
-use lanternwire_post::pool::{PAGE_LEN, Pool, Span, page_digest};
+use lanternwire_post::pool::{PAGE_CELLS, PAGE_LEN, Pool, Span, page_digest};
 use lanternwire_protocol::{Digest, Round};
 
 const PREFIX: &str = "pool-";
@@ -38,6 +38,24 @@ pub(crate) fn read(disk: &mut dyn Disk, pool: &Pool, page: u32) -> io::Result<Op
     let mut cells = disk.read(&file, at, len + size_of::<Digest>())?;
     let digest = cells.split_off(len);
     Ok((page_digest(&cells).0[..] == digest).then_some(cells))
+}
+
+/// How a cell begins.
+pub(crate) type Head = [u8; 8];
+
+pub(crate) fn head(cell: &[u8]) -> Head {
+    *cell.first_chunk().expect("a cell is longer")
+}
+
+/// Those of its cells in order, as far as its pages are sound.
+pub(crate) fn heads(disk: &mut dyn Disk, pool: &Pool) -> Vec<Head> {
+    let pages = (0..pool.pages()).map_while(|page| read(disk, pool, page).ok()?);
+    pages.flat_map(|page| Vec::from_iter(page.chunks(Cell::LEN).map(head))).collect()
+}
+
+pub(crate) fn has_at(disk: &mut dyn Disk, pool: &Pool, place: usize, cell: &Cell) -> bool {
+    let at = (place / PAGE_CELLS) as u64 * STRIDE + (place % PAGE_CELLS * Cell::LEN) as u64;
+    disk.read(&name_of(pool), at, Cell::LEN).is_ok_and(|held| held == cell.0[..])
 }
 
 /// A pool that is being written. Only its last page may be short.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::Disk;
-use lanternwire_message::MessageId;
+use lanternwire_message::{Cell, MessageId};
 use lanternwire_post::pool::{Listed, Pool, Span};
 use lanternwire_protocol::{Params, Round};
 use lanternwire_store::{Error, snapshot};
@@ -33,6 +33,8 @@ pub(crate) struct Pools {
     unreadable: BTreeSet<Pool>,
     /// These are written afresh without their bad pages, which peers then supply.
     damaged: BTreeSet<Pool>,
+    /// An index of each pool whose span has since been given more cells.
+    heads: BTreeMap<Pool, Vec<pool_file::Head>>,
     merge: Option<Merge>,
     /// When a merge last failed, until one works.
     failed: Option<Round>,
@@ -77,6 +79,17 @@ impl Pools {
         self.unreadable.remove(&pool);
         self.damaged.remove(&pool);
         self.changed(disk);
+    }
+
+    /// Whether a sound pool of this very span has the cell.
+    pub(crate) fn has(&mut self, disk: &mut dyn Disk, span: Span, cell: &Cell) -> bool {
+        let later = self.held.range(Pool { span, name: MessageId([0; 16]), cells: 0 }..);
+        let pools = later.map(|(pool, _)| pool).take_while(|pool| pool.span == span);
+        pools.filter(|it| !self.unreadable.contains(it) && !self.damaged.contains(it)).any(|pool| {
+            let heads = self.heads.entry(*pool).or_insert_with(|| pool_file::heads(disk, pool));
+            let place = heads.binary_search(&pool_file::head(&cell.0[..]));
+            place.is_ok_and(|place| pool_file::has_at(disk, pool, place, cell))
+        })
     }
 
     fn changed(&mut self, disk: &mut dyn Disk) {
@@ -158,6 +171,7 @@ impl Pools {
     fn forget(&mut self, pool: &Pool) -> Lineage {
         self.unreadable.remove(pool);
         self.damaged.remove(pool);
+        self.heads.remove(pool);
         self.held.remove(pool).unwrap_or_default()
     }
 

@@ -412,7 +412,6 @@ fn a_flood_of_envelopes_that_never_end_loses_and_delays_no_tip_that_is_on_its_wa
 }
 
 #[test]
-#[should_panic(expected = "times what was stored")]
 fn a_replica_whose_copies_come_late_costs_the_desk_little_more_than_one_more_fetch() {
     let (mut rig, desk) = newsroom_with(quick());
     let (fetched, mut lots) = (count_pages(&mut rig, desk.node), Vec::new());
