@@ -109,6 +109,11 @@ impl<K: Ord + Copy> Errands<K> {
         self.calls.get(&call).copied()
     }
 
+    pub fn server(&self, call: CallId) -> Option<&Address> {
+        let Errand { call: first, rival, .. } = self.open.get(&self.owner(call)?)?;
+        first.iter().chain(rival).find(|one| one.id == call).map(|one| &one.server)
+    }
+
     /// Gives a call more time, since `bytes` of its response have come.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
         let Some(key) = self.owner(call) else { return };

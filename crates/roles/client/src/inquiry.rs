@@ -40,6 +40,10 @@ const SHOWN_WITHIN: u64 = 4;
 /// is one to two rounds, and doubles each time.
 const BUSY_PASSES: u32 = 5;
 
+/// A server that is too busy in a trace's first pass is asked this often more, beside the others.
+/// It has the trail, and those after it may each take their whole turn to say nothing.
+const BUSY_ASKS: usize = 12;
+
 /// About this many of a batch's phones go to the witnesses at once.
 const SAMPLE: u32 = 32;
 
@@ -83,6 +87,8 @@ enum Need {
     Directory,
     Trail,
     LastResort,
+    /// The trail again, from one server that was too busy.
+    Again(usize),
 }
 
 #[derive(Default)]
@@ -93,8 +99,17 @@ struct Trace {
     /// Whether a server was too busy for the trail in this pass, and the passes made for that.
     was_busy: bool,
     passes: u32,
+    /// The servers that are being asked again.
+    again: usize,
     /// Whether any server has responded in this pass. If none does, the phone's own line has failed.
     has_heard: bool,
+}
+
+impl Trace {
+    fn end_step(&mut self, batch: BatchId, errands: &mut Errands<(BatchId, Need)>, io: &mut Io) {
+        let again = (0..std::mem::take(&mut self.again)).map(Need::Again);
+        again.chain(self.step).for_each(|need| errands.finish((batch, need), io));
+    }
 }
 
 impl Inquiries {
@@ -269,11 +284,17 @@ impl Inquiries {
     ) {
         let pause = |(_, need)| match need {
             Need::Directory | Need::Trail => Duration::ZERO,
+            Need::Again(_) => view.params().round() / 4,
             // The first question comes before the sixth step's limit.
             Need::EntrysVerdict(_) => view.params().round() * 5 / 4,
             _ => view.params().round(),
         };
+        let Some(server) = self.errands.server(call).cloned() else { return };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
+        let is_busy = matches!(response, Some(Response::Declined(Decline::Busy, _)));
+        if matches!(need, Need::Again(_)) && !is_busy {
+            self.errands.finish((batch, need), io);
+        }
         if let (Need::Verdict(attempt), Some(_)) = (need, &response) {
             self.open.entry(attempt).and_modify(|inquiry| inquiry.has_heard = true);
         }
@@ -296,11 +317,18 @@ impl Inquiries {
                     self.step(batch, Need::Trail, view, io);
                 }
             }
-            (Need::Trail, Some(Response::Trail(trail))) => {
+            (Need::Trail | Need::Again(_), Some(Response::Trail(trail))) => {
                 self.search(batch, *trail, view, events, io)
             }
-            (Need::Trail, Some(Response::Declined(Decline::Busy, _))) => {
-                self.traces.entry(batch).and_modify(|trace| trace.was_busy = true);
+            (Need::Trail, _) if is_busy => {
+                let Some(trace) = self.traces.get_mut(&batch) else { return };
+                trace.was_busy = true;
+                if trace.passes == 0 {
+                    let (key, request) = ((batch, Need::Again(trace.again)), Request::Trail(batch));
+                    self.errands.start(key, &request, vec![server; BUSY_ASKS], 4 * view.patience());
+                    self.errands.delay(key, io.now.steady + pause(key));
+                    trace.again += 1;
+                }
             }
             (Need::LastResort, Some(Response::Verdict(verdict))) => {
                 let roster = self.traces.get(&batch).and_then(|trace| trace.roster.clone());
@@ -358,8 +386,9 @@ impl Inquiries {
         events: &mut Vec<Event>,
         io: &mut Io,
     ) {
-        let Some(Trace { packets, step, roster, .. }) = self.traces.remove(&batch) else { return };
-        step.into_iter().for_each(|need| self.errands.finish((batch, need), io));
+        let Some(mut trace) = self.traces.remove(&batch) else { return };
+        trace.end_step(batch, &mut self.errands, io);
+        let Trace { packets, roster, .. } = trace;
         let traced =
             |sent| Event::Traced { sent, verdict: verdict.cloned(), roster: roster.clone() };
         events.extend(packets.into_iter().map(traced));
@@ -367,9 +396,8 @@ impl Inquiries {
 
     fn step(&mut self, batch: BatchId, need: Need, view: &View, io: &mut Io) {
         let Some(trace) = self.traces.get_mut(&batch) else { return };
-        if let Some(last) = trace.step.replace(need) {
-            self.errands.finish((batch, last), io);
-        }
+        trace.end_step(batch, &mut self.errands, io);
+        trace.step = Some(need);
         let relays = trace.roster.iter().flat_map(|roster| roster.cascade(&batch)).flatten();
         let mut relays = relays.map(|relay| relay.endpoint.public());
         let witnesses = view.witnesses(io.rng);
@@ -417,7 +445,7 @@ impl Inquiries {
                     let best = self.open.get_mut(&attempt).and_then(|one| one.best.take());
                     self.decide(attempt, best, io);
                 }
-                Need::LastCall(..) | Need::EntrysVerdict(_) | Need::Show(_) => {}
+                Need::LastCall(..) | Need::EntrysVerdict(_) | Need::Show(_) | Need::Again(_) => {}
                 Need::Trail => self.end_pass(batch, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }

@@ -40,7 +40,7 @@ use lanternwire_machine::{
     Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady, Worker,
 };
 use lanternwire_protocol::wire::{Decline, Message, Request};
-use lanternwire_protocol::{BatchId, Epoch, Evidence, Params, Round, Schedule, bulk, codec};
+use lanternwire_protocol::{BatchId, Epoch, Evidence, Lists, Params, Round, Schedule, bulk, codec};
 
 pub use blame::{Ground, Plea, Tally, Trouble};
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
@@ -204,8 +204,13 @@ impl Relay {
                 self.blame.note_question(from, cx.round);
                 queries::produce(placements, from, &batch, owed, cx)
             }
-            Message::WantTrail(batch) => self.queries.ask(placements, from, batch, true, cx),
-            Message::WantStatements(batch) => self.queries.ask(placements, from, batch, false, cx),
+            Message::WantTrail(batch) => self.queries.ask(placements, from, batch, Lists::ALL, cx),
+            Message::WantLists(batch, lists) => {
+                self.queries.ask(placements, from, batch, lists, cx)
+            }
+            Message::WantStatements(batch) => {
+                self.queries.ask(placements, from, batch, Lists::NONE, cx)
+            }
             Message::Trail(trail) => drop(self.queries.lookup.take_copy(from, *trail, cx)),
             Message::Evidence(Evidence::Receipt(own))
                 if own.signer == cx.node.signer.id() && cx.is_witness(from) =>
@@ -430,9 +435,10 @@ pub fn subject(message: &Message) -> Option<BatchId> {
         Message::Evidence(evidence) => *batch_of(evidence),
         Message::Drain(drain) => drain.body.batch,
         Message::Dispute(dispute) => dispute.body.batch,
-        Message::Produce(batch, _) | Message::WantTrail(batch) | Message::WantStatements(batch) => {
-            *batch
-        }
+        Message::Produce(batch, _)
+        | Message::WantTrail(batch)
+        | Message::WantLists(batch, _)
+        | Message::WantStatements(batch) => *batch,
         Message::Trail(trail) | Message::Steps(trail) | Message::NewestStep(trail) => trail.batch,
         Message::Private(bytes) => Signal::batch_of(bytes)?,
         _ => return None,

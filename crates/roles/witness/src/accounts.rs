@@ -1,9 +1,8 @@
 //! How much of the witness's time each other server may take in a round.
 
 use lanternwire_machine::{Allowance, NodeId};
-use lanternwire_protocol::{HOPS, Params, bulk};
+use lanternwire_protocol::{HOPS, Lists, Params, bulk};
 
-use crate::freight::trail_bytes;
 use crate::station::Station;
 
 /// Unasked-for messages that cost a signature check. A witness passes on what every cascade says,
@@ -43,7 +42,7 @@ impl Accounts {
         let bytes = 2 * Params::ANSWER_RATE * params.round_ms.max(1000) / 1000;
         Self {
             decoded: Allowance::new(bytes),
-            longest: LONGEST.max(trail_bytes(params.max_packets(HOPS) as u32) + bulk::PIECE),
+            longest: LONGEST.max(Lists::ALL.bytes(params.max_packets(HOPS) as u32) + bulk::PIECE),
             relays: Allowance::new(RELAY_ALLOWANCE),
             witnesses: Allowance::new(WITNESS_ALLOWANCE),
             strikes: Allowance::new(STRIKES),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Rate};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Digest, HOPS, Params, Roster};
+use lanternwire_protocol::{HOPS, Params, Roster};
 
 use crate::BURST;
 
@@ -109,9 +109,4 @@ pub fn transit_rounds(params: &Params, packets: u32) -> u32 {
         .schedule()
         .transit(params.max_packets(0).min(packets as usize) * packet_len(params, 0));
     transit.div_duration_f64(params.round()).round() as u32
-}
-
-/// The size of such a batch's lists, out and back.
-pub fn trail_bytes(packets: u32) -> usize {
-    packets as usize * 2 * (HOPS + 1) * size_of::<Digest>()
 }

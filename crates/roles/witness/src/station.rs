@@ -9,11 +9,10 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
-    Account, BatchId, Bulletin, Epoch, Evidence, Identity, MailboxId, Network, NodeId, Params,
-    Round, Schedule, Seen, Signed, Slice, Standing, Trail, codec,
+    Account, BatchId, Bulletin, Epoch, Evidence, Identity, Lists, MailboxId, Network, NodeId,
+    Params, Round, Schedule, Seen, Signed, Slice, Standing, Trail, codec,
 };
 
-use crate::freight::trail_bytes;
 use crate::loops::Loops;
 use crate::stalls::Stalls;
 
@@ -209,7 +208,7 @@ impl Station {
 
     pub fn note_answer(&mut self, relay: NodeId, trail: &Trail) {
         let packets = trail.receipts.last().map_or(0, |one| one.body.output.count);
-        let bytes = trail_bytes(packets) as u64;
+        let bytes = Lists::ALL.bytes(packets) as u64;
         let answers = self.answered.entry(relay).or_default();
         answers.retain(|other| other.batch != trail.batch);
         if answers.len() == BACKLOG {

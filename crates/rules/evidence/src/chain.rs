@@ -5,10 +5,11 @@
 
 use bytes::Bytes;
 use lanternwire_crypto::Hashing;
+use lanternwire_crypto::merkle::Commitment;
 use lanternwire_protocol::packet::{mailbox_of, packet_len};
 use lanternwire_protocol::{
-    Batch, BatchId, Digest, Evidence, Foreign, HOPS, Hop, Progress, Proof, Receipt, Roster, Signed,
-    Trail,
+    Batch, BatchId, Digest, Evidence, Foreign, HOPS, Hop, Lists, Progress, Proof, Receipt, Roster,
+    Signed, Trail,
 };
 
 use crate::List;
@@ -60,6 +61,24 @@ impl Chain {
             }
             checked => checked,
         }
+    }
+
+    /// Checks a trail that holds only the `wanted` lists.
+    pub fn check_excerpt(roster: &Roster, trail: Trail, wanted: Lists) -> Result<Self, BadTrail> {
+        let trail = trail.only(wanted);
+        if wanted.packets == Lists::ALL.packets {
+            return Self::check(roster, trail);
+        }
+        let mut chain = Self::check(roster, trail.without_lists())?;
+        chain.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
+        let is_false = |(signed, list, is_wanted)| is_wanted && Commitment::of(list) != signed;
+        if trail.signed_lists(wanted).any(is_false) {
+            return Err(BadTrail::List(wanted.packets.trailing_zeros() as usize));
+        }
+        let (held, signed) = (&mut chain.trail, |steps: usize| steps + steps.min(1));
+        held.lists.extend(trail.lists.into_iter().take(signed(held.receipts.len())));
+        held.back.lists.extend(trail.back.lists.into_iter().take(signed(held.back.returns.len())));
+        Ok(chain)
     }
 
     fn check_under(hashing: Hashing, roster: &Roster, trail: Trail) -> Result<Self, BadTrail> {
@@ -252,7 +271,7 @@ impl Chain {
         self.trail.receipts.get(hop.index())
     }
 
-    /// The packet digests on a link.
+    /// The packet digests on a link. In an excerpt, those that were not wanted are empty.
     pub fn packets(&self, link: usize) -> Option<&[Digest]> {
         self.trail.lists.get(link).map(Vec::as_slice)
     }

@@ -91,8 +91,9 @@ impl Chain {
         sealed: Option<List>,
     ) -> Result<(), BadTrail> {
         let is_late = |one: &mut Signed<Delivery>| returned.body.failed.contains(&one.body.mailbox);
+        let has_lists = !self.trail.lists.is_empty();
         let late = match &mut start {
-            Some((all, Some(_))) if returned.body.onward != Delivery::digest_all(all) => {
+            Some((all, _)) if has_lists && returned.body.onward != Delivery::digest_all(all) => {
                 all.extract_if(.., is_late).collect()
             }
             _ => Vec::new(),
@@ -126,7 +127,9 @@ impl Chain {
         self.roster.check(&returned)?;
         if let Some((deliveries, taken)) = start {
             self.check_deliveries(&deliveries, body)?;
-            taken.iter().try_for_each(|taken| self.check_slices(&deliveries, body, taken))?;
+            if has_lists || taken.is_some() {
+                self.check_slices(&deliveries, body, taken.as_ref())?;
+            }
             self.trail.back.deliveries = deliveries;
             self.trail.back.lists.extend(taken.map(|list| list.digests));
         }
@@ -181,22 +184,26 @@ impl Chain {
         &self,
         deliveries: &[Signed<Delivery>],
         exit: &Return,
-        taken: &List,
+        taken: Option<&List>,
     ) -> Result<(), BadTrail> {
-        let output = self.packets(HOPS).filter(|_| taken.commitment() == exit.answers_in);
-        let output = output.ok_or(BadTrail::List(HOPS))?;
+        let is_signed = taken.is_none_or(|taken| taken.commitment() == exit.answers_in);
+        let output = self.packets(HOPS).filter(|_| is_signed).ok_or(BadTrail::List(HOPS))?;
         let blank =
             answer_digest_under(self.hashing, &vec![0; answer_len(&self.roster.params, HOPS)]);
         let mut deliveries = deliveries.iter().map(|one| &one.body).peekable();
         let mut failed = exit.failed.iter();
         let accounted = slices(output).all(|(mailbox, run)| {
-            let answers = &taken.digests[run.clone()];
+            let answers = taken.map(|taken| &taken.digests[run.clone()]);
             match deliveries.next_if(|one| one.mailbox == mailbox) {
                 Some(one) => {
                     one.packets == Commitment::under(self.hashing, &output[run])
-                        && one.answers == Commitment::under(self.hashing, answers)
+                        && answers
+                            .is_none_or(|all| one.answers == Commitment::under(self.hashing, all))
                 }
-                None => failed.next() == Some(&mailbox) && answers.iter().all(|a| *a == blank),
+                None => {
+                    failed.next() == Some(&mailbox)
+                        && answers.into_iter().flatten().all(|a| *a == blank)
+                }
             }
         });
         let exact = deliveries.next().is_none() && failed.next().is_none();

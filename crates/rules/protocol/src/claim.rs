@@ -66,6 +66,13 @@ impl Complaint {
         Self { packet: Vec::new(), answer: nonce.into(), secrets: Vec::new(), ..*self }
     }
 
+    /// The lists that decide it: those on either side of the one or two hops that it opens.
+    pub fn lists(&self) -> crate::Lists {
+        let links = if self.secrets.len() > 1 { 0b111 } else { 0b11 };
+        let packets = links << self.hop.index() & crate::Lists::ALL.packets;
+        crate::Lists { packets, answers: if self.answer.is_empty() { 0 } else { packets } }
+    }
+
     pub fn is_question(&self) -> bool {
         self.packet.is_empty()
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lanternwire_crypto::Digest;
-use lanternwire_crypto::merkle::Path;
+use lanternwire_crypto::merkle::{Commitment, Path};
 
 use crate::{BatchId, Delivery, Grant, HOPS, MailboxId, Receipt, Return, Signed, Step, codec};
 
@@ -23,11 +23,45 @@ impl Trail {
     pub fn without_lists(&self) -> Self {
         let (mut deliveries, returns) = (self.back.deliveries.clone(), self.back.returns.clone());
         // A late delivery can't be checked without the lists.
-        if let Some(exit) = returns.first().filter(|_| !self.back.lists.is_empty()) {
+        if let Some(exit) = returns.first().filter(|_| !self.lists.is_empty()) {
             deliveries.retain(|one| !exit.body.failed.contains(&one.body.mailbox));
         }
         let back = WayBack { deliveries, returns, lists: Vec::new() };
         Self { batch: self.batch, receipts: self.receipts.clone(), lists: Vec::new(), back }
+    }
+
+    /// Empties the lists that are not wanted. If none of a direction is, it has none.
+    pub fn only(mut self, wanted: Lists) -> Self {
+        if wanted.packets == 0 {
+            return self.without_lists();
+        }
+        self.back.lists.retain(|_| wanted.answers != 0);
+        let packets = self.lists.iter_mut().zip(links(wanted.packets));
+        for (list, _) in packets
+            .chain(self.back.lists.iter_mut().zip(links(wanted.answers).rev()))
+            .filter(|(_, is_wanted)| !is_wanted)
+        {
+            *list = Vec::new();
+        }
+        self
+    }
+
+    /// Each list that its statements commit to: the commitment, what it holds of the list, and
+    /// whether that is among `wanted`.
+    pub fn signed_lists(
+        &self,
+        wanted: Lists,
+    ) -> impl Iterator<Item = (Commitment, &[Digest], bool)> {
+        let (receipts, returns) = (self.receipts.iter(), self.back.returns.iter());
+        let input = self.receipts.first().map(|one| one.body.input);
+        let taken = self.back.returns.first().map(|one| one.body.answers_in);
+        let out = input.into_iter().chain(receipts.map(|one| one.body.output));
+        let back = taken.into_iter().chain(returns.map(|one| one.body.answers_out));
+        let [packets, answers] = [&self.lists, &self.back.lists]
+            .map(|lists| lists.iter().map(Vec::as_slice).chain(std::iter::repeat(&[][..])));
+        (out.zip(packets).zip(links(wanted.packets)))
+            .chain(back.zip(answers).zip(links(wanted.answers).rev()))
+            .map(|((signed, list), is_wanted)| (signed, list, is_wanted))
     }
 
     /// The last of its steps, which need not run from the first.
@@ -54,6 +88,30 @@ impl Trail {
     pub fn next_step(&self) -> Option<Step> {
         Step::new(self.steps() + 1)
     }
+}
+
+/// Some of a trail's lists. Each direction has a bit for each link, the lowest for link 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Lists {
+    pub packets: u8,
+    pub answers: u8,
+}
+
+impl Lists {
+    pub const NONE: Self = Self { packets: 0, answers: 0 };
+    /// All that a sender needs to follow its packet.
+    pub const OUTWARD: Self = Self { packets: (2 << HOPS) - 1, answers: 0 };
+    pub const ALL: Self = Self { answers: Self::OUTWARD.packets, ..Self::OUTWARD };
+
+    /// Their size, in a batch of so many packets.
+    pub fn bytes(self, packets: u32) -> usize {
+        let lists = self.packets.count_ones() + self.answers.count_ones();
+        lists as usize * packets as usize * size_of::<Digest>()
+    }
+}
+
+fn links(bits: u8) -> impl DoubleEndedIterator<Item = bool> {
+    (0..=HOPS).map(move |link| bits >> link & 1 == 1)
 }
 
 /// The part of a trail that comes back with the answers.

@@ -67,6 +67,8 @@ pub enum Message {
     /// To the witnesses, from an end of the link that lost a batch at this step: it came too late
     /// for that to be the link's fault.
     Waiver(BatchId, crate::Step),
+    /// Like `WantTrail`, but the trail's other lists come empty.
+    WantLists(BatchId, crate::Lists),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -151,7 +153,7 @@ pub enum Request {
     },
     /// What became of a whole batch. It names no packet.
     Verdict(BatchId),
-    /// A batch's whole trail, for a sender to search on its own.
+    /// A batch's trail without the answers' lists, for a sender to search on its own.
     Trail(BatchId),
     /// To a witness.
     Proof(Proof),

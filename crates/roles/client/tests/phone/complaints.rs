@@ -165,6 +165,25 @@ fn a_trace_outwaits_servers_that_are_all_too_busy_for_it() {
 }
 
 #[test]
+fn a_trace_waits_for_no_silent_witness_because_the_relays_were_busy_once() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    rig.run(10);
+    let mut busy = rig.relays.clone();
+    rig.lie(move |server, request| {
+        let is_refused = |one: &_| *one == server && matches!(request, Request::Trail(_));
+        busy.remove(busy.iter().position(is_refused)?);
+        Some(Response::Declined(Decline::Busy, Status::default()))
+    });
+    for witness in rig.witnesses.clone() {
+        rig.world.pause(rig.node(witness), rig.params.rounds(20));
+    }
+    let began = rig.world.elapsed();
+    assert!(matches!(trace_last(&mut rig, phone, |_| true), Outcome::Delivered { .. }));
+    assert!(rig.world.elapsed() - began <= rig.params.round());
+}
+
+#[test]
 fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
     let mut complained = 0;
     for cheat in 0..5 {

@@ -18,7 +18,7 @@ use crate::placement::Placement;
 /// What a visit to the disk is charged, in bytes, besides those that it yields.
 const DISK_COST: usize = 32 << 10;
 /// Lists that are read and not sent are charged at this fraction of their size.
-const READ_DISCOUNT: usize = 4;
+pub const READ_DISCOUNT: usize = 4;
 /// Lost trails that are being fetched from neighbours at once, for whoever asked first.
 const MAX_FETCHING: usize = 32;
 /// Past that, each witness may still have this many, and so many more addresses one each.

@@ -14,10 +14,10 @@ use lanternwire_machine::{
     Allowance, Bytes, Duration, FairQueue, Metered, NodeId, Origin, Rate, Steady,
 };
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Params, Schedule, Step, Trail, codec};
+use lanternwire_protocol::{BatchId, Evidence, Lists, Params, Schedule, Step, Trail, codec};
 
 use self::lookup::{
-    Asker, Lookup, Placements, in_hand, own_statements, recent_steps, trail, visits,
+    Asker, Lookup, Placements, READ_DISCOUNT, in_hand, own_statements, recent_steps, trail, visits,
 };
 use self::produce::no_record;
 pub use self::produce::{recall, recall_return, serve as produce};
@@ -48,8 +48,7 @@ pub struct Queries {
     pub lookup: Lookup,
     /// Each with the time after which its caller may have left, and an answer would be wasted.
     public: [Metered<Origin, (Caller, Request, Steady)>; 3],
-    /// Each with whether it wants the lists.
-    peers: FairQueue<NodeId, (BatchId, bool)>,
+    peers: FairQueue<NodeId, (BatchId, Lists)>,
     peer_rates: BTreeMap<NodeId, Rate>,
     /// Visits to the disk for statements, which no other question uses up.
     pub lane: Allowance<NodeId>,
@@ -126,7 +125,7 @@ impl Queries {
         placements: &Placements,
         from: NodeId,
         batch: BatchId,
-        lists: bool,
+        lists: Lists,
         cx: &mut Cx,
     ) {
         if !cx.is_witness(from) && !cx.node.place(&batch).is_some_and(|place| place.has(from)) {
@@ -134,12 +133,14 @@ impl Queries {
         }
         // Every witness asks about a batch that is overdue, and the lists would hold it up further.
         let is_open = placements.get(&batch.epoch).is_some_and(|one| one.pipeline.is_open(&batch));
-        let lists = lists && !(is_open && cx.node.is_overloaded() && cx.is_witness(from));
-        if let Some(steps) = recent_steps(placements, &batch).filter(|_| !lists) {
+        let is_bare =
+            lists == Lists::NONE || is_open && cx.node.is_overloaded() && cx.is_witness(from);
+        let lists = if is_bare { Lists::NONE } else { lists };
+        if let Some(steps) = recent_steps(placements, &batch).filter(|_| is_bare) {
             show_own(from, &batch, steps.steps(), cx);
             return cx.send(from, &Message::Trail(Box::new(steps)));
         }
-        if !lists && (cx.node.signer.ledger().is_at_hand(&batch) || self.lane.take(from, 1)) {
+        if is_bare && (cx.node.signer.ledger().is_at_hand(&batch) || self.lane.take(from, 1)) {
             // What can clear the relay goes at once, since its trail may wait behind large ones.
             if !show_own(from, &batch, 0, cx) {
                 no_record(from, &batch, cx);
@@ -193,7 +194,7 @@ impl Queries {
         placements: &Placements,
         to: NodeId,
         batch: &BatchId,
-        lists: bool,
+        lists: Lists,
         cx: &mut Cx,
     ) -> usize {
         let mut cost = visits(placements, batch, cx);
@@ -203,11 +204,11 @@ impl Queries {
             false => trail(placements, batch, cx),
         };
         if in_hand(placements, batch).is_none() {
-            cost += trail.as_ref().and_then(|one| borsh::object_length(one).ok()).unwrap_or(0);
+            let read = trail.as_ref().and_then(|one| borsh::object_length(one).ok()).unwrap_or(0);
+            cost += if lists == Lists::NONE { read } else { read / READ_DISCOUNT };
         }
         let trail = trail.unwrap_or(Trail { batch: *batch, ..Trail::default() });
-        let trail = if lists { trail } else { trail.without_lists() };
-        let bytes = codec::encode(&Message::Trail(Box::new(trail)));
+        let bytes = codec::encode(&Message::Trail(Box::new(trail.only(lists))));
         cost = cost.max(bytes.len());
         cx.io.send(to, bytes);
         cost
@@ -249,7 +250,7 @@ fn answer_public(
         }
         Request::Trail(batch) => lookup
             .trail_or_fetch(placements, batch, asker, cx)
-            .map(encode)
+            .map(|trail| encode(trail.only(Lists::OUTWARD)))
             .ok_or(lookup.missing(batch, cx)),
         Request::Statements(batch) => {
             let held = lookup.statements(placements, batch, asker, &mut cost, cx);

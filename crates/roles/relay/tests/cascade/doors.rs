@@ -627,7 +627,7 @@ fn statements_are_the_trail_without_its_lists_from_memory_and_from_disk() {
             panic!("{:?}", counter.responses);
         };
         let mut whole = whole.clone();
-        assert_eq!((whole.lists.drain(..).len(), whole.back.lists.drain(..).len()), (6, 6));
+        assert_eq!((whole.lists.drain(..).len(), whole.back.lists.drain(..).len()), (6, 0));
         assert_eq!(whole, *bare);
         counter.rig.run(10);
     }

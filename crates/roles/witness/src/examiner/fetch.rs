@@ -1,6 +1,6 @@
-//! Fetching one batch's whole trail from its relays.
+//! Fetching one batch's trail from its relays, with the lists that some jobs need.
 //!
-//! A request names a batch and nothing in it, so relays learn nothing of whose packet is in
+//! A request names whole lists and no digest, so relays learn nothing of whose packet is in
 //! question. The entry is asked first: once a batch is back, its trail holds every relay's word.
 //! If it gives anything less, or nothing, the other four are asked too.
 
@@ -10,7 +10,7 @@ use lanternwire_evidence::{BadTrail, Chain, Trees};
 use lanternwire_machine::{Awake, Bytes, Duration, Io};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{
-    BatchId, Digest, Evidence, HOPS, Hop, NodeId, Roster, Trail, Vouchers, codec,
+    BatchId, Digest, Evidence, HOPS, Hop, Lists, NodeId, Roster, Trail, Vouchers, codec,
 };
 
 use super::Job;
@@ -23,8 +23,11 @@ const PATIENCE_ROUNDS: u64 = 2;
 /// A trail that is not whole serves later jobs for this many rounds, unless its batch may yet move.
 const PARTIAL_ROUNDS: u64 = 4;
 
+/// A batch, and some of its lists.
+pub type Wanted = (BatchId, Lists);
+
 pub struct Fetch {
-    pub batch: BatchId,
+    pub wanted: Wanted,
     roster: Roster,
     begun: Awake,
     /// The size that the trail should have, and the longest that it takes to cross a link.
@@ -45,7 +48,7 @@ pub struct Fetch {
 
 impl Fetch {
     pub fn begin(
-        batch: BatchId,
+        wanted: Wanted,
         roster: Roster,
         jobs: Vec<Job>,
         bytes: usize,
@@ -53,7 +56,7 @@ impl Fetch {
         io: &mut Io,
     ) -> Self {
         let mut fetch = Self {
-            batch,
+            wanted,
             roster,
             begun: io.now.awake,
             expected: (bytes, freight.crossing(bytes)),
@@ -85,8 +88,11 @@ impl Fetch {
     }
 
     fn ask(&mut self, upto: usize, freight: &mut Freight, io: &mut Io) {
-        let question = codec::encode(&Message::WantTrail(self.batch));
-        let relays = self.roster.cascade(&self.batch).into_iter().flatten();
+        let question = codec::encode(&match self.wanted {
+            (batch, Lists::ALL) => Message::WantTrail(batch),
+            (batch, lists) => Message::WantLists(batch, lists),
+        });
+        let relays = self.roster.cascade(&self.wanted.0).into_iter().flatten();
         for relay in relays.take(upto).skip(self.asked) {
             freight.expect(relay.id, self.expected.0, io.now.awake);
             io.send(relay.id, question.clone());
@@ -94,11 +100,14 @@ impl Fetch {
         self.asked = upto;
     }
 
-    /// Whether this trail is `from`'s answer. One without lists answers another question.
+    /// Whether this trail is `from`'s answer. One that lacks a list answers another question.
     pub fn awaits(&self, from: NodeId, trail: &Trail) -> Option<usize> {
-        let place = self.roster.cascade(&self.batch).ok()?.iter().position(|one| one.id == from)?;
-        let listless = trail.lists.is_empty() && !trail.receipts.is_empty();
-        (place < self.asked && !self.answered[place] && !listless).then_some(place)
+        let (batch, lists) = self.wanted;
+        let place = self.roster.cascade(&batch).ok()?.iter().position(|one| one.id == from)?;
+        let mut signed = trail.signed_lists(lists);
+        let lacks =
+            signed.any(|(signed, list, wanted)| wanted && list.len() != signed.count as usize);
+        (place < self.asked && !self.answered[place] && !lacks).then_some(place)
     }
 
     pub fn take(&mut self, place: usize, trail: Trail) {
@@ -128,12 +137,11 @@ impl Fetch {
             let held = held.trail();
             held.receipts.starts_with(&trail.receipts)
                 && held.back.returns.starts_with(&trail.back.returns)
-                && held.back.lists.len() >= trail.back.lists.len()
         };
         if trail.receipts.is_empty() || self.chains.iter().any(known) {
             return None;
         }
-        let chain = Chain::check(&self.roster, trail).ok()?;
+        let chain = Chain::check_excerpt(&self.roster, trail, self.wanted.1).ok()?;
         self.response = None;
         let mut conflict = None;
         for held in &mut self.chains {
@@ -159,9 +167,9 @@ impl Fetch {
         conflicts.max_by_key(|evidence| matches!(evidence, Evidence::Proof(_)))
     }
 
-    /// Whether a chain has every list, out and back.
+    /// Whether a chain has all ten steps.
     pub fn is_whole(&self) -> bool {
-        self.chains.iter().any(|chain| chain.answers(Hop::ENTRY.index()).is_some())
+        self.chains.iter().any(|chain| chain.returned(Hop::ENTRY).is_some())
     }
 
     pub fn is_young(&self, now: Awake) -> bool {

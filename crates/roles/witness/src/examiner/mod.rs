@@ -8,8 +8,8 @@ use lanternwire_machine::{Awake, Duration, Io, NodeId, Now};
 use lanternwire_protocol::packet::{Damage, Layer, Sent, answer_len, packet_len, peel_revealed};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{
-    BatchId, Complaint, Digest, Evidence, Finding, HOPS, Hop, MailboxId, Params, Roster, Round,
-    Trail,
+    BatchId, Complaint, Digest, Evidence, Finding, HOPS, Hop, Lists, MailboxId, Params, Roster,
+    Round, Trail,
 };
 
 use crate::case::statements;
@@ -93,17 +93,17 @@ impl Examiner {
     /// Under load a loop is often overdue, and then comes back before its turn to be traced.
     pub fn withdraw(&mut self, batch: &BatchId, digest: Digest) {
         let is_other = |job: &Job| !matches!(job, Job::Missing(sent) if sent.digest(0) == digest);
-        self.trails[Purpose::Doubts as usize].retain(batch, is_other);
+        self.trails[Purpose::Doubts as usize].retain(&(*batch, Lists::ALL), is_other);
     }
 
     pub fn take_trail(&mut self, from: NodeId, trail: Trail) {
         let waiting: Vec<_> =
-            self.trails.iter_mut().filter_map(|one| one.awaiting(from, &trail)).collect();
+            self.trails.iter_mut().flat_map(|one| one.awaiting(from, &trail)).collect();
         let copies = std::iter::repeat_n(trail, waiting.len());
         waiting
             .into_iter()
             .zip(copies)
-            .for_each(|((fetch, place), trail)| fetch.take(place, trail));
+            .for_each(|((place, fetch), trail)| fetch.take(place, trail));
     }
 
     /// Checks a turn's worth of the trails that have come, and does a turn's worth of their jobs.

@@ -10,11 +10,13 @@ use lanternwire_machine::{Awake, Io, Rate, RequestId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Answered;
-use lanternwire_protocol::{BatchId, Complaint, Evidence, NodeId, Schedule, Trail, Vouchers};
+use lanternwire_protocol::{
+    BatchId, Complaint, Evidence, Lists, NodeId, Schedule, Trail, Vouchers,
+};
 
-use super::fetch::Fetch;
+use super::fetch::{Fetch, Wanted};
 use crate::BURST;
-use crate::freight::{Freight, trail_bytes};
+use crate::freight::Freight;
 
 /// Fetches that may be waiting for their entries at once, each for a different cascade. One that
 /// has gone on to the other relays holds no place, or a dead entry could block the rest.
@@ -56,13 +58,23 @@ pub enum Job {
     Reader(RequestId),
 }
 
+impl Job {
+    fn lists(&self) -> Lists {
+        match self {
+            Self::Complaint(_, filed) => filed.0.lists(),
+            Self::Loop(..) | Self::Blank(_) | Self::Missing(_) => Lists::ALL,
+            Self::Reader(_) => Lists::OUTWARD,
+        }
+    }
+}
+
 pub struct Trails {
     limits: Limits,
     lanes: BTreeMap<u16, Lane>,
     jobs: usize,
     /// The cascade whose turn is next.
     turn: u16,
-    fetches: BTreeMap<BatchId, Fetch>,
+    fetches: BTreeMap<Wanted, Fetch>,
     /// The least recently used first.
     kept: VecDeque<Fetch>,
     next_sweep: Awake,
@@ -72,8 +84,8 @@ pub struct Trails {
 
 /// One cascade's jobs that wait for a fetch to begin.
 struct Lane {
-    batches: BTreeMap<BatchId, Vec<Job>>,
-    arrivals: VecDeque<BatchId>,
+    batches: BTreeMap<Wanted, Vec<Job>>,
+    arrivals: VecDeque<Wanted>,
     jobs: usize,
     oldest_first: bool,
     bytes: Rate,
@@ -88,14 +100,15 @@ impl Trails {
 
     /// Queues a job for a batch that is in a held directory. Returns one that had to be dropped.
     pub fn push(&mut self, batch: BatchId, job: Job) -> Option<Job> {
-        if let Some(place) = self.kept.iter().position(|kept| kept.batch == batch) {
-            self.fetches.extend(self.kept.remove(place).map(|kept| (batch, kept)));
+        let wanted = (batch, job.lists());
+        if let Some(place) = self.kept.iter().position(|kept| kept.wanted == wanted) {
+            self.fetches.extend(self.kept.remove(place).map(|kept| (wanted, kept)));
         }
         self.jobs += 1;
-        if let Some(fetch) = self.fetches.get_mut(&batch) {
+        if let Some(fetch) = self.fetches.get_mut(&wanted) {
             fetch.jobs.push_back(job);
         } else {
-            self.lane(&batch).push(batch, job);
+            self.lane(&batch).push(wanted, job);
         }
         if self.jobs <= self.limits.jobs {
             return None;
@@ -120,13 +133,13 @@ impl Trails {
     }
 
     /// Withdraws some of a batch's jobs, unless its fetch has begun.
-    pub fn retain(&mut self, batch: &BatchId, keep: impl Fn(&Job) -> bool) {
+    pub fn retain(&mut self, wanted: &Wanted, keep: impl Fn(&Job) -> bool) {
         let lane =
-            self.lanes.get_mut(&batch.cascade).filter(|lane| lane.batches.contains_key(batch));
+            self.lanes.get_mut(&wanted.0.cascade).filter(|lane| lane.batches.contains_key(wanted));
         let Some(lane) = lane else { return };
-        let (kept, withdrawn): (Vec<_>, Vec<_>) = lane.take(batch).into_iter().partition(keep);
+        let (kept, withdrawn): (Vec<_>, Vec<_>) = lane.take(wanted).into_iter().partition(keep);
         self.jobs -= withdrawn.len();
-        kept.into_iter().for_each(|job| lane.push(*batch, job));
+        kept.into_iter().for_each(|job| lane.push(*wanted, job));
     }
 
     pub fn waiting(&self) -> usize {
@@ -146,15 +159,15 @@ impl Trails {
         // On a slow line every entry seems slow, and five copies of each trail would slow it further.
         let copies = self.fetches.values_mut().map(|fetch| fetch.widen(freight, io)).sum();
         self.bytes.spend(copies, io.now.steady);
-        while let Some(batch) = self.next_in_turn(follower, freight, io) {
-            let jobs = self.lane(&batch).take(&batch);
+        while let Some(wanted @ (batch, lists)) = self.next_in_turn(follower, freight, io) {
+            let jobs = self.lane(&batch).take(&wanted);
             // If its directory has since been dropped, nobody is asked and its time runs out.
             let roster = follower.roster_of(&batch).unwrap_or(follower.newest()).clone();
             let most = roster.params.max_packets(0) as u32;
-            let bytes = trail_bytes(packets(&batch, io).unwrap_or(0).min(most));
-            let mut fetch = Fetch::begin(batch, roster, jobs, bytes, freight, io);
+            let bytes = lists.bytes(packets(&batch, io).unwrap_or(0).min(most));
+            let mut fetch = Fetch::begin(wanted, roster, jobs, bytes, freight, io);
             fetch.settled = follower.round(io.now) > batch.round + 2 * Schedule::DELIVERY_ROUNDS;
-            self.fetches.insert(batch, fetch);
+            self.fetches.insert(wanted, fetch);
             self.bytes.spend(thrift * (BASE_BYTES + bytes), io.now.steady);
             self.lane(&batch).bytes.spend(bytes, io.now.steady);
             self.fetched += 1;
@@ -162,30 +175,31 @@ impl Trails {
     }
 
     /// A cascade waits while one of its relays still owes this witness something large.
-    fn next_in_turn(&mut self, follower: &Follower, freight: &Freight, io: &Io) -> Option<BatchId> {
+    fn next_in_turn(&mut self, follower: &Follower, freight: &Freight, io: &Io) -> Option<Wanted> {
         let now = io.now.awake;
         if self.jobs == 0 || !self.bytes.has_room(io.now.steady) {
             return None;
         }
         let young = self.fetches.values().filter(|one| one.is_young(now) && !one.is_ready(now));
-        let busy: Vec<u16> = young.map(|fetch| fetch.batch.cascade).collect();
-        let has_room = |batch: &BatchId| {
+        let busy: Vec<u16> = young.map(|fetch| fetch.wanted.0.cascade).collect();
+        let has_room = |(batch, _): &Wanted| {
             let relays = follower.roster(batch.epoch).and_then(|roster| roster.cascade(batch).ok());
             relays.into_iter().flatten().all(|relay| freight.has_room(relay.id, now))
         };
         let in_turn = self.lanes.range(self.turn..).chain(self.lanes.range(..self.turn));
         let free = in_turn.filter(|(cascade, _)| busy.len() < MAX_YOUNG && !busy.contains(cascade));
         let free = free.filter(|(_, lane)| lane.bytes.has_room(io.now.steady));
-        let batch = free.filter_map(|(_, lane)| lane.next()).find(has_room)?;
+        let wanted @ (batch, _) = free.filter_map(|(_, lane)| lane.next()).find(has_room)?;
         self.turn = batch.cascade.wrapping_add(1);
         self.lanes.get_mut(&batch.cascade)?.oldest_first ^= true;
-        Some(batch)
+        Some(wanted)
     }
 
-    /// The fetch that asked for this trail, and its sender's place.
-    pub fn awaiting(&mut self, from: NodeId, trail: &Trail) -> Option<(&mut Fetch, usize)> {
-        let fetch = self.fetches.get_mut(&trail.batch)?;
-        fetch.awaits(from, trail).map(|place| (fetch, place))
+    /// The fetches that this trail answers, each with its sender's place.
+    pub fn awaiting(&mut self, from: NodeId, trail: &Trail) -> Vec<(usize, &mut Fetch)> {
+        let fetches =
+            self.fetches.range_mut((trail.batch, Lists::NONE)..=(trail.batch, Lists::ALL));
+        fetches.filter_map(|(_, fetch)| Some((fetch.awaits(from, trail)?, fetch))).collect()
     }
 
     /// Checks a turn's worth of the trails that have come. Returns any forks that they show.
@@ -197,7 +211,7 @@ impl Trails {
             {
                 checked += BASE_BYTES + size;
                 self.bytes.spend(charge, now);
-                let lane = self.lanes.entry(fetch.batch.cascade);
+                let lane = self.lanes.entry(fetch.wanted.0.cascade);
                 lane.and_modify(|lane| lane.bytes.spend(charge, now));
                 conflicts.extend(conflict);
             }
@@ -226,7 +240,7 @@ impl Trails {
             self.kept.retain(|fetch| fetch.is_worth_keeping(now));
             self.next_sweep = now + BURST;
         }
-        let over = |_: &BatchId, one: &mut Fetch| {
+        let over = |_: &Wanted, one: &mut Fetch| {
             one.jobs.is_empty() && !one.has_unchecked() && one.is_ready(now)
         };
         for (_, mut fetch) in
@@ -243,10 +257,10 @@ impl Trails {
 }
 
 impl Lane {
-    fn push(&mut self, batch: BatchId, job: Job) {
-        let jobs = self.batches.entry(batch).or_default();
+    fn push(&mut self, wanted: Wanted, job: Job) {
+        let jobs = self.batches.entry(wanted).or_default();
         if jobs.is_empty() {
-            self.arrivals.push_back(batch);
+            self.arrivals.push_back(wanted);
         }
         jobs.push(job);
         self.jobs += 1;
@@ -254,14 +268,14 @@ impl Lane {
 
     /// The newest batch and the one that has waited longest, in turn. Real complaints are
     /// about recent batches, and none may wait for ever.
-    fn next(&self) -> Option<BatchId> {
+    fn next(&self) -> Option<Wanted> {
         let newest = self.batches.keys().next_back().filter(|_| !self.oldest_first);
         newest.or(self.arrivals.front()).copied()
     }
 
-    fn take(&mut self, batch: &BatchId) -> Vec<Job> {
-        self.arrivals.retain(|other| other != batch);
-        let jobs = self.batches.remove(batch).unwrap_or_default();
+    fn take(&mut self, wanted: &Wanted) -> Vec<Job> {
+        self.arrivals.retain(|other| other != wanted);
+        let jobs = self.batches.remove(wanted).unwrap_or_default();
         self.jobs -= jobs.len();
         jobs
     }
@@ -270,8 +284,8 @@ impl Lane {
         let mut oldest = self.batches.first_entry()?;
         let job = oldest.get_mut().pop();
         if oldest.get().is_empty() {
-            let (batch, _) = oldest.remove_entry();
-            self.arrivals.retain(|other| *other != batch);
+            let (wanted, _) = oldest.remove_entry();
+            self.arrivals.retain(|other| *other != wanted);
         }
         self.jobs -= 1;
         job

@@ -91,6 +91,27 @@ fn false_requests_draw_only_so_much_from_one_cascade() {
     assert!((1 << 20..=8 << 20).contains(&drawn.get()), "{} bytes", drawn.get());
 }
 
+/// The cascade makes trails over twice as fast as a witness may fetch them.
+#[test]
+fn witnesses_keep_up_with_false_complaints_that_a_whole_trail_each_would_bury_them_in() {
+    let network = "relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 60";
+    let mut sim = Simulation::of(&format!(
+        "name = 'backlog'\nseed = 9\nduration_s = 20\nnetwork = {{ {network} }}\n\
+         traffic = {{ phones = 6000, rate = 3000 }}\n{}",
+        adversary("client", "false_isolation", 20, "per_epoch = 100")
+    ));
+    sim.watch(|passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Trail(_))) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    sim.run_to(40 * ROUND);
+    let [complaints, waiting] = ["complaints", "jobs_waiting"].map(|figure| -> u64 {
+        let witnesses = sim.cast().plan.nodes_of(Role::Witness);
+        witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum()
+    });
+    assert!(complaints >= 100 && 10 * waiting < complaints, "{waiting} of {complaints} wait");
+}
+
 #[test]
 fn one_real_complaint_gets_through_a_flood_of_false_ones() {
     // The flood begins just after the drop, so that the one packet dropped is a real phone's.

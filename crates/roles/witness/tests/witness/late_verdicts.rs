@@ -193,9 +193,8 @@ fault = [
     }
 }
 
-/// A known issue. A trail of these batches takes five rounds of the cascade's budget for complaints.
+/// The flood asks each relay for about twice as many trails as it may send.
 #[test]
-#[should_panic(expected = "a verdict is late")]
 fn false_complaints_about_large_batches_hold_up_no_verdict() {
     let mut sim = Simulation::of(
         r#"
@@ -212,7 +211,5 @@ adversary = [
 "#,
     );
     sim.settle_within(Duration::from_secs(90));
-    let broken = sim.finish().broken;
-    assert!(broken.iter().all(|one| one.starts_with("late verdicts")), "{broken:#?}");
-    assert!(broken.is_empty(), "a verdict is late: {broken:#?}");
+    sim.finish().assert_passed();
 }

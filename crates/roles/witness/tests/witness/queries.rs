@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Round, codec};
+use lanternwire_protocol::{BatchId, Evidence, Lists, Round, codec};
 use lanternwire_trial::{Node, Role};
 
 use crate::network::{Net, ROUND};
@@ -155,7 +155,7 @@ fn is_pursued(ask: fn(BatchId) -> Request, question: fn(BatchId) -> Message) -> 
 
 #[test]
 fn one_address_that_asks_a_witness_for_many_trails_keeps_no_other_from_one() {
-    assert!(is_pursued(Request::Trail, Message::WantTrail));
+    assert!(is_pursued(Request::Trail, |batch| Message::WantLists(batch, Lists::OUTWARD)));
 }
 
 #[test]

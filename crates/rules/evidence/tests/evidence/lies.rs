@@ -1,7 +1,7 @@
 //! Each lie convicts its teller, and nothing convicts an honest relay.
 
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_evidence::{BadClaim, Examined, Lie, Trees, examine, examine_with, judge};
+use lanternwire_evidence::{BadClaim, Chain, Examined, Lie, Trees, examine, examine_with, judge};
 use lanternwire_protocol::*;
 
 use crate::cascade::{CHEATS, Cheat, Worked, work};
@@ -16,6 +16,30 @@ fn one_complaint_convicts_the_cheater_at_every_position() {
             let lie = if omits { Lie::Omission } else { Lie::Garbling };
             assert_eq!((conviction.relay(), conviction.lie()), (worked.relay(hop).id(), lie));
             assert!(worked.sent[1].open(worked.answer_for(1), worked.chain.failed()).is_ok());
+        }
+    }
+}
+
+#[test]
+fn a_complaints_own_lists_decide_it_as_the_whole_trail_does_and_none_can_be_forged() {
+    for cheat in Hop::all().flat_map(|hop| CHEATS.map(|cheat| (hop, cheat))) {
+        let worked = work(1, 5, Some(cheat));
+        let Worked { chain, roster, .. } = &worked;
+        for (hop, answer) in
+            Hop::all().flat_map(|hop| [(hop, worked.answer_for(0)), (hop, &[][..])])
+        {
+            let complaint = worked.sent[0].complaint(hop, answer, chain.failed());
+            let check = |trail| Chain::check_excerpt(roster, trail, complaint.lists());
+            let excerpt = check(chain.trail().clone().only(complaint.lists())).unwrap();
+            let [found, due] = [&excerpt, chain].map(|it| format!("{:?}", examine(it, &complaint)));
+            assert_eq!(found, due);
+            let forgeries = Vec::from_iter((0..2 * (HOPS + 1)).filter_map(|list| {
+                let mut trail = excerpt.trail().clone();
+                trail.lists.iter_mut().chain(&mut trail.back.lists).nth(list)?.last_mut()?.0[31] ^=
+                    1;
+                Some(check(trail))
+            }));
+            assert!((2..=6).contains(&forgeries.len()) && forgeries.iter().all(Result::is_err));
         }
     }
 }

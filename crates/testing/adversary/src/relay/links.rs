@@ -90,9 +90,10 @@ impl HostileRelay {
             Message::Batch(_) if self.does(DropNoAck) => !self.pick(&batch, 0),
             Message::Batch(_) if self.does(Feud) => self.is_honest(from) || !self.pick(&batch, 0),
             Message::Produce(..) if !witness => !self.is_silent_on(&batch),
-            Message::Produce(..) | Message::WantTrail(_) | Message::WantStatements(_) => {
-                !self.is_mute(&batch)
-            }
+            Message::Produce(..)
+            | Message::WantTrail(_)
+            | Message::WantLists(..)
+            | Message::WantStatements(_) => !self.is_mute(&batch),
             Message::Private(_) if self.does(DropNoAck) => {
                 !(matches!(signal(message), Some(Body::Requests(_))) && self.pick(&batch, 0))
             }

@@ -75,7 +75,8 @@ fn a_phones_search_convicts_a_drop_in_a_stalled_batch() {
 #[test]
 fn a_phone_waits_while_a_witness_waits_for_relays_that_are_cut_off() {
     assert!(is_expelled(0, |passing, dropper| {
-        matches!(message(passing), Some(Message::WantTrail(_))) && passing.to != dropper
+        matches!(message(passing), Some(Message::WantTrail(_) | Message::WantLists(..)))
+            && passing.to != dropper
     }));
 }
 

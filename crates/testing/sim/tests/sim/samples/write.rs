@@ -94,6 +94,7 @@ impl Samples {
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, lanternwire_protocol::MailboxId(4)),
             Message::WantStatements(batch),
+            Message::WantLists(batch, Lists { packets: 0b1110, answers: 0b1110 }),
             Message::Dispute(Box::new(Signed::new(
                 Dispute { batch, hop, against: hop.previous().unwrap() },
                 relay,
