@@ -48,7 +48,7 @@ use lanternwire_post::record::Record;
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, Schedule, bulk, codec,
+    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, bulk,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -237,7 +237,7 @@ impl Machine for Mailbox {
                     return;
                 }
                 let message =
-                    codec::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
+                    bulk::decode(&bytes).ok().and_then(|one| self.follower.handle(from, one, io));
                 let (Some(replica), Some(message)) = (&mut self.replica, message) else { return };
                 match message {
                     Message::Slice(slice) => {
@@ -310,8 +310,9 @@ impl Replica {
             .newsroom_mailboxes()
             .find(|(_, one)| one.replicas.iter().any(|replica| replica.id == me));
         let Some((mailbox, newsroom)) = mine else { return Ok(None) };
-        let peers: Vec<NodeId> =
-            newsroom.replicas.iter().map(|one| one.id).filter(|id| *id != me).collect();
+        // Each begins with the next, so that equally quick peers share the first copies evenly.
+        let ring = newsroom.replicas.iter().map(|one| one.id).cycle().skip_while(|id| *id != me);
+        let peers = Vec::from_iter(ring.skip(1).take_while(|id| *id != me));
         // An earlier root key's papers would outrank this one's, and its replies may be a thief's.
         let papers = papers::load(io.disk)?;
         if papers.card.as_ref().is_some_and(|card| card.signer != newsroom.root) {
@@ -428,11 +429,8 @@ impl Replica {
         for peer in &mut self.peers {
             wait = wait.min(peer.poll(&params, self.keys_digest, io) - now);
         }
-        for slice in
-            self.commits.retry(params.round() / 2, params.rounds(Schedule::DELIVERY_ROUNDS), io)
-        {
-            self.intake.forget(&slice);
-        }
+        self.commits.lapse(&params, now).iter().for_each(|slice| self.intake.forget(slice));
+        wait = wait.min(self.commits.poll(&params, self.totals.round, io));
         let more = self.open_slices(follower, io);
         let writing = !self.write.waiting.is_empty();
         if !writing || self.depot.ring_is_full() {

@@ -107,7 +107,8 @@ impl Salt {
 }
 
 fn xor(rows: &[Row], places: Places, start: Row) -> Row {
-    places.iter().fold(start, |sum, at| std::array::from_fn(|i| sum[i] ^ rows[*at as usize][i]))
+    let [a, b, c] = places.map(|at| &rows[at as usize]);
+    std::array::from_fn(|i| start[i] ^ a[i] ^ b[i] ^ c[i])
 }
 
 /// Random rows in which each equation's places XOR to its value.

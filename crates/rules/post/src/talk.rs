@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lanternwire_message::{Cell, Era, MessageId, unpad};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Digest, Params, Round, Signed, codec};
+use lanternwire_protocol::{Digest, Params, Round, Signed, bulk, codec};
 
 use crate::dated::DatedKey;
 use crate::edition::Edition;
@@ -152,7 +152,7 @@ impl Talk {
     /// A whole link message. Records and listings are padded to at least `units` of [`room`], and
     /// cells as if there were that many.
     pub fn encode(&self, params: &Params, units: usize) -> Bytes {
-        let mut bytes = codec::bare(self);
+        let bytes = codec::bare(self);
         let len = match self {
             Self::Cells { cells, .. } => {
                 bytes.len() + units.saturating_sub(cells.len()) * Cell::LEN
@@ -162,8 +162,7 @@ impl Talk {
             }
             _ => bytes.len(),
         };
-        bytes.resize(len, 0);
-        codec::encode(&Message::Private(bytes.into()))
+        bulk::encode_padded(&Message::Private(Bytes::new()), &[bytes], len)
     }
 
     /// Reads the content of a `Message::Private`.

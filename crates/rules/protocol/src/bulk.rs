@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::codec::{self, DecodeError, VERSION};
 use crate::wire::Message;
-use crate::{Answers, Batch, BatchId, Digest, Grant, HOPS, NodeId, Receipt, Round, Signed};
+use crate::{Answers, Batch, BatchId, Digest, Grant, HOPS, NodeId, Receipt, Round, Signed, Slice};
 
 /// The positions of these among [`Message`]'s variants.
 const DIRECTORY: u8 = 3;
@@ -101,17 +101,23 @@ struct Head {
 /// # Panics
 /// If the message doesn't end in an empty tail.
 pub fn encode(head: &Message, parts: &[impl AsRef<[u8]>]) -> Bytes {
+    encode_padded(head, parts, 0)
+}
+
+/// The same, with zeros after the parts until the tail has `least` bytes.
+pub fn encode_padded(head: &Message, parts: &[impl AsRef<[u8]>], least: usize) -> Bytes {
     let head = codec::encode(head);
     let head = head.strip_suffix(&0u32.to_le_bytes()).expect("the tail is empty");
-    let len: usize = parts.iter().map(|part| part.as_ref().len()).sum();
+    let len = least.max(parts.iter().map(|part| part.as_ref().len()).sum());
     let mut bytes = Vec::with_capacity(head.len() + 4 + len);
     bytes.extend_from_slice(head);
     bytes.extend_from_slice(&u32::try_from(len).expect("batches are bounded").to_le_bytes());
     parts.iter().for_each(|part| bytes.extend_from_slice(part.as_ref()));
+    bytes.resize(head.len() + 4 + len, 0);
     bytes.into()
 }
 
-/// Decodes any message. The tail of a batch or of a set of answers shares `bytes`.
+/// Decodes any message. The tail of a batch, a slice or a set of answers shares `bytes`.
 pub fn decode(bytes: &Bytes) -> Result<Message, DecodeError> {
     let shared = match &bytes[..] {
         [VERSION, BATCH, rest @ ..] => {
@@ -121,6 +127,11 @@ pub fn decode(bytes: &Bytes) -> Result<Message, DecodeError> {
         }
         [VERSION, ANSWERS, rest @ ..] => {
             split(bytes, rest).map(|(back, answers)| Message::Answers(Answers { back, answers }))
+        }
+        [VERSION, SLICE, rest @ ..] => {
+            split(bytes, rest).map(|((receipt, mailbox, path), packets)| {
+                Message::Slice(Box::new(Slice { receipt, mailbox, path, packets }))
+            })
         }
         [VERSION, PRIVATE, rest @ ..] => {
             split(bytes, rest).map(|((), tail)| Message::Private(tail))

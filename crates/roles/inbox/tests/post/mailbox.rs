@@ -9,7 +9,7 @@ use lanternwire_protocol::{
     BatchId, Evidence, HOPS, MailboxId, Params, Proof, Signed, codec, packet,
 };
 use lanternwire_rig::newsroom::{MAILBOX, Rig, files};
-use lanternwire_world::Fate;
+use lanternwire_world::{Fate, Node};
 
 use crate::{newsroom, newsroom_with, send};
 
@@ -364,6 +364,49 @@ fn a_slice_costs_the_same_messages_however_many_of_its_packets_are_cells() {
         seen
     };
     assert!(observe(0) == observe(3) && observe(0) == observe(19));
+}
+
+/// Once replica 0 knows its quicker peer, has it confirm a slice. Gives where its copies and deliveries go.
+fn confirm_one(rig: &mut Rig) -> Rc<RefCell<Vec<Node>>> {
+    while rig.round().0 % 16 != 2 {
+        rig.world.run_for(rig.params.round() / 16);
+    }
+    assert!(rig.confirms(0, &[Payload::Loop]));
+    rig.run(1);
+    let copied = Rc::new(RefCell::new(Vec::new()));
+    let log = copied.clone();
+    rig.world.watch(move |passing| {
+        match codec::decode(passing.bytes) {
+            Ok(Message::Private(talk))
+                if matches!(Talk::decode(&talk), Some(Talk::Cells { .. })) => {}
+            Ok(Message::Delivery(..)) => {}
+            _ => return Fate::Pass,
+        }
+        log.borrow_mut().push(passing.to);
+        Fate::Pass
+    });
+    assert!(rig.confirms(0, &[Payload::Loop]));
+    copied
+}
+
+#[test]
+fn the_third_copy_of_a_slice_leaves_after_its_answers_and_within_a_round() {
+    let (mut rig, _desk) = newsroom();
+    let sent = confirm_one(&mut rig);
+    rig.run(1);
+    let [first, exit, second] = sent.take()[..] else { panic!("not two copies and a delivery") };
+    assert!(exit == rig.exit.0 && first != second && second != exit);
+}
+
+#[test]
+fn a_replica_whose_quicker_peer_stops_turns_to_the_other_and_keeps_to_it() {
+    let (mut rig, _desk) = newsroom();
+    let sent = confirm_one(&mut rig);
+    rig.run(1);
+    let [quicker, exit, other] = sent.take()[..] else { panic!("not two copies and a delivery") };
+    rig.world.pause(quicker, rig.params.rounds(10));
+    assert!(rig.confirms(0, &[Payload::Loop]) && rig.confirms(0, &[Payload::Loop]));
+    assert_eq!(sent.take()[..5], [quicker, other, exit, other, exit]);
 }
 
 #[test]
