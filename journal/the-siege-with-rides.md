@@ -79,3 +79,10 @@ That fix also changed the deal, and we haven't shown that it removed the cause, 
 ## The question for a second fifth
 
 On which ground do sound relays plead on separate machines? The report now says. And is the trip as short as the model's, once the mailboxes have six hosts and not two?
+
+It confirmed 99.06%, with a p50 of 1.42, a p95 of 2.30 and a p99 of 3.33, on 91 hosts with AVX-512. No link was named wrongly, and no sound relay rested alone. Nine proofs of lies took 24 to 28 rounds.
+We stopped its settling after 100 s, when 189 replies were still unshown.
+
+## The question for one cascade
+
+On 32 cores `one-cascade.toml` confirms 77%, and there its phones, mailboxes and relays compete. What gives when each relay has four cores of its own, at 20,000 and 30,000 packets a second?
