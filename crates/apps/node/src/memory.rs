@@ -8,6 +8,9 @@
 pub struct Memory {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     sizes: Option<std::fs::File>,
+    /// The size of the process after its last sweep.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    swept: usize,
 }
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
@@ -23,6 +26,7 @@ mod glibc {
 
     /// Twice what a relay needs at the steady load.
     const SMALL: usize = 112 << 20;
+    const GROWTH: usize = 8 << 20;
 
     fn set(setting: i32, value: i32) {
         // SAFETY: `mallopt` takes two integers and the allocator's own lock.
@@ -36,16 +40,24 @@ mod glibc {
             set(M_MMAP_MAX, 0);
             set(M_MMAP_THRESHOLD, 1 << 20);
             set(M_TRIM_THRESHOLD, SMALL as i32);
-            Self { sizes: File::open("/proc/self/statm").ok() }
+            Self { sizes: File::open("/proc/self/statm").ok(), swept: 0 }
         }
 
         /// Once the process is large, gives its holes back, and has large blocks leave none.
-        pub fn sweep(&self) {
-            let is_large = self.resident() > Some(SMALL);
-            set(M_MMAP_MAX, if is_large { 1 << 12 } else { 0 });
-            if is_large {
+        pub fn sweep(&mut self) {
+            self.swept = self.resident().unwrap_or(0);
+            set(M_MMAP_MAX, if self.swept > SMALL { 1 << 12 } else { 0 });
+            if self.swept > SMALL {
                 // SAFETY: as for `mallopt`.
                 unsafe { malloc_trim(0) };
+                self.swept = self.resident().unwrap_or(0);
+            }
+        }
+
+        /// Sweeps early if the process is growing. A job frees a batch at a time, so call it after each.
+        pub fn mind(&mut self) {
+            if self.swept > SMALL / 2 && self.resident() > Some(SMALL.max(self.swept + GROWTH)) {
+                self.sweep();
             }
         }
 
@@ -61,7 +73,7 @@ mod glibc {
 
     #[test]
     fn a_large_process_gives_back_the_holes_in_its_heap() {
-        let memory = super::Memory::keep_freed();
+        let mut memory = super::Memory::keep_freed();
         let mut blocks = Vec::from_iter((0..256).map(|_| vec![1u8; 900 << 10]));
         let _kept =
             std::hint::black_box(Vec::from_iter(blocks.iter_mut().step_by(15).map(std::mem::take)));
@@ -78,5 +90,7 @@ impl Memory {
         Self {}
     }
 
-    pub fn sweep(&self) {}
+    pub fn sweep(&mut self) {}
+
+    pub fn mind(&mut self) {}
 }

@@ -244,6 +244,7 @@ impl<M: Machine + 'static> Node<M> {
         self.listened += self.net.now.steady - before;
         for event in &self.events {
             match (event.token().into(), &mut self.links, &mut self.public) {
+                (Source::Waker, _, _) => self.memory.iter_mut().for_each(Memory::mind),
                 (Source::LinkPort, Some(links), _) => links.knock(),
                 (Source::Link(slot), Some(links), _) => links.event(slot, event),
                 (Source::PublicPort, _, Some(public)) => public.knock(&self.net),
@@ -255,7 +256,7 @@ impl<M: Machine + 'static> Node<M> {
             self.sweep_at = self.net.now.steady + SWEEP;
             // A generator can be run again from its start, and would give back every erased key.
             (self.lent.rng, self.net.rng) = (Rng::from_os_rng(), Rng::from_os_rng());
-            self.memory.iter().for_each(Memory::sweep);
+            self.memory.iter_mut().for_each(Memory::sweep);
             self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
             self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
         }
@@ -342,7 +343,10 @@ impl<M: Machine + 'static> Node<M> {
         for action in self.lent.actions.drain(..) {
             match (action, &mut self.links, &mut self.public) {
                 (Action::Job(job), _, _) => self.workers.give(job),
-                (Action::Admit(peers), Some(links), _) => links.admit(peers),
+                (Action::Admit(peers), Some(links), public) => {
+                    public.iter_mut().for_each(|public| public.leave_room_for(peers.len(), net));
+                    links.admit(peers);
+                }
                 (Action::KeepFor(time), _, _) => net.options.limits.kept_for = time,
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),

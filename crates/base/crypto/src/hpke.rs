@@ -134,6 +134,17 @@ pub struct Context {
     exporter: Secret,
 }
 
+/// The part of a [`Context`] that seals its message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MessageKey(Secret, [u8; 12]);
+
+impl MessageKey {
+    /// As [`aead::seal_tail`].
+    pub fn seal_tail(&self, buffer: &mut Vec<u8>, start: usize) {
+        aead::seal_tail(&self.0.0, &self.1, buffer, start);
+    }
+}
+
 impl KeySchedule {
     pub fn new(kem: Kem, info: &[u8]) -> Self {
         let mut suite = *b"HPKE\0\0\x00\x01\x00\x02";
@@ -199,6 +210,10 @@ impl KeySchedule {
 }
 
 impl Context {
+    pub fn message_key(&self) -> MessageKey {
+        MessageKey(self.key.clone(), self.nonce)
+    }
+
     /// As [`aead::seal_into`].
     pub fn seal_into(&self, aad: &[u8], plain: &[u8], sealed: &mut [u8]) {
         aead::seal_into(&self.key.0, &self.nonce, aad, plain, sealed);

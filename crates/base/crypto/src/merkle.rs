@@ -5,6 +5,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,8 +16,9 @@ const NODE_LABEL: &str = "lanternwire node";
 /// A list of digests with every level above it.
 #[derive(Clone, Debug)]
 pub struct Tree {
-    /// The leaves first. The last level holds at most one digest.
-    levels: Vec<Vec<Digest>>,
+    leaves: Vec<Digest>,
+    /// The lowest first, up to one that holds a single digest.
+    above: OnceLock<Vec<Vec<Digest>>>,
 }
 
 /// What a signer signs in place of a list.
@@ -46,20 +48,34 @@ pub struct Absence {
 
 impl Tree {
     pub fn new(leaves: Vec<Digest>) -> Self {
-        let mut levels = vec![leaves];
-        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(parents(Hashing::CURRENT, levels.len(), level));
-        }
-        Self { levels }
+        let tree = Self { leaves, above: OnceLock::new() };
+        _ = tree.levels();
+        tree
+    }
+
+    /// Frees the levels above the leaves, until they are next needed.
+    pub fn fold(&mut self) {
+        self.above.take();
     }
 
     pub fn leaves(&self) -> &[Digest] {
-        &self.levels[0]
+        &self.leaves
+    }
+
+    fn levels(&self) -> impl Iterator<Item = &Vec<Digest>> {
+        let above = self.above.get_or_init(|| {
+            let mut above = Vec::new();
+            while let level @ [_, _, ..] = &above.last().unwrap_or(&self.leaves)[..] {
+                above.push(parents(Hashing::CURRENT, above.len() + 1, level));
+            }
+            above
+        });
+        [&self.leaves].into_iter().chain(above)
     }
 
     pub fn commitment(&self) -> Commitment {
         let count = u32::try_from(self.leaves().len()).expect("lists are bounded");
-        Commitment::over(count, &self.levels[self.levels.len() - 1])
+        Commitment::over(count, self.levels().last().expect("the leaves are one"))
     }
 
     /// The path for a run of leaves. An empty run's path proves nothing.
@@ -69,8 +85,8 @@ impl Tree {
     pub fn path(&self, run: Range<usize>) -> Path {
         assert!(run.end <= self.leaves().len(), "the run lies within the list");
         let Range { mut start, mut end } = run;
-        let mut siblings = Vec::with_capacity(self.levels.len());
-        for level in self.levels.iter().filter(|_| !run.is_empty()) {
+        let mut siblings = Vec::with_capacity(self.levels().count());
+        for level in self.levels().filter(|_| !run.is_empty()) {
             if start % 2 == 1 {
                 siblings.push(level[start - 1]);
             }

@@ -20,7 +20,7 @@ pub use file_disk::FileDisk;
 pub use folder::{Access, Folder};
 pub use journal::{Journal, Position};
 pub use memory_disk::MemoryDisk;
-pub use write_behind::{Overlay, WriteBehind};
+pub use write_behind::{Contents, Overlay, WriteBehind};
 
 /// Every file names its format, by the release that brought that in. So an earlier one asks for an
 /// upgrade, even if what has changed lies under encryption, or its caller's version was not raised.

@@ -5,22 +5,32 @@
 
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Result};
+use std::sync::Arc;
 
 use lanternwire_machine::{Bytes, Disk, Io, Task, Worker};
 
 use crate::Error;
-
-/// Small parts are gathered into writes of about this size.
-const WRITE_BYTES: usize = 256 << 10;
 
 /// The changes that are not durable yet. One that fails is kept, so a machine whose disk has failed
 /// must stop adding more.
 #[derive(Default)]
 pub struct WriteBehind(BTreeMap<String, Change>);
 
+/// A file's bytes, which need not be in memory all at once.
+pub trait Contents: Send + Sync + 'static {
+    /// Each is written by itself.
+    fn parts(&self) -> Box<dyn Iterator<Item = Bytes> + '_>;
+}
+
+impl Contents for Vec<Bytes> {
+    fn parts(&self) -> Box<dyn Iterator<Item = Bytes> + '_> {
+        Box::new(self.iter().cloned())
+    }
+}
+
 struct Change {
     /// `None` for a removal.
-    parts: Option<Vec<Bytes>>,
+    contents: Option<Arc<dyn Contents>>,
     state: State,
     has_failed: bool,
 }
@@ -35,12 +45,16 @@ enum State {
 pub struct Overlay<'a>(&'a mut WriteBehind, &'a mut dyn Disk);
 
 impl WriteBehind {
-    pub fn put(&mut self, name: String, parts: Vec<Bytes>) {
-        self.0.insert(name, Change { parts: Some(parts), state: State::New, has_failed: false });
+    pub fn put(&mut self, name: String, contents: impl Contents) {
+        self.change(name, Some(Arc::new(contents)));
     }
 
     pub fn remove(&mut self, name: String) {
-        self.0.insert(name, Change { parts: None, state: State::New, has_failed: false });
+        self.change(name, None);
+    }
+
+    fn change(&mut self, name: String, contents: Option<Arc<dyn Contents>>) {
+        self.0.insert(name, Change { contents, state: State::New, has_failed: false });
     }
 
     /// Whether a change to this file has neither been made nor failed.
@@ -64,14 +78,15 @@ impl WriteBehind {
     /// Starts the new changes, and forgets those that are done. Gives a failure, once.
     pub fn poll(&mut self, io: &mut Io) -> std::result::Result<(), Error> {
         let mut outcome = Ok(());
-        self.0.retain(|name, Change { parts, state, has_failed }| {
+        self.0.retain(|name, Change { contents, state, has_failed }| {
             match state {
                 State::New => {
-                    let (name, parts) = (name.clone(), parts.clone());
-                    *state = State::Started(io.spawn(Worker::Files, 0, move |disk| match parts {
-                        Some(parts) => write(disk, &name, &parts),
-                        None => disk.remove(&name),
-                    }));
+                    let (name, contents) = (name.clone(), contents.clone());
+                    *state =
+                        State::Started(io.spawn(Worker::Files, 0, move |disk| match contents {
+                            Some(contents) => write(disk, &name, &*contents),
+                            None => disk.remove(&name),
+                        }));
                 }
                 State::Started(task) => match task.take() {
                     Some(Ok(())) => return false,
@@ -101,15 +116,12 @@ fn kind(name: &str) -> &str {
 }
 
 /// Files of one kind share a draft, so that crashes leave few.
-fn write(disk: &mut dyn Disk, name: &str, parts: &[Bytes]) -> Result<()> {
+fn write(disk: &mut dyn Disk, name: &str, contents: &dyn Contents) -> Result<()> {
     let draft = format!("{}.new", kind(name));
     disk.remove(&draft)?;
-    let mut offset = 0;
-    let longest = parts.iter().map(Bytes::len).max().unwrap_or(0);
-    for group in
-        parts.chunks(WRITE_BYTES.div_ceil(longest + 1)).chain(parts.is_empty().then_some(parts))
-    {
-        let bytes = if let [alone] = group { alone.clone() } else { group.concat().into() };
+    let (mut offset, mut parts) = (0, contents.parts());
+    // An empty file too is made by a write.
+    for bytes in [parts.next().unwrap_or_default()].into_iter().chain(parts) {
         disk.write(&draft, offset, &bytes)?;
         offset += bytes.len() as u64;
     }
@@ -120,19 +132,21 @@ fn write(disk: &mut dyn Disk, name: &str, parts: &[Bytes]) -> Result<()> {
 impl Disk for Overlay<'_> {
     fn list(&mut self) -> Result<Vec<String>> {
         let mut names = BTreeMap::from_iter(self.1.list()?.into_iter().map(|name| (name, true)));
-        names.extend(self.0.0.iter().map(|(name, change)| (name.clone(), change.parts.is_some())));
+        names.extend(
+            self.0.0.iter().map(|(name, change)| (name.clone(), change.contents.is_some())),
+        );
         Ok(names.into_iter().filter_map(|(name, exists)| exists.then_some(name)).collect())
     }
 
     fn size(&mut self, name: &str) -> Result<Option<u64>> {
-        let Some(Change { parts, .. }) = self.0.0.get(name) else { return self.1.size(name) };
-        Ok(parts.as_ref().map(|parts| parts.iter().map(|part| part.len() as u64).sum()))
+        let Some(change) = self.0.0.get(name) else { return self.1.size(name) };
+        Ok(change.contents.as_ref().map(|all| all.parts().map(|part| part.len() as u64).sum()))
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Vec<u8>> {
         let Some(change) = self.0.0.get(name) else { return self.1.read(name, offset, len) };
         let (mut skip, mut bytes) = (offset as usize, Vec::with_capacity(len));
-        for part in change.parts.as_ref().ok_or(ErrorKind::NotFound)? {
+        for part in change.contents.as_ref().ok_or(ErrorKind::NotFound)?.parts() {
             let rest = &part[skip.min(part.len())..];
             bytes.extend_from_slice(&rest[..rest.len().min(len - bytes.len())]);
             skip = skip.saturating_sub(part.len());
@@ -162,8 +176,8 @@ impl Disk for Overlay<'_> {
 
     /// Only of a file that has just been written.
     fn rename(&mut self, from: &str, to: &str) -> Result<()> {
-        let parts = self.0.0.remove(from).and_then(|change| change.parts);
-        self.0.put(to.into(), parts.ok_or(ErrorKind::Unsupported)?);
+        let contents = self.0.0.remove(from).and_then(|change| change.contents);
+        self.0.change(to.into(), Some(contents.ok_or(ErrorKind::Unsupported)?));
         Ok(())
     }
 

@@ -142,7 +142,7 @@ impl Intake {
         opened.extend(Secrets::of(keys, batch).open(&packets[opened.len()..]));
         let (mut answers, mut plain) = (vec![0; len * packets.len()], vec![0; params.room_out()]);
         for (opened, sealed) in opened.into_iter().zip(answers.chunks_mut(len)) {
-            if let Some(Peeled { packet, key }) = opened {
+            if let Some(Peeled { packet, key, .. }) = opened {
                 let said = Payload::decode(&packet).map_or(Answer::Nothing, |one| answer(one, io));
                 said.encode_into(&mut plain, io.rng);
                 key.seal_into(&plain, sealed);

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use lanternwire_crypto::Hashing;
-use lanternwire_machine::{Bytes, Disk};
+use lanternwire_machine::Disk;
 use lanternwire_protocol::{BatchId, Epoch, Round, Trail, codec};
-use lanternwire_store::WriteBehind;
+use lanternwire_store::{Contents, WriteBehind};
 
 pub struct BatchFiles {
     kind: &'static str,
@@ -29,8 +29,8 @@ impl BatchFiles {
     }
 
     /// Has a batch's file written, in place of any earlier one. It can be loaded at once.
-    pub fn save(&mut self, batch: &BatchId, parts: Vec<Bytes>) {
-        self.changes.put(self.name(key(batch)), parts);
+    pub fn save(&mut self, batch: &BatchId, contents: impl Contents) {
+        self.changes.put(self.name(key(batch)), contents);
         self.held.insert(key(batch), true);
     }
 

@@ -176,8 +176,8 @@ impl Placement {
         wait = wait.min(self.admission.poll(leave, cx));
         let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();
         let (closing, until) = self.admission.mind_entry(room, cx);
-        if let Some(Closing { input, packets, grants }) = closing {
-            self.pipeline.start(input, packets, grants, cx);
+        if let Some(Closing { input, grants }) = closing {
+            self.pipeline.start(input, grants, cx);
         }
         self.pass_events(blame, cx);
         wait.min(until)

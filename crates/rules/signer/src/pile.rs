@@ -5,11 +5,15 @@
 use std::sync::{Arc, Mutex};
 
 use lanternwire_crypto::merkle::{Commitment, Tree};
-use lanternwire_crypto::{MixSecret, Rng};
+use lanternwire_crypto::{MixSecret, Rng, hpke};
 use lanternwire_machine::{Bytes, Io, Worker, lock};
 use lanternwire_protocol::packet::{Layer, Peeled, packet_digests, peel_all};
 use lanternwire_protocol::{Digest, Token, codec};
+use lanternwire_store::Contents;
 use rand::SeedableRng;
+
+/// The packets in one write.
+const WRITTEN: usize = 170;
 
 /// Packets for one layer of one batch, in any order. They can be peeled while more arrive.
 pub struct Pile {
@@ -35,6 +39,10 @@ pub struct Input {
     pile: Pile,
     tree: Tree,
 }
+
+/// The packets of an [`Input`] that have peeled, as they came, in the order of its tree. They are
+/// sealed again as they are read, so that an entry need not hold each twice.
+pub struct Originals(Vec<Peeled>);
 
 impl Pile {
     /// A run of this many is worth waking another core for, even if this one has time.
@@ -139,6 +147,16 @@ impl Opened {
     }
 }
 
+impl Contents for Originals {
+    fn parts(&self) -> Box<dyn Iterator<Item = Bytes> + '_> {
+        Box::new(self.0.chunks(WRITTEN).map(|run| {
+            let mut bytes = Vec::with_capacity(run.len() * (run[0].packet.len() + hpke::OVERHEAD));
+            run.iter().for_each(|one| one.rewrap(&mut bytes));
+            bytes.into()
+        }))
+    }
+}
+
 impl Input {
     pub fn layer(&self) -> &Layer {
         &self.pile.layer
@@ -146,6 +164,11 @@ impl Input {
 
     pub fn tree(&self) -> &Tree {
         &self.tree
+    }
+
+    pub fn originals(&mut self) -> Originals {
+        self.pile.opened.sort_unstable_by_key(|one| one.digest);
+        Originals(self.pile.opened.iter().filter_map(|one| one.peeled.clone()).collect())
     }
 
     /// As [`Pile::share_out`].

@@ -24,6 +24,15 @@ const KEYS_BYTES: usize = 8 << 20;
 /// Statements, verdicts and answers. The longest are a batch's deliveries to the most mailboxes.
 const OTHER_BYTES: usize = 512 << 10;
 
+/// Connections that one identity may hold. A newsroom's desks may share one.
+pub const MAX_LINKS: usize = 4;
+/// Those, the side connections each way, one that is being dialled, and a call.
+const PEER_DESCRIPTORS: usize = MAX_LINKS + 2 * freight::SIDES + 2;
+/// Descriptors for files, pollers and local pages.
+const FILES: usize = 256;
+/// The most that are kept from the public. A server is linked to few of its peers at once.
+const MOST_KEPT: usize = 4000;
+
 /// Every bound of a driver.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -73,16 +82,14 @@ impl Limits {
         }
     }
 
-    /// What the public port holds, in a process that may have this many descriptors.
-    pub fn public(&self, descriptors: usize) -> Load {
-        let connections = self.connections.min(descriptors - kept_descriptors(descriptors));
+    /// What the public port holds, in a process that may have this many descriptors and admits this
+    /// many servers.
+    pub fn public(&self, descriptors: usize, peers: usize) -> Load {
+        let needed = peers.saturating_mul(PEER_DESCRIPTORS).saturating_add(self.strangers + FILES);
+        let kept = needed.min(descriptors / 2).min(MOST_KEPT);
+        let connections = self.connections.min(descriptors - kept);
         Load { connections, kept: 0, bytes: self.public_bytes }
     }
-}
-
-/// The descriptors that are kept from the public, for links, calls and files.
-pub fn kept_descriptors(descriptors: usize) -> usize {
-    (descriptors / 2).min(4000)
 }
 
 /// How long a handshake may take, and how long sent bytes may go unacknowledged.

@@ -20,6 +20,8 @@ pub struct Load {
 impl Load {
     /// A whole `share_of`.
     const FULL: u64 = 1 << 24;
+    /// What shedding brings a port down to.
+    const EASED: u64 = Self::FULL * 15 / 16;
 
     /// From here on, the machine is asked not to hold the requests of the [`Heaviest`].
     pub fn is_crowded(&self, limit: &Self) -> bool {
@@ -61,7 +63,7 @@ impl SubAssign for Load {
 /// The addresses that have crowded a port: those that must hold less for it to have room.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Heaviest {
-    /// One connection from each would crowd it.
+    /// One connection from each would nearly fill it. Until then none is refused its first.
     All,
     These(HashSet<Origin>),
 }
@@ -72,23 +74,26 @@ impl Heaviest {
         for (origin, load) in connections.filter(|(_, load)| load.kept == 0) {
             *held.entry(origin).or_default() += load;
         }
+        let mut singles = Load::default();
+        held.extract_if(|_, load| load.connections == 1).for_each(|(_, load)| singles += load);
         // How many of an address's connections fit in a share of `level`. One always does.
         let fitting = |load: &Load, level: u64| {
             let all = load.connections as u64;
             (all * level / load.share_of(limit).max(1)).clamp(1, all) as usize
         };
-        let is_crowded_at = |level| {
-            let mut total = Load::default();
+        let total_at = |level| {
+            let mut total = singles;
             for load in held.values() {
                 let connections = fitting(load, level);
                 let bytes = load.bytes * connections / load.connections;
                 total += Load { connections, kept: 0, bytes };
             }
-            total.is_crowded(limit)
+            total
         };
-        if is_crowded_at(0) {
+        if total_at(0).share_of(limit) > Load::EASED {
             return Self::All;
         }
+        let is_crowded_at = |level| total_at(level).is_crowded(limit);
         let raise = |level, bit| if is_crowded_at(level | bit) { level } else { level | bit };
         let level = (0..Load::FULL.ilog2()).rev().map(|bit| 1 << bit).fold(0, raise);
         held.retain(|_, load| fitting(load, level) < load.connections);
@@ -121,8 +126,7 @@ pub struct Holder<K> {
 /// open request first, so an address's first connection outlasts every other address's second.
 /// Among equals, the one that has asked for nothing goes first, and then the older.
 pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) -> Vec<K> {
-    const EASED: u64 = Load::FULL * 15 / 16;
-    let lacks_connections = Load { bytes: 0, ..total }.share_of(limit) > EASED;
+    let lacks_connections = Load { bytes: 0, ..total }.share_of(limit) > Load::EASED;
     holders.retain(|one| one.load.kept == 0 || lacks_connections);
     holders.sort_by_key(|one| (one.load.kept, !one.is_asking, std::cmp::Reverse(one.since)));
     let mut held = HashMap::<Origin, Load>::new();
@@ -136,7 +140,7 @@ pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) ->
         .collect();
     ranked.sort_unstable_by_key(|(rank, _)| *rank);
     let mut shed = Vec::new();
-    while total.share_of(limit) > EASED
+    while total.share_of(limit) > Load::EASED
         && let Some((_, holder)) = ranked.pop()
     {
         total -= holder.load;
@@ -168,7 +172,9 @@ mod tests {
     }
 
     #[test]
-    fn a_crowd_of_single_phones_is_crowded_to_all() {
-        assert_eq!(heaviest(&[(1, 10); 800]), Heaviest::All);
+    fn a_crowd_of_single_phones_is_turned_away_only_by_a_port_that_is_nearly_full() {
+        let with_a_pair = |singles| heaviest(&[vec![(2, 10)], vec![(1, 10); singles]].concat());
+        assert_eq!(with_a_pair(930), Heaviest::These([Origin(0)].into()));
+        assert_eq!(with_a_pair(940), Heaviest::All);
     }
 }

@@ -21,7 +21,7 @@ use lanternwire_machine::{Awake, Input, Mismatch, NodeId, Peer};
 use lanternwire_protocol::bulk;
 use lanternwire_transport::freight::{Frame, SIDES};
 use lanternwire_transport::path::Probe;
-use lanternwire_transport::patience;
+use lanternwire_transport::{MAX_LINKS, patience};
 use mio::Interest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -37,9 +37,6 @@ use crate::{Error, OtherReleases};
 
 /// Strangers served in one turn. A handshake costs about 0.2 ms, and anyone can ask for one.
 const TURN_STRANGERS: usize = 16;
-
-/// Connections that one identity may hold. A newsroom's desks may share one.
-const MAX_LINKS: usize = 4;
 
 /// Two servers' calls count as made at once if one opened this soon before the other came.
 const AT_ONCE: Duration = Duration::from_secs(1);

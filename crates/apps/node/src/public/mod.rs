@@ -13,6 +13,7 @@ mod key;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,11 +25,12 @@ use lanternwire_transport::shaper::{Held, Shaper};
 use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
 use lanternwire_transport::tabs::Tabs;
 use mio::net::TcpListener;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
 
 use self::client::{Client, Over, Served, Stage, refuse};
-use self::helpers::{Helpers, share};
+use self::helpers::Helpers;
 use self::key::CurrentKey;
 use crate::Error;
 use crate::meter::Traffic;
@@ -45,6 +47,8 @@ const TURN_CLIENTS: usize = CLIENTS_EACH * TURN_ARRIVALS;
 /// A request's id is a serial number, then its connection's slot in this many bits.
 const SLOT_BITS: u32 = 20;
 
+const LISTENER: Token = Token(1 << SLOT_BITS);
+
 /// What follows a response.
 #[derive(Clone, Copy)]
 pub enum Then {
@@ -60,6 +64,8 @@ pub struct Public {
     /// Knows the connections, by their slots. It is asked only at steps, so they wake nobody.
     poller: Poll,
     events: Events,
+    /// Whether the listener may have connections waiting. Asking an empty one costs as much as accepting.
+    knocked: bool,
     /// When to take the next step. Only while this is unset does the node's poller watch the listener.
     step_at: Option<Steady>,
     clients: Slab<Client>,
@@ -87,17 +93,16 @@ pub struct Public {
 
 impl Public {
     pub fn new(address: SocketAddr, net: &Net) -> Result<Self, Error> {
-        let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
-        let mut limit = net.options.limits.public(descriptors);
-        limit.connections = limit.connections.min(1 << (SLOT_BITS - 1));
-        let listener = listen(address)?;
+        let (mut listener, poller) = (listen(address)?, Poll::new()?);
+        poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         delay_acknowledgements((&listener).into());
         Ok(Self {
             listener,
             helpers: Helpers::new(),
             arrivals: TURN_ARRIVALS,
             behind: false,
-            poller: Poll::new()?,
+            poller,
+            knocked: true,
             events: Events::with_capacity(TURN_CLIENTS),
             step_at: Some(Steady::default()),
             clients: Slab::new(),
@@ -106,12 +111,17 @@ impl Public {
             sealed: Default::default(),
             key: CurrentKey::default(),
             load: Load::default(),
-            limit,
+            limit: limit(usize::MAX, net),
             heaviest: (Heaviest::All, Steady::default()),
             tabs: net.options.daily_bytes.map(|daily| Tabs::new(daily, net.now.steady)),
             serial: 0,
             earlier: 0,
         })
+    }
+
+    /// Keeps descriptors for the links of this many servers.
+    pub fn leave_room_for(&mut self, peers: usize, net: &Net) {
+        self.limit = limit(peers, net);
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -141,7 +151,9 @@ impl Public {
     }
 
     pub fn knock(&mut self, net: &Net) {
-        if self.step_at.is_none() && net.registry.deregister(&mut self.listener).is_ok() {
+        if self.step_at.is_none()
+            && net.registry.deregister(&mut SourceFd(&self.listener.as_raw_fd())).is_ok()
+        {
             self.step_at = Some(net.now.steady + Duration::from_millis(1));
         }
     }
@@ -150,6 +162,7 @@ impl Public {
     fn look(&mut self) -> bool {
         self.poller.poll(&mut self.events, Some(Duration::ZERO)).ok();
         for event in &self.events {
+            self.knocked |= event.token() == LISTENER;
             if let Some(client) = self.clients.get_mut(event.token().0) {
                 client.hung_up |= event.is_read_closed() || event.is_error();
                 client.readable |= event.is_readable() || client.hung_up;
@@ -234,8 +247,9 @@ impl Public {
         if is_step {
             let count = self.accept(net);
             self.behind = count == self.arrivals;
-            let token = Source::PublicPort.into();
-            let mut sleep = || net.registry.register(&mut self.listener, token, Interest::READABLE);
+            let (token, listener) = (Source::PublicPort.into(), self.listener.as_raw_fd());
+            let sleep =
+                || net.registry.register(&mut SourceFd(&listener), token, Interest::READABLE);
             self.step_at = match self.behind || has_more {
                 true => Some(net.now.steady),
                 false if count == 0 && self.clients.is_empty() && sleep().is_ok() => None,
@@ -283,7 +297,7 @@ impl Public {
             return;
         }
         let threads = self.helpers.threads_for(slots.len(), self.behind);
-        let opened = share(threads, &mut envelopes, |run| open_all(run));
+        let opened = self.helpers.share(threads, &mut envelopes, |run| open_all(run));
         for (opened, slot) in opened.into_iter().flatten().zip(slots) {
             let Some(client) = self.clients.get_mut(slot) else { continue };
             match opened.map(|opened| client.channel.unseal(opened)) {
@@ -329,14 +343,14 @@ impl Public {
     /// Returns how many it took.
     fn accept(&mut self, net: &mut Net) -> usize {
         let (mut slots, mut has_failed) = (Vec::new(), false);
-        while slots.len() < self.arrivals && !has_failed {
+        while self.knocked && slots.len() < self.arrivals && !has_failed {
             match self.listener.accept() {
                 Ok((stream, caller)) => {
                     let client = Client::new(stream, net.origin(caller), net);
                     self.load += client.load();
                     slots.push(self.clients.insert(client));
                 }
-                Err(error) if would_block(&error) => break,
+                Err(error) if would_block(&error) => self.knocked = false,
                 Err(error) => {
                     tracing::warn!("can't accept a public connection: {error}");
                     has_failed = true;
@@ -374,9 +388,8 @@ impl Public {
         }
         if threads > 1 {
             // A close sends the last response, which the kernel has held for it.
-            share(self.helpers.threads_for(over.len(), true), &mut over, |run| {
-                run.fill_with(|| None)
-            });
+            let threads = self.helpers.threads_for(over.len(), true);
+            self.helpers.share(threads, &mut over, |run| run.fill_with(|| None));
         }
     }
 
@@ -393,7 +406,7 @@ impl Public {
             Vec::from_iter(order.into_iter().map(find).map(|it| it.expect("each is listed once")));
         clients.sort_unstable_by_key(|(at, _)| *at);
         let Hand { options, cap, now, traffic, scratch } = net.hand();
-        let runs = share(threads, &mut clients, |run| {
+        let runs = self.helpers.share(threads, &mut clients, |run| {
             let (mut own, scratch) = (Traffic::default(), &mut vec![0; scratch.len()]);
             let hand = &mut Hand { options, cap, now, traffic: &mut own, scratch };
             (Vec::from_iter(run.iter_mut().map(|(_, client)| client.serve(hand))), own)
@@ -457,6 +470,12 @@ impl Public {
             !expired
         });
     }
+}
+
+fn limit(peers: usize, net: &Net) -> Load {
+    let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
+    let limit = net.options.limits.public(descriptors, peers);
+    Load { connections: limit.connections.min(1 << (SLOT_BITS - 1)), ..limit }
 }
 
 /// Steps fall at fixed times.

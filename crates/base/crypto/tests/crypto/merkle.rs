@@ -41,6 +41,14 @@ fn every_run_has_a_path_that_proves_it_at_its_own_place_alone() {
 }
 
 #[test]
+fn a_folded_tree_still_proves_its_leaves() {
+    let mut tree = odd_tree(11);
+    let list = tree.commitment();
+    tree.fold();
+    assert!(tree.path(6..7).proves(&list, &[digest(13)]));
+}
+
+#[test]
 fn exactly_the_missing_digests_have_absence_proofs() {
     for count in 0..=20 {
         let tree = odd_tree(count);

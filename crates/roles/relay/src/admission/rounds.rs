@@ -1,6 +1,6 @@
 //! When an entry opens a round, calls it off, and closes it into batches.
 
-use lanternwire_machine::{Bytes, Duration};
+use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, Grant, Hop, Offer, Placard, Receipt, Round, Says, Schedule, Signed,
@@ -18,8 +18,6 @@ const CATCH_UP_ROUNDS: u64 = 2;
 /// A batch that the entry has yet to sign for.
 pub struct Closing {
     pub input: Input,
-    /// In the order of `input`.
-    pub packets: Vec<Bytes>,
     pub grants: Vec<Signed<Grant>>,
 }
 
@@ -116,15 +114,15 @@ impl Admission {
         let (is_granted, grants) =
             (self.granted_room(round).is_some(), self.grants.vouchers(round));
         let entry = self.entry.as_mut()?;
-        if let Some((input, packets)) = entry.close_part(round, cx) {
-            return Some(Closing { input, packets, grants: grants? });
+        if let Some(input) = entry.close_part(round, cx) {
+            return Some(Closing { input, grants: grants? });
         }
         entry.next = round + 1;
         // Hop 2 disputes an entry that sends nothing in a round that was granted.
         let batch = self.place.batch(round);
         (is_granted && cx.page(&batch).receipt.is_none()).then_some(())?;
         let input = cx.node.signer.pile(self.place.layer(batch))?.close();
-        Some(Closing { input, packets: Vec::new(), grants: grants? })
+        Some(Closing { input, grants: grants? })
     }
 
     /// Takes the receipt of a batch that it has closed, or the news that there will be none.

@@ -173,19 +173,13 @@ impl Pipeline {
 
     /// At the entry: has a new batch's packets synced, since no earlier hop has a copy, and then mixed.
     /// An [`Event::Entered`] follows.
-    pub fn start(
-        &mut self,
-        input: Input,
-        packets: Vec<Bytes>,
-        grants: Vec<Signed<Grant>>,
-        cx: &mut Cx,
-    ) {
+    pub fn start(&mut self, mut input: Input, grants: Vec<Signed<Grant>>, cx: &mut Cx) {
         let batch = input.layer().batch;
         match self.objection(batch, cx) {
             _ if self.holds(&batch) => return,
             Some(reason) => return self.give_up(batch, Some(reason), cx),
-            None if packets.is_empty() => {}
-            None => cx.node.packets.save(&batch, packets),
+            None if input.tree().leaves().is_empty() => {}
+            None => cx.node.packets.save(&batch, input.originals()),
         }
         self.enter(input, grants, cx);
     }

@@ -11,7 +11,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lanternwire_crypto::aead::TAG_LEN;
-use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule};
+use lanternwire_crypto::hpke::{self, Context, Kem, KeySchedule, MessageKey};
 use lanternwire_crypto::{Ephemeral, HybridSecret, MixKey, MixSecret, Secret};
 
 use super::AnswerKey;
@@ -39,6 +39,8 @@ pub struct LayerSecret(pub Secret);
 pub struct Peeled {
     pub packet: Bytes,
     pub key: AnswerKey,
+    /// The layer's ephemeral value, and what sealed the rest.
+    pub wrapping: (MixKey, MessageKey),
 }
 
 /// Peels as a relay does. It is fastest with 64 packets or more.
@@ -105,15 +107,16 @@ fn unseal(
     for (contexts, layers) in contexts.chunks(SHEET).zip(layers.chunks(SHEET)) {
         let sealed = Vec::from_iter(layers.iter().map(|layer| sealed_part(layer)));
         let (mut sheet, mut end) = (sealed.concat(), 0);
-        let open = |(context, sealed): (&Context, &[u8])| {
+        let open = |((context, sealed), layer): ((&Context, &[u8]), &&[u8])| {
             let start = end;
             end += sealed.len();
             context.open_in_place(&mut sheet[start..end])?;
-            Some((start..end - TAG_LEN, AnswerKey::of(context)))
+            let wrapping = (ephemeral_of(layer), context.message_key());
+            Some((start..end - TAG_LEN, AnswerKey::of(context), wrapping))
         };
-        let opened = Vec::from_iter(contexts.iter().zip(sealed).map(open));
+        let opened = Vec::from_iter(contexts.iter().zip(sealed).zip(layers).map(open));
         let sheet = Bytes::from(sheet);
-        let cut = |(place, key)| Peeled { packet: sheet.slice(place), key };
+        let cut = |(place, key, wrapping)| Peeled { packet: sheet.slice(place), key, wrapping };
         peeled.extend(opened.into_iter().map(|one| one.map(cut)));
     }
     peeled
@@ -146,6 +149,16 @@ fn exchange_all<T>(
         *failed = open(&[secret.agree(&peers[at])], &layers[at..=at]).remove(0);
     }
     opened
+}
+
+impl Peeled {
+    /// Appends the packet as it was before it was peeled.
+    pub fn rewrap(&self, to: &mut Vec<u8>) {
+        let (ephemeral, key) = &self.wrapping;
+        to.extend_from_slice(&ephemeral.0);
+        to.extend_from_slice(&self.packet);
+        key.seal_tail(to, to.len() - self.packet.len());
+    }
 }
 
 impl LayerSecret {

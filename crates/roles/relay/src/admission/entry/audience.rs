@@ -83,6 +83,13 @@ impl Audience {
         self.serve(cx);
     }
 
+    /// Few phones ask after a batch has ended.
+    pub fn fold_trees(&mut self) {
+        if let Some(Ending::Answers(_, answers, _)) = &mut self.ending {
+            [&mut self.inputs, answers].into_iter().for_each(Tree::fold);
+        }
+    }
+
     /// Its answers, while they are in memory. Whoever takes them must spill them.
     pub fn answers(&mut self) -> Option<&mut Bytes> {
         let Some(Ending::Answers(.., answers)) = &mut self.ending else { return None };

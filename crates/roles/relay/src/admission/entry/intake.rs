@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use lanternwire_machine::{Bytes, Io};
+use lanternwire_machine::Io;
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{Digest, Stamp, Token};
 use lanternwire_signer::{Hashed, Input, Pile};
@@ -25,7 +25,6 @@ struct Part {
 }
 
 pub struct Kept {
-    pub packet: Bytes,
     /// Those that came with its sender's stamp. Without one it joins no batch.
     pub waiters: Vec<Waiter>,
     /// `None` until it has peeled.
@@ -69,11 +68,11 @@ impl Intake {
         let Some(left) = self.capacity.checked_sub(1) else {
             return news.declined.push((waiter, Decline::Busy));
         };
-        let (digest, bytes) = (packet.digest(), packet.packet().clone());
+        let digest = packet.digest();
         let new = || {
             self.capacity = left;
             pile.add(packet);
-            Kept { packet: bytes, waiters: Vec::new(), token: None }
+            Kept { waiters: Vec::new(), token: None }
         };
         kept.entry(digest).or_insert_with(new);
         unchecked.push((digest, waiter, stamp));

@@ -10,7 +10,7 @@ mod shares;
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Bytes, Duration, NodeId, Steady};
+use lanternwire_machine::{Duration, NodeId, Steady};
 use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::wire::{Decline, Response};
 use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed, Step};
@@ -209,18 +209,17 @@ impl Entry {
         }
     }
 
-    /// The next part of a round with its packets, or `None` if it has no more.
-    pub fn close_part(&mut self, round: Round, cx: &mut Cx) -> Option<(Input, Vec<Bytes>)> {
+    /// The next part of a round, or `None` if it has no more.
+    pub fn close_part(&mut self, round: Round, cx: &mut Cx) -> Option<Input> {
         let (offered, mut news) = (self.offered.get_mut(&round)?, News::default());
         let closed = offered.intake.as_mut()?.close_part(&mut news);
         offered.intake.take_if(|intake| intake.next_part().is_none());
         tell_news(offered.open.body.batch, news, cx);
         let (kept, input) = closed?;
-        let packets = kept.iter().map(|one| one.packet.clone()).collect();
         let seats = |(at, kept): (usize, Kept)| kept.waiters.into_iter().map(move |one| (one, at));
         let (batch, waiting) = (input.layer().batch, kept.into_iter().enumerate().flat_map(seats));
         self.audiences.insert(batch, Audience::new(batch, input.tree().clone(), waiting.collect()));
-        Some((input, packets))
+        Some(input)
     }
 
     /// Tells a batch's phones that the entry has signed for it. If it has not, their doors do.
@@ -236,6 +235,7 @@ impl Entry {
     /// Tells them how it has ended.
     pub fn end(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
         self.audiences.entry(batch).and_modify(|audience| audience.end(ending, cx));
+        self.spill(cx);
     }
 
     /// Tells a round's doors when one of its batches has made another step.
@@ -257,9 +257,14 @@ impl Entry {
 
     /// Once a round.
     pub fn renew(&mut self, cx: &mut Cx) {
-        let (now, mut held) = (cx.round, 0);
+        let now = cx.round;
         self.audiences.retain(|_, audience| audience.is_held(now));
         self.offered.retain(|round, _| now <= Schedule::last_held(*round));
+        self.audiences.values_mut().for_each(Audience::fold_trees);
+    }
+
+    fn spill(&mut self, cx: &mut Cx) {
+        let mut held = 0;
         let all = self.audiences.iter_mut().filter_map(|(batch, it)| Some((batch, it.answers()?)));
         for (batch, answers) in all.rev() {
             held += answers.len();

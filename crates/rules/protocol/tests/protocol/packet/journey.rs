@@ -27,6 +27,14 @@ fn packets_joining_on_any_link_arrive_and_are_answered() {
 }
 
 #[test]
+fn a_relay_can_make_a_packet_again_from_what_it_peeled_to() {
+    let net = Fixture::new();
+    let (packet, mut both) = (net.build(b"tip").packet(0), Vec::new());
+    (0..2).for_each(|_| net.peel(0, &packet).unwrap().rewrap(&mut both));
+    assert_eq!(both, packet.repeat(2));
+}
+
+#[test]
 fn a_sender_rebuilds_its_packet_after_sending_it_or_restarting() {
     let net = Fixture::new();
     let mut sent = net.build(&[9; 1000]);
