@@ -131,3 +131,4 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A second implementation](second-implementation.md)
 - [The audit](audit.md)
 - [A review of the code against what it relies on](review.md)
+- [The last check of 0.5.0](checking-0.5.0.md)

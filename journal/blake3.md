@@ -44,6 +44,7 @@ about 1.2 µs a layer, and we did not think that worth leaving RFC 9180.
 A stored proof must still convict, and neither hashing may convict under the other: any honest output lacks every digest of the other kind. Nothing new is signed to say which it is.
 The judge takes the hashing under which the packet is in the receipt's input, which only a collision could make ambiguous, and holds the rest of the proof to that.
 A released judge finds no path into a new receipt, so it convicts nobody of an omission or of garbling. A phone that is sending takes only the new kind.
+[The last check of 0.5.0](checking-0.5.0.md#two-judges) ran both judges on both releases' statements.
 
 A trail that was stored before an upgrade still checks, so its relay is not taken for silent. A witness no longer examines complaints against one.
 

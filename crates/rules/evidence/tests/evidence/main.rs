@@ -2,6 +2,7 @@
 
 mod cascade;
 mod chains;
+mod hashings;
 mod lies;
 mod mutation;
 mod releases;

@@ -35,7 +35,11 @@ fn result(network: &Network, exhibit: Exhibit) -> Option<String> {
     })
 }
 
-fn unhex<T: borsh::BorshDeserialize>(text: &Value) -> T {
+pub fn stored(name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(format!("{VECTORS}/{name}.json")).unwrap()).unwrap()
+}
+
+pub fn unhex<T: borsh::BorshDeserialize>(text: &Value) -> T {
     codec::decode(&hex::decode(text.as_str().unwrap()).unwrap()).unwrap()
 }
 
@@ -44,8 +48,7 @@ fn stored_exhibits_are_judged_as_they_were() {
     let released = (1..=4).map(|release| (format!("exhibits/{release}"), 13));
     let others = [("evidence", 14), ("proofs", 5), ("steps", 14)];
     for (name, least) in released.chain(others.map(|(name, least)| (name.to_owned(), least))) {
-        let file = format!("{VECTORS}/{name}.json");
-        let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
+        let stored = stored(&name);
         let network = unhex::<SignedGenesis>(&stored["genesis"]).verify().unwrap();
         let exhibits = stored["exhibits"].as_array().unwrap();
         assert!(exhibits.len() >= least);
