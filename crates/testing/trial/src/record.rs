@@ -234,6 +234,8 @@ pub struct Named {
     /// The rounds in which the first and the last of them had its verdict.
     pub first: Round,
     pub last: Round,
+    /// Whether each try made do with the exit's word on its slice, and none was traced.
+    pub is_untraced: bool,
     /// Each try's verdict was checked. This one of them is kept, for the checker and the reader.
     pub verdict: Verdict,
 }
@@ -280,6 +282,7 @@ impl Record {
             held.untimed += new.untimed;
         });
         merge(&mut self.verdicts, other.verdicts, |held, new| {
+            held.is_untraced &= new.is_untraced;
             held.add(new.tries, new.first, new.last)
         });
         merge(&mut self.calls, other.calls, |held, new| *held += new);

@@ -4,11 +4,11 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lanternwire_protocol::{Digest, Epoch, Hop, NodeId, Verdict};
+use lanternwire_protocol::{Digest, Epoch, Hop, MailboxId, NodeId, Stall, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    BatchKey, Cargo, Cast, Charge, ChargeKind, Cheat, Document, FaultKind, MessageId, Node, Plan,
-    Record, Report, Role, Run, Scenario, Showing, Slots, millis,
+    BatchKey, Cargo, Cast, Charge, ChargeKind, Cheat, Document, FaultKind, Leg, MessageId, Named,
+    Node, Plan, Record, Report, Role, Run, Scenario, Showing, Slots, millis,
 };
 
 const SCENARIO: &str = r#"
@@ -171,6 +171,39 @@ fn blame_on_an_untimely_link_fails_any_run_that_was_not_overloaded() {
     let spike = format!("{LINES}spike = [{{ at_s = 1, for_s = 1, rate = 160 }}]");
     let Report { broken, untimely, .. } = crossing(|_| Some(900), 1, &spike);
     assert!(untimely[0].contains(blame) && !broken.iter().any(|one| one.contains(blame)));
+}
+
+/// The tries counted as delivered late, and those wrongly named, if one names a slice whose delivery
+/// took so many rounds.
+fn late_slice(rounds: u64, is_untraced: bool, more: &str) -> [u64; 2] {
+    let (cast, spikes) = (&PASSED.0, Scenario::parse(&format!("{SCENARIO}{more}")).unwrap().spikes);
+    let doctor = |plan: &mut Plan| {
+        (plan.faults, plan.scenario.spikes) = (Vec::new(), spikes);
+    };
+    let report = check_both(doctor, |record| {
+        let is_delivery = |leg: &Leg| leg.cargo == Cargo::Delivery && cast.plan.is_honest(leg.to);
+        let (leg, crossing) = record.crossings.iter_mut().find(|one| is_delivery(one.0)).unwrap();
+        crossing.taken_ms = crossing.taken_ms.map(|ms| ms + rounds * cast.plan.params.round_ms);
+        let returned = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..]).unwrap();
+        let stall = Box::new(Stall::Slice(returned, MailboxId(0)));
+        let (verdict, at) = (Verdict::Stalled { receipts: Vec::new(), stall }, leg.batch.round + 3);
+        let named = Named { tries: 1, first: at, last: at, is_untraced, verdict };
+        record.verdicts =
+            [((leg.batch, [leg.to, leg.from].map(|end| cast.id(end).unwrap()).into()), named)]
+                .into();
+    });
+    [report.packets.delivered_late, report.packets.wrongly_named]
+}
+
+#[test]
+fn a_late_slice_is_excused_only_under_load_within_its_limit_and_if_no_trace_named_it() {
+    let spike = "spike = [{ at_s = 1, for_s = 1, rate = 160 }]";
+    assert_eq!(late_slice(2, true, spike), [1, 0]);
+    for (rounds, is_untraced, more) in
+        [(0, true, spike), (12, true, spike), (2, false, spike), (2, true, "")]
+    {
+        assert_eq!(late_slice(rounds, is_untraced, more), [0, 1], "{rounds} {is_untraced} {more}");
+    }
 }
 
 #[test]

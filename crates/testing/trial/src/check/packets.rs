@@ -30,6 +30,8 @@ pub struct Packets {
     /// Tries that name a link whose honest ends had no outage, and which was timely or was not.
     pub wrongly_named: u64,
     pub untimely_named: u64,
+    /// Of the named, those that reached a sound mailbox in time, but after its exit had gone on.
+    pub delivered_late: u64,
     /// Tries that failed at a newsroom with only one replica out, which the other two should hide.
     pub unmasked_replica_faults: u64,
     /// Of the offered, those whose own payload was answered.
@@ -87,7 +89,7 @@ impl Run<'_> {
             findings.broken.push("nothing arrived: no packet was answered".to_owned());
         }
         let named = self.named(findings);
-        let [wrongly_named, untimely_named] = self.named_without_fault(findings);
+        let [wrongly_named, untimely_named, delivered_late] = self.named_without_fault(findings);
         let first_try = under_load().map(|slots| slots.first_try).sum();
         let duration = self.cast.plan.scenario.duration_s;
         let ends = self.cast.plan.faults.iter().filter_map(|fault| fault.end);
@@ -101,6 +103,7 @@ impl Run<'_> {
             silent_losses: self.silent_losses(&named, findings),
             wrongly_named,
             untimely_named,
+            delivered_late,
             confirmed_share: share(confirmed, offered.max(1)),
             first_try_share: share(first_try, offered.max(1)),
             wait_rounds: self.waits(&waits, offered),
@@ -150,15 +153,15 @@ impl Run<'_> {
     }
 
     /// The tries that name a link with no hostile end and no outage: first those of timely links,
-    /// and then the rest.
-    fn named_without_fault(&self, findings: &mut Findings) -> [u64; 2] {
+    /// then those of untimely ones, and last those that were only delivered late.
+    fn named_without_fault(&self, findings: &mut Findings) -> [u64; 3] {
         let (mut tries, mut cases) = ([0; 2], [Vec::new(), Vec::new()]);
         let mut late = 0;
         for ((batch, ends), named) in &self.record.verdicts {
             let (ends, before) = (self.nodes(ends), self.life_until(batch, named.first));
             if ends.iter().any(|node| self.is_fair_game(*node, &before)) {
                 continue;
-            } else if self.was_delivered_late(batch, &ends, &named.verdict) {
+            } else if self.was_delivered_late(batch, &ends, named) {
                 late += named.tries;
             } else {
                 let kind = usize::from(self.is_untimely(&ends, batch, &before));
@@ -174,7 +177,7 @@ impl Run<'_> {
         let [wrong, untimely] = cases;
         findings.broke("verdicts that name sound links", wrong);
         findings.untimely.extend(list("verdicts that name untimely links", untimely));
-        tries
+        [tries[0], tries[1], late]
     }
 
     fn unmasked_replica_faults(&self, findings: &mut Findings) -> u64 {

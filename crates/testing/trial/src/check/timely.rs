@@ -10,7 +10,7 @@ use lanternwire_protocol::{Round, Schedule, Stall, Step, Verdict};
 
 use super::Run;
 use super::excuse::overlap;
-use crate::{BatchKey, Cargo, Crossing, Leg, Node};
+use crate::{BatchKey, Cargo, Crossing, Leg, Named, Node};
 
 /// By a link's ends, the lower first: each round that it served late, and when.
 pub(super) type Delays = BTreeMap<[Node; 2], Vec<(Round, Range<u64>)>>;
@@ -62,13 +62,13 @@ impl Run<'_> {
     }
 
     /// Whether a verdict is the exit's word on a slice whose delivery was late, but made its limit.
-    /// A trace
-    /// finds those packets delivered, but the crowd makes do with that word, which needs no lists.
+    /// A trace finds those packets delivered, but the crowd makes do with that word, which needs no
+    /// lists. A trace's own verdict is never excused, nor is a slice that no load made late.
     pub(super) fn was_delivered_late(
         &self,
         batch: &BatchKey,
         link: &[Node],
-        verdict: &Verdict,
+        Named { verdict, is_untraced, .. }: &Named,
     ) -> bool {
         let (Verdict::Stalled { stall, .. }, [exit, replicas @ ..]) = (verdict, link) else {
             return false;
@@ -82,7 +82,11 @@ impl Run<'_> {
             let wait = self.cast.plan.params.schedule().nudge().as_millis() as u64;
             self.record.crossings.get(&leg)?.taken_ms.filter(|ms| *ms > left + wait)
         };
-        matches!(**stall, Stall::Slice(..)) && replicas.iter().filter_map(came).any(|ms| ms < limit)
+        let had_cause = !self.cast.plan.scenario.spikes.is_empty() || self.is_overloaded();
+        *is_untraced
+            && had_cause
+            && matches!(**stall, Stall::Slice(..))
+            && replicas.iter().filter_map(came).any(|ms| ms < limit)
     }
 
     /// Whether links had cause to be untimely: a spike on lines with limits, or a lack of cores.

@@ -34,6 +34,8 @@ struct Ended {
     in_time: bool,
     /// When its phone had the exit's signed word on its slice, which is a verdict.
     told: Option<Round>,
+    /// Its verdict is being fetched from the batch's statements, which show no late delivery.
+    is_untraced: bool,
 }
 
 impl Accounts {
@@ -63,7 +65,7 @@ impl Accounts {
             other => matches!(other, Ending::SliceFailed),
         };
         let told = told.then_some(at);
-        let ended = Ended { in_time, told };
+        let ended = Ended { in_time, told, is_untraced: matches!(ending, Ending::SliceFailed) };
         let why = match ending {
             Ending::Answered if in_time => {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
@@ -98,7 +100,7 @@ impl Accounts {
             return None;
         }
         record.count("traced again", 1);
-        self.traces.insert(sent.digest(0), (made + 1, ended));
+        self.traces.insert(sent.digest(0), (made + 1, Ended { is_untraced: false, ..ended }));
         Some(sent)
     }
 
@@ -107,7 +109,7 @@ impl Accounts {
         &mut self,
         sent: &Sent,
         verdict: &Verdict,
-        Ended { in_time, told }: Ended,
+        Ended { in_time, told, is_untraced }: Ended,
         at: Round,
         record: &mut Record,
     ) -> bool {
@@ -124,8 +126,11 @@ impl Accounts {
             }
             Some((of, Fate::Named(ends))) if *of == batch => {
                 let last = told.filter(|_| adds_little(verdict)).unwrap_or(at);
-                let first = || Named { tries: 0, first: at, last, verdict: verdict.clone() };
-                record.verdicts.entry((batch, ends.clone())).or_insert_with(first).add(1, at, last);
+                let first =
+                    || Named { tries: 0, first: at, last, is_untraced, verdict: verdict.clone() };
+                let named = record.verdicts.entry((batch, ends.clone())).or_insert_with(first);
+                named.is_untraced &= is_untraced;
+                named.add(1, at, last);
             }
             _ => return false,
         }
