@@ -10,6 +10,8 @@ mod beat;
 mod earlier;
 mod editions;
 mod feed;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod inheritance;
 mod intake;
 mod keys;

@@ -17,7 +17,7 @@ use crate::unfinished::{Begun, Unfinished};
 use crate::{DeskKeys, Intake, sealed};
 
 /// It starts as the register's files do, so that it goes whenever they do.
-const FILE: &str = "ledger-pools";
+pub(crate) const FILE: &str = "ledger-pools";
 
 /// The file is padded to this, so that its size doesn't show a long tip on its way.
 const LEAST_LEN: usize = 256 << 10;
