@@ -102,7 +102,7 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (Setting { rides: CHOSEN_RIDES, ..sleepy }, Setting { rides: MOST_RIDES, ..busy });
     let refusing = |refused, setting| Setting { refused, paused: refused, ..setting };
     let eager = Setting { refused: 0.8, ..riding };
-    let most = Bound::AtMost;
+    let (most, missed) = (Bound::AtMost, |aim, most| Bound::Missed { aim, most });
     let cases = [
         ("sleepy", sleepy, 2, Kind::Limit, most(0.1)),
         ("sleepy", sleepy, 10, Kind::Limit, most(0.18)),
@@ -119,8 +119,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ("busy", busy, 10, Kind::Limit, most(0.39)),
         ("busy", busy, 63, Kind::Limit, most(0.87)),
         ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(0.19)),
-        ("busy, with forced rides", busy_riding, 10, Kind::Limit, most(0.53)),
-        ("busy, with forced rides", busy_riding, 63, Kind::Limit, most(0.97)),
+        ("busy, with forced rides", busy_riding, 10, Kind::Limit, missed(0.39, 0.53)),
+        ("busy, with forced rides", busy_riding, 63, Kind::Limit, missed(0.87, 0.97)),
         ("that, and half refused", refusing(0.5, busy_riding), 10, Kind::Limit, most(0.55)),
         ("sleepy, with honest entries", honest, 10, Kind::Limit, most(0.14)),
         ("sleepy, with no noise", quiet, 10, Kind::Limit, most(0.9)),
