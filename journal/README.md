@@ -29,6 +29,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Disks that fail under a living process](failing-disks.md)
 - [Charging relays that obstruct without a lie](charges.md)
 - [When a relay disputes](disputes.md)
+- [What a relay answers for](lesser-troubles.md)
 - [Rests, and repairs that follow damage](rests.md)
 - [Obstruction without a lie](obstruction.md)
 - [Obstructing rests](obstructing-rests.md)

@@ -49,7 +49,7 @@ pub use room::{allowance, least_room, usual_room};
 pub use status::{CascadeState, CascadeStatus, Status, resting};
 pub use totals::Totals;
 
-use crate::blame::Blame;
+use crate::blame::{Blame, Spent};
 use crate::door::{Caller, Door};
 use crate::node::{Cx, Node, Place};
 use crate::placement::Placement;
@@ -324,7 +324,7 @@ impl Relay {
             if !self.placements.contains_key(&roster.epoch)
                 && ends.is_none_or(|ends| cx.round < ends + Schedule::HOLD_ROUNDS)
             {
-                cx.node.heard.extend(place.neighbours().map(|id| (id, cx.io.now.awake)));
+                cx.node.heard.extend(place.mates().map(|id| (id, cx.io.now.awake)));
                 place.expect(self.placements.is_empty(), cx);
                 self.placements.insert(roster.epoch, Placement::new(place, cx));
             }
@@ -463,7 +463,14 @@ impl Machine for Relay {
                     Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
                 }
             }
-            Input::Underway { peer, leaving, .. } => {
+            Input::Underway { peer, leaving, is_whole, .. } => {
+                if leaving {
+                    self.blame.note_progress(
+                        Spent::Sending(peer),
+                        !is_whole,
+                        &Cx::new(&mut self.node, io),
+                    );
+                }
                 for placement in self.placements.values_mut() {
                     placement.pipeline.note_moving(peer, leaving, io.now.awake);
                 }
@@ -473,6 +480,7 @@ impl Machine for Relay {
             }
             Input::Piece { from, at, len, bytes } => {
                 let cx = &mut Cx::new(&mut self.node, io);
+                self.blame.note_progress(Spent::Receiving(from), at + bytes.len() < len, cx);
                 for placement in
                     self.placements.values_mut().filter(|one| one.place.previous() == Some(from))
                 {

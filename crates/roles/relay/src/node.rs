@@ -70,7 +70,7 @@ pub struct Node {
     /// The rounds in an open cascade since the public port last had a request.
     pub unreached_rounds: u64,
     pub strain: Strain,
-    /// When each relay that it has had for a neighbour last sent it anything.
+    /// When each relay that it has had for a mate last sent it anything.
     pub heard: BTreeMap<NodeId, Awake>,
     pub draining: bool,
     /// Whether it means to leave at the next draw.

@@ -180,6 +180,8 @@ impl Placement {
             self.pipeline.start(input, grants, cx);
         }
         self.pass_events(blame, cx);
+        let long = self.pipeline.long_waits(cx.io.now.awake);
+        blame.note_waits(&self.place, self.pipeline.is_working(), long, cx);
         wait.min(until)
     }
 

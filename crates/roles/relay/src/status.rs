@@ -4,7 +4,7 @@ use lanternwire_protocol::{Epoch, MailboxId, NodeId, Reason, Round, Says, Standi
 use serde::{Deserialize, Serialize};
 
 use crate::Relay;
-use crate::blame::{Blame, Plea};
+use crate::blame::{Blame, Ground, Plea};
 use crate::placement::Placement;
 use crate::totals::Totals;
 
@@ -30,6 +30,8 @@ pub struct Status {
     pub drained: bool,
     pub disk_failed: bool,
     pub setback: Option<Plea>,
+    /// What it would plead if it were disputed.
+    pub excuse: Option<Ground>,
     /// All the time for which it has lacked a core, its disk or its line.
     pub hindered_ms: u64,
     pub cascades: Vec<CascadeStatus>,
@@ -100,6 +102,7 @@ impl Relay {
             drained: self.is_drained(),
             disk_failed: node.disk_failed,
             setback: self.plea(),
+            excuse: self.blame.excuse(),
             hindered_ms: now.hindered.as_millis() as u64,
             cascades: current.map(|placement| describe(placement, &self.blame, round)).collect(),
             mix_keys: node.signer.key_count(),

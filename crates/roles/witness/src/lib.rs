@@ -221,6 +221,7 @@ impl Machine for Witness {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.keep_time(io);
+        self.station.stalls.note_poll();
         self.wall_error_ms = self.station.follower.clock().wall_error_ms(io.now);
         if self.station.follower.take_moved() {
             self.station.announce(io);

@@ -59,7 +59,7 @@ pub struct Station {
     /// Whether at least half of the running cascades' relays were pinging as this round began.
     hears_relays: bool,
     announced: Epoch,
-    stalls: Stalls,
+    pub stalls: Stalls,
     /// The rounds of its last long pause.
     frozen: Option<RangeInclusive<Round>>,
     /// When it last heard from any relay, and for how long in all it has been hearing them.

@@ -143,7 +143,7 @@ fn follow(cue: &Cue, roundup: &Roundup) {
 fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) -> Result<()> {
     let drains = stage.cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Drain);
     let is_load = matches!(node.role, Role::Phones | Role::Observer);
-    let (mut second, mut before) = (0, Usage::default());
+    let (mut second, mut before, mut stalled) = (0, Usage::default(), Duration::ZERO);
     loop {
         follow(&stage.cue, &folder.read("roundup")?);
         let is_new_second = second != now_ms() / 1000;
@@ -155,6 +155,7 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
                 cpu_us: used.cpu_us - before.cpu_us,
                 bytes_sent: used.bytes_sent - before.bytes_sent,
                 starved_us: used.starved_us.saturating_sub(before.starved_us),
+                stalled_us: std::mem::take(&mut stalled).as_micros() as u64,
                 ..Usage::default()
             };
             let ended = if second == 0 { now_ms() / 1000 } else { second };
@@ -180,7 +181,10 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
             () if is_load => (stage.cast.plan.params.round_ms / 16).clamp(EAGER_MS, 250),
             () => 1000,
         };
-        std::thread::sleep(Duration::from_millis(period - now_ms() % period));
+        let (sleep, began) =
+            (Duration::from_millis(period - now_ms() % period), std::time::Instant::now());
+        std::thread::sleep(sleep);
+        stalled = stalled.max(began.elapsed().saturating_sub(sleep));
     }
 }
 

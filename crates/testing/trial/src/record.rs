@@ -196,6 +196,8 @@ plain! {
         pub bytes_sent: u64,
         /// Time in which it was ready to run and its host had no core for it.
         pub starved_us: u64,
+        /// How late the lab's own thread in it was woken. A host that stands still counts no wait for a core.
+        pub stalled_us: u64,
         /// Packets that its line dropped, either way.
         pub dropped: u64,
     }
@@ -294,6 +296,7 @@ impl Record {
             held.cpu_us += new.cpu_us;
             held.bytes_sent += new.bytes_sent;
             held.starved_us += new.starved_us;
+            held.stalled_us += new.stalled_us;
             held.dropped += new.dropped;
         });
         merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));

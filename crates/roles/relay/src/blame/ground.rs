@@ -15,10 +15,8 @@ pub struct Plea {
 #[serde(rename_all = "snake_case")]
 pub enum Ground {
     Paused,
-    /// A link was late just after a short pause.
+    /// A link failed after a short pause, or a short break in its line.
     Napped,
-    /// It has paused for a moment in many rounds.
-    OftenNapped,
     CutOff,
     Restarted,
     Disk,
@@ -26,20 +24,17 @@ pub enum Ground {
     Strained,
     /// A link failed while a queue stood in its line.
     FullLine,
-    OftenFullLine,
     LossyLine,
 }
 
 impl Ground {
     pub(super) fn kind(self) -> Mishap {
         match self {
-            Self::Paused | Self::Napped | Self::OftenNapped => Mishap::Paused,
+            Self::Paused | Self::Napped => Mishap::Paused,
             Self::CutOff => Mishap::CutOff,
             Self::Restarted => Mishap::Restarted,
             Self::Disk => Mishap::Disk,
-            Self::Strained | Self::FullLine | Self::OftenFullLine | Self::LossyLine => {
-                Mishap::Swamped
-            }
+            Self::Strained | Self::FullLine | Self::LossyLine => Mishap::Swamped,
         }
     }
 }

@@ -4,6 +4,9 @@
 //! Nothing here tells a slow relay from a hostile one. Invariant: if an honest relay disputes an
 //! honest neighbour whose link to it works, that neighbour pleads a setback, so they never rest as
 //! a pair.
+//!
+//! What fails a link by itself is pleaded at once. Most hosts and lines have lesser troubles all the
+//! time. Those are pleaded only in answer to a dispute that they can have caused.
 
 mod ground;
 mod neglect;
@@ -12,12 +15,13 @@ mod rounds;
 mod spells;
 mod tally;
 mod vitals;
+mod waits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Awake, Duration, NodeId, Steady};
+use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Round, Schedule, Signed};
+use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Round, Schedule, Signed, Standing};
 
 pub use self::ground::{Ground, Plea};
 use self::neglect::Neglect;
@@ -26,6 +30,8 @@ use self::rounds::{Rounds, Side};
 use self::spells::Spells;
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
+pub use self::waits::Spent;
+use self::waits::{Waits, When};
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
 use crate::{admission, pipeline};
@@ -35,20 +41,36 @@ pub struct Blame {
     vitals: Vitals,
     /// The last thing that befell this relay, which no neighbour is to answer for.
     mishap: Option<(Round, Ground)>,
+    /// What it would plead if it were disputed, and until which round.
+    excuse: Option<(Round, Ground)>,
+    /// The newest dispute that each neighbour has shown against it.
+    charges: BTreeMap<NodeId, Charge>,
+    /// The last round in which it signed a dispute, or was shown one against itself.
+    heard: Option<Round>,
+    waits: Waits,
+    read: Now,
     spells: Spells,
     /// The last round in which one of its links was late, by its own word or a neighbour's, and that neighbour.
     troubled: Option<(Round, NodeId)>,
-    /// A batch that was late just after a short pause, and when it will be plain whether that was why.
-    napped_on: Option<(BatchId, Awake)>,
     /// The newest round in which a link was late or nothing was carried, whoever's doing that was.
     last_bad: Option<Round>,
     /// The recent rounds in which one of its own links was late.
     late_rounds: BTreeSet<Round>,
+    /// The rounds that it may have spoilt itself. Its neighbours count them, and it does not.
+    own_rounds: Tally,
+    /// The recent rounds in which it was too busy to be sure of its grant.
+    held_up: BTreeSet<Round>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
     round: Round,
     pleading: Pleading,
+}
+
+struct Charge {
+    round: Round,
+    /// Until when it may yet find that it was the cause.
+    open: Option<Awake>,
 }
 
 /// One of this relay's cascades.
@@ -71,7 +93,7 @@ struct Company {
     newest: Option<Round>,
     drain: Option<Signed<Drain>>,
     /// The last round that it missed through a mishap.
-    missed: Option<Round>,
+    missed: Option<(Round, Ground)>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
 }
@@ -88,12 +110,10 @@ impl Blame {
             pipeline::Event::Late(batch, with) => {
                 let with = scene.place.relay(with);
                 self.spells.stand(batch, with, cx.io.now.awake);
-                self.note_trouble(batch, with, cx);
+                self.note_trouble(with, cx);
             }
             pipeline::Event::Void(batch) => self.spells.void(&batch),
-            pipeline::Event::Named(batch, by) => {
-                self.note_trouble(batch, scene.place.relay(by), cx)
-            }
+            pipeline::Event::Named(by) => self.note_trouble(scene.place.relay(by), cx),
             pipeline::Event::Slow(round) if self.company.relays == scene.place.ids() => {
                 self.company.rounds.note_slow(cx.round);
                 self.note_slow(round);
@@ -137,32 +157,41 @@ impl Blame {
         self.troubled.filter(|(round, _)| *round >= since).map(|(_, with)| with)
     }
 
-    /// One of its own links is late with a batch, or has lost it. It owns to any strain since.
-    fn note_trouble(&mut self, batch: BatchId, with: NodeId, cx: &Cx) {
-        let earlier = self.troubled.replace((cx.round, with));
-        self.late_rounds.insert(cx.round);
-        if self.vitals.napped(batch.round) {
-            let is_new = self.spells.standing().all(|(one, _)| one.round >= batch.round);
-            match earlier.filter(|(last, other)| *other == with && *last + Tally::ROUNDS > cx.round)
-            {
-                // A second spell brings a dispute at once.
-                Some((last, _)) if is_new && last <= batch.round => {
-                    self.befall(cx.round, Ground::Napped)
-                }
-                Some(_) => {}
-                None => self.napped_on = Some((batch, cx.io.now.awake + cx.params().round())),
-            }
-        }
-        self.last_bad = Some(cx.round);
-        self.own_to_strain(batch.round, cx);
+    /// Notes whether a cascade's pipeline is at work, and the neighbours with which a step has long been owed.
+    pub fn note_waits(
+        &mut self,
+        place: &Place,
+        is_working: bool,
+        long: impl Iterator<Item = Hop>,
+        cx: &Cx,
+    ) {
+        self.note_progress(Spent::Working(place.roster.epoch), is_working, cx);
+        long.for_each(|with| self.waits.wait(place.relay(with), when(cx)));
     }
 
-    fn own_to_strain(&mut self, since: Round, cx: &Cx) {
-        if self.vitals.was_swamped(since) {
-            self.befall(cx.round, Ground::FullLine);
-        } else if cx.node.strain.was_on(since) {
-            self.befall(cx.round, Ground::Strained);
+    pub fn note_progress(&mut self, what: Spent, goes_on: bool, cx: &Cx) {
+        self.waits.follow(what, goes_on, when(cx));
+    }
+
+    /// One of its own links is late with a batch, or has lost it.
+    fn note_trouble(&mut self, with: NodeId, cx: &Cx) {
+        (self.troubled, self.last_bad) = (Some((cx.round, with)), Some(cx.round));
+        self.late_rounds.insert(cx.round);
+        self.waits.wait(with, when(cx));
+        if let Some(ground) = self.own_lateness(with, cx) {
+            self.own_to(cx.round, ground);
         }
+    }
+
+    /// Any lesser trouble that it has had from this round on.
+    fn ailment(&self, since: Round, cx: &Cx) -> Option<Ground> {
+        cx.node.strain.was_on(since).then_some(Ground::Strained).or(self.vitals.falter(since))
+    }
+
+    /// The trouble of its own that can be why its link with this neighbour is late.
+    fn own_lateness(&self, with: NodeId, cx: &Cx) -> Option<Ground> {
+        self.ailment(cx.round - AFTERMATH_ROUNDS, cx)
+            .filter(|_| self.waits.was_busy(with, when(cx).1) == Some(true))
     }
 
     fn note_loss(&mut self, batch: BatchId, loss: Loss, scene: Scene, cx: &mut Cx) {
@@ -187,8 +216,10 @@ impl Blame {
         } else if let Some((_, other)) = other {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
-            self.note_trouble(batch, place.relay(other), cx);
-            if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
+            self.note_trouble(place.relay(other), cx);
+            if let Some(ground) = self.own_lateness(place.relay(other), cx) {
+                self.befall(cx.round, ground);
+            } else if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
                 return self.dispute(place, other, batch.round.min(cx.round), cx);
             }
         }
@@ -200,16 +231,26 @@ impl Blame {
     }
 
     fn note_slow(&mut self, round: Round) {
-        if !self.vitals.was_swamped(round) {
-            self.count(round, Side::After, Trouble::Slow);
+        match self.vitals.falter(round) {
+            Some(_) => self.own_rounds.add(round, Trouble::Slow),
+            None => self.count(round, Side::After, Trouble::Slow),
         }
     }
 
+    /// Pleads a setback.
+    fn befall(&mut self, round: Round, ground: Ground) {
+        self.mishap = Some((round, ground));
+        self.own_to(round, ground);
+        // A setback answers for one dispute.
+        self.excuse = None;
+        self.charges.values_mut().for_each(|one| one.open = None);
+    }
+
     /// What it held against its neighbours may have been its own doing.
-    fn befall(&mut self, round: Round, mishap: Ground) {
-        self.mishap = Some((round, mishap));
+    fn own_to(&mut self, round: Round, ground: Ground) {
+        self.excuse = Some((round + Schedule::RECENT_ROUNDS, ground));
         self.neglect.forget(Round(0)..=round);
-        self.company.missed = Some(round);
+        self.company.missed = Some((round, ground));
         self.company.start_afresh();
         self.spells.start_afresh();
     }
@@ -221,29 +262,72 @@ impl Blame {
     fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
         self.last_bad = self.last_bad.max(Some(round).filter(|_| trouble == Trouble::Lost));
         // Every hop must leave out the same rounds, or a further one's tally could fill first.
-        if !is_aftermath(self.mishap, round) && !self.vitals.was_deaf(round) {
+        if !is_aftermath(self.company.missed.or(self.mishap), round) && !self.vitals.was_deaf(round)
+        {
             self.company.tallies[side as usize].add(round, trouble);
         }
     }
 
     fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) {
         if self.pleading.dispute(place, against, round, cx) {
+            self.heard = Some(cx.round);
             self.company.start_afresh();
         }
     }
 
-    /// The round up to which it answers for its links alone. A neighbour's tally may hold rounds
-    /// that this relay missed or made slow, and so fill before its own.
-    fn excuse(&self, now: Round) -> Option<(Round, Ground)> {
-        let missed = self
-            .mishap
-            .filter(|_| self.company.missed.is_some_and(|last| last + Tally::ROUNDS > now));
-        let (falters, cause) = self.vitals.falters();
-        let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
-        match Tally::is_exposed(points, falters, missed.is_some()) {
-            true => Some((now, missed.map_or(cause, |(_, cause)| cause))),
-            false => self.mishap,
+    /// Adds the time since the last call to its account.
+    fn mind_time(&mut self, cx: &Cx) {
+        let (last, now, when) = (std::mem::replace(&mut self.read, cx.io.now), cx.io.now, when(cx));
+        let awake = now.awake - last.awake;
+        self.waits.forget_old(when);
+        self.waits.add(Spent::Paused, (now.steady - last.steady).saturating_sub(awake), when);
+        self.waits.add(Spent::Hindered, now.hindered.saturating_sub(last.hindered), when);
+        self.waits.has_blinked = self.vitals.blinked(cx.round - 1);
+        self.waits.is_line_blocked = self.vitals.was_swamped(cx.round - 1)
+            || cx.node.strain.is_on() && cx.node.room.is_crowded;
+        if self.vitals.falter(cx.round).is_some() {
+            self.own_rounds.add(cx.round, Trouble::Slow);
         }
+        if self.ailment(cx.round, cx).is_some() && self.waits.is_busy(None, when.1) {
+            self.held_up.insert(cx.round);
+        }
+    }
+
+    /// Why a neighbour might dispute it now, though their link is not late. That one's tally may hold rounds
+    /// that this relay missed or spoilt, and so fill first. And a full line loses an entry's packets.
+    fn exposure(&self, is_entry: bool, cx: &Cx) -> Option<Ground> {
+        let missed = self.company.missed.filter(|(last, _)| *last + Tally::ROUNDS > cx.round);
+        let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
+        let served = cx.round - Schedule::SERVED_ROUNDS;
+        let is_exposed = Tally::is_exposed(points, self.own_rounds.points(), missed.is_some())
+            // It has been losing packets for longer than it has known.
+            || self.vitals.falter(cx.round) == Some(Ground::LossyLine)
+            || is_entry && (self.vitals.was_swamped(served) || cx.node.strain.was_on(served));
+        is_exposed.then_some(())?;
+        missed.map(|(_, ground)| ground).or_else(|| self.ailment(cx.round - Tally::ROUNDS, cx))
+    }
+
+    /// Pleads its excuse against a dispute, unless it has stood idle waiting for that very neighbour.
+    /// Returns whether witnesses should hold back a dispute, since it may have yet to be shown that.
+    fn mind_charges(&mut self, is_entry: bool, cx: &Cx) -> bool {
+        let (round, soon) = (cx.round, cx.round + AFTERMATH_ROUNDS);
+        if self.excuse.is_none_or(|(until, _)| until < soon) {
+            let last = self.excuse.filter(|(until, _)| round <= *until);
+            self.excuse = self.exposure(is_entry, cx).map(|ground| (soon, ground)).or(last);
+        }
+        self.charges.retain(|_, charge| charge.round + Schedule::RECENT_ROUNDS >= round);
+        let open = self.charges.iter().filter(|(_, one)| one.open >= Some(cx.io.now.awake));
+        let mut pleas = open.filter_map(|(by, _)| {
+            let excuse =
+                self.excuse.filter(|_| self.waits.was_busy(*by, when(cx).1) != Some(false));
+            self.own_lateness(*by, cx).or(excuse.map(|(_, ground)| ground))
+        });
+        if let Some(ground) = pleas.next() {
+            self.befall(round, ground);
+        }
+        self.excuse.is_some()
+            && self.heard.is_none_or(|last| last + AFTERMATH_ROUNDS < round)
+            && self.mishap.is_none_or(|(last, _)| last + Schedule::HOLD_ROUNDS < round)
     }
 
     /// Notes this relay's own mishaps, judges the round that is due, and gives the pings its pleas. It
@@ -270,7 +354,18 @@ impl Blame {
         if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Ground::Disk)) {
             self.befall(round, mishap);
         }
+        self.mind_time(cx);
+        // Witnesses that restart meanwhile can't say afterwards that they missed it.
+        if self.vitals.is_unsure()
+            && scenes.clone().any(|(one, _)| self.lacks_mates(one.place, running, cx))
+        {
+            self.excuse = Some((round + Schedule::RECENT_ROUNDS, Ground::CutOff));
+            self.waits.is_line_blocked = true;
+        }
         self.mind_spells(scenes.clone().map(|(scene, _)| scene), cx);
+        if is_new {
+            scenes.clone().for_each(|(scene, _)| self.pleading.repeat(scene.place, cx));
+        }
         if let Some(running) = running {
             let same = scenes.filter(|(one, _)| one.place.ids() == running.place.ids());
             self.mind_company(running, same.flat_map(|(_, batches)| batches), cx);
@@ -281,20 +376,24 @@ impl Blame {
         }
         if is_new {
             self.vitals.forget_old(&cx.node.follower, round);
+            self.own_rounds.forget_old(round);
+            self.held_up.retain(|one| *one + Schedule::HOLD_ROUNDS > round);
         }
-        self.pleading.plead(self.excuse(round), self.vitals.is_unsure(), cx);
+        let may_plead =
+            self.mind_charges(running.is_some_and(|one| one.place.hop == Hop::ENTRY), cx);
+        self.pleading.plead(self.mishap, may_plead || self.vitals.is_unsure(), cx);
+    }
+
+    /// Mates speak in every round while their cascade runs, or has a batch that is late.
+    fn lacks_mates(&self, place: &Place, running: Option<Scene>, cx: &Cx) -> bool {
+        let is_live = running.is_some_and(|one| one.place.roster.epoch == place.roster.epoch)
+            || self.spells.standing().any(|(batch, _)| place.carries(&batch));
+        is_live && place.mates().filter(|mate| !cx.is_unheard(*mate)).count() <= 1
     }
 
     fn mind_spells<'a>(&mut self, scenes: impl Iterator<Item = Scene<'a>> + Clone, cx: &mut Cx) {
-        // A short pause makes a link a little late. It is not why a notice stands for a whole round.
-        if let Some((late, _)) = self.napped_on.take_if(|(_, then)| *then <= cx.io.now.awake)
-            && self.spells.standing().all(|(batch, _)| batch != late)
-        {
-            self.befall(cx.round, Ground::Napped);
-        }
-        if self.spells.standing().next().is_some() && cx.node.strain.is_on() {
-            self.befall(cx.round, Ground::Strained);
-        }
+        let own = self.spells.standing().find_map(|(_, with)| self.own_lateness(with, cx));
+        own.into_iter().for_each(|ground| self.own_to(cx.round, ground));
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
         // A crowd makes sound links late. One that stays so still fills the tally, or loses a batch.
         let counts = |batch: &BatchId| {
@@ -360,8 +459,10 @@ impl Blame {
             company.rounds.judge((place.roster.starts, place.hop), round, is_excused)
         {
             // Its own grant may be what came too late.
-            self.own_to_strain(lost - 1, cx);
-            self.count(lost, side, Trouble::Lost);
+            match self.held_up.range(lost - 1..=lost + 1).next() {
+                Some(_) => self.own_rounds.add(lost, Trouble::Lost),
+                None => self.count(lost, side, Trouble::Lost),
+            }
         }
         if cx.node.room.is_swamped(&place.roster.params) {
             self.vitals.swamp(round);
@@ -377,7 +478,6 @@ impl Blame {
                 self.company.turn = Some((against, then));
             }
         }
-        self.pleading.repeat(place, cx);
         // The other hops would otherwise hold the missing batches against their neighbours.
         if let Some(drain) = drain {
             place.tell_mates(&Message::Drain(Box::new(drain)), cx);
@@ -437,24 +537,36 @@ impl Blame {
         place: &Place,
         cx: &mut Cx,
     ) {
-        let (company, round) = (&mut self.company, shown.body.batch.round);
+        let (company, Dispute { batch, hop, against }) = (&mut self.company, shown.body.clone());
+        let (round, is_since) =
+            (batch.round, |rounds| (cx.round - rounds..=cx.round + 1).contains(&batch.round));
         let is_news = company.relays == place.ids()
             && company.shown < Some(round)
-            && (cx.round - Schedule::HOLD_ROUNDS..=cx.round + 1).contains(&round);
-        if !is_news || !place.has(from) || !shown.body.is_between_neighbours() {
+            && is_since(Schedule::HOLD_ROUNDS);
+        let is_charge = against == place.hop
+            && self.charges.get(&shown.signer).is_none_or(|last| last.round < round)
+            && is_since(Schedule::RECENT_ROUNDS);
+        if !(is_news || is_charge) || !place.has(from) || !shown.body.is_between_neighbours() {
             return;
         }
         if place.roster.check(&shown).is_err() {
             cx.node.totals.bad_messages += 1;
             return;
         }
+        if is_charge {
+            // A plea would now let a neighbour go that it has itself disputed, or already rests with.
+            let is_decided = self.pleading.has_disputed(place, hop)
+                || matches!(cx.node.follower.standing(cx.io.now), Standing::Resting { .. });
+            let open = (!is_decided).then(|| cx.io.now.awake + cx.params().round());
+            self.charges.insert(shown.signer, Charge { round, open });
+            self.heard = Some(cx.round);
+        }
+        if !is_news {
+            return;
+        }
         company.shown = Some(round);
         company.rounds.write_off(cx.round);
         company.start_afresh();
-        // A full line loses an entry's packets and answers without making any link late.
-        if place.hop == Hop::ENTRY && shown.body.against == Hop::ENTRY {
-            self.own_to_strain(round - Schedule::SERVED_ROUNDS, cx);
-        }
         show(place, &shown, Some(from), cx);
         cx.node.follower.tell_witnesses(&Message::Dispute(Box::new(shown)), cx.io);
     }
@@ -476,6 +588,10 @@ impl Blame {
         }
     }
 
+    pub fn excuse(&self) -> Option<Ground> {
+        self.excuse.map(|(_, ground)| ground)
+    }
+
     pub fn plea(&self) -> Option<Plea> {
         self.pleading.plea()
     }
@@ -484,6 +600,10 @@ impl Blame {
     pub fn drain(&self) -> Option<&Signed<Drain>> {
         self.company.drain.as_ref()
     }
+}
+
+fn when(cx: &Cx) -> When {
+    (cx.io.now.steady, cx.node.follower.network().round())
 }
 
 /// Whether a mishap may be what troubles a batch of this round.

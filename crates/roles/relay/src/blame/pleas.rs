@@ -44,14 +44,18 @@ impl Pleading {
         true
     }
 
+    pub fn has_disputed(&self, place: &Place, other: Hop) -> bool {
+        self.0.dispute.iter().any(|own| place.carries(&own.body.batch) && own.body.against == other)
+    }
+
     /// Shows its dispute to this cascade again.
     pub fn repeat(&self, place: &Place, cx: &mut Cx) {
         let own = self.0.dispute.iter().filter(|own| place.carries(&own.body.batch));
         own.for_each(|own| show(place, own, None, cx));
     }
 
-    /// Gives the pings their pleas. `excuse` is the mishap that it answers for.
-    pub fn plead(&mut self, excuse: Option<(Round, Ground)>, is_unsure: bool, cx: &mut Cx) {
+    /// Gives the pings their pleas. `mishap` is the last that it answers for.
+    pub fn plead(&mut self, mishap: Option<(Round, Ground)>, is_unsure: bool, cx: &mut Cx) {
         self.0.is_unsure = is_unsure;
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
@@ -69,7 +73,7 @@ impl Pleading {
         };
         let start = ((follower.clock().round_at_start(), Ground::Restarted), 0);
         let wanted =
-            excuse.and_then(|one| setback((one, AFTERMATH_ROUNDS))).or_else(|| setback(start));
+            mishap.and_then(|one| setback((one, AFTERMATH_ROUNDS))).or_else(|| setback(start));
         let Pleas { dispute, setback, .. } = &mut self.0;
         let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
         // After a start it knows the time before it knows its newest place, and an older one's may be spent.

@@ -9,7 +9,7 @@ use std::ops::RangeBounds;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
-use lanternwire_protocol::Round;
+use lanternwire_protocol::{Round, Schedule};
 
 use super::Ground;
 use super::tally::Tally;
@@ -38,6 +38,8 @@ pub struct Vitals {
     swamped: BTreeSet<Round>,
     /// The witnesses whose first pong of each round may have been sent twice.
     resent: BTreeMap<Round, BTreeSet<NodeId>>,
+    /// The last round in which those showed a line that loses packets.
+    lossy: Option<Round>,
     /// When it last woke, or lacked most witnesses. Pongs to earlier pings say nothing of its line.
     woke: Steady,
     /// Since when, and until when, it has lately lacked most witnesses without knowing why.
@@ -52,8 +54,8 @@ pub struct Vitals {
 struct Echo {
     sent: Steady,
     came: Awake,
-    /// When the last ping was sent that met no queue in this relay's line.
-    unhindered: Steady,
+    /// Since when every ping has met a queue in this relay's line.
+    queued: Option<Steady>,
     /// When its last silence ended, and whether the witness had heard others meanwhile.
     silence: (Awake, bool),
     /// The time that a third of its round trips are under, and how many that has been learnt from.
@@ -109,7 +111,7 @@ impl Vitals {
             let first = Echo {
                 sent,
                 came,
-                unhindered: sent,
+                queued: None,
                 silence,
                 usual: trip,
                 trips: 1,
@@ -135,12 +137,13 @@ impl Vitals {
                     && gap > length * 7 / 16
                     && gap.as_millis() <= pong.prompt_ms.into();
                 (echo.sent, echo.came) = (sent, came);
-                echo.unhindered = if delay > FALTER { echo.unhindered } else { sent };
+                echo.queued = (delay > FALTER).then(|| echo.queued.unwrap_or(sent));
                 counts.then(|| echo.learn(trip));
             }
         }
         // One batch fills any line for a moment. Only a queue that stands makes a link late.
-        let is_queued = |echo: &&Echo| echo.sent - echo.unhindered > patience(echo.came);
+        let is_queued =
+            |echo: &&Echo| echo.queued.is_some_and(|since| echo.sent - since > length * 5 / 8);
         if self.echoes.values().filter(is_queued).count() >= most {
             self.swamp(round);
         }
@@ -166,11 +169,11 @@ impl Vitals {
         });
         // The witnesses that are back last have a round in which to speak.
         self.doubt.take_if(|(_, until)| is_cut_off || now.awake - *until > length);
+        self.lossy = if self.is_lossy(most) { Some(round) } else { self.lossy };
         match () {
             () if is_paused => Some(Ground::Paused),
             () if is_silent && self.was_swamped(round - 1) => Some(Ground::FullLine),
-            () if is_cut_off => Some(Ground::CutOff),
-            () => self.is_lossy(most).then_some(Ground::LossyLine),
+            () => is_cut_off.then_some(Ground::CutOff),
         }
     }
 
@@ -179,7 +182,9 @@ impl Vitals {
     pub fn mind_cuts(&mut self, is_troubled: bool, follower: &mut Follower, now: Now) {
         let is_at_stake = is_troubled || !self.doubted.is_empty();
         self.wary = is_at_stake.then(|| self.wary.unwrap_or(now.awake));
-        if is_at_stake {
+        // Pings that are a round apart may each leave just behind a batch.
+        let queued = self.echoes.values().filter(|echo| echo.queued.is_some()).count();
+        if is_at_stake || 2 * queued > self.echoes.len() {
             follower.ping_by(now.steady + follower.newest().params.schedule().nudge());
         }
     }
@@ -222,16 +227,20 @@ impl Vitals {
         self.swamped.last() >= Some(&since)
     }
 
-    /// Whether it has had a short pause or break, which may have made a busy link late.
-    pub fn napped(&self, since: Round) -> bool {
-        self.naps.range(since..).any(|(_, nap)| *nap > FALTER) || self.blinks.last() >= Some(&since)
+    /// What may have made a link slow, from this round on.
+    pub fn falter(&self, since: Round) -> Option<Ground> {
+        let has_napped = self.naps.range(since..).any(|(_, nap)| *nap > FALTER);
+        match () {
+            () if self.was_swamped(since) => Some(Ground::FullLine),
+            () if has_napped || self.blinked(since) => Some(Ground::Napped),
+            // So few pongs are lost that the sign comes and goes.
+            () => {
+                (self.lossy >= Some(since - Schedule::RECENT_ROUNDS)).then_some(Ground::LossyLine)
+            }
+        }
     }
 
-    /// The recent rounds in which it may have made a link look slow, and the likelier cause.
-    pub fn falters(&self) -> (u32, Ground) {
-        let naps = self.naps.values().filter(|nap| **nap > FALTER).count();
-        let cause =
-            if naps > self.swamped.len() { Ground::OftenNapped } else { Ground::OftenFullLine };
-        ((naps + self.swamped.len()) as u32, cause)
+    pub fn blinked(&self, since: Round) -> bool {
+        self.blinks.last() >= Some(&since)
     }
 }

@@ -12,7 +12,7 @@ pub enum Event {
     /// It stands no longer: the step is signed, or the batch was called off or refused.
     Void(BatchId),
     /// That neighbour has signed a notice about their link.
-    Named(BatchId, Hop),
+    Named(Hop),
     Lost(BatchId, Loss),
     /// A link after this hop took longer with a round than the least line would.
     Slow(Round),

@@ -282,8 +282,22 @@ impl Pipeline {
     /// for as long as it is held.
     pub fn is_idle(&self) -> bool {
         let is_done = |held: &HeldBatch| !held.is_unsaved && held.parcels.is_empty();
-        let has_work = self.working.is_some() || !self.queue.is_empty();
-        !has_work && !self.tracker.all().any(Tracked::is_open) && self.batches.values().all(is_done)
+        !self.is_working()
+            && !self.tracker.all().any(Tracked::is_open)
+            && self.batches.values().all(is_done)
+    }
+
+    /// Whether a step of this hop's waits only for its own worker or disk.
+    pub fn is_working(&self) -> bool {
+        self.working.is_some()
+            || !self.queue.is_empty()
+            || self.batches.values().any(|held| held.sealed.is_some())
+    }
+
+    /// The neighbours with which a step has been owed for half a round.
+    pub fn long_waits(&self, now: Awake) -> impl Iterator<Item = Hop> {
+        let then = Awake(now.0.saturating_sub(self.place.roster.params.round() / 2));
+        self.tracker.all().filter_map(move |one| one.owed_since(then)?.across(self.place.hop))
     }
 
     pub fn mailboxes_down(&self) -> Vec<MailboxId> {

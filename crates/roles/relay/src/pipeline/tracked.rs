@@ -103,6 +103,14 @@ impl Tracked {
         self.timer.as_ref().is_some_and(|timer| timer.stands)
     }
 
+    /// The step that one of this relay's links may yet sign, if it has been owed since this time.
+    pub fn owed_since(&self, then: Awake) -> Option<Step> {
+        self.next.filter(|_| {
+            self.is_open()
+                && self.timer.as_ref().and_then(|it| it.started).is_some_and(|at| at <= then)
+        })
+    }
+
     pub fn is_lost(&self) -> bool {
         self.is_lost
     }

@@ -147,7 +147,7 @@ impl Tracker {
                 }
             }
         });
-        self.events.extend(named.flatten().map(|by| Event::Named(batch, by)));
+        self.events.extend(named.flatten().map(Event::Named));
     }
 
     /// Runs the timers. Gives the steps for which a reminder is due.

@@ -251,25 +251,53 @@ fn pauses_of_half_a_round_bring_no_dispute_and_no_setback() {
 }
 
 /// One short message in seventeen waits for a lost segment to be sent again, and every long one does.
+/// A dispute reaches the witnesses two rounds before the relay. Nobody times an entry.
 #[test]
-fn a_relay_whose_line_loses_packets_pleads_that_before_it_is_disputed_and_disputes_nobody() {
+fn a_relay_whose_line_loses_packets_pleads_that_before_a_dispute_counts_and_disputes_nobody() {
     at_each([0, 2, 4], |hop| {
         let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
-        let (lossy, mut short) = (Node::from(rig.at(hop)), 0);
+        let (lossy, mut short, mut shown) = (Node::from(rig.at(hop)), 0, None);
         rig.meddle(move |passing, message| match message {
             _ if ![passing.from, passing.to].contains(&lossy) => Fate::Pass,
             Message::Batch(_) => Fate::Delay(ROUND / 4),
+            Message::Dispute(_)
+                if passing.at < *shown.get_or_insert(passing.at + ROUND * 3 / 2) =>
+            {
+                Fate::Lose
+            }
             Message::Pong(_) => {
                 short += 1;
                 if short % 17 == 0 { Fate::Delay(ROUND / 12) } else { Fate::Pass }
             }
             _ => Fate::Pass,
         });
-        rig.run(60);
-        assert_eq!(rig.tap().setbacks, [(rig.id(hop), Mishap::Swamped)].into());
+        for _ in 0..60 {
+            rig.run(1);
+            assert_eq!(rig.document().record.rests.pairs().count(), 0);
+        }
+        let plea = (hop > 0).then_some((rig.id(hop), Mishap::Swamped));
+        assert_eq!(rig.tap().setbacks, plea.into_iter().collect());
         assert!(!rig.tap().disputes.contains_key(&rig.id(hop)));
-        assert_eq!(rig.document().record.rests.pairs().count(), 0);
     });
+}
+
+#[test]
+fn a_hindered_relay_answers_for_a_late_link_only_if_it_lost_most_of_the_time() {
+    for (lost, plea) in [(ROUND / 32, None), (ROUND / 10, Some(Mishap::Swamped))] {
+        let mut rig = lone();
+        rig.run_into_round(ROUND * 7 / 8);
+        let (to, until) = (Node::from(rig.at(2)), rig.world.elapsed() + ROUND * 5);
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.to == to => Fate::Delay(until.saturating_sub(passing.at)),
+            _ => Fate::Pass,
+        });
+        for _ in 0..8 * 8 {
+            rig.world.hinder(to, lost);
+            rig.run_for(ROUND / 8);
+        }
+        assert!(disputes(&rig).contains(&(1, 2)));
+        assert_eq!((setback(&rig, 2), disputes(&rig).contains(&(2, 1))), (plea, plea.is_none()));
+    }
 }
 
 /// Its own resends to the obstructor fill its line for a moment in each round.

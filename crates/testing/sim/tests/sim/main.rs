@@ -18,6 +18,7 @@ mod restored_seats;
 mod rests;
 mod returning;
 mod room;
+mod rough_hosts;
 mod samples;
 mod seats;
 mod seeds;

@@ -108,7 +108,7 @@ impl Run<'_> {
         seconds.any(|(_, used)| used.dropped > 0 || used.starved_us > self.starved_us())
     }
 
-    fn starved_us(&self) -> u64 {
+    pub(super) fn starved_us(&self) -> u64 {
         self.cast.plan.params.round_ms.min(1000) * 1000 / 2
     }
 

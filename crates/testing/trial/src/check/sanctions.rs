@@ -208,7 +208,7 @@ impl Run<'_> {
         self.span(since - Schedule::RECENT_ROUNDS..self.epochs[&epoch].certified.directory.starts)
     }
 
-    /// Whether a relay that rests alone had just had a fault of its own, or waited for a core.
+    /// Whether a relay that rests alone had just had a fault of its own, waited for a core, or stood still.
     /// A plea answers a dispute of a round soon after it, however late that dispute is signed.
     fn is_rest_excused(&self, one: &Sanction) -> bool {
         let mut lately = self.news_of(one.epoch);
@@ -222,8 +222,11 @@ impl Run<'_> {
             one.nodes == [node] && !kind.is_of_clock() && overlap(&span, &lately)
         });
         had_fault
-            || self.starved().any(|((node, second), _)| {
-                one.nodes == [*node] && lately.contains(&(second * 1000))
+            || self.record.usage.iter().any(|((node, second), used)| {
+                one.nodes == [*node]
+                    && lately.contains(&(second * 1000))
+                    && *second >= self.zero_ms / 1000
+                    && used.starved_us.max(used.stalled_us) > self.starved_us()
             })
     }
 
