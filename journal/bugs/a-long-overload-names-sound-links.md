@@ -102,8 +102,14 @@ Whether a link is named is too rare to measure by, so we also counted the slow c
 
 The phones' rules halved the calls, and were not enough. Every rule for the room cost `overload-third` its floor while the start of a spike made links late. The cap ended most of that lateness.
 
-### Still open
+### Copies for a dead relay
 
 Later changes to the room and to phones' calls dealt the seeds anew. Of eight, one names a link for 328 tries, and it is cut. Crossings of over 1.5 rounds stayed at 4.4 a run, so we think that the four had passed partly by luck.
 In that seed a relay's next hop dies, and it sends three batches round by three mates each. Its door is swamped too. Its next two batches, for a sound neighbour in the new epoch, then take twelve rounds.
-We haven't printed what filled that line. The seed is now an expected failure of its own.
+A print of that deal (`682892e9`, seed 14000100) showed why. It gave its line all three batches again in every round, 1,460 KB where the line carries 1,300, and went on for nine rounds after they were lost.
+Only strain stopped a detour, and a full way out brings none. Its new neighbour had been one of the mates, so the new batches waited behind those older rounds.
+
+Unasked copies now end with the step's limit, and wait while two mates' copies are leaving. On the same deal no link is named, and the spike confirms 63 a second where it had 43.
+Waiting for any one mate did as well, but would let a hostile mate stop a detour by reading slowly.
+
+**Test.** `copies_for_a_dead_hop_end_with_the_steps_limit_and_never_queue`.

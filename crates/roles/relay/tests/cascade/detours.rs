@@ -56,3 +56,38 @@ fn a_mate_that_spoils_what_it_carries_brings_no_refusal() {
     }
     assert!(spoilt > 0 && rig.tap().refusals.is_empty() && rig.tally.batch_failed == 0);
 }
+
+/// The third hop dies. Gives the age in rounds of each copy that the second then sends by a mate.
+fn copies_for_a_dead_hop(is_line_full: bool) -> Vec<u64> {
+    let mut rig = long_term();
+    rig.run_into_round(ROUND * 15 / 16);
+    let (ends, (seen, ages)) = ([1, 2].map(|hop| rig.at(hop).0), std::sync::mpsc::channel());
+    let last = rig.round();
+    rig.world.kill(ends[1]);
+    rig.block(move |one| {
+        if let Ok(message @ Message::Batch(_)) = bulk::decode(one.bytes)
+            && let Some(batch) = lanternwire_relay::subject(&message).filter(|it| it.round <= last)
+            && (one.from == ends[0] && one.to != ends[1])
+        {
+            seen.send(one.at.div_duration_f64(ROUND) as u64 - batch.round.0).unwrap();
+        }
+        false
+    });
+    for _ in 0..8 * 18 {
+        for peer in [0, 3].map(|hop| rig.id(hop)).into_iter().filter(|_| is_line_full) {
+            let input =
+                Input::Underway { peer, leaving: true, is_whole: false, head: Default::default() };
+            rig.world.with(rig.at(1), |relay, io| relay.handle(input, io));
+        }
+        rig.run_for(ROUND / 8);
+    }
+    ages.try_iter().collect()
+}
+
+/// They would fill its line, and hold up the batches of its next cascade.
+#[test]
+fn copies_for_a_dead_hop_end_with_the_steps_limit_and_never_queue() {
+    let oldest = |is_line_full| copies_for_a_dead_hop(is_line_full).into_iter().max().unwrap_or(0);
+    let ages = [false, true].map(oldest);
+    assert!((5..=7).contains(&ages[0]) && ages[1] <= 1, "{ages:?}");
+}
