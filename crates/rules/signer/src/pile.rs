@@ -167,6 +167,7 @@ impl Input {
     }
 
     pub fn originals(&mut self) -> Originals {
+        self.pile.peel();
         self.pile.opened.sort_unstable_by_key(|one| one.digest);
         Originals(self.pile.opened.iter().filter_map(|one| one.peeled.clone()).collect())
     }

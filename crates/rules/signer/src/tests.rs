@@ -3,7 +3,7 @@
 use lanternwire_evidence::{BadClaim, judge};
 use lanternwire_machine::{DiskChange, Now, WatchedDisk};
 use lanternwire_protocol::{BatchId, Hop, Proof, codec};
-use lanternwire_store::MemoryDisk;
+use lanternwire_store::{Contents, MemoryDisk};
 use rand::SeedableRng;
 
 use super::*;
@@ -46,6 +46,20 @@ fn mix(
         |rng| vec![rng.random::<[u8; 32]>().into()],
         disk,
     )
+}
+
+#[test]
+fn what_an_entry_stores_is_the_packets_that_it_was_given_in_the_order_of_their_digests() {
+    let ((signer, layer), rng) = (open(&mut MemoryDisk::new(), 1), &mut Rng::seed_from_u64(2));
+    let info = codec::bare(&(*b"lanternwire/1/layer", layer.batch, layer.hop, layer.mailboxes));
+    let seal = |_| lanternwire_crypto::hpke::seal(&layer.mix_key, &info, &[7; 100], rng).into();
+    let mut given = Vec::from_iter(Hashed::all((0..400).map(seal)));
+    let mut pile = signer.pile(layer).unwrap();
+    pile.add_all(given.iter().map(|one| one.packet().clone()));
+    given.sort_by_key(Hashed::digest);
+    let stored = Vec::from_iter(pile.close().originals().parts()).concat();
+    assert!(stored.chunks(148).eq(given.iter().map(Hashed::packet)));
+    assert!(given.iter().all(|one| one.packet().is_unique()));
 }
 
 #[test]

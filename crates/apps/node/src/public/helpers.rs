@@ -1,7 +1,7 @@
 //! More threads for a port that has more callers than one can serve.
 //!
 //! A phone's system calls and key exchange are most of what it costs a relay, and need nothing of the
-//! machine. The threads work only inside a turn, so the port's rules see no difference.
+//! machine. But for closing, the threads work only inside a turn, so the port's rules see no difference.
 
 use std::cell::LazyCell;
 use std::thread;
@@ -12,7 +12,7 @@ use rayon_core::{ThreadPool, ThreadPoolBuilder};
 const MOST_THREADS: usize = 4;
 
 /// A thread takes as long to wake as two or three connections take to serve.
-const LEAST_EACH: usize = 32;
+const LEAST_EACH: usize = 16;
 
 /// Serving connections this often in a second takes about a sixth of a core.
 const BUSY: usize = 6000;
@@ -42,8 +42,19 @@ impl Helpers {
     /// How many threads are to serve these connections, this one included.
     pub fn threads_for(&mut self, connections: usize, is_behind: bool) -> usize {
         self.served[0] += connections;
-        let is_busy = is_behind || self.served.iter().any(|served| *served > BUSY);
+        let is_busy = is_behind || self.is_busy();
         (connections / LEAST_EACH).clamp(1, if is_busy { self.cores.min(MOST_THREADS) } else { 1 })
+    }
+
+    fn is_busy(&self) -> bool {
+        self.served.iter().any(|served| *served > BUSY)
+    }
+
+    /// A close sends a segment or two, and nothing waits for it. Shared work does, so few are ever owed.
+    pub fn close<T: Send + 'static>(&self, connections: Vec<T>) {
+        if self.is_busy() && self.cores > 1 && !connections.is_empty() {
+            self.threads.spawn(|| drop(connections));
+        }
     }
 
     /// Gives each thread a run of the items. The results are in their order.
@@ -77,7 +88,7 @@ mod tests {
     fn only_a_busy_port_shares_a_turn_and_only_a_long_one() {
         let mut helpers = Helpers { cores: 8, ..Helpers::new() };
         assert_eq!([false, true].map(|is_behind| helpers.threads_for(512, is_behind)), [1, 4]);
-        assert_eq!([BUSY, 70, 40].map(|count| helpers.threads_for(count, false)), [4, 2, 1]);
+        assert_eq!([BUSY, 40, 20].map(|count| helpers.threads_for(count, false)), [4, 2, 1]);
         for threads in [4, 1] {
             helpers.sweep();
             assert_eq!(helpers.threads_for(512, false), threads);

@@ -383,14 +383,10 @@ impl Public {
                     self.sealed.1.push(slot);
                 }
                 Ok(None) => self.come_back_to(slot, net),
-                Err(Over) => over.push(Some(self.close(slot))),
+                Err(Over) => over.push(self.close(slot)),
             }
         }
-        if threads > 1 {
-            // A close sends the last response, which the kernel has held for it.
-            let threads = self.helpers.threads_for(over.len(), true);
-            self.helpers.share(threads, &mut over, |run| run.fill_with(|| None));
-        }
+        self.helpers.close(over);
     }
 
     fn serve_side_by_side(
@@ -448,10 +444,10 @@ impl Public {
             is_asking: matches!(client.stage, Stage::Asking(..)),
             since: client.active,
         });
-        for slot in to_shed(holders.collect(), self.load, &self.limit) {
-            self.close(slot);
-            net.traffic.connections_shed += 1;
-        }
+        let shed = to_shed(holders.collect(), self.load, &self.limit);
+        net.traffic.connections_shed += shed.len() as u64;
+        let shed = Vec::from_iter(shed.into_iter().map(|slot| self.close(slot)));
+        self.helpers.close(shed);
         tracing::warn!("the public port is full; closing connections of the heaviest users");
     }
 
