@@ -4,10 +4,8 @@
 //! Nothing here tells a slow relay from a hostile one. Invariant: if an honest relay disputes an
 //! honest neighbour whose link to it works, that neighbour pleads a setback, so they never rest as
 //! a pair.
-//!
-//! What fails a link by itself is pleaded at once. Most hosts and lines have lesser troubles all the
-//! time. Those are pleaded only in answer to a dispute that they can have caused.
 
+mod excuses;
 mod ground;
 mod neglect;
 mod pleas;
@@ -17,12 +15,13 @@ mod tally;
 mod vitals;
 mod waits;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
+use lanternwire_machine::{Awake, Duration, NodeId, Steady};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Round, Schedule, Signed, Standing};
 
+use self::excuses::Excuses;
 pub use self::ground::{Ground, Plea};
 use self::neglect::Neglect;
 use self::pleas::{AFTERMATH_ROUNDS, Pleading, show};
@@ -31,7 +30,6 @@ use self::spells::Spells;
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
 pub use self::waits::Spent;
-use self::waits::{Waits, When};
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
 use crate::{admission, pipeline};
@@ -41,14 +39,7 @@ pub struct Blame {
     vitals: Vitals,
     /// The last thing that befell this relay, which no neighbour is to answer for.
     mishap: Option<(Round, Ground)>,
-    /// What it would plead if it were disputed, and until which round.
-    excuse: Option<(Round, Ground)>,
-    /// The newest dispute that each neighbour has shown against it.
-    charges: BTreeMap<NodeId, Charge>,
-    /// The last round in which it signed a dispute, or was shown one against itself.
-    heard: Option<Round>,
-    waits: Waits,
-    read: Now,
+    excuses: Excuses,
     spells: Spells,
     /// The last round in which one of its links was late, by its own word or a neighbour's, and that neighbour.
     troubled: Option<(Round, NodeId)>,
@@ -56,21 +47,11 @@ pub struct Blame {
     last_bad: Option<Round>,
     /// The recent rounds in which one of its own links was late.
     late_rounds: BTreeSet<Round>,
-    /// The rounds that it may have spoilt itself. Its neighbours count them, and it does not.
-    own_rounds: Tally,
-    /// The recent rounds in which it was too busy to be sure of its grant.
-    held_up: BTreeSet<Round>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
     round: Round,
     pleading: Pleading,
-}
-
-struct Charge {
-    round: Round,
-    /// Until when it may yet find that it was the cause.
-    open: Option<Awake>,
 }
 
 /// One of this relay's cascades.
@@ -166,32 +147,21 @@ impl Blame {
         cx: &Cx,
     ) {
         self.note_progress(Spent::Working(place.roster.epoch), is_working, cx);
-        long.for_each(|with| self.waits.wait(place.relay(with), when(cx)));
+        long.for_each(|with| self.excuses.waits.wait(place.relay(with), cx.io.now.steady));
     }
 
     pub fn note_progress(&mut self, what: Spent, goes_on: bool, cx: &Cx) {
-        self.waits.follow(what, goes_on, when(cx));
+        self.excuses.waits.follow(what, goes_on, cx);
     }
 
     /// One of its own links is late with a batch, or has lost it.
     fn note_trouble(&mut self, with: NodeId, cx: &Cx) {
         (self.troubled, self.last_bad) = (Some((cx.round, with)), Some(cx.round));
         self.late_rounds.insert(cx.round);
-        self.waits.wait(with, when(cx));
-        if let Some(ground) = self.own_lateness(with, cx) {
+        self.excuses.waits.wait(with, cx.io.now.steady);
+        if let Some(ground) = self.excuses.for_lateness(with, &self.vitals, cx) {
             self.own_to(cx.round, ground);
         }
-    }
-
-    /// Any lesser trouble that it has had from this round on.
-    fn ailment(&self, since: Round, cx: &Cx) -> Option<Ground> {
-        cx.node.strain.was_on(since).then_some(Ground::Strained).or(self.vitals.falter(since))
-    }
-
-    /// The trouble of its own that can be why its link with this neighbour is late.
-    fn own_lateness(&self, with: NodeId, cx: &Cx) -> Option<Ground> {
-        self.ailment(cx.round - AFTERMATH_ROUNDS, cx)
-            .filter(|_| self.waits.was_busy(with, when(cx).1) == Some(true))
     }
 
     fn note_loss(&mut self, batch: BatchId, loss: Loss, scene: Scene, cx: &mut Cx) {
@@ -217,7 +187,7 @@ impl Blame {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
             self.note_trouble(place.relay(other), cx);
-            if let Some(ground) = self.own_lateness(place.relay(other), cx) {
+            if let Some(ground) = self.excuses.for_lateness(place.relay(other), &self.vitals, cx) {
                 self.befall(cx.round, ground);
             } else if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
                 return self.dispute(place, other, batch.round.min(cx.round), cx);
@@ -231,9 +201,8 @@ impl Blame {
     }
 
     fn note_slow(&mut self, round: Round) {
-        match self.vitals.falter(round) {
-            Some(_) => self.own_rounds.add(round, Trouble::Slow),
-            None => self.count(round, Side::After, Trouble::Slow),
+        if !self.excuses.takes_on(round, Trouble::Slow, &self.vitals) {
+            self.count(round, Side::After, Trouble::Slow);
         }
     }
 
@@ -241,14 +210,12 @@ impl Blame {
     fn befall(&mut self, round: Round, ground: Ground) {
         self.mishap = Some((round, ground));
         self.own_to(round, ground);
-        // A setback answers for one dispute.
-        self.excuse = None;
-        self.charges.values_mut().for_each(|one| one.open = None);
+        self.excuses.spend();
     }
 
     /// What it held against its neighbours may have been its own doing.
     fn own_to(&mut self, round: Round, ground: Ground) {
-        self.excuse = Some((round + Schedule::RECENT_ROUNDS, ground));
+        self.excuses.hold(round, ground);
         self.neglect.forget(Round(0)..=round);
         self.company.missed = Some((round, ground));
         self.company.start_afresh();
@@ -270,64 +237,9 @@ impl Blame {
 
     fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) {
         if self.pleading.dispute(place, against, round, cx) {
-            self.heard = Some(cx.round);
+            self.excuses.note_own_dispute(cx.round);
             self.company.start_afresh();
         }
-    }
-
-    /// Adds the time since the last call to its account.
-    fn mind_time(&mut self, cx: &Cx) {
-        let (last, now, when) = (std::mem::replace(&mut self.read, cx.io.now), cx.io.now, when(cx));
-        let awake = now.awake - last.awake;
-        self.waits.forget_old(when);
-        self.waits.add(Spent::Paused, (now.steady - last.steady).saturating_sub(awake), when);
-        self.waits.add(Spent::Hindered, now.hindered.saturating_sub(last.hindered), when);
-        self.waits.has_blinked = self.vitals.blinked(cx.round - 1);
-        self.waits.is_line_blocked = self.vitals.was_swamped(cx.round - 1)
-            || cx.node.strain.is_on() && cx.node.room.is_crowded;
-        if self.vitals.falter(cx.round).is_some() {
-            self.own_rounds.add(cx.round, Trouble::Slow);
-        }
-        if self.ailment(cx.round, cx).is_some() && self.waits.is_busy(None, when.1) {
-            self.held_up.insert(cx.round);
-        }
-    }
-
-    /// Why a neighbour might dispute it now, though their link is not late. That one's tally may hold rounds
-    /// that this relay missed or spoilt, and so fill first. And a full line loses an entry's packets.
-    fn exposure(&self, is_entry: bool, cx: &Cx) -> Option<Ground> {
-        let missed = self.company.missed.filter(|(last, _)| *last + Tally::ROUNDS > cx.round);
-        let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
-        let served = cx.round - Schedule::SERVED_ROUNDS;
-        let is_exposed = Tally::is_exposed(points, self.own_rounds.points(), missed.is_some())
-            // It has been losing packets for longer than it has known.
-            || self.vitals.falter(cx.round) == Some(Ground::LossyLine)
-            || is_entry && (self.vitals.was_swamped(served) || cx.node.strain.was_on(served));
-        is_exposed.then_some(())?;
-        missed.map(|(_, ground)| ground).or_else(|| self.ailment(cx.round - Tally::ROUNDS, cx))
-    }
-
-    /// Pleads its excuse against a dispute, unless it has stood idle waiting for that very neighbour.
-    /// Returns whether witnesses should hold back a dispute, since it may have yet to be shown that.
-    fn mind_charges(&mut self, is_entry: bool, cx: &Cx) -> bool {
-        let (round, soon) = (cx.round, cx.round + AFTERMATH_ROUNDS);
-        if self.excuse.is_none_or(|(until, _)| until < soon) {
-            let last = self.excuse.filter(|(until, _)| round <= *until);
-            self.excuse = self.exposure(is_entry, cx).map(|ground| (soon, ground)).or(last);
-        }
-        self.charges.retain(|_, charge| charge.round + Schedule::RECENT_ROUNDS >= round);
-        let open = self.charges.iter().filter(|(_, one)| one.open >= Some(cx.io.now.awake));
-        let mut pleas = open.filter_map(|(by, _)| {
-            let excuse =
-                self.excuse.filter(|_| self.waits.was_busy(*by, when(cx).1) != Some(false));
-            self.own_lateness(*by, cx).or(excuse.map(|(_, ground)| ground))
-        });
-        if let Some(ground) = pleas.next() {
-            self.befall(round, ground);
-        }
-        self.excuse.is_some()
-            && self.heard.is_none_or(|last| last + AFTERMATH_ROUNDS < round)
-            && self.mishap.is_none_or(|(last, _)| last + Schedule::HOLD_ROUNDS < round)
     }
 
     /// Notes this relay's own mishaps, judges the round that is due, and gives the pings its pleas. It
@@ -354,14 +266,10 @@ impl Blame {
         if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Ground::Disk)) {
             self.befall(round, mishap);
         }
-        self.mind_time(cx);
         // Witnesses that restart meanwhile can't say afterwards that they missed it.
-        if self.vitals.is_unsure()
-            && scenes.clone().any(|(one, _)| self.lacks_mates(one.place, running, cx))
-        {
-            self.excuse = Some((round + Schedule::RECENT_ROUNDS, Ground::CutOff));
-            self.waits.is_line_blocked = true;
-        }
+        let is_cut_off = self.vitals.is_unsure()
+            && scenes.clone().any(|(one, _)| self.lacks_mates(one.place, running, cx));
+        self.excuses.poll(&self.vitals, is_cut_off, cx);
         self.mind_spells(scenes.clone().map(|(scene, _)| scene), cx);
         if is_new {
             scenes.clone().for_each(|(scene, _)| self.pleading.repeat(scene.place, cx));
@@ -376,12 +284,18 @@ impl Blame {
         }
         if is_new {
             self.vitals.forget_old(&cx.node.follower, round);
-            self.own_rounds.forget_old(round);
-            self.held_up.retain(|one| *one + Schedule::HOLD_ROUNDS > round);
+            self.excuses.forget_old(round);
         }
-        let may_plead =
-            self.mind_charges(running.is_some_and(|one| one.place.hop == Hop::ENTRY), cx);
-        self.pleading.plead(self.mishap, may_plead || self.vitals.is_unsure(), cx);
+        let points = self.company.tallies.iter().map(Tally::points).max().unwrap_or(0);
+        let is_entry = running.is_some_and(|one| one.place.hop == Hop::ENTRY);
+        self.excuses.mind_exposure((points, self.company.missed), is_entry, &self.vitals, cx);
+        if let Some(ground) = self.excuses.answer(&self.vitals, cx) {
+            self.befall(round, ground);
+        }
+        let has_pleaded =
+            self.mishap.is_some_and(|(last, _)| round <= last + Schedule::HOLD_ROUNDS);
+        let is_unsure = self.vitals.is_unsure() || self.excuses.may_plead(round) && !has_pleaded;
+        self.pleading.plead(self.mishap, is_unsure, cx);
     }
 
     /// Mates speak in every round while their cascade runs, or has a batch that is late.
@@ -392,7 +306,10 @@ impl Blame {
     }
 
     fn mind_spells<'a>(&mut self, scenes: impl Iterator<Item = Scene<'a>> + Clone, cx: &mut Cx) {
-        let own = self.spells.standing().find_map(|(_, with)| self.own_lateness(with, cx));
+        let own = self
+            .spells
+            .standing()
+            .find_map(|(_, with)| self.excuses.for_lateness(with, &self.vitals, cx));
         own.into_iter().for_each(|ground| self.own_to(cx.round, ground));
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
         // A crowd makes sound links late. One that stays so still fills the tally, or loses a batch.
@@ -457,12 +374,9 @@ impl Blame {
         let is_excused = has_forgotten || drain.is_some() || running.is_convicted;
         if let Some((lost, side)) =
             company.rounds.judge((place.roster.starts, place.hop), round, is_excused)
+            && !self.excuses.takes_on(lost, Trouble::Lost, &self.vitals)
         {
-            // Its own grant may be what came too late.
-            match self.held_up.range(lost - 1..=lost + 1).next() {
-                Some(_) => self.own_rounds.add(lost, Trouble::Lost),
-                None => self.count(lost, side, Trouble::Lost),
-            }
+            self.count(lost, side, Trouble::Lost);
         }
         if cx.node.room.is_swamped(&place.roster.params) {
             self.vitals.swamp(round);
@@ -544,7 +458,7 @@ impl Blame {
             && company.shown < Some(round)
             && is_since(Schedule::HOLD_ROUNDS);
         let is_charge = against == place.hop
-            && self.charges.get(&shown.signer).is_none_or(|last| last.round < round)
+            && self.excuses.is_new_charge(shown.signer, round)
             && is_since(Schedule::RECENT_ROUNDS);
         if !(is_news || is_charge) || !place.has(from) || !shown.body.is_between_neighbours() {
             return;
@@ -557,9 +471,7 @@ impl Blame {
             // A plea would now let a neighbour go that it has itself disputed, or already rests with.
             let is_decided = self.pleading.has_disputed(place, hop)
                 || matches!(cx.node.follower.standing(cx.io.now), Standing::Resting { .. });
-            let open = (!is_decided).then(|| cx.io.now.awake + cx.params().round());
-            self.charges.insert(shown.signer, Charge { round, open });
-            self.heard = Some(cx.round);
+            self.excuses.take_charge(shown.signer, round, !is_decided, cx);
         }
         if !is_news {
             return;
@@ -589,7 +501,7 @@ impl Blame {
     }
 
     pub fn excuse(&self) -> Option<Ground> {
-        self.excuse.map(|(_, ground)| ground)
+        self.excuses.held()
     }
 
     pub fn plea(&self) -> Option<Plea> {
@@ -600,10 +512,6 @@ impl Blame {
     pub fn drain(&self) -> Option<&Signed<Drain>> {
         self.company.drain.as_ref()
     }
-}
-
-fn when(cx: &Cx) -> When {
-    (cx.io.now.steady, cx.node.follower.network().round())
 }
 
 /// Whether a mishap may be what troubles a batch of this round.

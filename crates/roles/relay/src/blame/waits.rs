@@ -5,11 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Duration, NodeId, Steady};
+use lanternwire_machine::{Duration, NodeId, Now, Steady};
 use lanternwire_protocol::Epoch;
+
+use crate::node::Cx;
 
 /// A round's time is kept in this many parts.
 const TICKS: u32 = 16;
+/// On a link that is always slow, older waits outweigh no more rounds of a new one than this.
+const MOST_LEAD: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spent {
@@ -20,15 +24,14 @@ pub enum Spent {
     Receiving(NodeId),
 }
 
-/// The time, and a round's length.
-pub type When = (Steady, Duration);
-
 #[derive(Default)]
 pub struct Waits {
+    polled: Now,
+    round: Duration,
     /// Its line is full or cut, so it can't tell what was waiting to cross.
-    pub is_line_blocked: bool,
+    is_line_blocked: bool,
     /// Its line has just broken for a moment, unless the witnesses' lines did.
-    pub has_blinked: bool,
+    has_blinked: bool,
     /// The last round's time, by the tick in which each stretch ended.
     spent: BTreeMap<(u128, Spent), Duration>,
     /// When each thing that is going on was last seen to.
@@ -46,28 +49,39 @@ struct Wait {
 }
 
 impl Waits {
-    pub fn add(&mut self, what: Spent, time: Duration, when: When) {
+    pub fn poll(&mut self, is_line_blocked: bool, has_blinked: bool, cx: &Cx) {
+        let (now, round) = (cx.io.now, cx.node.follower.network().round());
+        let (last, first) =
+            (std::mem::replace(&mut self.polled, now), tick(cx).saturating_sub(TICKS.into()));
+        (self.round, self.is_line_blocked, self.has_blinked) =
+            (round, is_line_blocked, has_blinked);
+        self.spent.retain(|(ended, _), _| *ended >= first);
+        self.going.retain(|_, last| now.steady - *last <= round);
+        self.waits.retain(|_, wait| now.steady - wait.last <= round);
+        self.add(
+            Spent::Paused,
+            (now.steady - last.steady).saturating_sub(now.awake - last.awake),
+            cx,
+        );
+        self.add(Spent::Hindered, now.hindered.saturating_sub(last.hindered), cx);
+    }
+
+    fn add(&mut self, what: Spent, time: Duration, cx: &Cx) {
         if !time.is_zero() {
-            *self.spent.entry((tick(when), what)).or_default() += time;
+            *self.spent.entry((tick(cx), what)).or_default() += time;
         }
     }
 
     /// Counts the time since this was last seen to go on, unless it has stood still for half a round.
-    pub fn follow(&mut self, what: Spent, goes_on: bool, when @ (now, round): When) {
+    pub fn follow(&mut self, what: Spent, goes_on: bool, cx: &Cx) {
+        let now = cx.io.now.steady;
         let last = if goes_on { self.going.insert(what, now) } else { self.going.remove(&what) };
-        let time = last.map(|last| now - last).filter(|time| *time <= round / 2);
-        self.add(what, time.unwrap_or_default(), when);
-    }
-
-    pub fn forget_old(&mut self, when @ (now, round): When) {
-        let first = tick(when).saturating_sub(TICKS.into());
-        self.spent.retain(|(ended, _), _| *ended >= first);
-        self.going.retain(|_, last| now - *last <= round);
-        self.waits.retain(|_, wait| now - wait.last <= round);
+        let time = last.map(|last| now - last).filter(|time| *time <= self.round / 2);
+        self.add(what, time.unwrap_or_default(), cx);
     }
 
     /// Whether half of the last round went to its own trouble or work, or to its link with this neighbour.
-    pub fn is_busy(&self, with: Option<NodeId>, round: Duration) -> bool {
+    pub fn is_busy(&self, with: Option<NodeId>) -> bool {
         let [mut paused, mut hindered, mut active] = [Duration::ZERO; 3];
         for ((_, what), time) in &self.spent {
             match what {
@@ -78,27 +92,29 @@ impl Waits {
             }
         }
         // Work that was hindered is in both.
-        self.is_line_blocked || paused + hindered.max(active) >= round / 2
+        self.is_line_blocked || paused + hindered.max(active) >= self.round / 2
     }
 
     /// Notes that its link with a neighbour has long owed a step, by either's word.
-    pub fn wait(&mut self, with: NodeId, (now, round): When) {
-        let is_busy = self.is_busy(Some(with), round);
-        let first = Wait { last: now, busy: round * u32::from(is_busy), ..Wait::default() };
+    pub fn wait(&mut self, with: NodeId, now: Steady) {
+        let (is_busy, lead) = (self.is_busy(Some(with)), self.round * MOST_LEAD);
+        let first = Wait { last: now, busy: self.round * u32::from(is_busy), ..Wait::default() };
         let Wait { last, busy, idle } = self.waits.entry(with).or_insert(first);
-        *(if is_busy { busy } else { idle }) += now - std::mem::replace(last, now);
+        let (this, other) = if is_busy { (busy, idle) } else { (idle, busy) };
+        *this = (*this + (now - std::mem::replace(last, now))).min(*other + lead);
     }
 
     /// If it has just had a long wait on this neighbour, whether it was busy for most of it. It learns of
     /// a pause or a break only afterwards, so the last round weighs twice.
-    pub fn was_busy(&self, with: NodeId, round: Duration) -> Option<bool> {
-        self.waits.get(&with).map(|wait| {
+    pub fn was_busy(&self, with: NodeId) -> Option<bool> {
+        let wait = self.waits.get(&with)?;
+        Some(
             wait.idle
-                < wait.busy + round * u32::from(self.has_blinked || self.is_busy(Some(with), round))
-        })
+                < wait.busy + self.round * u32::from(self.has_blinked || self.is_busy(Some(with))),
+        )
     }
 }
 
-fn tick((now, round): When) -> u128 {
-    now.0.as_micros() / (round / TICKS).as_micros()
+fn tick(cx: &Cx) -> u128 {
+    cx.io.now.steady.0.as_micros() / (cx.node.follower.network().round() / TICKS).as_micros()
 }

@@ -8,7 +8,7 @@ use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{HOPS, Mishap, Params, codec};
+use lanternwire_protocol::{HOPS, Mishap, Params, Step, codec};
 use lanternwire_world::{Fate, Node};
 
 use crate::rig::{ROUND, Rig, at_each, params};
@@ -298,6 +298,30 @@ fn a_hindered_relay_answers_for_a_late_link_only_if_it_lost_most_of_the_time() {
         assert!(disputes(&rig).contains(&(1, 2)));
         assert_eq!((setback(&rig, 2), disputes(&rig).contains(&(2, 1))), (plea, plea.is_none()));
     }
+}
+
+/// Only the entry's timer runs out, so its dispute comes just after the wait is over.
+#[test]
+fn a_relay_pleads_no_excuse_to_a_neighbour_that_has_just_kept_it_waiting() {
+    let mut rig = lone();
+    let (relay, first) = (Node::from(rig.at(1)), rig.round() + 20);
+    rig.meddle(move |passing, message| {
+        let batch = lanternwire_relay::subject(message);
+        match message {
+            _ if batch.is_none_or(|it| ![first, first + 6].contains(&it.round)) => Fate::Pass,
+            Message::Batch(_) if passing.to == relay => Fate::Delay(ROUND * 13 / 16),
+            Message::Steps(one) if passing.from == relay && one.newest() == Step::new(2) => {
+                Fate::Delay(ROUND / 4)
+            }
+            _ => Fate::Pass,
+        }
+    });
+    for _ in 0..32 {
+        rig.world.pause(relay, ROUND / 25);
+        rig.run_for(ROUND);
+    }
+    assert_eq!(rig.status(1)["excuse"], "napped");
+    assert_eq!((disputes(&rig), setback(&rig, 1)), (vec![(0, 1)], None));
 }
 
 /// Its own resends to the obstructor fill its line for a moment in each round.
