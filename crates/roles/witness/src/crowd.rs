@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use lanternwire_protocol::{BatchId, Group, Order, Receipt, Roster};
+use lanternwire_protocol::{BatchId, Receipt, Roster};
 
 const BATCHES: usize = 64;
 
@@ -14,13 +14,7 @@ pub struct Crowd(VecDeque<(BatchId, u32)>);
 impl Crowd {
     /// Every witness is taken to send as many `loops` as this one.
     pub fn note(&mut self, &Receipt { batch, input, .. }: &Receipt, loops: u16, roster: &Roster) {
-        let has_a_lane = |order: Order| {
-            let mut lanes = (0..roster.params.lanes).filter_map(|lane| Group::all_of(lane).next());
-            lanes.any(|group| order.cascade(group, 0) == batch.cascade)
-        };
-        if self.0.iter().all(|(noted, _)| *noted != batch)
-            && Order::new(roster, batch.round).is_some_and(has_a_lane)
-        {
+        if self.0.iter().all(|(noted, _)| *noted != batch) {
             let loops = roster.seats.len() as u32 * u32::from(loops);
             self.0.push_front((batch, input.count.saturating_sub(loops)));
             self.0.truncate(BATCHES);

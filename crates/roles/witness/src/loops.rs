@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use lanternwire_caller::{Accepted, Caller, End, Plan, Report, Sender, TryId};
 use lanternwire_follower::Follower;
-use lanternwire_machine::{CallId, Disk, Duration, Io, NodeId, Steady};
+use lanternwire_machine::{CallId, Disk, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{
     BatchId, Digest, GROUPS, Group, HOPS, MailboxId, Network, Order, Receipt, Return, Roster,
     Round, Schedule, Signed, codec,
 };
-use rand::Rng as _;
 use rand::seq::{IndexedRandom as _, IteratorRandom as _};
+use rand::{Rng as _, SeedableRng as _};
 
 use crate::crowd::Crowd;
 use crate::freight::transit_rounds;
@@ -166,11 +166,10 @@ impl Loops {
             }
         }
         self.caller.poll(io);
-        self.send(follower, io);
+        let next_send = self.send(follower, io);
         signs.extend(self.take_reports());
         let planned = self.plan.last().map(|one| one.time.saturating_sub(time));
-        let wakes = self.caller.wake().into_iter();
-        let wakes = wakes.chain((!self.invited.is_empty()).then_some(self.next_send));
+        let wakes = self.caller.wake().into_iter().chain(next_send);
         let waits = planned.into_iter().chain(wakes.map(|at| at - io.now.steady));
         (waits.min().unwrap_or(Duration::MAX), signs)
     }
@@ -209,34 +208,43 @@ impl Loops {
         roster.params.witness_loops_in(largest, roster.seats.len())
     }
 
-    /// Builds the loops that doors are waiting for.
-    fn send(&mut self, follower: &Follower, io: &mut Io) {
+    /// Uploads the loops that are ready, and has those built that doors are waiting for. Says when
+    /// it may build more, if any wait for that.
+    fn send(&mut self, follower: &Follower, io: &mut Io) -> Option<Steady> {
+        for (id, sent) in self.outstanding.prepared()? {
+            self.caller.upload(id, sent, io);
+        }
         if self.invited.is_empty() || io.now.steady < self.next_send {
-            return;
+            return self.invited.first().map(|_| self.next_send);
         }
         self.next_send = io.now.steady + follower.network().round() / SENDS_A_ROUND;
-        let invited = std::mem::take(&mut self.invited);
-        let (mut routes, mut leaving) = (Vec::<(Route, &[u8])>::new(), Vec::new());
-        for (id, batch, roster) in &invited {
+        let (mut ways, mut leaving) = (Vec::new(), Vec::new());
+        for (id, batch, roster) in std::mem::take(&mut self.invited) {
             let period = roster.params.key_period(batch.round);
             let open = roster.mailbox_ids().filter(|mailbox| !self.shunned.contains_key(mailbox));
             let keyed = open.filter_map(|id| Some((id, follower.keys().key(id, period)?)));
             match keyed.choose(io.rng) {
                 Some((mailbox, key)) => {
-                    routes.push((Route::whole(roster, *batch, mailbox, key), &[]));
-                    leaving.push(*id);
+                    ways.push((roster.clone(), batch, mailbox, key.clone()));
+                    leaving.push(id);
                 }
-                None => self.caller.end(*id, io),
+                None => self.caller.end(id, io),
             }
         }
-        let built = build_all(&follower.newest().settings(), &routes, io.rng);
-        self.outstanding.keep(&leaving, &built, io.disk);
-        leaving.into_iter().zip(built).for_each(|(id, sent)| self.caller.upload(id, sent, io));
+        let (params, mut rng) = (follower.newest().settings(), Rng::from_rng(io.rng));
+        let build = move || {
+            let routes = ways.iter().map(|(roster, batch, mailbox, key)| {
+                (Route::whole(roster, *batch, *mailbox, key), &[][..])
+            });
+            build_all(&params, &Vec::from_iter(routes), &mut rng)
+        };
+        self.outstanding.prepare(leaving, build, io);
+        None
     }
 
     /// Once a round: names what is overdue, and gives up on what is past hope.
     fn review(&mut self, io: &mut Io) -> Vec<Sign> {
-        let inherited = self.outstanding.review(self.round, io.disk).into_iter();
+        let inherited = self.outstanding.review(self.round, io).into_iter();
         let mut signs = Vec::from_iter(inherited.map(Box::new).map(Sign::Inherited));
         for (id, one) in &mut self.flying {
             let BatchId { round, epoch, cascade, .. } = one.sent.batch;
@@ -282,7 +290,9 @@ impl Loops {
                     let due = Some(sent.batch.round + OVERDUE_ROUNDS + slack);
                     self.service.count(sent.batch.round, entry, Stage::Accepted);
                     self.largest[0] = self.largest[0].max(packets);
-                    self.crowd.note(&receipt.body, self.wanted(&roster), &roster);
+                    if sent.batch.cascade == aim.cascade {
+                        self.crowd.note(&receipt.body, self.wanted(&roster), &roster);
+                    }
                     self.flying.insert(id, Loop { sent, receipt, due });
                 }
                 Report::Over(End::Full | End::Crowded) => _ = self.full[0].insert(entry),

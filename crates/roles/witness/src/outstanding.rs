@@ -1,12 +1,13 @@
 //! The loops that are out, on disk. Only a loop's sender can prove that it was dropped, so a witness
 //! that restarts must still have its secrets.
 //!
-//! Each sync holds up the witness's only thread. So a spent file is written over, which takes one.
+//! A worker builds and stores them, so that no pong and no slice waits for either. A spent file is
+//! written over, which takes only one sync.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use lanternwire_caller::TryId;
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Disk, Io, Task, Worker};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Round, Schedule};
 use lanternwire_store::snapshot;
@@ -23,6 +24,8 @@ pub struct Outstanding {
     /// The names of the files that nothing needs any more, the oldest first.
     spent: VecDeque<String>,
     next: u64,
+    /// The loops that the worker has.
+    coming: Option<Task<Vec<(TryId, Sent)>>>,
 }
 
 /// The loops that left together.
@@ -54,19 +57,30 @@ impl Outstanding {
         all
     }
 
-    /// Call this before they leave. On a failing disk they leave all the same.
-    pub fn keep(&mut self, ids: &[TryId], loops: &[Sent], disk: &mut dyn Disk) {
+    /// Has these tries' loops built and stored. On a failing disk they leave all the same.
+    pub fn prepare(
+        &mut self,
+        ids: Vec<TryId>,
+        build: impl FnOnce() -> Vec<Sent> + Send + 'static,
+        io: &mut Io,
+    ) {
         let name = self.spent.pop_front().unwrap_or_else(|| {
             self.next = self.next.saturating_add(1);
             format!("{}{}", FILES.0, self.next - 1)
         });
-        match snapshot::overwrite(disk, &name, FILES.1, loops) {
-            Ok(()) => {
-                let open = ids.iter().copied().collect();
-                self.files.push(File { name, open, inherited: Vec::new(), is_spent: false });
-            }
-            Err(_) => self.spent.push_front(name),
-        }
+        let open = ids.iter().copied().collect();
+        self.files.push(File { name: name.clone(), open, inherited: Vec::new(), is_spent: false });
+        self.coming = Some(io.spawn(Worker::Files, 0, move |disk| {
+            let loops = build();
+            snapshot::overwrite(disk, &name, FILES.1, &loops).ok();
+            ids.into_iter().zip(loops).collect()
+        }));
+    }
+
+    /// The loops that may now leave. `None` while the worker has some.
+    pub fn prepared(&mut self) -> Option<Vec<(TryId, Sent)>> {
+        let loops = self.coming.as_ref().map_or(Some(Vec::new()), Task::take);
+        loops.inspect(|_| self.coming = None)
     }
 
     pub fn end(&mut self, id: TryId) {
@@ -75,8 +89,10 @@ impl Outstanding {
 
     /// Once a round: deletes one file that the last round had no use for, and gives the inherited
     /// loops that are to be traced.
-    pub fn review(&mut self, now: Round, disk: &mut dyn Disk) -> Vec<Sent> {
-        self.spent.pop_front_if(|name| snapshot::remove(disk, name).is_ok());
+    pub fn review(&mut self, now: Round, io: &mut Io) -> Vec<Sent> {
+        if let Some(name) = self.spent.pop_front() {
+            io.spawn(Worker::Files, 0, move |disk| snapshot::remove(disk, &name));
+        }
         self.spent.extend(self.files.extract_if(.., |file| file.is_spent).map(|file| file.name));
         let mut due = Vec::new();
         for File { open, inherited, is_spent, .. } in &mut self.files {

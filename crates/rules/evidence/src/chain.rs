@@ -20,6 +20,8 @@ pub struct Chain {
     pub(crate) roster: Roster,
     pub(crate) trail: Trail,
     pub(crate) hashing: Hashing,
+    /// An excerpt holds no deliveries. They are most of the signatures, and decide no complaint.
+    pub(crate) is_excerpt: bool,
 }
 
 /// Why part of a trail was not taken. Only `Conflict` is evidence against anyone.
@@ -49,15 +51,16 @@ impl Chain {
     pub fn new(roster: &Roster, batch: BatchId) -> Result<Self, BadTrail> {
         roster.cascade(&batch)?;
         let trail = Trail { batch, ..Trail::default() };
-        Ok(Self { roster: roster.clone(), trail, hashing: Hashing::CURRENT })
+        Ok(Self { roster: roster.clone(), trail, hashing: Hashing::CURRENT, is_excerpt: false })
     }
 
     /// Checks a whole trail, with or without its lists.
     pub fn check(roster: &Roster, trail: Trail) -> Result<Self, BadTrail> {
-        match Self::check_under(Hashing::CURRENT, roster, trail.clone()) {
+        let new = Self::new(roster, trail.batch)?;
+        match new.clone().with(trail.clone()) {
             // A relay may be asked for one that it stored before an upgrade.
             Err(bad @ BadTrail::List(_)) => {
-                Self::check_under(Hashing::Sha256, roster, trail).or(Err(bad))
+                Self { hashing: Hashing::Sha256, ..new }.with(trail).or(Err(bad))
             }
             checked => checked,
         }
@@ -66,10 +69,11 @@ impl Chain {
     /// Checks a trail that holds only the `wanted` lists.
     pub fn check_excerpt(roster: &Roster, trail: Trail, wanted: Lists) -> Result<Self, BadTrail> {
         let trail = trail.only(wanted);
-        if wanted.packets == Lists::ALL.packets {
+        if !wanted.is_excerpt() {
             return Self::check(roster, trail);
         }
-        let mut chain = Self::check(roster, trail.without_lists())?;
+        let mut chain = Self { is_excerpt: true, ..Self::new(roster, trail.batch)? }
+            .with(trail.without_lists())?;
         chain.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
         let is_false = |(signed, list, is_wanted)| is_wanted && Commitment::of(list) != signed;
         if trail.signed_lists(wanted).any(is_false) {
@@ -81,19 +85,19 @@ impl Chain {
         Ok(chain)
     }
 
-    fn check_under(hashing: Hashing, roster: &Roster, trail: Trail) -> Result<Self, BadTrail> {
-        let mut chain = Self { hashing, ..Self::new(roster, trail.batch)? };
+    fn with(mut self, trail: Trail) -> Result<Self, BadTrail> {
+        let hashing = self.hashing;
         if !trail.lists.is_empty() && trail.lists.len() != trail.receipts.len() + 1 {
             return Err(BadTrail::List(0));
         }
-        chain.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
+        self.check_sizes(trail.lists.iter().chain(&trail.back.lists).map(Vec::len))?;
         let mut lists = trail.lists.into_iter().map(|list| List::under(hashing, list));
         let mut input = lists.next();
         for receipt in trail.receipts {
-            chain.push(receipt, input.take(), lists.next())?;
+            self.push(receipt, input.take(), lists.next())?;
         }
-        chain.take_way_back(trail.back, None)?;
-        Ok(chain)
+        self.take_way_back(trail.back, None)?;
+        Ok(self)
     }
 
     /// Checks a batch against the receipts that came with it. The receiver is the hop after the

@@ -74,7 +74,7 @@ impl Chain {
     }
 
     pub fn without_lists(&self) -> Self {
-        Self { roster: self.roster.clone(), trail: self.statements(), hashing: self.hashing }
+        Self { roster: self.roster.clone(), trail: self.statements(), ..*self }
     }
 
     /// The verdict that this chain makes with the first of some checked `words` that is about its

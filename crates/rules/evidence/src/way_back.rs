@@ -130,7 +130,10 @@ impl Chain {
             if has_lists || taken.is_some() {
                 self.check_slices(&deliveries, body, taken.as_ref())?;
             }
-            self.trail.back.deliveries = deliveries;
+            if !self.is_excerpt {
+                deliveries.iter().try_for_each(|one| self.roster.check_delivery(one).map(drop))?;
+                self.trail.back.deliveries = deliveries;
+            }
             self.trail.back.lists.extend(taken.map(|list| list.digests));
         }
         self.trail.back.returns.push(returned);
@@ -175,7 +178,7 @@ impl Chain {
         {
             return Err(BadTrail::Slices);
         }
-        Ok(all.iter().try_for_each(|one| self.roster.check_delivery(one).map(drop))?)
+        Ok(())
     }
 
     /// Every slice has either a mailbox's signature on its packets and answers, or blank answers

@@ -103,6 +103,11 @@ impl Lists {
     pub const OUTWARD: Self = Self { packets: (2 << HOPS) - 1, answers: 0 };
     pub const ALL: Self = Self { answers: Self::OUTWARD.packets, ..Self::OUTWARD };
 
+    /// Whether they are too few to follow a packet to its mailbox.
+    pub fn is_excerpt(self) -> bool {
+        self.packets != Self::OUTWARD.packets
+    }
+
     /// Their size, in a batch of so many packets.
     pub fn bytes(self, packets: u32) -> usize {
         let lists = self.packets.count_ones() + self.answers.count_ones();

@@ -25,6 +25,8 @@ const MAX_YOUNG: usize = 16;
 const KEPT_TRAILS: usize = 1024;
 /// What any trail is charged besides its lists: about the work of checking its signatures.
 const BASE_BYTES: usize = 256 << 10;
+/// The same for an excerpt, whose mailboxes' signatures go unchecked.
+const EXCERPT_BYTES: usize = 48 << 10;
 /// The bytes that are checked in one poll, unless one trail has more.
 const BYTES_A_POLL: usize = 1 << 20;
 
@@ -168,7 +170,8 @@ impl Trails {
             let mut fetch = Fetch::begin(wanted, roster, jobs, bytes, freight, io);
             fetch.settled = follower.round(io.now) > batch.round + 2 * Schedule::DELIVERY_ROUNDS;
             self.fetches.insert(wanted, fetch);
-            self.bytes.spend(thrift * (BASE_BYTES + bytes), io.now.steady);
+            let base = if lists.is_excerpt() { EXCERPT_BYTES } else { BASE_BYTES };
+            self.bytes.spend(thrift * (base + bytes), io.now.steady);
             self.lane(&batch).bytes.spend(bytes, io.now.steady);
             self.fetched += 1;
         }

@@ -91,25 +91,39 @@ fn false_requests_draw_only_so_much_from_one_cascade() {
     assert!((1 << 20..=8 << 20).contains(&drawn.get()), "{} bytes", drawn.get());
 }
 
-/// The cascade makes trails over twice as fast as a witness may fetch them.
-#[test]
-fn witnesses_keep_up_with_false_complaints_that_a_whole_trail_each_would_bury_them_in() {
-    let network = "relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 60";
+/// The cascade makes trails over twice as fast as a witness may fetch them. The flood lasts from
+/// `from_s` to `to_s`, and each witness gets ten complaints a round.
+fn assert_no_backlog(from_s: u32, to_s: u32) {
+    let network = "relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 100";
     let mut sim = Simulation::of(&format!(
-        "name = 'backlog'\nseed = 9\nduration_s = 20\nnetwork = {{ {network} }}\n\
+        "name = 'backlog'\nseed = 9\nduration_s = {to_s}\nnetwork = {{ {network} }}\n\
          traffic = {{ phones = 6000, rate = 3000 }}\n{}",
-        adversary("client", "false_isolation", 20, "per_epoch = 100")
+        adversary("client", "false_isolation", 200, "per_epoch = 100")
+            .replace("from_s = 2", &format!("from_s = {from_s}"))
     ));
     sim.watch(|passing| match (passing.via, codec::decode(passing.bytes)) {
         (Via::Request(_), Ok(Request::Trail(_))) => Fate::Lose,
         _ => Fate::Pass,
     });
-    sim.run_to(40 * ROUND);
+    sim.run_to(2 * to_s * ROUND);
     let [complaints, waiting] = ["complaints", "jobs_waiting"].map(|figure| -> u64 {
         let witnesses = sim.cast().plan.nodes_of(Role::Witness);
         witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum()
     });
-    assert!(complaints >= 100 && 10 * waiting < complaints, "{waiting} of {complaints} wait");
+    assert!(complaints >= 200, "{complaints}");
+    assert!(waiting < 40, "over a round's complaints wait: {waiting} of {complaints}");
+}
+
+#[test]
+fn witnesses_keep_up_with_false_complaints_about_every_large_batch() {
+    assert_no_backlog(2, 20);
+}
+
+/// A known issue: each old batch costs its lists once.
+#[test]
+#[should_panic(expected = "over a round's complaints wait")]
+fn witnesses_keep_up_with_a_sudden_flood_of_complaints_about_old_batches() {
+    assert_no_backlog(36, 40);
 }
 
 #[test]

@@ -9,9 +9,9 @@ use lanternwire_protocol::wire::{Message, Ping, Request, Response};
 use lanternwire_protocol::{Evidence, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
-use lanternwire_world::Fate;
+use lanternwire_world::{Fate, Node};
 
-use crate::network::{Net, ROUND};
+use crate::network::{Net, ROUND, scenario};
 
 /// Takes the messages that a machine has queued.
 fn sent(actions: &mut Vec<Action>) -> Vec<Message> {
@@ -138,7 +138,7 @@ fn a_relay_shows_its_receipt_for_a_finished_batch_without_waiting_for_the_trails
     assert!(matches!(shown.unwrap()[..], [Message::Evidence(Evidence::Receipt(_)), _]));
 }
 
-/// A sync takes 25 ms on a spinning disk, and holds up the witness's only thread. Each write needs
+/// A sync takes 25 ms on a spinning disk, and loops wait for it. Each write needs
 /// one, and so does each name that comes or goes.
 #[test]
 fn a_witness_syncs_only_a_few_times_a_round_however_many_cascades_get_its_loops() {
@@ -167,6 +167,32 @@ fn a_witness_syncs_only_a_few_times_a_round_however_many_cascades_get_its_loops(
         held = now;
     }
     assert!((4..=4 * 11).contains(&writes) && names <= 4 * 2, "{writes} writes, {names} names");
+}
+
+/// Its verdicts still take a sync on its own thread, as each round begins.
+#[test]
+fn a_witness_answers_pings_at_once_while_a_slow_disk_stores_its_loops() {
+    let mut net = Net::of(&scenario(1, 40, "").replace("relays = 10", "relays = 60"));
+    let witness: Node = net.sim.node(Role::Witness.node(0)).into();
+    net.sim.world.slow_disk(witness, ROUND / 10);
+    let owed = Rc::new(RefCell::new(BTreeSet::new()));
+    let (seen, mut held_up) = (owed.clone(), 0);
+    net.lose(move |from, to, message| {
+        match message {
+            Message::Ping(_) if to == witness => seen.borrow_mut().insert(from),
+            Message::Pong(_) if from == witness => seen.borrow_mut().remove(&to),
+            _ => false,
+        };
+        false
+    });
+    for _ in 0..200 {
+        let before = owed.borrow().clone();
+        net.sim.world.run_for(ROUND / 25);
+        held_up += usize::from(!before.is_disjoint(&owed.borrow()));
+    }
+    eprintln!("DBG held {held_up}");
+    assert!(held_up <= 30, "a pong was overdue {held_up} times of 200");
+    assert!(net.sim.world.status(witness)["loops_intact"].as_u64() > Some(400));
 }
 
 /// How many of a relay's messages, all sent at once, a witness answers with a pong.

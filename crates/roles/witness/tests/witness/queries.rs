@@ -8,7 +8,7 @@ use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Lists, Round, codec};
 use lanternwire_trial::{Node, Role};
 
-use crate::network::{Net, ROUND};
+use crate::network::{Net, ROUND, adversary, scenario};
 
 /// More trails than a relay's allowance covers in several rounds.
 const FLOOD: u64 = 4000;
@@ -161,4 +161,30 @@ fn one_address_that_asks_a_witness_for_many_trails_keeps_no_other_from_one() {
 #[test]
 fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_case() {
     assert!(is_pursued(Request::Verdict, Message::WantStatements));
+}
+
+/// A known issue. Nothing tells a phone's request from these.
+#[test]
+#[should_panic(expected = "a verdict is late")]
+fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
+    let mut net = Net::of(&scenario(1, 20, &adversary("relay", "ack_then_drop", 1, "")));
+    let old = net.round() - 2;
+    let cascades = (0..).zip(&net.roster.cascades);
+    let relays = cascades.flat_map(|(number, five)| five.iter().map(move |one| (one.id, number)));
+    let servers = Vec::from_iter(relays.chain(net.roster.witnesses().map(|id| (id, 0))));
+    let mut numbers = 1..;
+    for _ in 0..8 * 16 {
+        for (id, cascade) in &servers {
+            let request = Request::Trail(net.roster.batch(*cascade, old));
+            net.sim.world.with(net.sim.node(net.sim.cast().node(*id).unwrap()), |server, io| {
+                for number in numbers.by_ref().take(300) {
+                    server.handle(from(Origin(number << 16), RequestId(!number), &request), io);
+                }
+            });
+        }
+        net.sim.step();
+    }
+    let broken = net.sim.finish().broken;
+    assert!(broken.iter().all(|one| one.starts_with("late verdicts")), "{broken:#?}");
+    assert!(broken.is_empty(), "a verdict is late: {broken:#?}");
 }
