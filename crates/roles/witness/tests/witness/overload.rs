@@ -190,7 +190,6 @@ fn a_witness_answers_pings_at_once_while_a_slow_disk_stores_its_loops() {
         net.sim.world.run_for(ROUND / 25);
         held_up += usize::from(!before.is_disjoint(&owed.borrow()));
     }
-    eprintln!("DBG held {held_up}");
     assert!(held_up <= 30, "a pong was overdue {held_up} times of 200");
     assert!(net.sim.world.status(witness)["loops_intact"].as_u64() > Some(400));
 }

@@ -173,16 +173,16 @@ fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
     let relays = cascades.flat_map(|(number, five)| five.iter().map(move |one| (one.id, number)));
     let servers = Vec::from_iter(relays.chain(net.roster.witnesses().map(|id| (id, 0))));
     let mut numbers = 1..;
-    for _ in 0..8 * 16 {
+    for _ in 0..500 * 16 {
         for (id, cascade) in &servers {
             let request = Request::Trail(net.roster.batch(*cascade, old));
             net.sim.world.with(net.sim.node(net.sim.cast().node(*id).unwrap()), |server, io| {
-                for number in numbers.by_ref().take(300) {
+                for number in numbers.by_ref().take(5) {
                     server.handle(from(Origin(number << 16), RequestId(!number), &request), io);
                 }
             });
         }
-        net.sim.step();
+        net.sim.world.run_for(ROUND / 500);
     }
     let broken = net.sim.finish().broken;
     assert!(broken.iter().all(|one| one.starts_with("late verdicts")), "{broken:#?}");
