@@ -37,6 +37,6 @@ fn resume(masks: &[u8]) -> usize {
     lanternwire_inbox::fuzzing::resume(&progress, &spill, &KEYS, Round(1 << 20), io)
 }
 
-libfuzzer_sys::fuzz_target!(init: assert_eq!(resume(&[]), 2), |masks: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: assert_eq!(resume(&[]), 3), |masks: &[u8]| {
     resume(masks);
 });
