@@ -162,3 +162,14 @@ def test_a_terminal_is_asked_before_a_long_text_or_a_picture_goes(
     assert run(["x" * 10_001], "\n") == run(["--picture", str(picture)], "no\n") == (1, 0)
     assert run(["--picture", str(picture)], "Y\n") == (0, 1)
     assert run(["--picture", str(picture), "--yes"]) == (0, 2)
+
+
+def test_a_piped_text_goes_with_its_picture(
+    newsroom: Newsroom, phone: Phone, tmp_path: Path
+) -> None:
+    Image.new("RGB", (60, 40), "blue").save(picture := tmp_path / "small.png")
+    send = phone.command("send", "--to", newsroom.demo["newsroom"], "--picture", picture)
+    for text in ("See the second row", ""):
+        assert piped(send, text, phone.passphrase) == ""
+    assert piped([*send, "--passphrase-file", "-"], phone.passphrase) == ""
+    assert phone.texts() == ["See the second row", "", ""]

@@ -18,6 +18,8 @@ const DASH: &str = "-";
 const ASK_TEXT: &str = "Type the text, then Ctrl-D on a line of its own.\n";
 const ASK_PASSPHRASE: &str = "Passphrase: ";
 
+static IS_INPUT_SPENT: AtomicBool = AtomicBool::new(false);
+
 /// Never an argument, since other users can list those.
 #[derive(clap::Args)]
 pub struct Passphrase {
@@ -82,8 +84,15 @@ pub struct Text {
 }
 
 impl Text {
-    pub fn is_given(&self) -> bool {
-        self.text.is_some() || self.file.is_some()
+    /// For a message that needs no text. A terminal is not asked for one, but a pipe's is taken.
+    pub fn read_if_any(self) -> Result<String> {
+        if self.text.is_some() || self.file.is_some() {
+            self.read()
+        } else if std::io::stdin().is_terminal() || IS_INPUT_SPENT.load(Ordering::Relaxed) {
+            Ok(String::new())
+        } else {
+            read(DASH.as_ref(), ASK_TEXT, Asking::Text)
+        }
     }
 
     pub fn read(self) -> Result<String> {
@@ -101,7 +110,6 @@ impl Text {
 
 /// Reads a file of text, for which a dash means standard input. Either may be a terminal.
 fn read(path: &Path, question: &str, asking: Asking) -> Result<String> {
-    static IS_INPUT_SPENT: AtomicBool = AtomicBool::new(false);
     let (name, opened) = match path == Path::new(DASH) {
         true => (
             "standard input".as_ref(),

@@ -46,8 +46,7 @@ impl Prepared {
     pub fn read(self) -> Result<Body> {
         Ok(match self.picture {
             None => self.text.read()?.into(),
-            Some(picture) if self.text.is_given() => picture.with_text(self.text.read()?),
-            Some(picture) => picture.with_text(String::new()),
+            Some(picture) => picture.with_text(self.text.read_if_any()?),
         })
     }
 }
