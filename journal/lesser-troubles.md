@@ -32,6 +32,17 @@ We had [turned down](bugs/lossy-line-rested-a-neighbour.md) pleading only once d
 ## What failed
 
 - Counting a gap in the pongs as two busy rounds. Witnesses that were often cut off for half a round then made a deaf relay's neighbour plead. A gap now explains at most a round of waiting.
+- Counting a strained relay as busy whenever its door turned a phone away. A stalled cascade offers less room, so its own obstructor brings that about. Only real processes showed it.
+- Keeping a dispute open to a plea for as long as a wait is remembered. A late forwarder's dispute comes just after the wait, and so outlived it.
+
+## On real processes
+
+Thirty relays carried 700 packets a second for 200 s, with the same enemies, pauses and a kill. Both networks shared five cores with a build, and relays were hindered for 10% to 20% of the time. One run each.
+
+| | Rounds pleaded for strain | Rests begun by a dispute | Confirmed |
+| --- | --- | --- | --- |
+| Before | 326 | None | 94.9% |
+| After, with the last two mistakes above | 6 | Four, one of them a sound relay's alone | 97.1% |
 
 ## Seed 84100049
 

@@ -88,6 +88,13 @@ impl Room {
         2 * self.left_by_refusals(params.least_line, params) < usual_room(params)
     }
 
+    /// Whether it turns away so many phones from full rounds that they take a real part of the least line.
+    /// One stalled cascade makes every door turn away a few.
+    pub fn is_thronged(&self, params: &Params) -> bool {
+        let slack = in_a_round(params.least_line, params) * SLACK_PERCENT / 100;
+        self.is_crowded && self.refused * REFUSAL_BYTES > slack
+    }
+
     fn left_by_refusals(&self, rate: u64, params: &Params) -> usize {
         let [packets, slack, all] = [PACKETS_PERCENT, SLACK_PERCENT, ALL_PERCENT]
             .map(|percent| in_a_round(rate, params) * percent / 100);
@@ -190,6 +197,12 @@ mod tests {
         assert!((most / 2..most * 7 / 8).contains(&room(None, 7000)));
         assert_eq!(room(Some(1000), 7000), 1000);
         assert_eq!([room(Some(1), 0), room(None, 1 << 20)], [most.div_ceil(FLOOR); 2]);
+    }
+
+    #[test]
+    fn a_few_refusals_are_no_throng() {
+        let room = |refused| Room { refused, is_crowded: true, ..Room::default() };
+        assert_eq!([100, 2500].map(|it| room(it).is_thronged(&with_line(50))), [false, true]);
     }
 
     #[test]
