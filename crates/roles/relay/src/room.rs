@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Duration, NodeId};
 use lanternwire_protocol::packet::{answer_len, packet_len};
-use lanternwire_protocol::{HOPS, Params, Round};
+use lanternwire_protocol::{Doors, HOPS, Params, Round};
 
 use crate::admission::LaneLoad;
+use crate::door::first_timers_room;
 
 /// The part of a line, in percent, that packets may take, and that they and refusals may.
 const PACKETS_PERCENT: u64 = 68;
@@ -124,9 +125,29 @@ fn in_a_round(rate: u64, params: &Params) -> u64 {
 /// What one packet takes of the busiest line, which is the way out of its entry. That relay is also
 /// the door of about one packet in five.
 fn cost(params: &Params) -> usize {
-    let answer = answer_len(params, 0);
-    let as_door = CONNECTION_BYTES + SHOWN_BYTES + answer + PROOF_BYTES;
-    packet_len(params, 0) + answer + OWN_PROOF_BYTES + as_door / HOPS
+    carriage(params, 0) + OWN_PROOF_BYTES + door_cost(params)
+}
+
+/// A packet and its answer on a link.
+fn carriage(params: &Params, link: usize) -> usize {
+    packet_len(params, link) + answer_len(params, link)
+}
+
+fn door_cost(params: &Params) -> usize {
+    (CONNECTION_BYTES + SHOWN_BYTES + answer_len(params, 0) + PROOF_BYTES) / HOPS
+}
+
+/// What the exit's line can take of an entry's `room`. It also carries what the hops add and what doors
+/// let in beyond their shares, and on a thin line that outweighs its packets' being shorter.
+pub fn fit_for_exit(room: usize, mailboxes: usize, params: &Params) -> usize {
+    let added =
+        params.noise_for(mailboxes) + usize::from(Params::MOST_LOOPS.min(params.relay_loops));
+    let beyond = Doors::FEWEST * first_timers_room((room / Doors::FEWEST) as u32) as usize;
+    let (usual, each) = (usual_room(params), carriage(params, HOPS));
+    let least = in_a_round(params.least_line, params) * PACKETS_PERCENT / 100;
+    let left = (room * cost(params)).max(least as usize).saturating_sub(HOPS * added * each);
+    let fits = (left / (each + door_cost(params))).saturating_sub(beyond);
+    room.min(fits.max(usual.div_ceil(2)))
 }
 
 /// The room of a cascade on the least line that nothing slows.
@@ -207,7 +228,8 @@ mod tests {
 
     #[test]
     fn the_usual_line_has_room_for_over_three_lanes_of_the_spike() {
-        assert!(usual_room(&Params::proposed()) >= 24_800);
+        let params = Params::proposed();
+        assert!(fit_for_exit(usual_room(&params), 49, &params) >= 24_800);
     }
 
     #[test]

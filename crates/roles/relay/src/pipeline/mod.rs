@@ -39,6 +39,7 @@ use self::tracked::Tracked;
 use self::tracker::Tracker;
 use self::work::{Work, Working};
 use crate::node::{Cx, Place};
+use crate::room::fit_for_exit;
 
 pub struct Pipeline {
     place: Place,
@@ -319,6 +320,7 @@ impl Pipeline {
         let is_held_up = self.pace.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS)
             || rounds >= params.max_in_flight.into();
         let room = cx.node.room.offer(self.place.neighbours(), params);
+        let room = fit_for_exit(room, self.place.roster.mailbox_count().into(), params);
         (!is_held_up).then(|| self.pace.offered(room, params, now))
     }
 }

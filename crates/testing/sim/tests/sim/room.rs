@@ -42,7 +42,6 @@ fn a_cascade_carries_more_than_the_charters_line_would_only_if_its_own_lines_are
 }
 
 #[test]
-#[should_panic(expected = "it carries too little")]
 fn on_the_charters_line_it_carries_a_fifth_of_that_load() {
     for seed in 1..=16 {
         let share = last_share(seed, 16);
