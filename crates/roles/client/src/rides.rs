@@ -53,7 +53,7 @@ impl Allowance {
         may
     }
 
-    /// Notes a slot that was answered without a ride.
+    /// Notes a slot that was answered promptly, and without a ride.
     pub fn earn(&mut self) {
         self.saved = MOST_SAVED.min(self.saved + 1);
     }
@@ -93,7 +93,7 @@ impl Journey {
         Self { due, spare, newest, is_accepted, planned, open_tries, is_answered, is_confirmed }
     }
 
-    /// Notes how one of its tries has ended. Returns whether that has earned a ride.
+    /// Notes how one of its tries has ended. Returns whether the slot has been answered without a ride.
     pub fn note_end(&mut self, end: &End) -> bool {
         self.open_tries -= 1;
         if matches!(end, End::Answered(..)) {

@@ -3,7 +3,7 @@
 use lanternwire_caller::{Accepted, End, Report};
 use lanternwire_machine::{CallId, Io};
 use lanternwire_protocol::wire::{Answered, Response};
-use lanternwire_protocol::{HOPS, Hop, Verdict, Vouchers};
+use lanternwire_protocol::{HOPS, Hop, Schedule, Verdict, Vouchers};
 
 use super::Phones;
 use crate::cargo::Purpose;
@@ -143,7 +143,9 @@ impl Phones {
         }
         let allowance = self.calendar.rides(slot.phone);
         allowance.note_end(attempt, &end);
-        if self.journeys.get_mut(&slot).is_some_and(|journey| journey.note_end(&end)) {
+        // Where answers take longer than a slot may ride, rides would only add to the load.
+        let is_prompt = self.round <= slot.round + u64::from(Schedule::RIDE_ROUNDS);
+        if self.journeys.get_mut(&slot).is_some_and(|journey| journey.note_end(&end)) && is_prompt {
             allowance.earn();
         }
         self.inquiries.withdraw(attempt, io);

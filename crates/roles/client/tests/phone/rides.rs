@@ -141,6 +141,23 @@ fn phones_stop_riding_once_every_cascade_is_seen_to_be_slow() {
 }
 
 #[test]
+fn answers_that_come_after_a_slot_could_have_ridden_earn_no_rides() {
+    let (mut rig, phones, _) = saved_up(12);
+    let (stay, step) = (rig.params.round() * 9 / 10, rig.params.round() * 7 / 25);
+    for at_second_link in [stay, step, stay] {
+        rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Link, Ok(Message::Batch(one))) if one.receipts.len() == 2 => {
+                Fate::Delay(at_second_link)
+            }
+            (Via::Link, Ok(Message::Batch(_) | Message::Answers(_))) => Fate::Delay(step),
+            _ => Fate::Pass,
+        });
+        rig.run(6 * SLOT_ROUNDS);
+    }
+    assert_eq!(rides(&rig, phones), 12 * 4);
+}
+
+#[test]
 fn a_slot_whose_ride_stops_too_makes_a_second() {
     let (mut rig, phones, now) = saved_up(120);
     let stay = rig.params.round() * 8 / 10;

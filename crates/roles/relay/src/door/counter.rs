@@ -30,6 +30,8 @@ pub struct Counter {
     callers: u32,
     reported: u32,
     invited: u32,
+    /// Whether it has had no room for a slot's first try.
+    has_refused_slots: bool,
     /// How often it has invited each address, never iterated, and the most for any.
     origins: HashMap<Origin, u32>,
     heaviest: u32,
@@ -77,6 +79,7 @@ impl Counter {
             callers: 0,
             reported: 0,
             invited: 0,
+            has_refused_slots: false,
             origins: HashMap::new(),
             heaviest: 0,
             expected: HashSet::new(),
@@ -119,11 +122,16 @@ impl Counter {
         let (now, standstill) = (cx.io.now.awake, cx.params().schedule().standstill());
         let stood = now - *self.moved.get_or_insert(now);
         // Where most cascades are slow a ride would do no better, and its call would slow them more.
-        let patience = standstill * (1 + u32::from(stood >= standstill && are_most_troubled(cx)));
+        let is_general = stood >= standstill && are_most_troubled(cx);
+        let patience = standstill * (1 + u32::from(is_general));
         if stood < patience {
             return patience - stood;
         }
         self.has_stopped = true;
+        // A full round takes about that long over each link.
+        if is_general && self.is_full() {
+            return Duration::MAX;
+        }
         let stopped = codec::encode(&Response::Stopped);
         self.tickets
             .iter()
@@ -177,8 +185,13 @@ impl Counter {
     }
 
     /// Whether a phone may upload. An invitation takes its room whether or not it is used.
-    pub fn admit(&mut self, caller: Caller, cx: &Cx) -> bool {
+    pub fn admit(&mut self, caller: Caller, is_ride: bool, cx: &Cx) -> bool {
+        // In a full round a ride would take a first try's place, and its own slot may be answered anyway.
+        if is_ride && self.is_full() && (self.has_refused_slots || cx.node.room.is_crowded) {
+            return false;
+        }
         let has_room = self.has_room(caller, cx);
+        self.has_refused_slots |= !has_room && !is_ride;
         self.callers = self.callers.saturating_add(self.is_open().into());
         if has_room {
             let own = self.origins.entry(caller.origin).or_default();
@@ -193,7 +206,7 @@ impl Counter {
     pub fn admit_guess(&mut self, caller: Caller, parts: u8, cx: &Cx) -> bool {
         self.offer().is_some_and(|offer| offer.parts == parts)
             && self.has_room(caller, cx)
-            && self.admit(caller, cx)
+            && self.admit(caller, false, cx)
     }
 
     fn offer(&self) -> Option<Offer> {

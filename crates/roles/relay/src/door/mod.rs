@@ -160,7 +160,7 @@ impl Door {
         let Some(counter) = self.counters.get_mut(&batch).filter(is_known) else {
             return Ok(false);
         };
-        let is_invited = counter.admit(caller, cx);
+        let is_invited = counter.admit(caller, hello.ride.is_some(), cx);
         let is_full = !is_invited && (counter.is_open() || counter.is_full());
         // A phone that meets a closed cascade calls a second door, and both calls are new.
         self.refused += u64::from(!is_invited) * if is_full { 1 } else { 2 };

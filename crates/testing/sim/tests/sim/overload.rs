@@ -7,7 +7,7 @@ use lanternwire_sim::Simulation;
 use lanternwire_trial::Report;
 
 /// Runs a scenario as it stands. Its spike must have `goodput` packets confirmed a second.
-fn stays_level(scenario: &str, goodput: f64) {
+fn stays_level(scenario: &str, goodput: f64) -> Report {
     let mut simulation = Simulation::of(scenario);
     simulation.use_threads();
     // A network that has collapsed would take a long time to give up.
@@ -20,6 +20,7 @@ fn stays_level(scenario: &str, goodput: f64) {
     assert!(spike.confirmed_rate >= goodput, "{spike:?}");
     assert!(spike.recovery_rounds.unwrap() <= 5.0, "{spike:?}");
     assert!(calls.mean <= 1.5 && calls.worst <= 2.5, "{calls:?}");
+    report
 }
 
 #[test]
@@ -30,7 +31,10 @@ fn a_small_network_on_thin_lines_carries_a_short_spike_and_is_well_after_it() {
 /// It is a third of the network of `overload.toml`, which must confirm 5,100 a second.
 #[test]
 fn four_times_what_the_lines_carry_costs_them_no_goodput() {
-    stays_level(include_str!("../../../../../scenarios/overload-third.toml"), 5100.0 / 3.0);
+    let report =
+        stays_level(include_str!("../../../../../scenarios/overload-third.toml"), 5100.0 / 3.0);
+    let rides = report.counts.get("rides accepted").copied().unwrap_or(0);
+    assert!(100 * rides <= report.packets.accepted, "{rides} rides took first tries' places");
 }
 
 /// Calls fill the lines before any door can turn them away, and batches lose segment after segment.
