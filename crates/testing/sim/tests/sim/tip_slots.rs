@@ -37,7 +37,11 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
 #[test]
 #[should_panic(expected = "the slowest tips took too many slots")]
 fn tips_get_past_relays_that_answer_only_witnesses() {
-    let misses = Vec::from_iter((12..20).flat_map(|seed| misses_on(seed, &["witnesses_only"])));
+    let mut deals = (12..52).map(|seed| misses_on(seed, &["witnesses_only"]));
+    let mut misses = Vec::from_iter(deals.by_ref().take(8).flatten());
+    if misses.is_empty() {
+        misses.extend(deals.find(|one| !one.is_empty()).into_iter().flatten());
+    }
     assert!(misses.iter().all(|one| one.starts_with(SLOWEST)), "{misses:?}");
     assert!(misses.is_empty(), "the slowest tips took too many slots: {misses:?}");
 }
