@@ -45,8 +45,8 @@ pub struct Blame {
     troubled: Option<(Round, NodeId)>,
     /// The newest round in which a link was late or nothing was carried, whoever's doing that was.
     last_bad: Option<Round>,
-    /// The recent rounds in which one of its own links was late.
-    late_rounds: BTreeSet<Round>,
+    /// The recent rounds in which its own timer found a link late, each with that neighbour.
+    late_rounds: BTreeSet<(Round, NodeId)>,
     company: Company,
     neglect: Neglect,
     /// The round of the last chores.
@@ -90,6 +90,7 @@ impl Blame {
         match event {
             pipeline::Event::Late(batch, with) => {
                 let with = scene.place.relay(with);
+                self.late_rounds.insert((cx.round, with));
                 self.spells.stand(batch, with, cx.io.now.awake);
                 self.note_trouble(with, cx);
             }
@@ -157,7 +158,6 @@ impl Blame {
     /// One of its own links is late with a batch, or has lost it.
     fn note_trouble(&mut self, with: NodeId, cx: &Cx) {
         (self.troubled, self.last_bad) = (Some((cx.round, with)), Some(cx.round));
-        self.late_rounds.insert(cx.round);
         self.excuses.waits.wait(with, cx.io.now.steady);
         if let Some(ground) = self.excuses.for_lateness(with, &self.vitals, cx) {
             self.own_to(cx.round, ground);
@@ -258,8 +258,12 @@ impl Blame {
             *self = Self::default();
         }
         let is_new = std::mem::replace(&mut self.round, round) != round;
-        self.late_rounds.retain(|late| *late + Schedule::HOLD_ROUNDS > round);
-        cx.node.room.late_rounds = if cx.node.is_overloaded() { self.late_rounds.len() } else { 0 };
+        self.late_rounds.retain(|(late, _)| *late + Schedule::HOLD_ROUNDS > round);
+        // A neighbour that has since died or been rested shows nothing of what the present links carry.
+        let is_mate = |with: &NodeId| running.is_some_and(|one| one.place.has(*with));
+        let late = self.late_rounds.iter().filter(|(_, with)| is_mate(with));
+        let late = BTreeSet::from_iter(late.map(|(round, _)| round)).len();
+        cx.node.room.late_rounds = if cx.node.is_overloaded() { late } else { 0 };
         let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);
