@@ -82,6 +82,8 @@ pub enum Input {
     Peer { from: NodeId, bytes: Bytes },
     /// What the link to a [reserved](Action::Reserve) peer has lately been seen to carry, at least.
     Rate { peer: NodeId, bytes_a_second: u64 },
+    /// A reserved peer's process has ended: its link was closed, and its host refuses a new one.
+    Gone(NodeId),
     /// A long message to `peer` (if `leaving`) or from it has moved. This comes about eight times
     /// a round while one does, and to the sender once more when it `is_whole` at the peer.
     /// `head` is the message's first kilobyte.

@@ -257,6 +257,7 @@ impl Machine for Mailbox {
             }
             Input::Reply { call, bytes } => self.follower.hear_reply(call, &bytes, io),
             Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

@@ -478,6 +478,10 @@ impl Machine for Relay {
             Input::Rate { peer, bytes_a_second } => {
                 self.node.room.rates.insert(peer, bytes_a_second);
             }
+            Input::Gone(peer) => {
+                let cx = &mut Cx::new(&mut self.node, io);
+                self.placements.values_mut().for_each(|one| one.admission.note_gone(peer, cx));
+            }
             Input::Piece { from, at, len, bytes } => {
                 let cx = &mut Cx::new(&mut self.node, io);
                 self.blame.note_progress(Spent::Receiving(from), at + bytes.len() < len, cx);

@@ -214,7 +214,11 @@ impl Machine for Witness {
                 self.hear_door(call, None, io)
             }
             Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
-            Input::Rate { .. } | Input::Underway { .. } | Input::Piece { .. } | Input::Done(_) => {}
+            Input::Rate { .. }
+            | Input::Gone(_)
+            | Input::Underway { .. }
+            | Input::Piece { .. }
+            | Input::Done(_) => {}
         }
         self.route(io);
     }

@@ -96,6 +96,7 @@ impl HostileWitness {
                 _ => return false,
             },
             Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

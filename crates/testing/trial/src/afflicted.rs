@@ -176,6 +176,7 @@ impl<M: Machine> Machine for Afflicted<M> {
             Input::Peer { from: peer, .. }
             | Input::Piece { from: peer, .. }
             | Input::Rate { peer, .. }
+            | Input::Gone(peer)
             | Input::Underway { peer, .. } => self.afflictions.reaches(Some(*peer), io.now),
             Input::Request { .. } => self.afflictions.is_open_to_public(io.now),
             Input::Reply { .. } => self.afflictions.reaches(None, io.now),

@@ -43,10 +43,11 @@ impl World {
     /// Ends a node's process. What it wrote stays, synced or not.
     pub fn kill(&mut self, node: impl Into<Node>) {
         let node = node.into();
-        let server = &mut self.servers[node.0];
-        if server.process.is_some() {
-            server.stopped = self.now;
+        if self.is_up(node) {
+            self.servers[node.0].stopped = self.now;
+            self.close_links(node);
         }
+        let server = &mut self.servers[node.0];
         (server.process, server.fuse, server.wakes) = (None, None, Duration::MAX);
         server.life += 1;
         self.wires.iter_mut().for_each(|wires| wires.unplug(node));

@@ -89,6 +89,7 @@ impl Arrival {
             Input::Peer { from, .. }
             | Input::Piece { from, .. }
             | Input::Rate { peer: from, .. }
+            | Input::Gone(from)
             | Input::Underway { peer: from, .. } => admitted.contains_key(&from),
             Input::Request { .. } | Input::Done(_) => true,
             Input::Reply { call, .. } | Input::Ended { call } => request_of(call) == self.request,
@@ -365,6 +366,15 @@ impl World {
         let served = self.traffic.requests.iter().filter(|(_, call)| call.server == Some(node));
         let served: Vec<RequestId> = served.map(|(request, _)| *request).collect();
         served.into_iter().for_each(|request| self.end_call(request));
+    }
+
+    /// Tells those that have reserved a node that its process has ended, once they have dialled it again.
+    /// Only a world with limits has connections to close.
+    pub(crate) fn close_links(&mut self, node: Node) {
+        let (Some(id), Some(wires)) = (self.server(node).id, &mut self.wires) else { return };
+        for (mate, dialling) in wires.mates_of((node, id)) {
+            self.post(node, mate, dialling, None, Input::Gone(id));
+        }
     }
 
     /// The extra delay, or `None` if the message is lost.

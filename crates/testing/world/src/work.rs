@@ -36,9 +36,11 @@ fn cost(input: &Input, has_workers: bool) -> Duration {
         Input::Piece { bytes, .. } => (Duration::ZERO, bytes.len() / 2),
         Input::Peer { bytes, .. } => (MESSAGE, bytes.len()),
         Input::Request { bytes, .. } | Input::Reply { bytes, .. } => (CONNECTION, bytes.len()),
-        Input::Rate { .. } | Input::Underway { .. } | Input::Ended { .. } | Input::Done(_) => {
-            (Duration::ZERO, 0)
-        }
+        Input::Rate { .. }
+        | Input::Gone(_)
+        | Input::Underway { .. }
+        | Input::Ended { .. }
+        | Input::Done(_) => (Duration::ZERO, 0),
     };
     fixed + Duration::from_nanos(BYTE_NANOS * bytes as u64)
 }

@@ -109,6 +109,12 @@ pub enum Broken {
 }
 
 impl Broken {
+    /// Whether the other end's host has said that no process has the port or the connection.
+    pub fn is_rebuff(&self) -> bool {
+        use io::ErrorKind::{ConnectionRefused, ConnectionReset};
+        matches!(self, Self::Socket(error) if matches!(error.kind(), ConnectionRefused | ConnectionReset))
+    }
+
     /// Whether the other end may have been gone before the last messages were written.
     pub fn is_abrupt(&self) -> bool {
         matches!(self, Self::Socket(error) if error.kind() != io::ErrorKind::UnexpectedEof)

@@ -395,6 +395,9 @@ impl Links {
             State::Dialling(id) => {
                 self.peer(id).mismatch =
                     if let Broken::Release(it) = why { Some(*it) } else { None };
+                if self.peer(id).is_missed && why.is_rebuff() {
+                    net.inputs.push(Input::Gone(id));
+                }
                 self.peer(id).unreachable(id, why, net);
                 self.to_dial.insert(id);
             }
@@ -416,6 +419,10 @@ impl Links {
                     self.queue_short(id, message, Try::Second, net);
                 }
                 if self.peer(id).links.is_empty() {
+                    if !link.side && self.reserved.contains(&id) {
+                        self.peer(id).is_missed = true;
+                        self.to_dial.insert(id);
+                    }
                     let waiting = self.peer(id).outgoing.take_short();
                     waiting.for_each(|message| self.queue_short(id, message, Try::First, net));
                 }

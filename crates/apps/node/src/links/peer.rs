@@ -29,6 +29,8 @@ pub struct Admitted {
     pub incoming: Incoming,
     pub dial_at: Awake,
     failures: u32,
+    /// It is a mate whose last link has just closed, and is dialled to see whether it has gone.
+    pub is_missed: bool,
     /// What the last call showed.
     pub mismatch: Option<Mismatch>,
     /// When a link with it last lagged.
@@ -55,7 +57,7 @@ impl Admitted {
     }
 
     pub fn needs_dialling(&self) -> bool {
-        let stranded = self.links.is_empty() && !self.outgoing.is_empty();
+        let stranded = self.links.is_empty() && (self.is_missed || !self.outgoing.is_empty());
         self.dialling.is_none() && self.address.is_some() && (stranded || !self.waiting.is_empty())
     }
 
@@ -68,7 +70,7 @@ impl Admitted {
     /// A connection has opened. Returns the messages that were waiting for it.
     pub fn reached(&mut self, slot: usize) -> impl Iterator<Item = (Bytes, Try)> + use<> {
         self.dialling.take_if(|dialling| *dialling == slot);
-        (self.failures, self.waiting_len, self.mismatch) = (0, 0, None);
+        (self.failures, self.waiting_len, self.mismatch, self.is_missed) = (0, 0, None, false);
         std::mem::take(&mut self.waiting).into_iter().map(|(_, message, which)| (message, which))
     }
 
@@ -82,7 +84,7 @@ impl Admitted {
     /// A call has failed. Messages wait through a quick restart, but for no more than a round.
     pub fn unreachable(&mut self, id: NodeId, why: &dyn Display, net: &mut Net) {
         let (now, round) = (net.now.awake, net.options.round);
-        self.dialling = None;
+        (self.dialling, self.is_missed) = (None, false);
         self.dial_at = now + (FIRST_REDIAL * (1 << self.failures.min(10))).min(round / 4);
         self.failures = self.failures.saturating_add(1);
         if self.failures == FAILURES_TO_LOG {

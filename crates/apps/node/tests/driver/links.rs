@@ -29,7 +29,9 @@ impl Probe {
     pub fn message(&self, seed: u8) -> Bytes {
         match self.next() {
             Input::Peer { from, bytes } if from == id(seed) => bytes,
-            Input::Rate { .. } | Input::Underway { .. } | Input::Piece { .. } => self.message(seed),
+            Input::Rate { .. } | Input::Gone(_) | Input::Underway { .. } | Input::Piece { .. } => {
+                self.message(seed)
+            }
             other => panic!("unexpected {other:?}"),
         }
     }
@@ -107,6 +109,20 @@ fn a_link_replaces_a_key_that_it_has_used_and_goes_on() {
         assert_eq!(two.message(1), message);
         updates.recv_timeout(crate::PATIENCE).expect("the key is replaced");
     }
+}
+
+#[test]
+fn a_mate_is_gone_once_its_process_ends_and_not_when_it_only_closes_its_link() {
+    let (one, two) = pair(server(1), server(2));
+    one.act(Action::Reserve(vec![id(2)]));
+    one.send(2, "hello");
+    two.message(1);
+    two.act(Action::Admit(Vec::new()));
+    two.admit(1, Some(&one));
+    two.until(|traffic| traffic.open_links == 1);
+    assert!(!one.seen.try_iter().any(|input| matches!(input, Input::Gone(_))));
+    drop(two);
+    while !matches!(one.next(), Input::Gone(peer) if peer == id(2)) {}
 }
 
 #[test]

@@ -325,6 +325,7 @@ impl Machine for Phones {
             Input::Ended { call } => self.reply(call, None, io),
             Input::Peer { .. }
             | Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

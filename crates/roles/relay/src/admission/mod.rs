@@ -174,6 +174,18 @@ impl Admission {
         self.grants.vouchers(round)
     }
 
+    /// A relay that has died can't take its grants back, so the hop before it takes back its own.
+    pub fn note_gone(&mut self, peer: NodeId, cx: &mut Cx) {
+        let hop = self.place.hop;
+        let Some(next) = hop.next().filter(|next| self.place.relay(*next) == peer) else { return };
+        for round in [cx.round, cx.round + 1] {
+            if self.runs(round) && self.grants.room(round, [hop, next].into_iter()).is_some() {
+                self.send_grant(round, 0, cx);
+                self.events.push(Event::Ungranted(round, next));
+            }
+        }
+    }
+
     pub fn take_placard(&mut self, placard: Signed<Placard>, cx: &mut Cx) {
         let batch = placard.body.batch;
         let near = cx.round - Schedule::RECENT_ROUNDS..=cx.round + 2;

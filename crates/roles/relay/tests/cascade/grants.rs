@@ -96,6 +96,22 @@ fn a_hop_that_dies_before_its_grant_closes_the_next_round_by_itself() {
 }
 
 #[test]
+fn a_hop_whose_process_ends_closes_the_rounds_that_it_had_granted() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = lone(params());
+        rig.run(2);
+        rig.run_into_round(ROUND * 7 / 8);
+        let (last, gone) = (rig.round() - 1, rig.id(hop));
+        rig.world.kill(rig.at(hop));
+        for mate in (0..HOPS).filter(|mate| *mate != hop) {
+            rig.world.with(rig.at(mate), |relay, io| relay.handle(Input::Gone(gone), io));
+        }
+        rig.run(8);
+        assert_eq!(rig.tap().loaded.last().map(|batch| batch.round), Some(last));
+    });
+}
+
+#[test]
 fn a_hop_that_grants_nothing_is_disputed_by_a_neighbour_and_nobody_else_is() {
     at_each(1..HOPS, |hop| {
         let mut rig = lone(params());

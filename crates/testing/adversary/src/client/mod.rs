@@ -255,6 +255,7 @@ impl Machine for Mob {
             Input::Ended { call } => drop((self.calls.remove(&call), self.uploads.remove(&call))),
             Input::Peer { .. }
             | Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

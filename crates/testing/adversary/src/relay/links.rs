@@ -73,6 +73,7 @@ impl HostileRelay {
                 _ => true,
             },
             Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Reply { .. }

@@ -60,3 +60,38 @@ fn a_spike_goes_in_parts_from_its_second_round_and_none_is_too_small() {
     let batches = report.carriage.batch_packets;
     assert!(batches.p5 >= 200 && batches.p50 < 300, "{batches:?}");
 }
+
+/// The load needs over half of the room, and a short spike has doors turn phones away.
+#[test]
+fn false_notices_leave_a_cascade_its_room() {
+    let report = lone(
+        1,
+        r#"traffic = { phones = 4800, rate = 75, tip_share = 0.001 }
+           params = { max_batch = 400, witness_loops = 1 }
+           spike = [{ at_s = 4, for_s = 8, rate = 200 }]
+           adversary = [{ role = "relay", behaviour = "false_notice", count = 1 }]"#,
+    );
+    let last = report.series.iter().filter(|round| (20.0..40.0).contains(&round.at_s));
+    assert_eq!(last.map(|round| round.offered - round.confirmed).sum::<u64>(), 0);
+}
+
+/// It dies as a round begins, having granted that round.
+#[test]
+fn the_lane_of_a_relay_that_is_killed_moves_in_that_very_round() {
+    let moves = |seed: &u64| {
+        let mut simulation = Simulation::of(&format!(
+            r#"name = "gone"
+            seed = {seed}
+            duration_s = 24
+            network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 50 }}
+            limits = {{ rtt_ms = 80 }}
+            traffic = {{ phones = 480, rate = 30, tip_share = 0.01 }}
+            fault = [{{ at_s = 16, kind = "kill", role = "relay", count = 1 }}]"#
+        ));
+        let report = simulation.finish();
+        report.assert_passed();
+        report.series.iter().any(|round| round.at_s == 16.0 && round.first_try == round.offered)
+    };
+    // Nobody can take back a dead entry's placard.
+    assert!((1..=10).filter(moves).count() >= 4);
+}

@@ -117,6 +117,7 @@ impl Machine for Observer {
             Input::Ended { call } => (call, None),
             Input::Peer { .. }
             | Input::Rate { .. }
+            | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)

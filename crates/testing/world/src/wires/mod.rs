@@ -159,6 +159,12 @@ impl Wires {
         self.end(node).links.mates = mates.into_iter().collect();
     }
 
+    /// The nodes that have reserved this one, each with its round trip.
+    pub fn mates_of(&mut self, (node, id): (Node, NodeId)) -> Vec<(Node, Duration)> {
+        let mates = (0..self.ends.len()).filter(|at| self.ends[*at].links.mates.contains(&id));
+        Vec::from_iter(mates).into_iter().map(|at| (Node(at), self.trip(Node(at), node))).collect()
+    }
+
     /// The payload that a node has sent since this was last asked.
     pub fn take_sent(&mut self, node: Node) -> u64 {
         std::mem::take(&mut self.end(node).sent)
