@@ -88,3 +88,7 @@ We stopped its settling after 100 s, when 189 replies were still unshown.
 On 32 cores `one-cascade.toml` confirms 77%, and there its phones, mailboxes and relays compete. What gives when each relay has four cores of its own, at 20,000 and 30,000 packets a second?
 
 With 18,200 descriptors for each door, on 14 hosts of 4 cores, 20,000 a second confirmed 75.4%, and 30,000 confirmed 26.9%. Nearly all the rest was never accepted.
+
+## The question for a third siege
+
+Lone rests and late proofs were only ever seen at full size, and each has a fix that a simulated twin confirms. Does the siege now keep every promise, and settle by itself?
