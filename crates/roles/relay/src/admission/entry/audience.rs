@@ -54,6 +54,10 @@ impl Audience {
         self.next != before
     }
 
+    pub fn packets(&self) -> usize {
+        self.inputs.leaves().len()
+    }
+
     pub fn place_of(&self, packet: &Digest) -> Option<usize> {
         self.inputs.leaves().binary_search(packet).ok()
     }

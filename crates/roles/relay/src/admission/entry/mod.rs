@@ -11,7 +11,7 @@ mod shares;
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Duration, NodeId, Steady};
-use lanternwire_protocol::packet::{answer_len, packet_len};
+use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Response};
 use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed, Step};
 use lanternwire_signer::{Hashed, Input, Pile};
@@ -25,10 +25,6 @@ use crate::node::{Cx, Place};
 use crate::room::most_taken;
 use crate::routes::{batches_of, lanes_of};
 use crate::signal::{Body, Requests};
-
-/// Answers are held for seven rounds, for the few phones whose calls broke. Past this many full
-/// parts' worth, the oldest wait on the disk.
-const HELD_PARTS: usize = 10;
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
@@ -232,10 +228,17 @@ impl Entry {
         }
     }
 
-    /// Tells them how it has ended.
+    /// Tells them how it has ended. Answers are held for seven rounds, for the few phones whose calls
+    /// broke, so those of a busy round wait on the disk.
     pub fn end(&mut self, batch: BatchId, ending: Ending, cx: &mut Cx) {
-        self.audiences.entry(batch).and_modify(|audience| audience.end(ending, cx));
-        self.spill(cx);
+        let of_round = self.audiences.iter().filter(|(other, _)| other.round == batch.round);
+        let packets: usize = of_round.map(|(_, audience)| audience.packets()).sum();
+        let Some(audience) = self.audiences.get_mut(&batch) else { return };
+        audience.end(ending, cx);
+        let spills = packets > cx.node.part_packets * 3 / 2 && !cx.node.disk_failed;
+        if let Some(answers) = audience.answers().filter(|_| spills) {
+            cx.node.spilled.save(&batch, vec![std::mem::take(answers)]);
+        }
     }
 
     /// Tells a round's doors when one of its batches has made another step.
@@ -261,19 +264,6 @@ impl Entry {
         self.audiences.retain(|_, audience| audience.is_held(now));
         self.offered.retain(|round, _| now <= Schedule::last_held(*round));
         self.audiences.values_mut().for_each(Audience::fold_trees);
-    }
-
-    fn spill(&mut self, cx: &mut Cx) {
-        let mut held = 0;
-        let all = self.audiences.iter_mut().filter_map(|(batch, it)| Some((batch, it.answers()?)));
-        for (batch, answers) in all.rev() {
-            held += answers.len();
-            if held > HELD_PARTS * cx.node.part_packets * answer_len(&cx.params(), 0)
-                && !cx.node.disk_failed
-            {
-                cx.node.spilled.save(batch, vec![std::mem::take(answers)]);
-            }
-        }
     }
 
     /// Peels what has come and divides the room anew, once a step at most.
