@@ -327,10 +327,18 @@ impl Session {
         ensure!(!status.full, "the vault is full, so replies wait at the newsroom; {advice}");
         let hindered =
             status.trouble.is_some() || threads.iter().any(|one| one.mailbox_down == Some(true));
+        let keyless = self.source.newsrooms()?.into_iter().find(|newsroom| {
+            !newsroom.open && threads.iter().any(|one| !one.looked && one.newsroom == newsroom.name)
+        });
         if !done {
             self.stuck("the time ran out, so there may be more to come; try again later")?;
         } else if !hindered && threads.iter().any(|one| one.awaits_desk) {
             bail!(AwaitsDesk);
+        } else if let Some(newsroom) = keyless.filter(|_| status.trouble.is_none()) {
+            bail!(
+                "{} has no current key, so replies may be waiting; try again later",
+                newsroom.name
+            );
         } else if may_exceed == Some(false) && threads.iter().any(|one| !one.looked)
             || threads.iter().any(|one| one.long_reply > 0)
         {

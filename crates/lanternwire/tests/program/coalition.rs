@@ -374,6 +374,12 @@ fn carry_a_tip(it: &Coalition) {
 
 /// The old desk and its replicas stay up, as a thief's would.
 fn replace_the_root_key(it: &mut Coalition) {
+    let made = passes(it.path(), "source --home reader --json init --genesis genesis.bin");
+    let made: Value = serde_json::from_str(&made).unwrap();
+    fs::write(it.path().join("reader.phrase"), made["passphrase"].as_str().unwrap()).unwrap();
+    let reader = "source --home reader --timeout 120 --passphrase-file reader.phrase";
+    passes(it.path(), &format!("{reader} send --to Post earlier"));
+
     let at = [(); 3].map(|()| format!("--replica {}", it.address())).join(" ");
     let newsroom = format!("newsroom --genesis genesis.bin --replace-root {at} --name");
     it.refused(&format!("coalition {newsroom} Post --out post"), "name a new folder");
@@ -386,6 +392,10 @@ fn replace_the_root_key(it: &mut Coalition) {
     }
     it.step(submit);
     (1..=3).for_each(|replica| it.start(&format!("anew/mailbox-{replica}")));
+    eventually("a source is told that it waits for the new desk", || {
+        let read = run(it.path(), &format!("{reader} read"));
+        String::from_utf8_lossy(&read.stderr).contains("Post has no current key")
+    });
     let desk = "desk --home third --name editor --passphrase-file desk.phrase";
     passes(
         it.path(),
