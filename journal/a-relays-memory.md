@@ -39,3 +39,22 @@ An entry must peel a packet to give its token, and must sync it as it came befor
 
 - Dropping the peeled copy and peeling again gains nothing. A door's signal holds packets of every part, so none is freed until the whole round's output exists.
 - Writing packets as they come would gain 35 MiB, but the file would show their order of arrival.
+
+## Holding a packet once
+
+Both of those keep the packet as it came. But a layer's cipher is deterministic, so the peeled packet with its key and ephemeral value, 76 bytes, gives it back. The files' worker now seals 170 at a time as it writes them, in place of the copy that
+it made anyway. Nothing that is signed rests on that: after a restart, the file is used only if it hashes to the receipt's input.
+
+These runs had lines of 330 Mbit/s, and a spike from 2,000 to 6,000 packets a second. All confirmed 99.96% or more.
+
+| The entry, MiB | Live at its peak | Resident |
+| --- | --- | --- |
+| Before | 166 | 205 |
+| Packets held once (37 less); answers spilled as they come, not once a round (14); an ended batch keeps only its trees' leaves (4 or more) | 112 | 151 |
+| A busy round's answers spilled at once, since all went within three rounds anyway; the heap left alone up to 144 MiB, not 112 | 96, 98 | 155, 155 |
+
+The heap is now also swept after any job that finds it 8 MiB larger, so the last row is that threshold and one burst. Sweeping is dear: at 40,000 packets a round, it and the page faults that follow took 24 µs a packet.
+Leaving large blocks in the heap, to spare some of those, changed neither the peak nor a batch's trip in two runs of each.
+
+What an entry still holds is one round's output, which the line takes over a second to carry, and a part that is being mixed. When links fall behind, each hop's queue is added to that:
+offered more than its lines carry, the largest relay had 171 MiB before and 174 after.

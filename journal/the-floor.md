@@ -67,3 +67,54 @@ So the cryptography is within a tenth of its floor, and the whole is 1.55 times 
 - We took fixed costs for small. A relay that carries almost nothing takes 30 ms a round, which is a quarter of the cost at 667 a second. It woke about 150 times in a round, and each waking
   cost 120 to 200 µs, since on a shared machine every cache is cold by then. No function stands out in that. Only fewer wakings help: 50 are the port's steps.
 - We compared a dev build with release builds once, and it hid the whole gain.
+
+## A second attempt
+
+We profiled again, with frame pointers and the kernel's stacks, and sorted each sample by the function that it fell in. Cores were busier than above, so compare only within a column.
+The first is `packet-cost.toml`, whose phones keep their calls. The third is `one-cascade.toml` at a quarter of its speed, where every slot makes a new call.
+
+| Five relays, µs a packet | Kept calls | Their floor | New calls | What sets the floor |
+| --- | --- | --- | --- | --- |
+| Writes to phones | 60 | 60 | 71 | [Three a slot](four-messages.md). Of the 60, 32 are loopback's receiving |
+| Reads, accepting and closing | 16 | 16 | 31 | One read a slot. One call in 16 is new |
+| Writes to servers | 15 | 12 | 7 | Two signals for each door and step, and 49 slices |
+| X25519 | 31 | 29 | 26 | 6.3 ladders, and noise |
+| AES, SHA-256 and BLAKE3 | 42 | 34 | 36 | The same work on warm memory |
+| Signatures and ML-KEM | 10 | 10 | 17 | The libraries |
+| Files | 12 | 7 | 26 | The syncs. The rest is a virtual machine's first touch of each page |
+| Waking | 15 | 8 | 27 | The port's steps |
+| Copies | 23 | 8 | 47 | One a hop, out of the cache |
+| The allocator | 18 | 0 | 33 | |
+| Logic and polling | 70 | 0 | 54 | No function has over 2.0, and the largest 70 make 47 |
+| All | 312 | 184 | 376 | |
+
+The floors are estimates. They come to 0.59 of today's cost, or 0.52 of 0.4.0's, with no logic and no allocator at all. Without AVX-512 each exchange takes 3.7 times as long, which adds
+about 80 µs to both columns, and makes the floor 0.59 of 0.4.0's. So half needs less noise, fewer messages or another curve, and each of those gives up something that we promise.
+
+The check on our arithmetic costs nothing to speak of: the cipher's tag is the check, and only a packet that fails goes to the library.
+
+| Lever | By itself | |
+| --- | --- | --- |
+| Asking the listener only when its poller has an event. Linux makes a socket before it finds the queue empty | Accepting, 5.9 µs to 2.2 | Kept |
+| That, with [an entry's memory](a-relays-memory.md#holding-a-packet-once) | 267, 259, 267 to 271, 256, 266; at 2,000 a second, 162, 202, 206 to 162, 202, 213 | A tie |
+| Without AVX-512: no carries in the ladder's last product | An exchange, 9.7 µs to 9.9 | Lost |
+| That, and 15 products in place of 25, by differences of limbs | 9.6 to 9.8, with 7% fewer operations | Lost, [as a patch](losing-designs/fewer-products.patch) |
+| Huge pages for the heap | 280, 260, 271 to 268, 255, 261; at 2,000 a tie. A first batch of 40,000 took 3.8 and 4.0 s, not 3.3 and 2.7 | Not kept |
+| glibc with no fast bins, and 300 blocks in each thread's | 280, 260, 271 to 258, 267, 250, for 13 MiB | Not kept: only the environment can set it |
+| Waking only when a whole piece has come (`SO_RCVLOWAT`), on the lab's lines | 248, 212, 217 to 249, 210, 214, and 5% fewer wakings | Lost, [as a patch](losing-designs/one-waking-a-piece.patch) |
+| Writing a batch of 60 MB past the page cache | 23 ms of CPU to 18, but 49 ms in all to 77 | Not built |
+
+Each triple is three spans of 12 s in one run, beside its control at the same moment. Two runs of one build differ by about 2%.
+
+We expected a tenth from the ladder. A step is 5,200 instructions in 1,000 cycles, so it is bound by how many a core can take in, and a third of them only move vectors among sixteen registers.
+Fewer products need more moves. They also need every limb within 2^51 exactly: with the old carry, the variant agreed on 25,600 random points and was wrong for the base point.
+
+## The lab's phone
+
+| µs a slot | Kept call | New call |
+| --- | --- | --- |
+| X25519, ciphers, hashes and ML-KEM | 68 | 106 |
+| System calls and waking | 47 | 119 |
+| Logic, copies and the allocator | 77 | 115 |
+
+The first two rows alone are over the aim of 100. A process builds about 25 packets at a time, for 49 mailboxes, so their layer takes ladders and not tables.

@@ -22,6 +22,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `window` (a plain diff for `git apply`) | [a-long-overload-names-sound-links.md](../bugs/a-long-overload-names-sound-links.md) |
 | `easing`, `loans` (plain diffs for `git apply`) | [room.md](../room.md) |
 | `one-list-of-rides` (a plain diff of the rule, without its callers), and the model `moves.py` | [the-tail.md](../the-tail.md) |
+| `fewer-products`, `one-waking-a-piece` (plain diffs for `git apply`) | [the-floor.md](../the-floor.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
