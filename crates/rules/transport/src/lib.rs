@@ -108,3 +108,15 @@ pub fn resending(round: Duration) -> Duration {
 pub fn request_life(round: Duration) -> Duration {
     (round * 40).max(Duration::from_secs(60))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_public_gets_the_descriptors_that_the_admitted_servers_leave() {
+        let public = |(limit, peers)| Limits::new(&Params::default()).public(limit, peers);
+        let cases = [(20_000, 40), (20_000, 450), (1024, 0), (1 << 20, usize::MAX)];
+        assert_eq!(cases.map(|case| public(case).connections), [18_160, 16_000, 512, 60_000]);
+    }
+}
