@@ -49,6 +49,10 @@ Thirty relays carried 700 packets a second for 200 s, with the same enemies, pau
 An entry was cut off for six rounds, and every witness restarted meanwhile, so none could say that it had missed it. A relay that hears neither the witnesses nor three of its mates needs nobody's word for that, and now has an excuse.
 A dispute is also shown again after its epoch has ended.
 
+## Seed 101000750
+
+A relay held its disputes back for 32 rounds after a setback, though a repair had meanwhile begun a new epoch, in which that setback answers for nothing. Its next hop was paused, and the hop before disputed it first. It now holds back only what the setback would answer for.
+
 ## What is left
 
 - A relay with an excuse answers for a false dispute, unless that neighbour has just kept it waiting.

@@ -26,8 +26,8 @@ impl Pleading {
         let Pleas { dispute: held, setback, .. } = &self.0;
         // Its own setback would answer for the dispute, and let the other end go. It signs for the
         // first round after that a round early, before a mate whom the setback no longer answers.
-        let unspent = setback.as_ref().filter(|own| !is_spent(&own.body, cx));
-        let free = unspent.map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
+        let answering = setback.as_ref().filter(|own| answers_for(&own.body, place, cx));
+        let free = answering.map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
         let batch = place.batch(round.max(place.roster.starts).max(free.unwrap_or_default()));
         if free > Some(cx.round + 1)
             || held.as_ref().is_some_and(|held| held.body.batch.round >= batch.round)
@@ -92,12 +92,14 @@ impl Pleading {
     }
 }
 
-/// Whether an honest witness says that a document has answered for a setback. It then accounts for
-/// no dispute, so holding one back would leave this relay to be disputed with nothing to plead.
-fn is_spent(own: &Setback, cx: &Cx) -> bool {
+/// Whether a setback would answer for a dispute in this place. It wouldn't if it is from an earlier one, or an
+/// honest witness says that it is spent. Holding a dispute back would then leave this relay to be disputed
+/// with nothing to plead.
+fn answers_for(own: &Setback, place: &Place, cx: &Cx) -> bool {
     let follower = &cx.node.follower;
-    let says = follower.pongs(cx.io.now).filter(|(_, pong)| pong.answered >= own.batch.epoch);
-    says.count() >= follower.newest().thresholds().some_honest
+    let spent = follower.pongs(cx.io.now).filter(|(_, pong)| pong.answered >= own.batch.epoch);
+    (own.batch.epoch >= place.roster.epoch || own.batch.round >= place.roster.starts)
+        && spent.count() < follower.newest().thresholds().some_honest
 }
 
 /// Passes a dispute along the cascade, away from the relay that it came from.
