@@ -92,3 +92,10 @@ With 18,200 descriptors for each door, on 14 hosts of 4 cores, 20,000 a second c
 ## The question for a third siege
 
 Lone rests and late proofs were only ever seen at full size, and each has a fix that a simulated twin confirms. Does the siege now keep every promise, and settle by itself?
+
+It did, on 129 hosts with AVX-512: one of 8 cores, 14 of 4 for authorities, mailboxes and desks, 9 of 3 for witnesses, 60 of 4 for relays and 45 of 4 for phones. It confirmed 99.815%, with a p50 of 0.97,
+a p95 of 1.46, a p99 of 2.30 and a longest wait of 13.3. Phones made 1.07 uploads a slot, and the median batch had 2,705. All 173,642 confirmed messages were shown, once, within 160 s of settling.
+
+## The question for a thousand relays
+
+At a thin load, 1,000 relays fit on one machine and confirm everything. 400,000 packets a second need over 200 cores before any tunnel. Does a role that doesn't grow with the relays give way: the nine witnesses, or the 120 mailboxes?
