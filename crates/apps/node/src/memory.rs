@@ -25,7 +25,7 @@ mod glibc {
     };
 
     /// More than a relay needs for one lane of the spike. Past it, page faults take a tenth of its time.
-    const SMALL: usize = 144 << 20;
+    const SMALL: usize = 112 << 20;
     const GROWTH: usize = 8 << 20;
 
     fn set(setting: i32, value: i32) {
@@ -74,7 +74,7 @@ mod glibc {
     #[test]
     fn a_large_process_gives_back_the_holes_in_its_heap() {
         let mut memory = super::Memory::keep_freed();
-        let mut blocks = Vec::from_iter((0..360).map(|_| vec![1u8; 900 << 10]));
+        let mut blocks = Vec::from_iter((0..256).map(|_| vec![1u8; 900 << 10]));
         let _kept =
             std::hint::black_box(Vec::from_iter(blocks.iter_mut().step_by(15).map(std::mem::take)));
         drop(std::hint::black_box(blocks));
