@@ -180,7 +180,12 @@ impl BorshDeserialize for Document {
             _ => BorshDeserialize::deserialize_reader(reader)?,
         };
         if certified.directory.params.rules.has_fifth_layout() {
-            record.withdrawn = BTreeSet::deserialize_reader(reader)?;
+            // The set's own decoder would take any order, and so give a record many encodings.
+            let withdrawn = Vec::<NodeId>::deserialize_reader(reader)?;
+            if !withdrawn.is_sorted_by(|one, next| one < next) {
+                return Err(io::Error::other("the withdrawn keys are not in rising order"));
+            }
+            record.withdrawn = withdrawn.into_iter().collect();
             record.dealing = Option::deserialize_reader(reader)?;
         }
         Ok(Self { certified, record })
