@@ -4,11 +4,12 @@
 use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
 use lanternwire_message::{Answer, Payload};
+use lanternwire_protocol::MailboxId;
 use rand::{Rng as _, SeedableRng};
 
 use super::broken::Forgery;
 use super::net::{Net, Setup};
-use super::phone::assert_many_rides;
+use super::phone::{Truth, assert_many_rides};
 use crate::report::Score;
 use crate::scale::counts::{Belief, Carried, NO_RIDES, QUESTION, Ranks, Setting, WINDOW};
 use crate::{Bound, Effort, Job, Kind, Row, job};
@@ -94,17 +95,27 @@ fn watch(setting: Setting, effort: Effort) -> [Vec<f64>; 2] {
             if setting.refused > 0.0 {
                 assert_many_rides(&sent);
             }
-            let mut belief = Belief::new(setting, PIECES);
-            for tries in sent.chunk_by(|one, other| one.slot == other.slot) {
-                let carried = match (tries[0].is_piece, tries[0].mailbox == newsroom) {
-                    (true, true) => Carried::OwnCell,
-                    (true, false) => Carried::OtherCell,
-                    (false, _) => Carried::NoPiece,
-                };
-                belief.observe(setting.fits(carried, &vec![0.0; tries.len()], rng));
+            // Few innocent phones outrank a source, so their number decides the error. If no mailbox
+            // meddles, each shows how it would rank for every newsroom.
+            let is_source = index < SOURCES;
+            let newsrooms = if is_source || setting.refused > 0.0 { 1 } else { NEWSROOMS };
+            for newsroom in (newsroom.0..).take(newsrooms).map(MailboxId) {
+                odds[usize::from(!is_source)].push(weigh(setting, &sent, newsroom, rng));
             }
-            odds[index / SOURCES].push(belief.odds());
         }
     }
     odds
+}
+
+fn weigh(setting: Setting, sent: &[Truth], newsroom: MailboxId, rng: &mut Rng) -> f64 {
+    let mut belief = Belief::new(setting, PIECES);
+    for tries in sent.chunk_by(|one, other| one.slot == other.slot) {
+        let carried = match (tries[0].is_piece, tries[0].mailbox == newsroom) {
+            (true, true) => Carried::OwnCell,
+            (true, false) => Carried::OtherCell,
+            (false, _) => Carried::NoPiece,
+        };
+        belief.observe(setting.fits(carried, &vec![0.0; tries.len()], rng));
+    }
+    belief.odds()
 }
