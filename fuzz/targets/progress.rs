@@ -25,7 +25,7 @@ fn begun(secret: u8) -> impl borsh::BorshSerialize {
 
 fn resume(masks: &[u8]) -> usize {
     let (name, span) = ([1u8; 16], [Round(48), Round(96)]);
-    let unfinished = (vec![(name, begun(1))], 0u64, vec![(5u64, span)]);
+    let unfinished = (vec![(name, begun(1))], vec![(5u64, span)]);
     let (read, handed) = (vec![(name, span, false)], vec![(name, begun(2))]);
     let progress =
         (read, span[1], unfinished, handed, vec![[3u8; 32]], Some((span[0], Intake::Live)));

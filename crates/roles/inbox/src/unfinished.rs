@@ -25,8 +25,10 @@ pub(crate) const MAX_WEIGHT: usize = 15 << 20;
 const SPILL: &str = "ledger-spill-";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = weigh)]
 pub(crate) struct Unfinished {
     held: BTreeMap<Marker, Begun>,
+    #[borsh(skip)]
     weight: usize,
     pub(crate) spills: Vec<Spill>,
 }
@@ -94,6 +96,10 @@ impl Unfinished {
         let is_live = |from, life| Era::of(params, from).plus(life) > Era::of(params, now);
         self.spills.retain(|spill| is_live(spill.last, Era::LIFE));
         self.held.retain(|_, begun| is_live(begun.from, Tip::LIFE));
+        self.weigh();
+    }
+
+    fn weigh(&mut self) {
         self.weight = self.held.values().map(|begun| begun.envelope.weight()).sum();
     }
 
