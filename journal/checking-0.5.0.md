@@ -9,8 +9,38 @@ A model that wrote none of the code checked it against [the promises](../docs/re
 
 Networks that 0.4.0 founded each carried a packet three times: before any upgrade, with only their relays upgraded, and wholly upgraded. Upgraded relays do go on mixing under
 the old directory. From each trip we made every omission and garbling that its statements allow, with each path under each hashing, and gave those to both releases' `verify`.
-None held. Some batches had one packet, since a list of one has the same root under both hashings.
+None of the 5,260 held. Some batches had one packet, since a list of one has the same root under both hashings.
 
 Our first proofs were too gentle. A judge that looked for the wrong hashing's digest would have refused them too, because each layer's secret is bound to the right one. But a sender
 chooses that binding, and a relay can't see it. So half of the senders bound theirs to the other release's digests. With those, such a judge convicts an honest relay, and
 `nor_does_one_in_a_network_that_is_being_upgraded` fails.
+
+## The checker, against 0.4.0's
+
+| Change | Finding |
+| --- | --- |
+| A slice that was late, but made its limit, named nobody wrongly | Too wide: it also passed a mailbox that is slow by itself, and a trace that does name the link. It now needs a spike or a starved host, and a try that nobody traced. `delivered_late` counts them |
+| `confirmed_share` counts rides | Nine scenarios' floors had become easier. Each now has the same floor for `first_try_share`. We simulated five: `doors-keep` misses both, with 91.0% and 87.0%, where 0.4.0 had 94.7% |
+| An untimely link may be named in an overload | As designed. The overload scenarios and the simulator's tests still forbid it |
+| A cut is due at the next draw, and `false_notice` need bring none | As designed |
+| A verdict is due by round 12 | Two rounds later behind a sound entry, and twelve sooner behind any other |
+| A lone rest is excused by a fault just before the disputed round, or by a host that stood still | Wider, but each is measured outside the product |
+
+## The anonymity experiments
+
+- **Running phones seemed to leak more than their model:** first of 20 in 55.4% of 600 trials, against 46%. The row failed. Its bound allowed for the sources' sampling error, but
+  most of the error comes from the few innocent phones that outrank a source. One run gave 37% to 56%, by which of its eight newsrooms the innocent were weighed for. We now weigh them for all eight,
+  with the same bound. Four seeds give 46.1%, 46.9%, 45.4% and 44.4%. Our other guess, that a source's looks for replies lengthen its run, was wrong.
+- **Three bounds for forced rides on a busy network had been set above their values.** The values are 15.9%, 49.1% and 95.7%, and the aims 17%, 39% and 87%. The last two are now `missed` rows and a known issue.
+- The observer's game allows one tip in 40 to miss its window, where it allowed one in 2,000. A tip now has only the slots that draw a newsroom. We left that.
+- The bounds on cuts are tighter than they were. The rows for polls and for unpadded replicas went with those mechanisms.
+
+## Fuzzing
+
+Eighteen targets each ran for three minutes on shared cores, which gave them 47 to 180 s of processor time. The vault's and the outbox's are slow, and tried under 8,000 inputs each.
+There were two findings, and neither loses data:
+
+- A document's withdrawn keys were read in any order, so it had many encodings. Any but the rising one is now refused.
+- A desk believed the stored weight of its unfinished tips, which could overflow. Only its own key seals that file. The weight is no longer stored. The new target `progress` found this.
+
+No target reaches the desk's files for its team, or the inside of its sealed notes.
