@@ -58,3 +58,5 @@ Leaving large blocks in the heap, to spare some of those, changed neither the pe
 
 What an entry still holds is one round's output, which the line takes over a second to carry, and a part that is being mixed. When links fall behind, each hop's queue is added to that:
 offered more than its lines carry, the largest relay had 171 MiB before and 174 after.
+
+The full siege then had a largest relay of 204 MiB, where it had 268. That build lacked the last row's spilling, and had its threshold of 144. We kept the spilling and went back to 112.
