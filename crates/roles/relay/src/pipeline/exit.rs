@@ -56,9 +56,11 @@ impl Mailboxes {
     /// Sends a mailbox its slice of a batch.
     pub fn post(&self, parcel: &mut Parcel, place: &Place, batch: &BatchId, cx: &mut Cx) {
         let is_down = self.down.contains(&parcel.mailbox);
-        // Exits start on different replicas. One that is down gets a different one each round.
+        // Exits start on different replicas. A mailbox that is down gets no second try, so the exit
+        // takes turns among those that its mate doesn't try.
+        let others = place.roster.replicas(parcel.mailbox).len().max(2) - 1;
         parcel.replica = match is_down {
-            true => batch.round.0 as usize,
+            true => mates_replica(batch) + 1 + batch.round.0 as usize % others,
             false => self.preferred.get(&parcel.mailbox).copied().unwrap_or(place.cascade.into()),
         };
         parcel.send(place, batch, cx);
@@ -66,6 +68,11 @@ impl Mailboxes {
             parcel.send_by_mate(place, batch, cx);
         }
     }
+}
+
+/// The replica to which a mate passes this batch's slices. Each mate comes to each in time.
+fn mates_replica(batch: &BatchId) -> usize {
+    batch.round.0 as usize / (HOPS - 1)
 }
 
 /// Cuts an exit's output into one slice for each mailbox.
@@ -109,7 +116,7 @@ impl Pipeline {
             return;
         };
         let replicas = place.roster.replicas(mailbox);
-        let turn = (batch.round.0 as usize / (HOPS - 1)) % replicas.len().max(1);
+        let turn = mates_replica(&batch) % replicas.len().max(1);
         let most =
             slice.receipt.body.output.count as usize * packet_len(&place.roster.params, HOPS);
         if let Some(replica) = replicas.get(turn)
