@@ -37,21 +37,23 @@ We had [turned down](bugs/lossy-line-rested-a-neighbour.md) pleading only once d
 
 ## On real processes
 
-Thirty relays carried 700 packets a second for 200 s, with the same enemies, pauses and a kill. Both networks shared five cores with a build, and relays were hindered for 10% to 20% of the time. One run each.
+Thirty relays carried 700 packets a second for 200 s, with the same enemies, pauses and a kill. The first two shared five cores with each other and a build, and relays were hindered for 10% to 20% of the time. One run each, with settling cut short. In the third, something outside the lab stopped one relay.
 
 | | Rounds pleaded for strain | Rests begun by a dispute | Confirmed |
 | --- | --- | --- | --- |
 | Before | 326 | None | 94.9% |
 | After, with the last two mistakes above | 6 | Four, one of them a sound relay's alone | 97.1% |
+| That again, on busier cores | 8 | Two, and both `drop_no_ack` relays kept their places | 96.4% |
+| With those mended, on quieter cores | 0 | Five, each a pair with a cheat in it | 99.7% |
 
 ## Seed 84100049
 
 An entry was cut off for six rounds, and every witness restarted meanwhile, so none could say that it had missed it. A relay that hears neither the witnesses nor three of its mates needs nobody's word for that, and now has an excuse.
 A dispute is also shown again after its epoch has ended.
 
-## Seed 101000750
+## Seeds 101000750 and 102000618
 
-A relay held its disputes back for 32 rounds after a setback, though a repair had meanwhile begun a new epoch, in which that setback answers for nothing. Its next hop was paused, and the hop before disputed it first. It now holds back only what the setback would answer for.
+A relay held its disputes back for 32 rounds after a setback, though a repair had meanwhile begun a new epoch, in which that setback answers for nothing. Its next hop was paused or deaf, and the hop before disputed it first. It now holds back only what the setback would answer for.
 
 ## What is left
 

@@ -22,6 +22,7 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | 16005805 | Two witnesses of four keep restarting, so relays plead again and again [against false disputes](false-dispute-after-a-setback.md) |
 | 16004908 | No fault of the product's: so many relays kept draining that for ten rounds hardly five offered themselves. The next epoch was agreed seven rounds after five stayed. The checker counts a draining relay as ready to serve |
 | 91000571 | One seat of four was put back, and the others then restarted by turns every three rounds. No epoch was agreed meanwhile, and the next came just after the checker's twelve rounds. It has not been traced further |
+| 101000141 | A relay began to drain while two seats of four were paused. Two of the next document's four reports still held its offer, so it was charged, placed, and charged again for declining. Having a woken witness see no relay for a round changed nothing, so we suspect the authority's own copy of that list |
 | 101000708 | Two seats of four restarted, and came back just after a third had stopped. They sat out until it returned, which is a [limit](../../docs/limits.md#seats). The checker counts three running seats as a quorum |
 | 16001340, 16002846, 16004043 | As 9601794 |
 | 21008372 | No fault of the product's: a dropper harmed one packet, whose digest shows that a hostile client sent it. Nobody honest missed it, and the checker can't tell it from an honest one |
