@@ -31,7 +31,7 @@ We had [turned down](bugs/lossy-line-rested-a-neighbour.md) pleading only once d
 
 ## What failed
 
-- Counting a gap in the pongs as two busy rounds. Witnesses that were often cut off for half a round then made a deaf relay's neighbour plead. A gap now explains at most a round of waiting.
+- Counting a gap in the pongs as two busy rounds. Witnesses that were often cut off for half a round then made a deaf relay's neighbour plead. Letting a gap explain just one round of waiting then rested an honest pair in seed 9401277, where TCP was still backing off. It now explains two, however many gaps there are.
 - Counting a strained relay as busy whenever its door turned a phone away. A stalled cascade offers less room, so its own obstructor brings that about. Only real processes showed it.
 - Keeping a dispute open to a plea for as long as a wait is remembered. A late forwarder's dispute comes just after the wait, and so outlived it.
 

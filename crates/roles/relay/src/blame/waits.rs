@@ -14,6 +14,8 @@ use crate::node::Cx;
 const TICKS: u32 = 16;
 /// On a link that is always slow, older waits outweigh no more rounds of a new one than this.
 const MOST_LEAD: u32 = 3;
+/// The idle rounds that a short break explains: its own, and those in which TCP backs off.
+const BLINK_ROUNDS: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spent {
@@ -108,10 +110,8 @@ impl Waits {
     /// a pause or a break only afterwards, so the last round weighs twice.
     pub fn was_busy(&self, with: NodeId) -> Option<bool> {
         let wait = self.waits.get(&with)?;
-        Some(
-            wait.idle
-                < wait.busy + self.round * u32::from(self.has_blinked || self.is_busy(Some(with))),
-        )
+        let rounds = if self.has_blinked { BLINK_ROUNDS } else { self.is_busy(Some(with)).into() };
+        Some(wait.idle < wait.busy + self.round * rounds)
     }
 }
 
