@@ -9,6 +9,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Verdicts as chains of steps](verdicts-as-chains.md)
 - [Rides](rides.md)
 - [The slots that faults and enemies cost](the-tail.md)
+- [A fifth of the siege, on volunteers' lines](the-fifth.md)
 - [The siege with steps and rides](the-siege-with-rides.md)
 - [Cuts at draws, and pleas that cost a rest](cuts-at-draws.md)
 - [Waivers and detours](waivers-and-detours.md)
