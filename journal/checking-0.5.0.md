@@ -2,6 +2,25 @@
 
 A model that wrote none of the code checked it against [the promises](../docs/reference/promises.md).
 
+## Records of faults
+
+Real servers, desks and phones ran in network namespaces of their own, on four shared cores with 1 s rounds. Phones and desks wrote and read through the command line, and the outside audit's
+loops went into every cascade. No relay was hostile. We held all that was sent and shown to these promises:
+
+- An accepted packet is delivered in ten rounds, or has a verdict by the twelfth. No sound link is named or cut, no honest relay is expelled, and a relay shows its receipt again.
+- Every witness serves the same documents, and their audit passes.
+- A confirmed tip, reply or picture is shown once and unaltered, in one thread. No state goes back, and *read* and *seen* are true.
+- A tip leaves a phone that stays locked and is killed again and again.
+
+| Code | Faults | Loops | Tips, replies, pictures | Result |
+| --- | --- | --- | --- | --- |
+| `6b13df58` | 35 on single hosts, and a seat handed on | 968 | 77, 89, 15 | **A loss:** [a picture dropped the text piped in with it](bugs/a-picture-dropped-the-piped-text.md). Our script also never fetched the locked phones' replies |
+| `19873edf`, with that mended | 59, of which 6 were old or empty disks and 5 restored desks, and a seat handed on | 2,186 | 161, 132, 20 | Every promise held |
+| `00cba666`, with the fuzzer's findings mended | Kills, pauses and splits of many hosts at once, 100 in all | 1,048 | 88, 116, 10 | Every promise held |
+
+Each of the four earlier releases also founded a network, which `6b13df58` upgraded with tips unfetched, one still leaving, and a short and a long reply waiting. Every text came once,
+at the desk and on its phone, and a backup from before the upgrade had every tip. Two of those runs reported a reply out of place. That was our script's mistake: it had answered a thread without reading it.
+
 ## Two judges
 
 0.5.0 hashes its lists with [BLAKE3](blake3.md), but signs receipts and returns under 0.4.0's labels. An earlier change of that kind
