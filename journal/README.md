@@ -35,6 +35,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Obstruction without a lie](obstruction.md)
 - [Obstructing rests](obstructing-rests.md)
 - [Keeping a witness's duties under any load](a-witness-under-load.md)
+- [Traces under a flood, and a complaint's own lists](traces-and-excerpts.md)
 - [Keeping floods away from agreement and from real evidence](floods.md)
 
 ## Doors and load
