@@ -61,3 +61,16 @@ A replica now leaves a late cell out of a further pool if a pool of its period h
 it grows by 9 MB a round under load, and held 13.6 GB after 1,840 rounds.
 
 Settling is still slow. Eight times a round the conductor builds the checker's view, which reads every crossing of the run. That could wait until a check needs it.
+
+## `siege-long`, twice, with no report
+
+Both runs had a hundredth of the siege's load, and finished its 1,100 rounds. We stopped them while they waited for five cheats to be punished, the first after two draws and the second after one.
+We don't know which five, nor whether the checker or the product is wrong. These figures are from the progress lines, so the final check of the promises never ran.
+
+| | With the first of these changes | `67a82209` |
+| --- | --- | --- |
+| Slots given up, of 5.2 million | 674 | 488 |
+| p99 in the 98 periods that gave one: median, worst | 1.46, 2.46 | 1.48, 2.26 |
+| Rides | 2.7% | 2.7% |
+| Wrongly named; without an outcome; unshown | 0; 0; 0 | 0; 0; 0 |
+| Expelled, none of them honest | 35 | 35 |
