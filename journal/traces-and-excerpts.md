@@ -70,7 +70,7 @@ We don't know which five, nor whether the checker or the product is wrong. These
 | | With the first of these changes | `67a82209` |
 | --- | --- | --- |
 | Slots given up, of 5.2 million | 674 | 488 |
-| p99 in the 98 periods that gave one: median, worst | 1.46, 2.46 | 1.48, 2.26 |
+| p99 in 98 periods of 44 s: median, worst. The kill's period gave none | 1.46, 2.46 | 1.48, 2.26 |
 | Rides | 2.7% | 2.7% |
 | Wrongly named; without an outcome; unshown | 0; 0; 0 | 0; 0; 0 |
 | Expelled, none of them honest | 35 | 35 |
