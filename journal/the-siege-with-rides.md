@@ -99,3 +99,14 @@ a p95 of 1.46, a p99 of 2.30 and a longest wait of 13.3. Phones made 1.07 upload
 ## The question for a thousand relays
 
 At a thin load, 1,000 relays fit on one machine and confirm everything. 400,000 packets a second need over 200 cores before any tunnel. Does a role that doesn't grow with the relays give way: the nine witnesses, or the 120 mailboxes?
+
+**It confirmed 38.6%, and our own layout spoiled the answer.** There were 255 hosts with AVX-512: 40 of 4 cores for authorities, mailboxes and desks, 9 of 4 for witnesses, 125 of 5 for relays and 80 of 5 for phones.
+We gave `--phone-processes 320`, so each process had 60,000 phones that keep a connection, and 20,000 descriptors. What was confirmed rose to 341,000 a second, with a p99 of 1.49, fell to nothing once each process had
+served about 20,000 phones, and came back with those phones' next slots. The lab now refuses such a number. There was no budget to run it again.
+
+Two things gave way besides, both at draws. [Witnesses ran out of descriptors](bugs/a-witness-ran-out-of-descriptors.md). And exits gave up on the witnesses' mailboxes, so 41,128 tries named sound links. Seven sound relays rested and two links
+were cut, none of which is traced. No accepted packet went without an outcome. Before the first draw a witness used about a third of a core and 177 MiB, and no relay ever held over 123 MiB.
+
+## The question for the last runs
+
+Does the siege hold a second time, and the fifth as well, on the code that is released?

@@ -23,9 +23,6 @@ use crate::proxy::Tunnel;
 use crate::reach::{Contact, Failure, Reach};
 use crate::segments;
 
-/// A call that would leave the process fewer descriptors than this, for its files, ends at once.
-const SPARE_DESCRIPTORS: u64 = 64;
-
 /// A response's progress is reported once this much of it has come. Its header has been checked.
 const LONG: usize = 1024;
 
@@ -81,6 +78,10 @@ impl Calls {
         !self.ready.is_empty()
     }
 
+    pub fn open_count(&self) -> usize {
+        self.lines.len()
+    }
+
     pub fn is_dialling(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -104,7 +105,7 @@ impl Calls {
 
     pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes, net: &mut Net) {
         self.hang_up(call, net);
-        let full = self.lines.len() as u64 + SPARE_DESCRIPTORS >= net.traffic.descriptor_limit;
+        let full = self.lines.len() >= net.most_calls();
         if full || net.options.offline || bytes.len() > net.options.limits.request {
             return net.inputs.push(Input::Ended { call });
         }

@@ -20,6 +20,8 @@ pub struct Net {
     pub registry: Registry,
     pub names: Names,
     pub traffic: Traffic,
+    /// How many servers may have links to this one.
+    pub admitted: usize,
     pub cap: Cap,
     pub shaper: Shaper,
     pub began: Instant,
@@ -76,6 +78,24 @@ impl From<Token> for Source {
 }
 
 impl Net {
+    /// The descriptors that links and files leave for calls and callers.
+    pub fn sockets(&self) -> usize {
+        self.options.limits.sockets(self.descriptors(), self.admitted)
+    }
+
+    /// Any further call ends at once. A server keeps a quarter of its sockets for its callers.
+    pub fn most_calls(&self) -> usize {
+        const CLIENT_FILES: usize = 64;
+        match self.options.peers.or(self.options.public) {
+            Some(_) => self.sockets() / 4 * 3,
+            None => self.descriptors().saturating_sub(CLIENT_FILES),
+        }
+    }
+
+    fn descriptors(&self) -> usize {
+        usize::try_from(self.traffic.descriptor_limit).unwrap_or(usize::MAX)
+    }
+
     /// Whether the bandwidth cap leaves anything to send with.
     pub fn may_send(&self) -> bool {
         self.cap.allows(&self.traffic)

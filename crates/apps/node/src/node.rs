@@ -95,6 +95,7 @@ impl<M: Machine + 'static> Node<M> {
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
             shaper: Shaper::new(rand::random(), &options.limits),
+            admitted: usize::MAX,
             began: Instant::now(),
             now: clock.read(),
             rng: Rng::from_os_rng(),
@@ -222,7 +223,10 @@ impl<M: Machine + 'static> Node<M> {
     fn listen(&mut self, timeout: Duration) -> Result<(), Error> {
         self.hear_servers(timeout)?;
         let began = Instant::now();
-        self.public.iter_mut().for_each(|public| public.turn(&mut self.net));
+        if let Some(public) = &mut self.public {
+            public.leave_room_for(self.calls.open_count(), &self.net);
+            public.turn(&mut self.net);
+        }
         self.deliver();
         // Without batches to carry, callers are better off in the machine's queues, where they take turns.
         let has_mates = self.links.as_ref().is_some_and(Links::has_mates);
@@ -343,8 +347,8 @@ impl<M: Machine + 'static> Node<M> {
         for action in self.lent.actions.drain(..) {
             match (action, &mut self.links, &mut self.public) {
                 (Action::Job(job), _, _) => self.workers.give(job),
-                (Action::Admit(peers), Some(links), public) => {
-                    public.iter_mut().for_each(|public| public.leave_room_for(peers.len(), net));
+                (Action::Admit(peers), Some(links), _) => {
+                    net.admitted = peers.len();
                     links.admit(peers);
                 }
                 (Action::KeepFor(time), _, _) => net.options.limits.kept_for = time,

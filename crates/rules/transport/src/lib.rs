@@ -82,13 +82,16 @@ impl Limits {
         }
     }
 
-    /// What the public port holds, in a process that may have this many descriptors and admits this
-    /// many servers.
-    pub fn public(&self, descriptors: usize, peers: usize) -> Load {
+    /// The descriptors that a server's own calls and its public port share, if it may have this many
+    /// in all and admits this many servers.
+    pub fn sockets(&self, descriptors: usize, peers: usize) -> usize {
         let needed = peers.saturating_mul(PEER_DESCRIPTORS).saturating_add(self.strangers + FILES);
-        let kept = needed.min(descriptors / 2).min(MOST_KEPT);
-        let connections = self.connections.min(descriptors - kept);
-        Load { connections, kept: 0, bytes: self.public_bytes }
+        descriptors - needed.min(descriptors / 2).min(MOST_KEPT)
+    }
+
+    /// What the public port holds, given this many sockets.
+    pub fn public(&self, sockets: usize) -> Load {
+        Load { connections: self.connections.min(sockets), kept: 0, bytes: self.public_bytes }
     }
 }
 
@@ -115,7 +118,8 @@ mod tests {
 
     #[test]
     fn the_public_gets_the_descriptors_that_the_admitted_servers_leave() {
-        let public = |(limit, peers)| Limits::new(&Params::default()).public(limit, peers);
+        let limits = Limits::new(&Params::default());
+        let public = |(limit, peers)| limits.public(limits.sockets(limit, peers));
         let cases = [(20_000, 40), (20_000, 450), (1024, 0), (1 << 20, usize::MAX)];
         assert_eq!(cases.map(|case| public(case).connections), [18_160, 16_000, 512, 60_000]);
     }

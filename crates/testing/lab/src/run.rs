@@ -55,7 +55,7 @@ type News = Result<Roundup>;
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        lanternwire_node::raise_descriptor_limit()?;
+        let descriptors = lanternwire_node::raise_descriptor_limit()?;
         let scenario = lanternwire_node::files::read_text(&self.scenario)?;
         let mut plan = Scenario::parse(&scenario)
             .and_then(Plan::new)
@@ -66,6 +66,12 @@ impl Args {
         );
         let phone_nodes = self.phone_processes.unwrap_or(plan.phone_nodes);
         plan.phone_nodes = phone_nodes.min(plan.scenario.traffic.phones);
+        let least = u64::from(plan.awake_for(plan.scenario.peak_rate())).div_ceil(descriptors);
+        ensure!(
+            self.phone_processes.is_none_or(|given| u64::from(given) >= least),
+            "each awake phone keeps a connection, and a process here may open {descriptors} files; \
+             give --phone-processes at least {least}, or leave it out"
+        );
         let (layout, listener) = self.hosts.lay_out(&plan)?;
         if plan.scenario.limits.is_some() {
             wires::take_rights()?;

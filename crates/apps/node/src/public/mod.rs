@@ -111,7 +111,7 @@ impl Public {
             sealed: Default::default(),
             key: CurrentKey::default(),
             load: Load::default(),
-            limit: limit(usize::MAX, net),
+            limit: limit(0, net),
             heaviest: (Heaviest::All, Steady::default()),
             tabs: net.options.daily_bytes.map(|daily| Tabs::new(daily, net.now.steady)),
             serial: 0,
@@ -119,9 +119,9 @@ impl Public {
         })
     }
 
-    /// Keeps descriptors for the links of this many servers.
-    pub fn leave_room_for(&mut self, peers: usize, net: &Net) {
-        self.limit = limit(peers, net);
+    /// Gives up descriptors for this many of the node's own calls.
+    pub fn leave_room_for(&mut self, calls: usize, net: &Net) {
+        self.limit = limit(calls, net);
     }
 
     pub fn address(&self) -> Option<SocketAddr> {
@@ -468,9 +468,8 @@ impl Public {
     }
 }
 
-fn limit(peers: usize, net: &Net) -> Load {
-    let descriptors = usize::try_from(net.traffic.descriptor_limit).unwrap_or(usize::MAX);
-    let limit = net.options.limits.public(descriptors, peers);
+fn limit(calls: usize, net: &Net) -> Load {
+    let limit = net.options.limits.public(net.sockets() - calls.min(net.most_calls()));
     Load { connections: limit.connections.min(1 << (SLOT_BITS - 1)), ..limit }
 }
 

@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{Action, CallId, Duration, Input, Rng};
-use lanternwire_node::{Options, ask};
+use lanternwire_node::{Options, ask, raise_descriptor_limit};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Params, codec};
 use rand::SeedableRng;
@@ -102,4 +102,27 @@ fn what_a_machine_has_drawn_cannot_be_drawn_again_from_its_generator() {
     let seed = || node.node.with(|_, io| io.rng.get_seed()).unwrap();
     let first = seed();
     node.until(|_| seed() != first);
+}
+
+#[test]
+fn a_servers_calls_and_callers_leave_it_descriptors_for_its_links_and_files() {
+    const LIMIT: u64 = 400;
+    if raise_descriptor_limit().unwrap() != LIMIT {
+        // The limit is the whole process's, so the test runs again in one of its own.
+        let mut again = std::process::Command::new("prlimit");
+        again.arg(format!("--nofile={LIMIT}")).arg(std::env::current_exe().unwrap());
+        let status = again.arg(std::thread::current().name().unwrap()).status();
+        return assert!(status.unwrap().success());
+    }
+    let server = Probe::start(Options { public: any_port(), ..crate::links::server(1) });
+    let port = server.node.listening.public.unwrap();
+    let _callers = Vec::from_iter((0..100).map(|_| TcpStream::connect(port).unwrap()));
+    server.until(|traffic| traffic.open_connections == 100);
+    let silent = TcpListener::bind(any_port().unwrap()).unwrap();
+    for call in (0..LIMIT).map(CallId) {
+        server.act(Action::Call { call, to: address(silent.local_addr().ok()), bytes: "?".into() });
+    }
+    let files = (0..16).map(|_| std::fs::File::open("/dev/null"));
+    Result::<Vec<_>, _>::from_iter(files).unwrap();
+    server.until(|traffic| traffic.connections_shed >= 50);
 }

@@ -102,7 +102,8 @@ impl Wires {
 
     pub(super) fn take_request(&mut self, request: Request) {
         let Request { id, caller, origin, server, sealed, bytes, .. } = request;
-        let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS, usize::MAX));
+        let (now, limit) =
+            (Awake(self.now), self.bounds.public(self.bounds.sockets(DESCRIPTORS, usize::MAX)));
         if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
             self.close(id);
         } else if self.connections[&id].back.is_none() {
@@ -139,7 +140,8 @@ impl Wires {
     }
 
     pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
-        let (now, limit) = (Awake(self.now), self.bounds.public(DESCRIPTORS, usize::MAX));
+        let (now, limit) =
+            (Awake(self.now), self.bounds.public(self.bounds.sockets(DESCRIPTORS, usize::MAX)));
         let may_keep = self.end(server).port.load().may_keep(&limit);
         let port = &mut self.ends[server.0].port;
         let is_open = match then {
