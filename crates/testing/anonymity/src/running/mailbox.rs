@@ -31,6 +31,9 @@ const TRIALS: usize = 2000;
 /// With these it is 51.5%.
 pub const FULL_TRIALS: usize = 18_000;
 
+/// With fewer, the enemy has too few windows to learn which of its many measures counts.
+const CONTROL_TRIALS: usize = 100;
+
 /// Two periods: time for the shortest tip's slices, its pool and the desk's note.
 const WINDOW_ROUNDS: u64 = 8;
 
@@ -44,7 +47,8 @@ enum Case {
 type View = fn(&Sample) -> Vec<f64>;
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
-    let few = move |case| sample(effort.seed, effort.share(100), case);
+    let few =
+        move |case| sample(effort.seed, effort.share(CONTROL_TRIALS).max(CONTROL_TRIALS), case);
     let controls = move || {
         let samples = few(Case::NoBlanks(None));
         let control = |(seen, case): (View, _)| guess(&samples, seen).control(QUESTION, case);
