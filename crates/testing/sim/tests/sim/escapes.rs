@@ -317,17 +317,17 @@ params = { witness_loops = 1, relay_loops = 0 }
 }
 
 #[test]
-fn a_sound_mailbox_counts_as_named_only_if_its_delivery_misses_the_tenth_round() {
-    for (rounds, is_named) in [(3, false), (10, true)] {
-        let mut simulation = Simulation::of(
-            r#"
+fn in_a_spike_a_sound_mailbox_counts_as_named_only_if_its_delivery_misses_the_tenth_round() {
+    let spike = "spike = [{ at_s = 1, for_s = 15, rate = 6 }]";
+    for (rounds, more, is_named) in [(3, spike, false), (10, spike, true), (3, "", true)] {
+        let scenario = r#"
 name = "late"
 seed = 1
 duration_s = 16
 network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 40 }
 traffic = { phones = 24, rate = 6 }
-"#,
-        );
+"#;
+        let mut simulation = Simulation::of(&format!("{scenario}{more}"));
         simulation.run_to(Duration::from_secs(1));
         let until = simulation.world.elapsed() + Duration::from_secs(4 * rounds);
         simulation.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
