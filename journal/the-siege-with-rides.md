@@ -110,3 +110,13 @@ were cut, none of which is traced. No accepted packet went without an outcome. B
 ## The question for the last runs
 
 Does the siege hold a second time, and the fifth as well, on the code that is released?
+
+The siege did, on the third's layout. It confirmed 99.772%, with a p50 of 0.96, a p95 of 1.41, a p99 of 2.06 and a longest wait of 24.5. Phones made 1.06 uploads a slot, the median batch had 2,699, and the largest relay held 164 MiB.
+All 173,702 confirmed messages were shown, and every promise held. No budget was left for the fifth.
+
+## Seven thousand more seeds
+
+| From | Passed | Failed |
+| --- | --- | --- |
+| 101000000, on `5e9ff184` | 1,995 of 2,000 | 101000750 and 101001675 are mended. 101000689 and 101000708 meet limits. 101000141 is a known issue |
+| 102000000: 3,400 on `67a82209`, 1,000 on `49d8abac` and 600 on `3d83db81` | 4,995 of 5,000 | 102000618 is mended. 102001694, 102001852, 102003010 and 102004471 are known issues, and untraced |

@@ -62,7 +62,8 @@ fn a_volunteer_checks_drains_and_restarts_a_relay() {
         serde_json::from_slice::<Value>(&output.stdout).unwrap()
     };
     assert_eq!(status()["listing"]["standing"], "good");
-    assert!(passes(folder, "status --home relay-0").contains("of 5;"));
+    // The demo's round trip needs only one of the two cascades.
+    eventually("it is placed", || passes(folder, "status --home relay-0").contains("of 5;"));
     assert!(passes(folder, "doctor --home relay-0").contains("4 of 4 answer"));
     let (run_file, mut announced) =
         (folder.join("relay-0/run.json"), crate::support::announced(&folder.join("relay-0")));

@@ -74,6 +74,30 @@ fn epochs_go_on_while_one_authority_after_another_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "confirmed and never shown")]
+fn replies_are_shown_after_every_seat_and_replica_has_failed() {
+    Simulation::of(include_str!("../seeds/chancy/102003010.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "accepted packets lost without a verdict")]
+fn packets_have_verdicts_after_many_relays_lose_their_disks() {
+    Simulation::of(include_str!("../seeds/chancy/102001852.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "late verdicts")]
+fn a_verdict_is_on_time_after_every_seat_has_been_down() {
+    Simulation::of(include_str!("../seeds/chancy/102004471.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "epochs that ran over")]
+fn epochs_go_on_with_one_seat_put_back_and_one_that_equivocates() {
+    Simulation::of(include_str!("../seeds/chancy/102001694.toml")).finish().assert_passed();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
     assert_eq!(report(), report());
