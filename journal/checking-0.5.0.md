@@ -19,6 +19,7 @@ loops went into every cascade. No relay was hostile. We held all that was sent a
 | The same | Kills, pauses and splits of many hosts at once, 100 in all | 1,048 | 88, 116, 10 | Every promise held |
 | `2d462e5c` | 56, of which 9 were old or empty disks and 3 restored desks, and a seat handed on | 1,667 | 131, 91, 16 | Every promise held. So did upgrades from all four releases |
 | `48193787` | 47, of which 14 were old or empty disks, and a seat handed on | 918 | 84, 83, 8 | Nothing lost or doubled. A wiped entry showed no receipt while its only neighbour was paused, as promise 3 allows |
+| `48193787` | 47, of which 14 were old or empty disks, and a seat handed on | 918 | 84, 83, 8 | Nothing lost or doubled. A wiped entry showed no receipt while its only neighbour was paused, as promise 3 allows |
 
 Each of the four earlier releases also founded a network, which `6b13df58` upgraded with tips unfetched, one still leaving, and a short and a long reply waiting. Every text came once,
 at the desk and on its phone, and a backup from before the upgrade had every tip. Two of those runs reported a reply out of place. That was our script's mistake: it had answered a thread without reading it.
