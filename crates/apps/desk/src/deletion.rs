@@ -214,7 +214,10 @@ impl Desk {
         }
         for source in erased.iter().map(|thread| thread.key.id()) {
             if self.store.of_source(source).next().is_none() {
-                self.inbox.withdraw(source);
+                self.inbox
+                    .letters_to(source)
+                    .into_iter()
+                    .for_each(|id| self.inbox.mark_deleted(id));
             }
         }
         // A receipt still on its way is the last copy of its thread's key.

@@ -80,9 +80,19 @@ impl Inbox {
         self.posting.pending.push((thread.clone(), Some(era), item));
     }
 
-    /// Takes all of an erased thread's letters out of later tables, whichever copy of the desk wrote them.
-    pub fn withdraw(&mut self, thread: ThreadId) {
-        self.erased.extend(self.posting.letters.ids_in(thread));
+    /// The replies and receipts that wait for a source, whichever copy of the desk wrote them.
+    pub fn letters_to(&self, source: ThreadId) -> Vec<MessageId> {
+        self.posting.letters.ids_in(source)
+    }
+
+    /// Whether this or another copy of the desk has erased it.
+    pub fn is_erased(&self, id: MessageId) -> bool {
+        self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id)))
+    }
+
+    /// Whether it has a mark that two replicas have yet to store.
+    pub fn owes_a_note(&self) -> bool {
+        !self.erased.is_empty() || self.notes.is_owed()
     }
 
     /// The replies that wait at the mailbox or are on their way there, once that is known.
@@ -106,7 +116,7 @@ impl Inbox {
     }
 
     /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.
-    pub(crate) fn owes_a_table(&self) -> bool {
+    pub fn owes_a_table(&self) -> bool {
         let Posting { letters, editions, .. } = &self.posting;
         let day = |round| Date::day(&self.params, round);
         let is_old = editions.stored(&self.feeds).map(|it| day(it.1.salt.round))
@@ -202,7 +212,7 @@ impl Inbox {
     /// Returns false if it has been erased, here or at another copy of the desk.
     fn file(&mut self, thread: &ThreadKey, era: Era, item: Item) -> bool {
         let (id, is_reply) = (item.id(), item.is_reply());
-        if self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id))) {
+        if self.is_erased(id) {
             return false;
         }
         let era = self.posting.letters.add(thread, era, item);
