@@ -135,10 +135,23 @@ pub fn erasing(
 
 /// Writes a whole file so that a crash leaves either its old contents or its new ones.
 fn replace(disk: &mut dyn Disk, file: &str, bytes: &[u8]) -> Result<(), Error> {
-    let draft = format!("{file}.new");
-    disk.remove(&draft)
-        .and_then(|()| disk.write(&draft, 0, bytes))
-        .and_then(|()| disk.sync(&draft))
-        .and_then(|()| disk.rename(&draft, file))
+    replace_through(disk, &format!("{file}.new"), file, [bytes].into_iter())
         .map_err(Error::disk(file))
+}
+
+/// The same, by way of the file `draft`. A failure removes that, or it would keep a full disk full.
+fn replace_through(
+    disk: &mut dyn Disk,
+    draft: &str,
+    file: &str,
+    mut parts: impl Iterator<Item: AsRef<[u8]> + Default>,
+) -> std::io::Result<()> {
+    disk.remove(draft)?;
+    // An empty file too is made by a write.
+    let written =
+        [parts.next().unwrap_or_default()].into_iter().chain(parts).try_fold(0, |at, part| {
+            disk.write(draft, at, part.as_ref()).map(|()| at + part.as_ref().len() as u64)
+        });
+    let replaced = written.and_then(|_| disk.sync(draft)).and_then(|()| disk.rename(draft, file));
+    replaced.inspect_err(|_| drop(disk.remove(draft)))
 }

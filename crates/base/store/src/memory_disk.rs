@@ -17,6 +17,8 @@ pub struct MemoryDisk {
     files: BTreeMap<String, File>,
     /// How the names begin for which there is no room.
     full: Option<&'static str>,
+    /// The most that all files together may hold.
+    capacity: Option<u64>,
     unreadable: bool,
 }
 
@@ -53,6 +55,12 @@ impl MemoryDisk {
     /// Makes it full only for the files whose names begin so, as when small ones still fit.
     pub fn set_full_for(&mut self, prefix: &'static str) {
         self.full = Some(prefix);
+    }
+
+    /// Limits the total length of all files. As on a real disk, a write that passes the limit
+    /// leaves the part that fits, and then fails.
+    pub fn set_capacity(&mut self, bytes: Option<u64>) {
+        self.capacity = bytes;
     }
 
     /// While it is set, every read fails, as on a bad sector. Writes still work.
@@ -172,10 +180,13 @@ impl Disk for MemoryDisk {
         if is_full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
             return Err(ErrorKind::StorageFull.into());
         }
+        let free = self.capacity.map_or(u64::MAX, |most| most.saturating_sub(self.bytes_used()));
         let file = self.files.entry(name.to_owned()).or_default().unpacked();
-        file.note(offset as usize, Some(bytes));
-        file.put(offset as usize, bytes);
-        Ok(())
+        let room = file.len().saturating_add(free).checked_sub(offset);
+        let fits = room.ok_or(ErrorKind::StorageFull)?.min(bytes.len() as u64) as usize;
+        file.note(offset as usize, Some(&bytes[..fits]));
+        file.put(offset as usize, &bytes[..fits]);
+        if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn truncate(&mut self, name: &str, len: u64) -> Result<()> {

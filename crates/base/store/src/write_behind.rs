@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Bytes, Disk, Io, Task, Worker};
 
-use crate::Error;
+use crate::{Error, replace_through};
 
 /// The changes that are not durable yet. One that fails is kept, so a machine whose disk has failed
 /// must stop adding more.
@@ -117,16 +117,7 @@ fn kind(name: &str) -> &str {
 
 /// Files of one kind share a draft, so that crashes leave few.
 fn write(disk: &mut dyn Disk, name: &str, contents: &dyn Contents) -> Result<()> {
-    let draft = format!("{}.new", kind(name));
-    disk.remove(&draft)?;
-    let (mut offset, mut parts) = (0, contents.parts());
-    // An empty file too is made by a write.
-    for bytes in [parts.next().unwrap_or_default()].into_iter().chain(parts) {
-        disk.write(&draft, offset, &bytes)?;
-        offset += bytes.len() as u64;
-    }
-    disk.sync(&draft)?;
-    disk.rename(&draft, name)
+    replace_through(disk, &format!("{}.new", kind(name)), name, contents.parts())
 }
 
 impl Disk for Overlay<'_> {
@@ -215,6 +206,18 @@ mod tests {
             assert_eq!(files.over(disk).read("a-1", 4, 4).unwrap(), b"woth");
         }
         assert_eq!(disk.list().unwrap(), ["a-1"]);
+    }
+
+    #[test]
+    fn a_file_that_does_not_fit_leaves_its_room_to_others() {
+        let (mut files, disk) = (WriteBehind::default(), &mut MemoryDisk::new());
+        disk.set_capacity(Some(100));
+        files.put("large".into(), vec![Bytes::from(vec![0; 101])]);
+        assert!(!settle(&mut files, disk));
+        assert_eq!(disk.bytes_used(), 0);
+        assert!(snapshot::save(disk, "large", 1, &[0u8; 101]).is_err());
+        snapshot::save(disk, "small", 1, &[0u8; 80]).unwrap();
+        assert_eq!(disk.list().unwrap(), ["small"]);
     }
 
     #[test]
