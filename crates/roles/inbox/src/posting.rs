@@ -80,6 +80,11 @@ impl Inbox {
         self.posting.pending.push((thread.clone(), Some(era), item));
     }
 
+    /// Takes all of [`Inbox::letters_to`] a source out of later tables.
+    pub fn withdraw(&mut self, source: ThreadId) {
+        self.erased.extend(self.letters_to(source));
+    }
+
     /// The replies and receipts that wait for a source, whichever copy of the desk wrote them.
     pub fn letters_to(&self, source: ThreadId) -> Vec<MessageId> {
         self.posting.letters.ids_in(source)
