@@ -29,8 +29,13 @@ impl Currency {
         *self = Self { last_heard: self.last_heard, ..Self::default() };
     }
 
+    /// How long it is since a status was heard.
+    pub fn silence(&self, now: Steady) -> Duration {
+        now - self.last_heard
+    }
+
     pub fn doubt_after(&mut self, silence: Duration, now: Steady) {
-        if now - self.last_heard > silence {
+        if self.silence(now) > silence {
             self.doubt();
         }
     }

@@ -100,6 +100,11 @@ impl Timekeeper {
         self.wanted = true;
     }
 
+    /// After a sleep it asks the time at once, as at a start.
+    pub fn wake(&mut self) {
+        (self.trusted, self.failures) = (None, 0);
+    }
+
     /// Whom to ask now, if a survey is due. The caller then calls [`Timekeeper::begin`].
     pub fn due(
         &mut self,
@@ -109,7 +114,7 @@ impl Timekeeper {
         io: &Io,
     ) -> Option<Asked> {
         if self.sleep.jumped(io.now, params) {
-            (self.trusted, self.failures) = (None, 0);
+            self.wake();
         }
         let (now, is_doubted) = (io.now.steady, self.contrary >= CONTRARY);
         let is_trusted = self.trusted.is_some();

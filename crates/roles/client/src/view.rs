@@ -6,7 +6,7 @@
 
 use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Rng, Steady};
+use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
     Bundle, Consensus, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params, Roster, Round,
@@ -69,6 +69,7 @@ pub struct View {
     /// Whether it has the time, and has asked for any newer directory that its first survey showed.
     pub has_caught_up: bool,
     keys_pace: Pace,
+    polled: Steady,
     /// The first slot since a door last gave its status.
     silent_since: Option<Steady>,
     /// The servers of the last survey, each with the signers of the bulletins that it showed.
@@ -137,6 +138,7 @@ impl View {
             directory: Pace::default(),
             has_caught_up: false,
             keys_pace: Pace::default(),
+            polled: io.now.steady,
             silent_since: None,
             surveyed: Vec::new(),
         })
@@ -225,6 +227,21 @@ impl View {
 
     fn longest_silence(&self) -> Duration {
         self.params().rounds(SILENT_ROUNDS.max(SILENT_SLOTS * self.params().slot_rounds))
+    }
+
+    /// What it knows grows old off the network too, where it is not polled.
+    pub fn age(&mut self, now: Now) {
+        self.currency.doubt_after(self.longest_silence(), now.steady);
+    }
+
+    /// A run may have only one slot, whose door would bear the cards out too late. So a survey does
+    /// that first, if a sleep will have put them in doubt by then.
+    fn note_waking(&mut self, now: Steady) {
+        let slot = self.params().rounds(self.params().slot_rounds + 2);
+        let has_slept = now - std::mem::replace(&mut self.polled, now) > slot;
+        if has_slept && self.currency.silence(now) + slot > self.longest_silence() {
+            self.time.wake();
+        }
     }
 
     /// Notes that a slot has come.
@@ -364,7 +381,8 @@ impl View {
         let now = io.now.steady;
         let since = (io.now.awake - self.directory_taken).as_millis() as u64 / params.round_ms;
         self.confirmed = Confirmed::by_directory(self.newest()).later(since);
-        self.currency.doubt_after(self.longest_silence(), now);
+        self.age(io.now);
+        self.note_waking(now);
         self.survey_time(io);
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);

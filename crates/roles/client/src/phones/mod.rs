@@ -271,6 +271,18 @@ impl Phones {
         self.inquiries.withdraw_traces(io);
     }
 
+    fn enter(&mut self, round: Round) {
+        if std::mem::replace(&mut self.round, round) != round {
+            self.flights.caller.checks.tidy(round);
+        }
+    }
+
+    /// A host may turn to the mail after a long time with no poll.
+    fn note_time(&mut self, now: Now) {
+        self.view.age(now);
+        self.enter(self.round(now).unwrap_or(self.round));
+    }
+
     fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
         if call.0 >= SEARCH_CALLS {
             let omitted = if call.0 >= EXIT_CALLS {

@@ -69,9 +69,7 @@ impl Phones {
 
     pub(super) fn take_reports(&mut self, io: &mut Io) {
         let (Some(clock), now) = (self.view.clock, io.now.steady) else { return };
-        if std::mem::replace(&mut self.round, clock.round(now)) != self.round {
-            self.flights.caller.checks.tidy(self.round);
-        }
+        self.enter(clock.round(now));
         for (attempt @ Attempt { slot, .. }, verdict) in std::mem::take(&mut self.inquiries.decided)
         {
             if let Some(accepted) = self.saved_flight.as_mut().and_then(|saved| saved.end(slot)) {

@@ -46,6 +46,7 @@ impl Phones {
 
     /// Call it once the mail is back. It learns what has become of its tips, and looks for replies.
     pub fn resume(&mut self, phone: PhoneId, io: &mut Io) {
+        self.note_time(io.now);
         self.post.with_mail(context!(self, phone, io.rng), Mail::collect);
         self.post.look(phone, None, Occasion::Unlock, self.round);
         self.seal_next(phone, io);
@@ -116,6 +117,7 @@ impl Phones {
     /// Takes one short step towards sealing the messages that are new, or must go again. Returns
     /// false if there was none to take.
     pub fn seal_next(&mut self, phone: PhoneId, io: &mut Io) -> bool {
+        self.note_time(io.now);
         self.post.tend(context!(self, phone, io.rng))
     }
 

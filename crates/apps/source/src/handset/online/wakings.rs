@@ -101,6 +101,37 @@ fn a_run_of_a_minute_from_a_cold_start_carries_a_packet_whenever_it_begins() {
 }
 
 #[test]
+fn runs_of_a_process_that_is_kept_send_a_tip_however_long_it_sleeps_between_them() {
+    for seconds in [133, 160, 1000] {
+        let (mut rig, app) = app(Some(&"x".repeat(3000)), false);
+        let pieces = |rig: &Rig| rig.world.get(app).unwrap().0.phone.phones.pieces_tried();
+        let (before, mut slots) = (pieces(&rig), 0);
+        while slots < 12 {
+            slots += u16::from(run_for(&mut rig, app, 55));
+            rig.world.run_for(Duration::from_secs(seconds));
+        }
+        assert!(pieces(&rig).wrapping_sub(before) >= slots / 2, "after sleeps of {seconds} s");
+        rig.until(200, "it arrives", |rig| rig.tips().len() == 1);
+    }
+}
+
+#[test]
+fn a_look_that_begins_before_a_sleeping_phone_is_back_on_the_network_finds_the_reply() {
+    let (mut rig, app) = app(Some("tip"), true);
+    rig.until(400, "it arrives", |rig| rig.tips().len() == 1);
+    rig.world.with(app, |app, _| app.0.is_resumed = false);
+    rig.run(2 * ERA);
+    rig.answer(0, "reply");
+    rig.world.with(app, |Watched(app, _), io| {
+        app.phone.unlock(Key::quick(app.phone.salt()), io).unwrap();
+        assert_eq!(app.phone.phones.mail_of(ME).reads().count(), 0, "it reads by an old date");
+        app.is_resumed = true;
+    });
+    let thread = |rig: &Rig| rig.world.get(app).unwrap().0.phone.threads().unwrap().remove(0);
+    rig.until(100, "the reply comes", |rig| thread(rig).replies() == 1);
+}
+
+#[test]
 fn nothing_wakes_a_phone_after_a_run_even_if_that_reached_nobody() {
     let (mut rig, app) = app(None, false);
     for is_cut_off in [false, true] {
