@@ -8,7 +8,7 @@ use lanternwire_crypto::Digest;
 use lanternwire_fuzz::flipped;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::envelope::Piece;
-use lanternwire_protocol::{MailboxId, NodeId};
+use lanternwire_protocol::{MailboxId, NodeId, Round};
 use lanternwire_store::MemoryDisk;
 use rand::{Rng as _, SeedableRng};
 
@@ -21,7 +21,7 @@ static SAMPLE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (mut file, mut outbox) = OutboxFile::open(NETWORK, disk, rng);
     for number in 1..=3 {
         let id = MessageId { phone: PhoneId(0), thread: ThreadId(0), number };
-        outbox.add(id, MailboxId(1), (0..number).map(|_| Piece::padding(rng)).collect(), rng);
+        outbox.add(id, (MailboxId(1), Round(0)), (0..number).map(|_| Piece::padding(rng)).collect(), rng);
     }
     outbox.release();
     (0..2).for_each(|_| file.save(&mut outbox, disk, rng).unwrap());

@@ -57,7 +57,7 @@ fn open_card<'a>(mailbox: MailboxId, cx: &Context<'a>) -> Option<&'a NewsroomCar
 /// A blank's newsroom, and whether it is to be stored.
 fn draw_blank<'a>(view: &'a View, round: Round, rng: &mut Rng) -> Option<(&'a NewsroomCard, bool)> {
     let listed = view.newest().newsroom_mailboxes();
-    let cards = Vec::from_iter(listed.filter_map(|(id, _)| view.likely_card(id, round)));
+    let cards = Vec::from_iter(listed.filter_map(|(id, _)| view.sealing_card(id, round)));
     Some((cards.choose(rng)?, view.params().stored_share.draw(rng)))
 }
 
@@ -128,7 +128,7 @@ impl Post {
     pub fn stock(&mut self, cx: &mut Context) {
         let Some(outbox) = self.outboxes.get_mut(&cx.phone) else { return };
         let (view, stored) = (cx.view, cx.view.params().stored_share);
-        let draw = |to, rng: &mut Rng| Some((view.likely_card(to, cx.round)?, stored.draw(rng)));
+        let draw = |to, rng: &mut Rng| Some((view.sealing_card(to, cx.round)?, stored.draw(rng)));
         outbox.place_reads(draw, cx.rng);
         if !self.is_crowd {
             if cx.view.is_current() {

@@ -48,6 +48,8 @@ pub struct View {
     /// by the device's date.
     pub confirmed: Confirmed,
     directory_taken: Awake,
+    /// The round by the device's date, which is believed only that far: it can make a tip wait.
+    by_device: Round,
     pub keys: KeyRing,
     pub directories: Directories,
     /// The mailboxes that a loop may go to, and the key period for which that holds.
@@ -125,6 +127,7 @@ impl View {
             network,
             clock: None,
             directory_taken: io.now.awake,
+            by_device: Round(0),
             keys,
             reachable: (None, Vec::new()),
             is_new: stored_keys.is_none(),
@@ -169,9 +172,26 @@ impl View {
         self.time.is_settled() && !self.directory.wanted && !self.keys_pace.wanted
     }
 
-    /// The card that a tip would be sealed to now, which may turn out to have been replaced.
+    /// The newsroom's card as far as it knows, which may turn out to have been replaced.
     pub fn likely_card(&self, mailbox: MailboxId, round: Round) -> Option<&NewsroomCard> {
         if self.is_current() { self.card(mailbox, round).ok() } else { self.keys.card(mailbox) }
+    }
+
+    /// The same, unless its desk may have erased the key.
+    pub fn sealing_card(&self, mailbox: MailboxId, round: Round) -> Option<&NewsroomCard> {
+        let oldest = self.oldest_lapse(self.latest(round));
+        self.likely_card(mailbox, round).filter(|card| card.lapses >= oldest)
+    }
+
+    /// If a card lapsed before this, its desk erases the key within an era of `round`.
+    pub fn oldest_lapse(&self, round: Round) -> Round {
+        round - self.network.genesis().params.keep_rounds
+    }
+
+    /// The latest that it may be, if the clock shows `round`.
+    pub fn latest(&self, round: Round) -> Round {
+        let by_device = if self.is_current() { Round(0) } else { self.by_device };
+        round.max(by_device).max(self.confirmed.round())
     }
 
     pub fn reachable(&self) -> &[MailboxId] {
@@ -231,6 +251,8 @@ impl View {
 
     /// What it knows grows old off the network too, where it is not polled.
     pub fn age(&mut self, now: Now) {
+        let since_start = (now.wall.0.as_millis() as u64).saturating_sub(self.network.start_ms());
+        self.by_device = Round(since_start / self.params().round_ms);
         self.currency.doubt_after(self.longest_silence(), now.steady);
     }
 

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::{Rng, Wall};
-use lanternwire_message::{Conversation, Era, Side, take_overs};
+use lanternwire_message::{Conversation, Era, Side, Tip, take_overs};
 use lanternwire_protocol::{MailboxId, Params, Round};
 
 use self::allowance::Allowance;
@@ -72,6 +72,16 @@ impl<'a> Context<'a> {
     /// Dates keep the lengths with which the network was founded.
     fn founded(&self) -> &'a Params {
         &self.view.network.genesis().params
+    }
+
+    /// The era that a new tip would bear.
+    fn era(&self) -> Era {
+        Era::of(self.view.params(), self.view.confirmed.round())
+    }
+
+    /// Whether a tip of that era has half of its life left.
+    fn is_recent(&self, era: Era) -> bool {
+        era.plus(Tip::LIFE / 2) >= Era::of(self.view.params(), self.view.latest(self.round))
     }
 
     /// Whether a newsroom has left the network for good.
@@ -181,7 +191,8 @@ impl Mail {
             let is_looking = reads.is_looking() && !self.hold_reads;
             let mut due = unread.iter_mut().filter(|(_, tip)| tip.is_to_be_sealed(is_looking));
             if let Some((&number, tip)) = due.next()
-                && let Some(card) = cx.view.likely_card(conversation.mailbox(), cx.round)
+                && let Some(card) = cx.view.sealing_card(conversation.mailbox(), cx.round)
+                && cx.is_recent(cx.era())
             {
                 let id = MessageId { phone: cx.phone, thread, number };
                 tip.seal(id, conversation, card, outbox, cx);

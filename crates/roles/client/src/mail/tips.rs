@@ -1,9 +1,9 @@
 //! A tip from its writing until a journalist has read it.
 //!
 //! It is sealed as soon as it is written, to whatever card the phone then holds, since the phone may
-//! be locked before it knows better. Its text is kept, and is sealed again under the same id if it
-//! may not have arrived. Broken replicas can get new cards out of their desk, so those hurry a tip
-//! only [`RESENDS`] times.
+//! be locked before it knows better. It waits only if that card or the date is months old. Its text
+//! is kept, and is sealed again under the same id if it may not have arrived. Broken replicas can get
+//! new cards out of their desk, so those hurry a tip only [`RESENDS`] times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Tip, take_overs};
@@ -165,6 +165,13 @@ impl Unread {
                 self.reach(State::Stored, id, cx);
             }
         }
+        let is_misdated = self.expires.is_none()
+            && self.text.as_ref().is_some_and(|(heading, _)| !cx.is_recent(heading.written));
+        // No desk can have had it, so a new date can't have it shown twice.
+        if cx.view.is_current() && is_misdated && !self.is_opened && self.stub.is_some() {
+            self.withdraw(outbox);
+            (self.tip.id, self.stub, self.stage) = (Default::default(), None, Stage::Unsealed);
+        }
         if cx.view.is_current() && !self.has_no_id() {
             self.sealed.get_or_insert(cx.round);
             let last = self.text.as_ref().map(|(heading, _)| heading.written.plus(Tip::LIFE));
@@ -241,7 +248,7 @@ impl Unread {
         let is_resend = matches!(self.stage, Stage::Stored | Stage::Dropped) && !is_replaced;
         self.resends = self.resends.saturating_add(is_resend.into());
         self.withdraw(outbox);
-        self.stub = Some(outbox.add(id, card.mailbox, sealed.pieces(), cx.rng));
+        self.stub = Some(outbox.add(id, (card.mailbox, card.lapses), sealed.pieces(), cx.rng));
         (self.stage, self.sealed, self.is_due) = (Stage::Leaving, None, false);
     }
 }

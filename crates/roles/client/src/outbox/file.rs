@@ -139,7 +139,12 @@ impl OutboxFile {
             Some(Some(Held { piece: Some(piece), page: Some(page), is_out: false, carried }))
         };
         let pieces = places.iter().enumerate().map(held).collect::<Option<_>>()?;
-        (u32::from(header.refusals) < REFUSALS).then_some(Envelope { header, pieces, mark: None })
+        (u32::from(header.refusals) < REFUSALS).then_some(Envelope {
+            header,
+            pieces,
+            mark: None,
+            lapses: None,
+        })
     }
 
     fn digest(&self, state: &[u8]) -> Digest {

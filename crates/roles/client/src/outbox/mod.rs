@@ -15,7 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_machine::Rng;
 use lanternwire_message::envelope::{Piece, padded_len};
-use lanternwire_protocol::{MailboxId, NewsroomCard, NodeId};
+use lanternwire_protocol::{MailboxId, NewsroomCard, NodeId, Round};
 use rand::Rng as _;
 
 pub use self::file::{FILE, OutboxFile};
@@ -117,6 +117,8 @@ pub struct Outbox {
     dropped: VecDeque<([u8; 8], u8)>,
     /// The vault has added or withdrawn something that the disk doesn't show yet.
     is_changed: bool,
+    /// No envelope begins to leave whose card lapsed before this.
+    oldest_lapse: Round,
     reads: Reads,
     /// Counts the tries at pieces, from a random start. It is the diary's place.
     pub tries: u16,
@@ -142,6 +144,8 @@ struct Envelope {
     /// `None` for one that was stored before an earlier one.
     pieces: VecDeque<Option<Held>>,
     mark: Option<Mark>,
+    /// When its card lapses. On the disk that would show a new envelope ahead of older ones.
+    lapses: Option<Round>,
 }
 
 struct Held {
@@ -190,12 +194,12 @@ impl Held {
 }
 
 impl Envelope {
-    fn padded(mailbox: MailboxId, is_stored: bool, real: Vec<Piece>, rng: &mut Rng) -> Self {
-        Self::new(mailbox, is_stored, padded_len(real.len(), rng), real, rng)
+    fn padded(to: (MailboxId, Round), is_stored: bool, real: Vec<Piece>, rng: &mut Rng) -> Self {
+        Self::new(to, is_stored, padded_len(real.len(), rng), real, rng)
     }
 
     fn new(
-        mailbox: MailboxId,
+        (mailbox, lapses): (MailboxId, Round),
         is_stored: bool,
         len: usize,
         real: Vec<Piece>,
@@ -206,11 +210,16 @@ impl Envelope {
         let (label, front) = (Label(rng.random()), rng.random());
         let (is_opened, refusals, exits, pause) = Default::default();
         let header = Header { label, mailbox, front, is_stored, is_opened, refusals, exits, pause };
-        Self { header, pieces, mark: None }
+        Self { header, pieces, mark: None, lapses: Some(lapses) }
     }
 
     fn len(&self) -> usize {
         self.pieces.len()
+    }
+
+    /// Only its opener needs the card's key.
+    fn is_stale(&self, oldest_lapse: Round) -> bool {
+        !self.header.is_opened && self.lapses.is_some_and(|lapses| lapses < oldest_lapse)
     }
 
     /// Its mark, until only padding is left.
@@ -244,6 +253,7 @@ impl Outbox {
             drops,
             dropped,
             is_changed,
+            oldest_lapse: Round(0),
             reads: Reads::default(),
             tries,
         }
@@ -268,20 +278,26 @@ impl Outbox {
             && let Some((card, is_stored)) = draw(rng)
         {
             let opener = Piece::blank(card, rng);
-            self.queue.push(Envelope::padded(card.mailbox, is_stored, vec![opener], rng));
+            self.queue.push(Envelope::padded(
+                (card.mailbox, card.lapses),
+                is_stored,
+                vec![opener],
+                rng,
+            ));
         }
     }
 
-    /// Pads a tip's pieces, and holds them until [`Outbox::release`].
+    /// Pads a tip's pieces, and holds them until [`Outbox::release`]. `to` is their card's newsroom
+    /// and lapse.
     pub fn add(
         &mut self,
         id: MessageId,
-        mailbox: MailboxId,
+        to: (MailboxId, Round),
         pieces: Vec<Piece>,
         rng: &mut Rng,
     ) -> Stub {
         let real = pieces.len();
-        let mut envelope = Envelope::padded(mailbox, true, pieces, rng);
+        let mut envelope = Envelope::padded(to, true, pieces, rng);
         self.issued = self.issued.wrapping_add(1);
         let Header { label, front: first, .. } = envelope.header;
         let last = first.wrapping_sub(real as u8 - 1);
@@ -391,12 +407,13 @@ impl Outbox {
                 envelope.header.pause -= 1;
             } else if front.is_none()
                 && is_open(envelope.header.mailbox)
+                && !envelope.is_stale(self.oldest_lapse)
                 && !self.withdrawn.contains(&envelope.header.label)
             {
                 front = envelope.next().map(|at| (envelope, at));
             }
         }
-        let (Envelope { header, pieces, mark }, at) = front?;
+        let (Envelope { header, pieces, mark, .. }, at) = front?;
         let id = PieceId { label: header.label, number: header.front.wrapping_sub(at as u8) };
         let held = pieces[at].as_mut()?;
         held.is_out = true;
@@ -424,7 +441,7 @@ impl Outbox {
                 header.refusals = (header.refusals + 1).min(REFUSALS as u8 - 1);
                 header.exits |= 1 << (exit.0[0] % u32::BITS as u8);
                 if header.exits.count_ones() >= REFUSALS {
-                    self.drop_where(|one| one.label == id.label);
+                    self.drop_where(|one| one.header.label == id.label);
                 }
             }
             Outcome::Stored => {
@@ -443,13 +460,26 @@ impl Outbox {
 
     /// Drops the envelopes of newsrooms that have left the network.
     pub fn drop_unlisted(&mut self, is_listed: impl Fn(MailboxId) -> bool) {
-        self.drop_where(|one| !is_listed(one.mailbox));
+        self.drop_where(|one| !is_listed(one.header.mailbox));
     }
 
-    fn drop_where(&mut self, is_one: impl Fn(&Header) -> bool) {
-        for envelope in Vec::from_iter(self.queue.extract_if(.., |one| is_one(&one.header))) {
-            self.note_drop(&envelope.header);
-        }
+    /// Dates the envelopes that came from the disk, by the cards that did.
+    pub fn date(&mut self, lapses: impl Fn(MailboxId) -> Option<Round>) {
+        self.queue.iter_mut().for_each(|one| one.lapses = lapses(one.header.mailbox));
+    }
+
+    /// Holds back the envelopes whose cards lapsed before `by_clock`, and drops those whose cards did
+    /// before `confirmed`. Returns whether it dropped any.
+    pub fn drop_stale(&mut self, by_clock: Round, confirmed: Round) -> bool {
+        self.oldest_lapse = by_clock;
+        self.drop_where(|one| one.is_stale(confirmed))
+    }
+
+    fn drop_where(&mut self, is_one: impl Fn(&Envelope) -> bool) -> bool {
+        let dropped = Vec::from_iter(self.queue.extract_if(.., |one| is_one(one)));
+        // Tips stand first, and so are remembered longest.
+        dropped.iter().rev().for_each(|envelope| self.note_drop(&envelope.header));
+        !dropped.is_empty()
     }
 
     fn note_drop(&mut self, header: &Header) {

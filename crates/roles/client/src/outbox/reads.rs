@@ -186,7 +186,8 @@ impl Outbox {
             let reads = Vec::from_iter(waiting.extract_if(.., |one| one.0 == mailbox).take(room));
             let Some((card, is_stored)) = draw(mailbox, rng) else { continue };
             let opener = vec![Piece::blank(card, rng)];
-            let mut blank = Envelope::new(mailbox, is_stored, reads.len(), opener, rng);
+            let mut blank =
+                Envelope::new((mailbox, card.lapses), is_stored, reads.len(), opener, rng);
             for (held, (_, query)) in blank.pieces.iter_mut().flatten().zip(reads) {
                 held.carried = Carried::read(query);
             }

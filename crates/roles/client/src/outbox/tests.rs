@@ -60,7 +60,7 @@ impl Bench {
     fn add(&mut self, number: u32, len: usize) -> (Stub, Vec<Piece>) {
         let mut pieces = Vec::from_iter((0..len).map(|_| Piece::padding(&mut self.rng)));
         pieces[0].is_opener = true;
-        let stub = self.outbox.add(id(number), NEWSROOM, pieces.clone(), &mut self.rng);
+        let stub = self.outbox.add(id(number), (NEWSROOM, Round(0)), pieces.clone(), &mut self.rng);
         self.outbox.release();
         (stub, pieces)
     }
@@ -283,7 +283,7 @@ fn the_most_envelopes_fit_in_the_state() {
     bench.outbox.queue.clear();
     for len in [1; STOCK].into_iter().chain([CAPACITY - STOCK]) {
         let blank = Envelope::new(
-            NEWSROOM,
+            (NEWSROOM, Round(0)),
             true,
             len,
             vec![Piece::padding(&mut bench.rng)],

@@ -145,7 +145,8 @@ impl Phones {
         }
         let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let open = || OutboxFile::open(config.network.id(), io.disk, io.rng);
-        let (outbox_file, outbox) = (config.phones == 1).then(open).unzip();
+        let (outbox_file, mut outbox) = (config.phones == 1).then(open).unzip();
+        outbox.iter_mut().for_each(|one| one.date(|to| view.keys.card(to).map(|card| card.lapses)));
         let mut flights = Flights::new(config.network.clone());
         let open = || SavedFlight::open(&view, &mut flights.caller.checks, io.disk);
         let mut phones = Self {
@@ -357,6 +358,7 @@ impl Machine for Phones {
         let mut wakes = vec![self.view.poll(io)];
         if let Some(clock) = self.view.clock {
             self.take_reports(io);
+            self.drop_stale(io);
             self.begin_slots(&clock, io);
             self.mind_rides(&clock, io);
             self.flights.poll(&self.view, &mut self.inquiries, io);

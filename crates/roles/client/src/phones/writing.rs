@@ -190,6 +190,17 @@ impl Phones {
         self.write_outbox(OutboxFile::save, io)
     }
 
+    /// Sends no envelope that its desk could not open. A drop is written at once, since the next start
+    /// would date the envelope by a newer card.
+    pub(super) fn drop_stale(&mut self, io: &mut Io) {
+        let [by_clock, confirmed] =
+            [self.round, self.view.confirmed.round()].map(|round| self.view.oldest_lapse(round));
+        let outbox = self.post.outboxes.get_mut(&ALONE);
+        if outbox.is_some_and(|outbox| outbox.drop_stale(by_clock, confirmed)) {
+            self.note_progress(io).ok();
+        }
+    }
+
     pub(super) fn write_outbox(
         &mut self,
         write: fn(&mut OutboxFile, &mut Outbox, &mut dyn Disk, &mut Rng) -> Result<(), Error>,

@@ -6,6 +6,7 @@ mod reading;
 mod released;
 mod roots;
 mod sending;
+mod sleeps;
 mod tables;
 mod waits;
 mod wakings;

@@ -1,0 +1,67 @@
+//! Tips that are written with no network, on a phone that has been away for months.
+
+use super::*;
+
+/// The stopped phone is offline for so many eras, and its source then writes. Unless its date
+/// `is_right`, that has stood still meanwhile.
+fn written_after(eras: u64, is_right: bool) -> Rig {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, keep_rounds: 6 * SHORT_ERA, ..params() });
+    rig.stop();
+    rig.run(eras * SHORT_ERA);
+    if !is_right {
+        rig.world.skew(rig.phone, -((eras * SHORT_ERA * rig.params.round_ms) as i64));
+    }
+    rig.set_offline(true);
+    rig.start();
+    rig.send("late");
+    rig
+}
+
+const SHORT_ERA: u64 = 40;
+
+impl Rig {
+    fn restart_online(&mut self) {
+        self.stop();
+        self.set_offline(false);
+        self.world.start(self.phone).unwrap();
+    }
+
+    fn unlock_and_see_it_arrive(&mut self) {
+        self.unlock();
+        self.until(60, "it arrives", |rig| {
+            rig.tips() == ["late"] && rig.state() == Progress::Stored
+        });
+    }
+}
+
+#[test]
+fn such_a_tip_is_said_to_wait_for_an_unlock_and_then_has_its_whole_life() {
+    for eras in [21, 38] {
+        let mut rig = written_after(eras, true);
+        assert_eq!(rig.thread(0).messages[0].hindrance.as_deref(), Some(UNSEALED));
+        rig.restart_online();
+        rig.unlock_and_see_it_arrive();
+        rig.run(5 * SHORT_ERA);
+        assert_eq!(rig.state(), Progress::Stored);
+    }
+}
+
+#[test]
+fn it_needs_no_unlock_while_the_desk_still_has_the_lapsed_cards_key() {
+    let mut rig = written_after(15, true);
+    rig.restart_online();
+    rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
+}
+
+#[test]
+fn a_wrong_date_has_it_neither_fail_nor_leave_under_an_erased_key() {
+    for (eras, locked_rounds) in [(21, 40), (38, 40), (38, 0)] {
+        let mut rig = written_after(eras, false);
+        rig.restart_online();
+        rig.run(locked_rounds);
+        rig.restart_online();
+        rig.unlock();
+        assert_eq!(rig.state(), Progress::Queued);
+        rig.unlock_and_see_it_arrive();
+    }
+}
