@@ -187,8 +187,13 @@ impl Thread {
         let Some(arrived) = self.arrived.filter(|_| cx.view.card(mailbox, now).is_ok()) else {
             // No desk has anything to answer yet, or none can be reached.
             let announcement = self.unread.get(&ANNOUNCEMENT);
-            look.occasion.take_if(|_| !announcement.is_some_and(Unread::is_busy));
-            look.is_complete = self.arrived.is_none() && announcement.is_none();
+            // A desk may have all of a tip whose last answer was lost, so the look waits for its end.
+            let is_ending = self.arrived.is_none()
+                && cx.view.card(mailbox, now).is_ok()
+                && self.unread.values().any(|tip| tip.is_opened && !tip.is_due);
+            look.occasion.take_if(|_| !is_ending && !announcement.is_some_and(Unread::is_busy));
+            look.is_complete |= !self.unread.values().any(|tip| tip.is_opened);
+            look.is_complete &= self.arrived.is_none() && announcement.is_none();
             return;
         };
         reader.tidy(params, cx.view.confirmed.round());

@@ -255,3 +255,36 @@ fn a_reply_that_names_no_tip_stands_ahead_of_those_that_nobody_had_read() {
     rig.post(reply(0, "yes"));
     assert_eq!(rig.texts(), ["may I ring?", "yes", "may I name you?"]);
 }
+
+/// The desk has answered a tip, and the stopped phone never heard that its last piece was stored.
+fn with_a_reply_to_an_unconfirmed_tip() -> Rig {
+    let mut rig = Rig::new(Params { slot_rounds: 12, epoch_rounds: 50, ..params() });
+    rig.send("tip");
+    rig.until(200, "its last piece leaves", |rig| rig.phone().carrying.len() == 2);
+    rig.lose_answers();
+    rig.run(4);
+    rig.stop();
+    rig.set_offline(false);
+    rig.until(200, "it arrives", |rig| rig.tips() == ["tip"]);
+    rig.answer(0, "reply");
+    rig
+}
+
+#[test]
+fn an_unlock_looks_for_the_reply_to_a_tip_whose_last_answer_never_came() {
+    let mut rig = with_a_reply_to_an_unconfirmed_tip();
+    rig.start();
+    assert_eq!(rig.state(), Progress::Accepted);
+    rig.until(300, "the look is over", |rig| rig.thread(0).looked);
+    assert_eq!(rig.replies(), ["reply"]);
+}
+
+#[test]
+fn that_look_does_not_count_if_the_newsrooms_card_has_lapsed() {
+    let mut rig = with_a_reply_to_an_unconfirmed_tip();
+    rig.world.kill(rig.desk);
+    rig.run(13 * ERA);
+    rig.start();
+    rig.until(100, "the look is over", |rig| !rig.thread(0).busy);
+    assert!(!rig.thread(0).looked);
+}
