@@ -459,6 +459,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_run_goes_on_over_a_new_network_and_ends_with_none() {
+        let (source, _folder) = offline();
+        source.suspend().unwrap();
+        let over =
+            source.hosted(|hosted, io| hosted.run_for(Duration::from_secs(3600), io)).unwrap();
+        for _ in 0..20 {
+            source.network_changed(true).unwrap();
+        }
+        assert!(source.hosted(|hosted, _| hosted.is_running()).unwrap());
+        source.network_changed(false).unwrap();
+        over.recv().unwrap().unwrap();
+    }
+
     /// The longest text takes many writes, and the disk fails after the first at the latest.
     #[test]
     fn a_message_whose_disk_fails_once_it_is_queued_is_said_to_be_on_its_way() {

@@ -63,8 +63,8 @@ impl Source {
     /// Call it when the device changes its network, loses it or gets one. The phone drops its
     /// connections and what it knew of the old one. Without a network it doesn't wake.
     pub fn network_changed(&self, available: bool) -> Result<(), SourceError> {
-        self.hosted(move |hosted, io| hosted.change_network(false, io))?;
-        self.afresh(move |hosted, io| hosted.change_network(available, io))
+        self.node.forget_network().map_err(SourceError::system)?;
+        self.hosted(move |hosted, io| hosted.change_network(available, io))
     }
 
     /// Tells `listener` of every change from now on, in place of any other. The first events say
