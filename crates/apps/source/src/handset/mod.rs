@@ -266,7 +266,8 @@ impl Handset {
         }
         self.phones.hang_up(ME, io);
         let new = Self::open(self.network.clone(), io).map_err(SourceError::system)?;
-        *self = Self { closings: self.closings, ..new };
+        let Self { closings, beat_at, shown_until, was_on_screen, .. } = *self;
+        *self = Self { closings, beat_at, shown_until, was_on_screen, ..new };
         Ok(())
     }
 

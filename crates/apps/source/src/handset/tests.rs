@@ -405,3 +405,17 @@ fn write_sample_page() {
     disk.confirm(&mut phone);
     std::fs::write(SAMPLE_PAGE, disk.disk.read("recent", 8 << 10, 8 << 10).unwrap()).unwrap();
 }
+
+#[test]
+fn a_phone_on_screen_goes_on_writing_after_a_wipe() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    let [before, after] = [(); 2].map(|()| {
+        disk.writes.clear();
+        disk.run(&mut phone, 10);
+        let writes = disk.writes.len();
+        disk.lend(|io| phone.wipe(io)).unwrap();
+        writes
+    });
+    assert_eq!(before, after);
+}
