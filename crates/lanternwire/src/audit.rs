@@ -15,7 +15,7 @@ use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules};
 use lanternwire_store::{self as store, FileDisk, MemoryDisk};
 use serde_json::json;
 
-use crate::coalition::{Genesis, Witnesses, in_parallel};
+use crate::coalition::{Genesis, Witnesses, in_parallel, lack_of_noise};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -34,6 +34,9 @@ pub struct Args {
     /// Keep a copy of each document that passes
     #[arg(long, value_name = "DIR", conflicts_with = "folder")]
     save: Option<PathBuf>,
+    /// Also trust the keys that an exported genesis retires, for an archive saved before they were
+    #[arg(long)]
+    old_keys: bool,
     /// Print JSON, also when the audit fails
     #[arg(long)]
     json: bool,
@@ -61,6 +64,7 @@ impl Args {
                 println!("{}", json!({ "holds": false, "error": format!("{error:#}") }));
             }
         })?;
+        let network = if self.old_keys { network.without_checkpoint() } else { network };
         let mut audited = Audited {
             ledger: Ledger::founding(&network),
             expulsions: Vec::new(),
@@ -88,7 +92,7 @@ impl Args {
         let network = audited.ledger.network().clone();
         let mut copy = self.save.as_ref().map(FileDisk::open).transpose()?;
         let at_once = std::thread::available_parallelism().map_or(1, usize::from).min(16);
-        let mut shown = Instant::now();
+        let (mut shown, exported) = (Instant::now(), network.known().epoch);
         while audited.ledger.epoch() < source.last() {
             let rest = audited.ledger.next_epoch().0..=source.last().0;
             let epochs: Vec<_> = rest.take(at_once).map(Epoch).collect();
@@ -105,6 +109,9 @@ impl Args {
                 audited.ledger.append(document)?;
                 audited.note_charter(&last);
                 source.agrees_with(audited.ledger.roster())?;
+                if audited.ledger.epoch() == exported {
+                    network.check_against_checkpoint(audited.ledger.roster())?;
+                }
             }
             outcome?;
             let pause = Duration::from_secs(if std::io::stderr().is_terminal() { 1 } else { 10 });
@@ -113,6 +120,9 @@ impl Args {
                 shown = Instant::now();
             }
         }
+        network.check_against_checkpoint(audited.ledger.roster()).context(
+            "the archive ends too soon. If it was saved before its keys were replaced, give --old-keys",
+        )?;
         // A later directory than the newest is one that brings back replaced keys or older rules.
         let later = source.shown().iter().find(|(_, shown)| shown.epoch > source.last());
         later.map_or(Ok(()), |(at, shown)| Err(forked(at, shown)))
@@ -266,6 +276,7 @@ impl Audited {
             println!("Up to epoch {}, the rules were those of version 0.1.0.", self.released);
         }
         let roster = self.ledger.roster();
+        lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
         println!(
             "PASSED. Documents rebuilt: {}. Expulsions proven: {}.",
             roster.epoch,
@@ -287,6 +298,7 @@ impl Audited {
             "epoch": self.ledger.epoch(),
             "digest": self.ledger.roster().digest(),
             "rules": self.ledger.roster().params.rules,
+            "noise": lack_of_noise(self.ledger.roster()).is_none(),
             "charters": Vec::from_iter(charters),
             "expulsions": expulsions.collect::<Vec<_>>(),
         })
@@ -309,7 +321,7 @@ mod tests {
     use lanternwire_machine::{Input, Io, Machine, Rng};
     use lanternwire_node::{Node, Options, Running};
     use lanternwire_protocol::wire::{Decline, Request, Response};
-    use lanternwire_protocol::{Params, SignedGenesis, codec};
+    use lanternwire_protocol::{Params, Seat, Signed, SignedGenesis, codec};
     use rand::SeedableRng;
 
     use super::*;
@@ -372,11 +384,15 @@ mod tests {
     }
 
     fn audit_at(witnesses: Witnesses) -> Result<(), String> {
+        audit_with(&network(), witnesses)
+    }
+
+    fn audit_with(genesis: &Network, witnesses: Witnesses) -> Result<(), String> {
         let args = <Args as clap::Args>::augment_args(clap::Command::new("audit"));
         let args = args.get_matches_from(["audit", "--genesis", "unread"]);
         let args: Args = clap::FromArgMatches::from_arg_matches(&args).unwrap();
         let mut audited = Audited {
-            ledger: Ledger::founding(&network()),
+            ledger: Ledger::founding(genesis),
             expulsions: Vec::new(),
             released: 0,
             charters: Vec::new(),
@@ -386,9 +402,19 @@ mod tests {
 
     /// Another directory for that epoch, which every seat has signed.
     fn rival(epoch: u64) -> Document {
+        rival_with_new_keys(epoch, 0)
+    }
+
+    fn rival_with_new_keys(epoch: u64, seats: usize) -> Document {
         let spec = Spec::named(Params::default(), 4, 22, 1);
-        let keys = Coalition::generate(spec, &mut Rng::seed_from_u64(KEYS_SEED)).unwrap();
-        let mut rival = document(epoch);
+        let rng = &mut Rng::seed_from_u64(KEYS_SEED);
+        let (mut keys, mut rival) = (Coalition::generate(spec, rng).unwrap(), document(epoch));
+        let listed = rival.certified.directory.seats.iter_mut();
+        for (seat, keys) in listed.zip(&mut keys.authorities).take(seats) {
+            keys.authority = lanternwire_protocol::Identity::generate(rng);
+            let new = Seat { serial: 1, authority: keys.authority.id(), ..seat.body.clone() };
+            *seat = Signed::new(new, &keys.root);
+        }
         rival.certified.directory.starts.0 += 1;
         let digest = rival.directory().digest();
         let signatures = keys.authorities.iter().map(|seat| seat.authority.sign(&digest));
@@ -413,6 +439,20 @@ mod tests {
             let said = outcome.unwrap_err();
             assert!(said.contains(&format!("{at} holds a certified directory for epoch {epoch}")));
         }
+    }
+
+    #[test]
+    fn a_chain_passes_an_exported_genesis_only_if_it_leads_there_or_has_its_keys() {
+        let archive = witness((1..=5).map(document).collect());
+        let ahead = witness((1..=3).map(document).collect());
+        let with = |exported: Document| {
+            let mut witnesses = Witnesses::only(&network(), ahead.0.clone()).unwrap();
+            witnesses.addresses.push(archive.0.clone());
+            audit_with(&network().with_checkpoint(exported.verify(&network()).unwrap()), witnesses)
+        };
+        assert_eq!([2, 3, 4].map(|epoch| with(document(epoch))), [Ok(()), Ok(()), Ok(())]);
+        assert!(with(rival(2)).unwrap_err().contains("holds another directory for epoch 2"));
+        assert!(with(rival_with_new_keys(5, 4)).unwrap_err().contains("had been retired"));
     }
 
     #[test]

@@ -18,6 +18,9 @@ pub struct Args {
     /// The coalition's genesis file
     #[arg(long, env = "LANTERNWIRE_GENESIS", value_name = "FILE")]
     genesis: PathBuf,
+    /// Also trust the keys that an exported genesis retires, for an exhibit made before they were
+    #[arg(long)]
+    old_keys: bool,
     /// Print JSON, also when the exhibit doesn't hold
     #[arg(long)]
     json: bool,
@@ -43,6 +46,7 @@ impl Args {
 
     fn check(&self) -> Result<Account> {
         let (network, name) = (files::read_genesis(&self.genesis)?, self.file.display());
+        let network = if self.old_keys { network.without_checkpoint() } else { network };
         let exhibit = files::read_value(&self.file, "a receipt, verdict or proof")?;
         Account::check(&network, exhibit)
             .with_context(|| format!("{name} does NOT hold, and shows nothing against anyone"))

@@ -6,8 +6,8 @@ use lanternwire_evidence::{
     BadClaim, Blame, Conviction, Outcome, Weight, check_kept_acceptance, check_verdict, judge,
 };
 use lanternwire_protocol::{
-    BadDirectory, BatchId, Exhibit, MailboxId, Network, NodeId, Notice, Owed, Proof, Reason,
-    Receipt, Refusal, Roster, Signed, Stall, Step, Verdict, Word,
+    BadDirectory, BatchId, Certified, Exhibit, MailboxId, Network, NodeId, Notice, Owed, Proof,
+    Reason, Receipt, Refusal, Roster, Signed, Stall, Step, Verdict, Word,
 };
 use lanternwire_web::inert;
 
@@ -32,8 +32,18 @@ pub enum BadExhibit {
     Directory(#[from] BadDirectory),
     #[error("{0}; check that the genesis is that of the network it came from")]
     Network(BadClaim),
+    #[error("{0}; if you know that the exhibit is older than that change of keys, give --old-keys")]
+    Retired(BadDirectory),
     #[error(transparent)]
     Claim(BadClaim),
+}
+
+fn trusted(network: &Network, directory: Certified) -> Result<Roster, BadExhibit> {
+    let roster = directory.verify(network)?;
+    match network.check_against_checkpoint(&roster) {
+        Err(why @ BadDirectory::Retired(_)) => Err(BadExhibit::Retired(why)),
+        checked => Ok(checked.map(|()| roster)?),
+    }
 }
 
 impl From<BadClaim> for BadExhibit {
@@ -47,7 +57,7 @@ impl Account {
         match exhibit {
             Exhibit::Proof(proof) => Ok(Self::of_lie(&judge(network.id(), &proof)?)),
             Exhibit::Receipt { directory, packet, acceptance } => {
-                check_kept_acceptance(&directory.verify(network)?, packet, &acceptance)?;
+                check_kept_acceptance(&trusted(network, *directory)?, packet, &acceptance)?;
                 let receipt = &acceptance.receipt;
                 Ok(Self {
                     kind: "accepted",
@@ -66,7 +76,7 @@ impl Account {
                 })
             }
             Exhibit::Verdict { directory, verdict } => {
-                let roster = directory.verify(network)?;
+                let roster = trusted(network, *directory)?;
                 let outcome = check_verdict(network, &roster, &verdict)?;
                 Ok(Self::of_verdict(&roster, &verdict, &outcome))
             }

@@ -14,6 +14,8 @@ use super::keys::Keys;
 use super::witnesses::Witnesses;
 use super::{Genesis, now_ms, petitions, quoted, rng};
 
+const NOISE: &str = "the relays' noise, which hides sources from a mailbox that is broken into";
+
 #[derive(clap::Args)]
 pub struct Amend {
     #[command(flatten)]
@@ -59,7 +61,7 @@ impl Amend {
         let joining = self.add_seat.as_deref().map(|path| newcomer(roster, path)).transpose()?;
         let now = Round(now_ms().saturating_sub(network.start_ms()) / network.round_ms());
         let proposal = Proposal {
-            params: self.set.iter().try_fold(roster.settings(), |params, one| set(params, one))?,
+            params: self.set.iter().try_fold(roster.next_settings(), |all, one| set(all, one))?,
             version,
             expires: now.max(roster.starts) + network.rounds_in_days(self.days),
             joining,
@@ -147,9 +149,14 @@ pub fn differences(
     if old.beacon != new.beacon {
         lines.push("It renews the key that draws the cascades.".to_owned());
     }
-    let before = fields(last.settings());
+    let before = fields(last.next_settings());
     for (name, value) in fields(new.params).iter().filter(|(name, new)| before[*name] != **new) {
         lines.push(format!("It changes {name} from {} to {value}.", before[name]));
+    }
+    match (last.next_settings().has_noise(), new.params.has_noise()) {
+        (true, false) => lines.push(format!("It TURNS OFF {NOISE}.")),
+        (false, false) => lines.push(format!("It LEAVES OFF {NOISE}.")),
+        (_, true) => {}
     }
     if old.version != new.version {
         lines.push(format!(
@@ -160,6 +167,17 @@ pub fn differences(
     }
     lines.push(format!("It lasts until {}.", date(network, new.expires)));
     lines
+}
+
+/// What to tell whoever looks at a network whose relays add no noise.
+pub fn lack_of_noise(newest: &Roster) -> Option<String> {
+    (!newest.next_settings().has_noise()).then(|| {
+        format!(
+            "this network does without {NOISE}; its seats can turn that on with `lanternwire \
+             coalition amend --set relay_loops={}`",
+            Params::WITH_NOISE
+        )
+    })
 }
 
 pub(super) fn date(network: &Network, round: Round) -> String {
@@ -231,13 +249,24 @@ pub(super) fn check_ready(network: &Network, motion: &Motion, leave_behind: bool
         bail!("it is not ready: {}", describe(network, motion)?);
     }
     let version = motion.charter().version;
-    if version == base.charter().version || leave_behind {
+    if version == base.charter().version {
         return Ok(());
     }
     let witnesses = Witnesses::find(network)?;
-    let behind = behind(witnesses.ledger(network)?.latest(), &witnesses.versions(network), version);
+    if witnesses.newest.version() >= version {
+        return Ok(());
+    }
+    let (ledger, versions) = (witnesses.ledger(network)?, witnesses.versions(network));
+    let behind = behind(ledger.latest(), &versions, version);
+    let has_cascade = |least| ledger.fill_a_cascade(|relay| versions.get(&relay) >= Some(&least));
     ensure!(
-        behind.is_empty() || witnesses.newest.version() >= version,
+        !leave_behind || has_cascade(version) || !has_cascade(Version::FIRST),
+        "the relays that speak version {version} have under five operators, so no tip would get \
+         through. Have more of these upgraded:\n  {}",
+        behind.join("\n  ")
+    );
+    ensure!(
+        behind.is_empty() || leave_behind,
         "these servers don't speak version {version} yet. Have them upgraded, or stop them with \
          --leave-behind:\n  {}",
         behind.join("\n  ")

@@ -228,3 +228,21 @@ fn tell_how_to_start(out: &Path) {
     );
     println!("with `lanternwire run --home FOLDER`.");
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_protocol::Params;
+
+    use super::*;
+
+    #[test]
+    fn what_a_charter_leaves_out_is_what_a_new_one_would_have_stated() {
+        for params in ["", "[params]\nlanes = 60"] {
+            let text = format!("name = 'Trial'\nstart_ms = 0\n{params}");
+            assert_eq!(
+                toml::from_str::<FoundingCharter>(&text).unwrap().params,
+                Params::proposed()
+            );
+        }
+    }
+}

@@ -24,7 +24,7 @@ use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
 pub use asking::Canvass;
-pub use charters::differences;
+pub use charters::{differences, lack_of_noise};
 pub use meeting::{attend, is_awaited};
 pub use witnesses::{Handed, Witnesses, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};

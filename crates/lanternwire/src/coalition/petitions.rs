@@ -14,14 +14,13 @@ use lanternwire_protocol::{
 
 use super::keys::Keys;
 use super::replicas::{self, Place};
-use super::witnesses::Witnesses;
+use super::witnesses::{TELLING_ROUNDS, Witnesses};
 use super::{
     Genesis, Handed, Sponsor, charters, make_folder, name, now_ms, quoted, read_value, rng,
     withdrawals, witnesses,
 };
 
 const DAY_MS: u64 = 86_400_000;
-const TELLING_ROUNDS: u64 = 4;
 
 #[derive(clap::Args)]
 pub struct Newsroom {
@@ -257,18 +256,30 @@ pub fn submit(
     };
     let next = if matches!(petition, Petition::Charter(_)) { "draw" } else { "document" };
     let mut handed = hand_in(true)?;
-    if wait && handed != Handed::Applied {
-        eprintln!("The witnesses have it. Waiting for the next {next}...");
-    }
+    let mut told = None;
     while wait && handed != Handed::Applied {
+        match &handed {
+            same if told.as_ref() == Some(same) => {}
+            Handed::HeldUp(obstacle) => eprintln!("The witnesses have it, but it {obstacle}..."),
+            _ => eprintln!("The witnesses have it. Waiting for the next {next}..."),
+        }
         std::thread::sleep(network.rounds(3));
-        handed = hand_in(false)?;
+        told = Some(std::mem::replace(&mut handed, hand_in(false)?));
     }
     match handed {
         Handed::Applied => println!("It has taken effect."),
         Handed::Waiting => {
-            println!("The witnesses have it. It takes effect with the next {next}.")
+            println!("The witnesses have it. It takes effect with the next {next}.");
+            if matches!(petition, Petition::Seat(_)) {
+                println!(
+                    "If a charter or other seats' keys are waiting too, each takes a document."
+                );
+            }
         }
+        Handed::HeldUp(obstacle) => bail!(
+            "the witnesses have it, but it {obstacle}. It takes effect once they are back. If one \
+             is lost for good, replace that seat first, with `lanternwire coalition amend`"
+        ),
         Handed::Contested => bail!(
             "some witnesses hold another change to it, and the next document applies one of the \
              two; hand this one in again after that"

@@ -1,25 +1,29 @@
 //! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternwire_directory::{BadChange, Document, Ledger};
+use lanternwire_directory::{BadChange, Document, Ledger, Obstacle};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
-    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Standing, Version,
-    codec,
+    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Standing,
+    Version, codec,
 };
 
 use super::asking::{self, Canvass};
 use super::{charters, quoted};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Rounds in which the witnesses hear what has changed at a server.
+pub(super) const TELLING_ROUNDS: u64 = 4;
 
 /// The witnesses that answer, and the newest directory that any of them holds.
 pub struct Witnesses {
@@ -149,6 +153,22 @@ impl Witnesses {
         told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
     }
 
+    /// What a change waits for. Servers that have only just started get a few rounds to be heard.
+    fn obstacle(&self, ledger: &Ledger, change: &Change) -> Option<Obstacle> {
+        let network = ledger.network();
+        let deadline = Instant::now() + network.rounds(TELLING_ROUNDS);
+        loop {
+            let running = LazyCell::new(|| self.versions(network));
+            let speaks =
+                |seat: &Seat| running.get(&seat.authority).min(running.get(&seat.witness)).copied();
+            let obstacle = ledger.obstacle(change, speaks)?;
+            if Instant::now() >= deadline {
+                return Some(obstacle);
+            }
+            std::thread::sleep(network.round());
+        }
+    }
+
     /// The answers of the present witnesses, one for each seat at most.
     fn ask_all(&self, network: &Network, request: &Request) -> Vec<Response> {
         let seats = self.newest.seats.iter().map(|seat| seat.body.witness_address.public());
@@ -170,11 +190,13 @@ impl Witnesses {
 }
 
 /// What became of a change that was handed in.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Handed {
     Applied,
     /// The witnesses hold it for the next document.
     Waiting,
+    /// They hold it, and as things stand no document can apply it.
+    HeldUp(Obstacle),
     /// Some hold it, and some hold another change on the same subject.
     Contested,
 }
@@ -200,7 +222,8 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
         answers.clone().any(|one| matches!(one, Response::Declined(given, _) if *given == why))
     });
     if answers.any(|one| matches!(one, Response::Done)) {
-        return Ok(if taken { Handed::Contested } else { Handed::Waiting });
+        let handed = if taken { Handed::Contested } else { Handed::Waiting };
+        return Ok(witnesses.obstacle(&ledger, change).map_or(handed, Handed::HeldUp));
     }
     ensure!(!taken, BadChange::behind(change));
     ensure!(!expired, BadChange::Expired);
@@ -233,6 +256,7 @@ pub fn show(network: &Network) -> Result<()> {
             behind.len()
         );
     }
+    charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
     for seat in roster.seats.iter().map(|seat| &seat.body) {
         let public = seat.witness_address.public();

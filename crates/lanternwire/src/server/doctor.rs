@@ -10,7 +10,7 @@ use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
 use super::{Process, kernel, ports};
-use crate::coalition::{Canvass, Witnesses};
+use crate::coalition::{Canvass, Witnesses, lack_of_noise};
 
 /// A door keeps about 6,700 calls at full size, in three quarters of what its links and files leave.
 const DESCRIPTORS: u64 = 16_384;
@@ -69,6 +69,9 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         Ok(found) => {
             check("witnesses", witnesses(&found));
             check("clock", clock(home, &found));
+            if let Some(lack) = lack_of_noise(&found.newest) {
+                check("noise", Ok((Grade::Warn, lack)));
+            }
         }
         Err(error) => check("witnesses", Err(error)),
     }

@@ -66,7 +66,7 @@ impl Init {
                 .context("the relay's key is kept, but the invitation was not redeemed")?;
             let told = match handed {
                 Handed::Applied => "It is a member already.",
-                Handed::Waiting => {
+                Handed::Waiting | Handed::HeldUp(_) => {
                     "The invitation is redeemed. It becomes a member in the next epoch."
                 }
                 Handed::Contested => {

@@ -13,7 +13,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_mailbox::{Mailbox, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
-use lanternwire_protocol::{Epoch, Params, Schedule, codec};
+use lanternwire_protocol::{Params, Schedule, codec};
 use lanternwire_relay::Relay;
 use lanternwire_store::FileDisk;
 use lanternwire_witness::Witness;
@@ -115,10 +115,10 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
 /// those. Public ports aren't, so it finds the witnesses there even if every key was replaced.
 fn fetch_first_directory(home: &Home, io: &mut Io) {
     let io = &mut Io { now: io.now, disk: io.disk, rng: io.rng, actions: &mut Vec::new() };
-    let mut follower = Follower::open(home.network.clone(), home.identity.id(), io);
-    if follower.newest().epoch == Epoch(0)
-        && let Ok(witnesses) = Witnesses::find(&home.network)
-    {
+    let mut open = |network| Follower::open(network, home.identity.id(), io);
+    let has_directory = open(home.network.clone().without_checkpoint()).newest().epoch.0 > 0;
+    let mut follower = open(home.network.clone());
+    if !has_directory && let Ok(witnesses) = Witnesses::find(&home.network) {
         follower.adopt(witnesses.newest, io);
     }
 }

@@ -8,7 +8,7 @@ use lanternwire_protocol::{
 };
 
 use crate::item::Subject;
-use crate::{BadChange, Bits, Checked, Item, Ledger, Record};
+use crate::{BadChange, Checked, Item, Ledger, Record};
 
 impl Ledger {
     pub(crate) fn amendment_subject(&self, amendment: &Amendment) -> Result<Subject, BadChange> {
@@ -74,9 +74,8 @@ impl Ledger {
 
 /// The amendment that a draw from these reports brings in.
 ///
-/// A new seat is out until its servers start, so the seats that stay and have reported must be able
-/// to go on without it. An authority reports no version that it doesn't speak, so for a switch only
-/// the reports that hold the amendment count.
+/// An authority reports no version that it doesn't speak, so for a switch only the reports that hold
+/// the amendment count.
 pub(crate) fn due<'a>(
     ledger: &Ledger,
     checked: &Checked,
@@ -86,23 +85,14 @@ pub(crate) fn due<'a>(
         Item::Change(Change::Charter(amendment)) => Some(amendment),
         _ => None,
     })?;
-    let (charter, seats) = (&amendment.signed.charter, &ledger.roster().seats);
-    let stays = |seat: &&Signed<Seat>| charter.has_root(seat.signer);
-    let is_same = |item: &Item| item.charter() == Some(charter);
-    let is_ready = |bits: &Bits| {
-        charter.version == ledger.roster().version()
-            || checked
-                .basis()
-                .items
-                .iter()
-                .enumerate()
-                .any(|(at, one)| bits.get(at) && is_same(one))
+    let (charter, basis) = (&amendment.signed.charter, checked.basis());
+    let speaks = |seat: &Seat| {
+        let bits = checked.report_of(seat)?;
+        let mut held = basis.items.iter().enumerate().filter(|(at, _)| bits.get(*at));
+        let holds = held.any(|(_, item)| item.charter() == Some(charter));
+        Some(if holds { charter.version } else { ledger.roster().version() })
     };
-    let reports = checked.seats().iter().zip(&checked.basis().reports);
-    let ready = reports.filter(|(_, (_, bits))| is_ready(bits));
-    let reported = ready.map(|(at, _)| &seats[usize::from(*at)]).filter(stays);
-    let want = charter.thresholds().quorum.min(seats.iter().filter(stays).count());
-    (reported.count() >= want).then_some(amendment)
+    ledger.charters_obstacle(charter, speaks).is_none().then_some(amendment)
 }
 
 pub(crate) fn enact(amendment: &Amendment, directory: &mut Directory, record: &mut Record) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Digest, Epoch, Identity, Round, Signed, Thresholds, codec};
+use lanternwire_protocol::{Digest, Epoch, Identity, Round, Seat, Signed, Thresholds, codec};
 
 use crate::item::Subject;
 use crate::{Item, Ledger};
@@ -203,6 +203,12 @@ impl Checked {
 
     pub fn basis(&self) -> &Basis {
         &self.basis
+    }
+
+    /// The items that a seat's report holds, if it has one here.
+    pub(crate) fn report_of(&self, seat: &Seat) -> Option<&Bits> {
+        let mut reports = self.basis.reports.iter();
+        reports.find(|(report, _)| report.signer == seat.authority).map(|(_, bits)| bits)
     }
 
     /// The seats that reported.

@@ -1,21 +1,24 @@
 //! What an authority and a witness both do: keep the archive current, keep a pool of items, and
 //! keep in touch with the authorities. It is given only messages from peers that hold a seat.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_machine::{Io, Now, Steady};
-use lanternwire_protocol::{BadDirectory, Epoch, Network, NodeId, Params, Version};
+use lanternwire_protocol::{
+    BadDirectory, Change, Epoch, Network, NodeId, Params, Roster, Seat, Version,
+};
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
 use crate::budget::{Budget, Work};
-use crate::pool::{Pool, Unwanted};
+use crate::pool::{Pool, Unwanted, WaitingCharter};
 use crate::search::Search;
 use crate::talk::{Hello, Talk};
-use crate::{Archive, BadDocument, Document, Item, Ledger};
+use crate::{Archive, BadDocument, Document, Item, Ledger, Obstacle};
 
 const POOL_FILE: &str = "pool";
 const VERSION: u16 = 1;
@@ -98,7 +101,15 @@ impl Clerk {
 
     /// Charges a message to its sender. Returns whether it is to be read.
     pub fn hears(&mut self, from: NodeId, message: &[u8]) -> bool {
-        self.budget.take_bytes(from, Work::Hearing, message)
+        !self.is_retired(from) && self.budget.take_bytes(from, Work::Hearing, message)
+    }
+
+    /// Whether the genesis file shows that a peer's key has lost its seat since the newest document.
+    fn is_retired(&self, peer: NodeId) -> bool {
+        self.ledger.network().checkpoint_after(self.ledger.roster()).is_some_and(|exported| {
+            let mut seats = exported.seats.iter().chain(exported.signers());
+            !seats.any(|seat| [seat.body.authority, seat.body.witness].contains(&peer))
+        })
     }
 
     /// The peer, if it has been heard lately.
@@ -111,6 +122,33 @@ impl Clerk {
     pub fn in_touch(&self, now: Now) -> impl Iterator<Item = u8> {
         let present = move |id: NodeId| id == self.me || self.contact(id, now).is_some();
         (0..).zip(self.ledger.authorities()).filter(move |(_, id)| present(*id)).map(|(at, _)| at)
+    }
+
+    /// What a seat's authority speaks, if it could report now. Witnesses greet only authorities, so
+    /// only those can tell that one is missing.
+    pub fn speaks(&self, seat: &Seat, now: Now) -> Option<Version> {
+        if self.ledger.seat_of(self.me).is_some() {
+            self.contact(seat.witness, now)?;
+        }
+        match seat.authority == self.me {
+            true => Some(self.ledger.network().speaks()),
+            false => Some(self.contact(seat.authority, now)?.speaks),
+        }
+    }
+
+    /// What a change waits for, by the seats that are in touch.
+    pub fn obstacle(&self, change: &Change, now: Now) -> Option<Obstacle> {
+        self.ledger.obstacle(change, |seat| self.speaks(seat, now))
+    }
+
+    /// The waiting charter to try at the next draw: one with nothing in its way, then the one that
+    /// the fewest draws have passed over, then the last to come.
+    pub fn next_charter(&self, now: Now) -> Option<WaitingCharter<'_>> {
+        let spoken = self
+            .pool
+            .charters()
+            .filter(|one| one.charter.version <= self.ledger.network().speaks());
+        spoken.max_by_key(|one| (self.obstacle(one.change, now).is_none(), Reverse(one.misses)))
     }
 
     pub fn hello(&self, to: NodeId, now: Now) -> Hello {
@@ -230,7 +268,11 @@ impl Clerk {
         let is_worth_checking = self.archive.has_room()
             && document.epoch() == self.ledger.next_epoch()
             && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
-        if !is_worth_checking {
+        let exported = self.ledger.network().checkpoint_after(self.ledger.roster());
+        let is_rival = |known: &Roster| {
+            known.epoch == document.epoch() && known.digest() != document.directory().digest()
+        };
+        if !is_worth_checking || exported.is_some_and(is_rival) {
             return false;
         }
         if let Err(refused) = self.ledger.append(document.clone()) {

@@ -3,11 +3,13 @@
 //! Two ledgers with the same newest document are the same, so whatever is decided from a ledger
 //! is decided alike by every authority and auditor.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lanternwire_founding::{BadBeacon, Beacon};
-use lanternwire_protocol::{Cascade, Dealing, Epoch, Network, NodeId, Roster, Signed, Statement};
+use lanternwire_protocol::{
+    Cascade, Dealing, Epoch, HOPS, Network, NodeId, Roster, Signed, Statement,
+};
 
 use crate::rulebook::{Current, Rulebook};
 use crate::{BadDocument, Document, Record};
@@ -119,6 +121,12 @@ impl Ledger {
     pub(crate) fn last_cascades(&self) -> &[Cascade] {
         let placed = self.rosters.iter().rfind(|one| !one.cascades.is_empty());
         placed.map_or(&[], |one| &one.cascades)
+    }
+
+    /// Whether those of the members have operators enough for one.
+    pub fn fill_a_cascade(&self, is_among: impl Fn(NodeId) -> bool) -> bool {
+        let relays = self.record().serving().filter(|member| is_among(member.id));
+        BTreeSet::from_iter(relays.map(|one| self.rulebook.name(&one.operator))).len() >= HOPS
     }
 
     pub fn epoch(&self) -> Epoch {

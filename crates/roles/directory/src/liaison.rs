@@ -20,7 +20,7 @@ use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
 use crate::liveness::{LIVE_ROUNDS, Liveness};
-use crate::pool::Unwanted;
+use crate::pool::{Unwanted, WaitingCharter};
 use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
 use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Loss, Offence, Rest, Snub};
@@ -198,7 +198,8 @@ impl Liaison {
         }
         let since = self.liveness.since(relay, io.now).flatten();
         let Clerk { pool, ledger, .. } = &mut self.clerk;
-        match descriptor.filter(|descriptor| descriptor.signer == relay) {
+        let can_follow = speaks >= ledger.roster().version();
+        match descriptor.filter(|descriptor| descriptor.signer == relay && can_follow) {
             None => self.liveness.withdraw(relay),
             Some(descriptor) => {
                 if pool.offer(ledger, relay, Item::Descriptor(descriptor)) == Unwanted::Held {
@@ -284,27 +285,34 @@ impl Liaison {
     }
 
     /// Passes on a change to the coalition, if the next document could apply it, and no other on
-    /// the same subject waits for that.
+    /// the same subject waits for that. A charter that is held up stands in no other's way.
     pub fn change(&mut self, change: Change, now: Now) -> Result<(), BadChange> {
-        let Clerk { pool, ledger, me, .. } = &mut self.clerk;
+        let clerk @ Clerk { pool, ledger, .. } = &self.clerk;
         ledger.check_change(&change)?;
         let network = ledger.network();
         let by_wall = (now.wall.0.as_millis() as u64).saturating_sub(network.start_ms());
         let round = pool.round.unwrap_or(Round(by_wall / network.round_ms()));
-        match (pool.get(&ledger.change_subject(&change)?), &change) {
-            (Some(Item::Change(held)), _) if !asks_the_same(held, &change) => {
+        let is_same = |item: &Item| matches!(item, Item::Change(it) if asks_the_same(it, &change));
+        let is_expected =
+            |one: WaitingCharter| one.misses == 0 && clerk.obstacle(one.change, now).is_none();
+        match &change {
+            Change::Charter(next) if next.signed.charter.expires <= round => {
+                return Err(BadChange::Malformed("its charter has expired"));
+            }
+            _ if pool.lasting().any(is_same) => {}
+            _ if pool.get(&ledger.change_subject(&change)?).is_some() => {
                 return Err(BadChange::behind(&change));
             }
-            // The last document may be weeks old, so it is no measure.
-            (None, Change::Relay { invitations, .. }) if invitations[0].body.expires < round => {
-                return Err(BadChange::Expired);
+            Change::Charter(_) if pool.charters().any(is_expected) => {
+                return Err(BadChange::Waiting);
             }
-            (None, Change::Charter(next)) if next.signed.charter.expires <= round => {
-                return Err(BadChange::Malformed("its charter has expired"));
+            // The last document may be weeks old, so it is no measure.
+            Change::Relay { invitations, .. } if invitations[0].body.expires < round => {
+                return Err(BadChange::Expired);
             }
             _ => {}
         }
-        pool.offer(ledger, *me, Item::Change(change));
+        self.offer(Item::Change(change));
         Ok(())
     }
 
@@ -416,10 +424,25 @@ impl Liaison {
             self.liveness.since(relay, now).is_some()
                 && self.clerk.pool.get(&Subject::Descriptor(relay)).is_some()
         };
+        let lacks = |relay, version| self.pinged.get(&relay).is_some_and(|it| it.speaks < version);
+        // With too few left, its authority would not report at all, and no charter could follow.
+        let switch = self.switch_in_sight(now).filter(|version| {
+            self.ledger().fill_a_cascade(|relay| is_live(relay) && !lacks(relay, *version))
+        });
+        let is_left = |relay| switch.is_some_and(|version| lacks(relay, version));
         [
-            members.iter().map(|one| hears_any && is_live(one.id)).collect(),
-            members.iter().map(|one| self.liveness.is_gone(one.id)).collect(),
+            members.iter().map(|one| hears_any && is_live(one.id) && !is_left(one.id)).collect(),
+            members.iter().map(|one| self.liveness.is_gone(one.id) || is_left(one.id)).collect(),
         ]
+    }
+
+    /// The version that the next document should switch on, once that can only be a draw. A repair
+    /// would charge the relays that were left out of it.
+    fn switch_in_sight(&self, now: Now) -> Option<Version> {
+        let (clerk, last) = (&self.clerk, self.ledger().roster());
+        let next = clerk.next_charter(now).filter(|one| one.charter.version > last.version())?;
+        let is_draw = last.cascades.is_empty() || clerk.pool.round? >= last.last_repair();
+        (is_draw && clerk.obstacle(next.change, now).is_none()).then_some(next.charter.version)
     }
 }
 

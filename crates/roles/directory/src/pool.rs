@@ -3,10 +3,13 @@
 //! An item leaves only when a document has dealt with it or it has lapsed, so one that misses a
 //! cut-off is in the next reports. Items are numbered as they come, so that a peer can ask for
 //! all that it hasn't had.
+//!
+//! A charter may never be able to come in, so all that could follow the one in force are kept. Each
+//! takes a quorum of root keys, which bounds them.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternwire_protocol::{Digest, NodeId, Round, Signed, Silence};
+use lanternwire_protocol::{Change, Charter, Digest, NodeId, Round, Signed, Silence};
 
 use crate::item::Subject;
 use crate::{Item, Ledger};
@@ -17,6 +20,8 @@ const SPARE_ANSWERS: usize = 256;
 #[derive(Debug, Default)]
 pub(crate) struct Pool {
     items: BTreeMap<Subject, Entry>,
+    /// In the order in which they came, each with its [misses](WaitingCharter::misses).
+    charters: Vec<(Entry, u32)>,
     /// By the subject of the report of silence that each voids.
     voiders: BTreeMap<Subject, Entry>,
     /// Not yet checked.
@@ -35,6 +40,14 @@ struct Entry {
     number: u64,
     digest: Digest,
     item: Item,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct WaitingCharter<'a> {
+    pub change: &'a Change,
+    pub charter: &'a Charter,
+    /// The draws since the start that tried it, and had too few reports to bring it in.
+    pub misses: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +77,7 @@ impl Pool {
         }
         let held = self.items.get(&subject);
         if subject == Subject::Answer
+            || self.charters.iter().any(|(held, _)| held.item.charter() == item.charter())
             || held.is_some_and(|held| !self.replaces(ledger, &item, subject, &held.item))
         {
             return Unwanted::Held;
@@ -76,6 +90,10 @@ impl Pool {
             item.silence().map(|silence| self.answers_to(ledger, silence)).unwrap_or_default();
         self.unsaved |= is_saved(&item);
         let entry = self.entry(item);
+        if subject == Subject::Charter {
+            self.charters.push((entry, 0));
+            return Unwanted::Held;
+        }
         self.items.insert(subject, entry);
         self.voiders.remove(&subject);
         for answer in answers {
@@ -98,11 +116,32 @@ impl Pool {
             self.unsaved |= kept.is_none() && is_saved(&entry.item);
             self.items.extend(kept.map(|subject| (subject, entry)));
         }
+        self.review_charters(ledger);
         self.voiders.retain(|subject, _| self.items.contains_key(subject));
         self.spare.retain(|_, answers| {
             answers.retain(|answer| ledger.subject(&answer.item).is_some());
             !answers.is_empty()
         });
+    }
+
+    fn review_charters(&mut self, ledger: &Ledger) {
+        let (before, record) = (self.charters.len(), ledger.record());
+        self.charters.retain(|(entry, _)| ledger.subject(&entry.item).is_some());
+        self.unsaved |= self.charters.len() < before;
+        let tried = record.basis.items.iter().find_map(Item::charter);
+        let tried = tried.filter(|_| !record.term.is_repair(ledger.epoch()));
+        for (entry, misses) in &mut self.charters {
+            *misses += u32::from(entry.item.charter() == tried);
+        }
+    }
+
+    /// Those that have not expired, in the order in which they came.
+    pub fn charters(&self) -> impl Iterator<Item = WaitingCharter<'_>> {
+        let all = self.charters.iter().filter_map(|(entry, misses)| {
+            let Item::Change(change) = &entry.item else { return None };
+            Some(WaitingCharter { change, charter: entry.item.charter()?, misses: *misses })
+        });
+        all.filter(|one| self.round.is_none_or(|now| now < one.charter.expires))
     }
 
     /// The number that the next item will get.
@@ -111,7 +150,7 @@ impl Pool {
     }
 
     pub fn len(&self) -> usize {
-        self.items.len()
+        self.items.len() + self.charters.len()
     }
 
     /// The items from a number on, in the order in which they came.
@@ -139,14 +178,16 @@ impl Pool {
 
     /// Proofs and changes, which no report may wait to include.
     pub fn lasting(&self) -> impl Iterator<Item = &Item> {
-        self.items.iter().filter(|(subject, _)| is_lasting(subject)).map(|(_, entry)| &entry.item)
+        let lasting = self.items.iter().filter(|(subject, _)| is_lasting(subject));
+        let charters = self.charters.iter().map(|(entry, _)| &entry.item);
+        lasting.map(|(_, entry)| &entry.item).chain(charters)
     }
 
     pub fn disputes(&self) -> usize {
         self.items.keys().filter(|subject| matches!(subject, Subject::Dispute(_))).count()
     }
 
-    /// What goes into a report, given which relays are live.
+    /// What goes into a report besides a charter, given which relays are live.
     pub fn report(&self, is_live: impl Fn(NodeId) -> bool) -> Vec<Item> {
         let reported = self.items.iter().filter(|(subject, _)| match subject {
             Subject::Descriptor(relay) => is_live(*relay),
@@ -156,7 +197,8 @@ impl Pool {
     }
 
     fn checked(&self) -> impl Iterator<Item = &Entry> {
-        self.items.values().chain(self.voiders.values())
+        let charters = self.charters.iter().map(|(entry, _)| entry);
+        self.items.values().chain(charters).chain(self.voiders.values())
     }
 
     /// A relay's new key replaces its old one, though a fast clock dated that. An earlier lapse replaces
@@ -243,6 +285,5 @@ fn is_lasting(subject: &Subject) -> bool {
             | Subject::Newsroom(_)
             | Subject::Seat(_)
             | Subject::Withdrawal(_)
-            | Subject::Charter
     )
 }

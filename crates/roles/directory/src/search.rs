@@ -38,6 +38,7 @@ impl Search {
             return false;
         }
         let roster = certified.verify(ledger.network()).ok();
+        let roster = roster.filter(|one| ledger.network().check_against_checkpoint(one).is_ok());
         let is_no_older = |one: &Roster| !self.found.iter().any(|found| found.has_newer_keys(one));
         let roster = roster.filter(|one| one.supersedes(ledger.roster()) && is_no_older(one));
         roster.map(|roster| self.found = Some(roster)).is_some()

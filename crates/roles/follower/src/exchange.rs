@@ -210,7 +210,7 @@ impl Follower {
             sent,
             wall,
             time: self.clock.tell(now),
-            descriptor: self.descriptor.clone(),
+            descriptor: self.descriptor.clone().filter(|_| !self.is_outdated),
             pleas: self.pleas.clone(),
             is_caught_up: self.is_caught_up,
             epoch: self.newest().epoch,

@@ -222,7 +222,12 @@ impl Follower {
     pub fn set_caught_up(&mut self, is_caught_up: bool, io: &mut Io) {
         let newest = self.shelf.newest();
         let mut replicas = newest.newsrooms.iter().flat_map(|newsroom| &newsroom.replicas);
-        let listed = replicas.find(|one| one.id == self.me).filter(|_| newest.epoch > Epoch(0));
+        // The genesis file's directory may be from before the move that this process has made.
+        let is_current = newest.epoch > Epoch(0)
+            && (self.first_listed.is_some()
+                || !self.network.is_checkpoint(newest)
+                || self.pongs(io.now).any(|(_, pong)| pong.epoch == newest.epoch));
+        let listed = replicas.find(|one| one.id == self.me).filter(|_| is_current);
         let has_stayed = listed.is_some_and(|Replica { address, .. }| {
             self.first_listed.get_or_insert_with(|| address.clone()) == address
         });
@@ -363,8 +368,7 @@ impl Follower {
         }
         self.fetch_keys(io);
         if self.seeker.is_due(!self.hears_most_witnesses(io.now), io) {
-            let held = self.shelf.newest();
-            self.seeker.ask_for_directory(self.network.checkpoint_after(held).unwrap_or(held), io);
+            self.seeker.ask_for_directory(self.shelf.newest(), io);
         }
         self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);

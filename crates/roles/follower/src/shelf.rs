@@ -55,6 +55,9 @@ impl Shelf {
             }
         }
         shelf.forget_old();
+        if let Some(exported) = network.checkpoint_after(shelf.newest()) {
+            shelf.take(exported.clone());
+        }
         shelf
     }
 

@@ -79,6 +79,11 @@ pub enum BadMotion {
     Damaged,
     #[error("a quorum must sign it, so at most {0} seats can be absent")]
     Absent(usize),
+    #[error(
+        "it was proposed before the upgraded network's first document, and would undo the noise \
+         which that brings; propose it again after that document"
+    )]
+    Early,
     #[error("this root key holds no seat, now or under the new charter")]
     Stranger,
     #[error("its shares are sealed to keys number {0} of this seat, which are not in this folder")]
@@ -91,7 +96,7 @@ impl Proposal {
     /// One that changes nothing.
     pub fn unchanged(roster: &Roster) -> Self {
         let (Charter { version, expires, .. }, params) =
-            (roster.charter().clone(), roster.settings());
+            (roster.charter().clone(), roster.next_settings());
         Self {
             params,
             version,
@@ -180,6 +185,11 @@ impl Motion {
             && self.signed.signatures.iter().all(|(root, one)| root.signed(&digest, one));
         is_intact.then_some(()).ok_or(BadMotion::Damaged)?;
         charter.check_after(base.charter())?;
+        // Version 0.5.0 told its signers of no such change.
+        let [old, new] = [base.settings(), base.next_settings()].map(|one| one.relay_loops);
+        if old != new && charter.params.relay_loops == old {
+            return Err(BadMotion::Early);
+        }
         Ok(base)
     }
 

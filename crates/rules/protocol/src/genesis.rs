@@ -184,6 +184,30 @@ impl Network {
         self.checkpoint.as_ref().filter(|one| one.supersedes(held) || one.discredits(held))
     }
 
+    /// Holds a checked directory of any epoch to the one that came with the genesis.
+    pub fn check_against_checkpoint(&self, roster: &Roster) -> Result<(), BadDirectory> {
+        let Some(known) = self.checkpoint.as_ref().filter(|_| roster.epoch > Epoch(0)) else {
+            return Ok(());
+        };
+        let is_sound = [known.digest(), known.previous].contains(&roster.digest())
+            || roster.supersedes(known)
+            || roster.discredits(known)
+            || roster.epoch < known.epoch && known.vouches_for(roster);
+        match is_sound {
+            true => Ok(()),
+            false if roster.epoch < known.epoch => Err(BadDirectory::Retired(roster.epoch)),
+            false => Err(BadDirectory::Contradicted(roster.epoch)),
+        }
+    }
+
+    pub fn is_checkpoint(&self, roster: &Roster) -> bool {
+        self.checkpoint.as_ref().is_some_and(|known| known.digest() == roster.digest())
+    }
+
+    pub fn without_checkpoint(self) -> Self {
+        Self { checkpoint: None, ..self }
+    }
+
     /// The newest directory that the genesis's file gives.
     pub fn known(&self) -> Roster {
         self.checkpoint.clone().unwrap_or_else(|| Roster::founding(self))

@@ -10,7 +10,7 @@ use crate::{Round, Rules, Schedule, Share};
 /// Set in a charter and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default = "Params::proposed", deny_unknown_fields)]
 pub struct Params {
     /// In a directory, the rules that built it. In a genesis, the oldest that a directory may follow.
     #[serde(alias = "peel_version")]
@@ -87,6 +87,8 @@ layout! {
     max_in_flight, relay_loops, witness_loops, key_rounds, list_rounds, keep_rounds
 }
 
+/// Those of the first release, which tests and simulations start from. Whatever people leave out of a
+/// charter is [`Params::proposed`].
 impl Default for Params {
     fn default() -> Self {
         Self {
@@ -232,6 +234,10 @@ impl Params {
     /// The most packets that may cross `link` in one batch.
     pub fn max_packets(&self, link: usize) -> usize {
         self.max_batch as usize + link * usize::from(self.relay_loops)
+    }
+
+    pub fn has_noise(&self) -> bool {
+        self.relay_loops > Self::MOST_LOOPS
     }
 
     /// The noise that a hop adds to a batch. Over five for each mailbox would cost desks more than it hid.

@@ -36,6 +36,10 @@ pub enum BadDirectory {
     Holders,
     #[error("the network has switched to version {0} of the protocol; upgrade this program")]
     Version(Version),
+    #[error("the genesis file holds another directory for epoch {0}, or one that it can't follow")]
+    Contradicted(Epoch),
+    #[error("the keys that certify epoch {0} had been retired when the genesis file was exported")]
+    Retired(Epoch),
     #[error("the directory has {got} valid signatures and needs {want}")]
     UnderSigned { got: usize, want: usize },
     #[error(transparent)]
@@ -182,6 +186,15 @@ impl Roster {
         Params { epoch_rounds: self.term_rounds(), ..self.params }
     }
 
+    /// Those of the next directory that today's rules make, unless a charter changes them. Earlier
+    /// releases had no noise, so their coalitions have never chosen to do without it.
+    pub fn next_settings(&self) -> Params {
+        match self.epoch > Epoch(0) && !self.params.rules.has_fifth_layout() {
+            true => Params { relay_loops: Params::WITH_NOISE, ..self.settings() },
+            false => self.settings(),
+        }
+    }
+
     pub fn digest(&self) -> Digest {
         self.digest
     }
@@ -212,6 +225,16 @@ impl Roster {
     /// holder then drops every directory that it has, and starts again from this one.
     pub fn discredits(&self, held: &Self) -> bool {
         self.has_newer_keys(held) && !self.supersedes(held)
+    }
+
+    /// Whether enough of this directory's own keys have certified `other` to include an honest seat's.
+    pub(crate) fn vouches_for(&self, other: &Self) -> bool {
+        let signed = other.certified.signatures.iter().filter_map(|(index, signature)| {
+            let seat = other.signers().nth(usize::from(*index))?;
+            (self.seats.contains(seat) && seat.body.authority.signed(&other.digest, signature))
+                .then_some(seat.signer)
+        });
+        BTreeSet::from_iter(signed).len() >= self.thresholds().some_honest
     }
 
     /// A round's first batch.

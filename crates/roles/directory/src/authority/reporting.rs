@@ -131,7 +131,7 @@ impl Reporting {
         let allowed = repair_report_rounds(&clerk.ledger);
         let is_allowed = (allowed.contains(&round) || allowed.contains(&(round + 1)))
             && self.has_heard_all(clerk, now);
-        let is_found = is_allowed && is_damaged(&clerk.ledger, &self.report(clerk), round);
+        let is_found = is_allowed && is_damaged(&clerk.ledger, &self.report(clerk, now), round);
         let found = if is_found { self.look.found.saturating_add(u8::from(!is_again)) } else { 0 };
         let placed = clerk.ledger.roster().cascades.iter().flatten();
         let missing = placed.filter(|relay| !self.is_accounted_for(relay.id)).count();
@@ -145,10 +145,9 @@ impl Reporting {
         self.live.contains(&relay) || self.gone.contains(&relay)
     }
 
-    fn report(&self, clerk: &Clerk) -> Vec<Item> {
+    fn report(&self, clerk: &Clerk, now: Now) -> Vec<Item> {
         let mut items = clerk.pool.report(|relay| self.live.contains(&relay));
-        let speaks = clerk.ledger.network().speaks();
-        items.retain(|item| item.charter().is_none_or(|next| next.version <= speaks));
+        items.extend(clerk.next_charter(now).map(|next| Item::Change(next.change.clone())));
         items
     }
 
@@ -189,7 +188,7 @@ impl Reporting {
                 || round < made
                 || lasting != clerk.pool.lasting().count()
         };
-        (self.holdup.is_none() && self.made.is_none_or(stale)).then(|| self.report(clerk))
+        (self.holdup.is_none() && self.made.is_none_or(stale)).then(|| self.report(clerk, now))
     }
 
     pub fn made(&mut self, clerk: &Clerk, round: Round) {
@@ -222,10 +221,12 @@ impl Reporting {
         if !is_time {
             return Err(Holdup::NotDue);
         }
-        let next = clerk.pool.get(&Subject::Charter).and_then(Item::charter);
-        if round >= ledger.roster().charter().expires.max(next.map_or(Round(0), |one| one.expires))
-            && !joined
-        {
+        // One that has never been tried gets a draw, since witnesses may take no other until then.
+        let may_renew = || {
+            let next = clerk.next_charter(now);
+            next.is_some_and(|one| one.misses == 0 || clerk.obstacle(one.change, now).is_none())
+        };
+        if round >= ledger.roster().charter().expires && !joined && !may_renew() {
             return Err(Holdup::Expired);
         }
         let is_ready = self.has_heard_all(clerk, now) && shared >= 2 * tick(clerk.params());

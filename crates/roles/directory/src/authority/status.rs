@@ -1,10 +1,11 @@
 //! An authority's status: the figures, and in words whatever is holding agreement up.
 
-use lanternwire_protocol::Round;
+use lanternwire_protocol::{Change, Round};
 use serde_json::{Value, json};
 
 use super::Authority;
 use super::reporting::{Holdup, report_round};
+use crate::Item;
 use crate::agreement::Stage;
 
 /// A clock this far from the network's time is named. Greetings take time to arrive, so less can't be told.
@@ -145,6 +146,19 @@ fn debts(authority: &Authority) -> impl Iterator<Item = String> {
     })
 }
 
+/// The changes that can't come in as things stand.
+fn held_up(Authority { clerk, now, .. }: &Authority) -> impl Iterator<Item = String> {
+    let seats = clerk.pool.lasting().filter_map(|item| match item {
+        Item::Change(change @ Change::Seat(new)) => {
+            Some((format!("the change of keys for {}", new.body.name), change))
+        }
+        _ => None,
+    });
+    let charter = clerk.next_charter(*now).map(|next| ("the next charter".to_owned(), next.change));
+    let all = seats.chain(charter);
+    all.filter_map(|(what, change)| Some(format!("{what} {}", clerk.obstacle(change, *now)?)))
+}
+
 fn problems(authority: &Authority) -> Vec<String> {
     let Authority { clerk, now, .. } = authority;
     let correction = correction_ms(authority);
@@ -170,6 +184,7 @@ fn problems(authority: &Authority) -> Vec<String> {
         }
     }
     problems.extend(debts(authority));
+    problems.extend(held_up(authority));
     let days = charter_days_left(authority);
     if days < RENEWAL_DAYS {
         problems.push(format!("the charter has {days} days left; renew it with `coalition amend`"));

@@ -135,9 +135,9 @@ fn reseat(
     seats: Vec<(u8, &Signed<Seat>)>,
     directory: &mut Directory,
 ) {
-    let others = |at: u8| checked.seats().iter().filter(|seat| **seat != at).count();
+    let speaks = |seat: &Seat| checked.report_of(seat).map(|_| ledger.roster().version());
     let possible =
-        seats.into_iter().filter(|(at, _)| others(*at) >= ledger.roster().thresholds().quorum);
+        seats.into_iter().filter(|(_, new)| ledger.seats_obstacle(new.signer, speaks).is_none());
     let serial = |at: u8| directory.seats[usize::from(at)].body.serial;
     if let Some((at, seat)) = possible.min_by_key(|(at, _)| serial(*at)) {
         let old = std::mem::replace(&mut directory.seats[usize::from(at)], seat.clone());

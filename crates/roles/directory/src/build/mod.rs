@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_founding::SeedSignature;
 use lanternwire_protocol::{
-    Cascade, Certified, Descriptor, Directory, Epoch, HOPS, NodeId, Params, RelayEntry, Round,
-    Standing, Unplaced,
+    Cascade, Certified, Descriptor, Directory, HOPS, NodeId, Params, RelayEntry, Round, Standing,
+    Unplaced,
 };
 
 pub use charges::apply as charge;
@@ -51,11 +51,8 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
         params: Params { rules: ledger.rulebook.rules(), ..ledger.roster().settings() },
         ..Directory::clone(last)
     };
-    // Earlier releases had no noise, so their coalitions have never chosen to do without it.
-    if last.epoch > Epoch(0)
-        && last.params.rules.has_fifth_layout() != directory.params.rules.has_fifth_layout()
-    {
-        directory.params.relay_loops = Params::WITH_NOISE;
+    if directory.params.rules.has_fifth_layout() {
+        directory.params.relay_loops = last.next_settings().relay_loops;
     }
     let mut record =
         Record { basis: checked.basis().clone(), beacon, ..Record::following(ledger.record()) };

@@ -18,39 +18,39 @@ use crate::rig::{EPOCH, ROUND, Rig, spec};
 /// A change, and the words in which it is refused.
 type Edit<T> = (fn(&mut T), &'static str);
 
-fn started(seats: usize) -> Rig {
+pub fn started(seats: usize) -> Rig {
     let mut rig = Rig::new(1, spec(seats, 5), &[]);
     rig.next();
     rig
 }
 
-fn roster(rig: &Rig) -> Roster {
+pub fn roster(rig: &Rig) -> Roster {
     rig.latest().verify(&rig.coalition.network).unwrap()
 }
 
-fn unchanged(rig: &Rig) -> Proposal {
+pub fn unchanged(rig: &Rig) -> Proposal {
     Proposal::unchanged(&roster(rig))
 }
 
 /// Seats go by the order in which the rig was given them.
-fn signed(rig: &mut Rig, proposal: Proposal, by: impl IntoIterator<Item = usize>) -> Change {
+pub fn signed(rig: &mut Rig, proposal: Proposal, by: impl IntoIterator<Item = usize>) -> Change {
     let seats = Vec::from_iter(by.into_iter().map(|at| rig.coalition.authorities[at].clone()));
     ratify(&rig.coalition.network, &roster(rig), proposal, &seats, rig.world.rng())
 }
 
 /// Starts a newcomer's servers, which wait for their seat.
-fn applicant(rig: &mut Rig) -> Option<Signed<Seat>> {
+pub fn applicant(rig: &mut Rig) -> Option<Signed<Seat>> {
     let (keys, seat) = newcomer(rig.authorities.len(), rig.world.rng());
     rig.coalition.authorities.push(keys.clone());
     rig.add_seat(keys, None);
     Some(seat)
 }
 
-fn root(rig: &Rig, seat: usize) -> Option<NodeId> {
+pub fn root(rig: &Rig, seat: usize) -> Option<NodeId> {
     Some(rig.coalition.authorities[seat].root.id())
 }
 
-fn enact(rig: &mut Rig, at: usize, change: Change) -> Arc<Document> {
+pub fn enact(rig: &mut Rig, at: usize, change: Change) -> Arc<Document> {
     rig.hand_in(at, change.clone()).unwrap();
     let document = rig.next();
     assert_eq!(rig.hand_in(at, change), Err(BadChange::Applied));
@@ -58,7 +58,7 @@ fn enact(rig: &mut Rig, at: usize, change: Change) -> Arc<Document> {
 }
 
 /// Starts servers with new keys for a seat. Gives the change that seats them.
-fn rekeyed(rig: &mut Rig, at: usize) -> Change {
+pub fn rekeyed(rig: &mut Rig, at: usize) -> Change {
     let old = rig.coalition.authorities[at].clone();
     let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()));
     let listed = roster(rig).seats.iter().find(|one| one.signer == old.root.id()).unwrap().clone();
@@ -69,7 +69,7 @@ fn rekeyed(rig: &mut Rig, at: usize) -> Change {
     Change::Seat(Signed::new(seat, &keys.root))
 }
 
-fn audited(rig: &Rig) -> Ledger {
+pub fn audited(rig: &Rig) -> Ledger {
     let mut ledger = Ledger::founding(&rig.coalition.network);
     for document in rig.documents.values().skip(1) {
         audit(&ledger, document).unwrap();

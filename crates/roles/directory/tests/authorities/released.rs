@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use lanternwire_auditor::audit;
 use lanternwire_directory::{Archive, Document, Ledger};
-use lanternwire_founding::Coalition;
+use lanternwire_founding::{Coalition, Proposal};
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
-use lanternwire_rig::found;
+use lanternwire_rig::{found, ratify};
 use lanternwire_store::MemoryDisk;
 use rand::SeedableRng;
 
@@ -111,6 +111,23 @@ fn a_network_of_the_third_release_passes_the_audit_and_goes_on_under_the_current
 #[test]
 fn a_network_of_the_fourth_release_passes_the_audit_and_goes_on_under_the_current_rules() {
     goes_on(Rules::FOURTH, 35, found(spec(4, 27), 14).1);
+}
+
+#[test]
+fn a_renewal_that_is_proposed_before_the_first_document_with_noise_keeps_the_noise() {
+    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
+    let last = Archive::load(&mut archive, Epoch(35)).unwrap().unwrap().verify(&network).unwrap();
+    let keys = Coalition { network: network.clone(), ..found(spec(4, 27), 14).1 };
+    let mut seats = keys.authorities.clone();
+    seats.retain(|keys| last.is_witness(keys.witness.id()));
+    let mut rig = Rig::resume(keys, &archive, last.due() - 10);
+    let renewal = ratify(&network, &last, Proposal::unchanged(&last), &seats, rig.world.rng());
+    rig.next_within(7);
+    rig.run(crate::rig::ROUND * 2);
+    rig.hand_in(0, renewal).unwrap();
+    let mut documents = std::iter::repeat_with(|| rig.next_within(14)).take(4);
+    let renewed = documents.find(|one| !one.directory().charters.is_empty()).unwrap();
+    assert_eq!(renewed.directory().params.relay_loops, Params::WITH_NOISE);
 }
 
 #[test]

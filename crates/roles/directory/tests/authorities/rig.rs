@@ -35,6 +35,8 @@ pub struct Rig {
 pub struct Relays {
     pub keys: BTreeMap<NodeId, Identity>,
     pub down: BTreeSet<NodeId>,
+    /// Those that speak only the first version.
+    pub behind: BTreeSet<NodeId>,
     pub pleas: BTreeMap<NodeId, Pleas>,
     /// The round that they date their offers with.
     pub issued: Round,
@@ -328,6 +330,7 @@ impl Watcher {
         let descriptor = Some(relays.offer(ledger.network().id(), ledger.next_epoch(), relay));
         let epoch = ledger.epoch();
         let pleas = relays.pleas.get(&relay).cloned().unwrap_or_default();
+        let speaks = if relays.behind.contains(&relay) { Version::FIRST } else { Version::NEWEST };
         self.liaison.heard(
             relay,
             Ping {
@@ -338,7 +341,7 @@ impl Watcher {
                 pleas,
                 is_caught_up: false,
                 epoch,
-                speaks: Version::NEWEST,
+                speaks,
             },
             io,
         );

@@ -144,3 +144,24 @@ fn a_server_leaves_a_directory_by_retired_keys_for_good_once_anybody_shows_it_ne
         assert_eq!(Follower::open(network.clone(), relays[0].id(), io).newest().epoch, Epoch(1));
     }
 }
+
+#[test]
+fn a_server_with_an_exported_genesis_neither_takes_nor_keeps_a_directory_by_retired_keys() {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, authorities, relays, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
+    let real = rekeyed(&network, &authorities, &[(); 3].map(|()| Identity::generate(rng).id()));
+    let exported = network.clone().with_checkpoint(real.verify(&network).unwrap());
+    let directory = Directory { epoch: Epoch(9), ..Directory::clone(&Roster::founding(&network)) };
+    let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
+    let forged = Certified { signatures: (0..).zip(signatures).collect(), directory };
+
+    let (now, disk) = (Now::default(), &mut MemoryDisk::new());
+    let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+    let held = [&exported, &network, &exported].map(|genesis| {
+        let mut follower = Follower::open(genesis.clone(), relays[0].id(), io);
+        follower.take_announced(forged.clone(), io);
+        follower.newest().epoch.0
+    });
+    assert_eq!(held, [1, 9, 1]);
+}

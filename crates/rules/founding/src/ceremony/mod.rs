@@ -42,7 +42,7 @@ pub struct FoundingCharter {
     pub name: String,
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
-    #[serde(default)]
+    #[serde(default = "Params::proposed")]
     pub params: Params,
 }
 
