@@ -251,6 +251,18 @@ impl Source {
 
     /// Like [`Source::send`], with or without a picture.
     pub fn send_body(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
+        let thread = self.queue_tip(newsroom, text)?;
+        self.await_message().map(|()| thread)
+    }
+
+    /// Like [`Source::reply`], with or without a picture.
+    pub fn reply_body(&self, thread: u32, text: Body) -> Result<(), SourceError> {
+        self.queue_reply(thread, text)?;
+        self.await_message()
+    }
+
+    /// Nothing may be confirmed to the source before [`Source::await_message`].
+    pub(crate) fn queue_tip(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
         let place = Place::Tip { newsroom };
         let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
         let thread = leaving_no_trace(|| {
@@ -259,12 +271,10 @@ impl Source {
             self.start(seed, conversation)
         })?;
         let written = self.with(move |phone, io| phone.write(id(thread), place, text, io));
-        written.inspect_err(|_| drop(self.delete(thread)))?;
-        self.await_message().map(|()| thread)
+        written.inspect_err(|_| drop(self.delete(thread))).map(|()| thread)
     }
 
-    /// Like [`Source::reply`], with or without a picture.
-    pub fn reply_body(&self, thread: u32, text: Body) -> Result<(), SourceError> {
+    pub(crate) fn queue_reply(&self, thread: u32, text: Body) -> Result<(), SourceError> {
         let place = Place::Thread(thread);
         let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
         leaving_no_trace(|| {
@@ -274,8 +284,7 @@ impl Source {
                 phone.conversation(id(thread))?.take_work(&copy);
                 phone.write(id(thread), place, text, io)
             })
-        })?;
-        self.await_message()
+        })
     }
 
     /// Like [`Source::on_screen`], for a host that isn't told when its screen is left.
@@ -313,7 +322,7 @@ impl Source {
     }
 
     /// If the disk has only just failed, the message is on its way all the same.
-    fn await_message(&self) -> Result<(), SourceError> {
+    pub(crate) fn await_message(&self) -> Result<(), SourceError> {
         self.await_kept().map_err(|error| match error {
             SourceError::NotKept(why) => SourceError::SentNotKept(why),
             other => other,
