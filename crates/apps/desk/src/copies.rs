@@ -80,6 +80,14 @@ impl Desk {
         self.undeleted(id)?.print().map(Grouping::Only).ok_or(Error::NoCopy)
     }
 
+    /// As [`Desk::with_copies`]. A deleted thread's are in [`Folder::Deleted`], and another's outside it.
+    pub fn with_copies_beside(&self, threads: &[ThreadId], as_of: u64) -> Vec<ThreadId> {
+        let within = |folder: Folder| {
+            self.with_copies(&self.those(threads, |one| folder.holds(one, "")), folder, as_of)
+        };
+        [Folder::All, Folder::Deleted].map(within).concat()
+    }
+
     /// These threads, and their copies in a folder that had come by the listing `as_of`.
     pub fn with_copies(&self, threads: &[ThreadId], folder: Folder, as_of: u64) -> Vec<ThreadId> {
         let prints =

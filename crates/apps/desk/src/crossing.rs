@@ -93,6 +93,7 @@ impl Thread {
         let place = self.messages.iter().rposition(is_known).unwrap_or(0) + 1;
         self.crossings.blind.extend(self.messages[place..].iter().map(|one| one.id));
         self.messages.insert(place, reply);
+        self.replied_last = true;
     }
 
     /// Marks a tip that has just come, unless it names the reply above it as received.

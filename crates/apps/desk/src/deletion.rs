@@ -84,6 +84,20 @@ impl Desk {
         Ok(Deletion::of(named, |_| false, &self.member(login)?.name))
     }
 
+    /// The thread that someone who last saw the desk at `as_of` means to erase. A deleted thread's id
+    /// and name pass to a new one when its source writes again. If they may have seen both under
+    /// that name, nothing says which they mean.
+    pub fn find_to_erase(&self, name: &str, as_of: u64) -> Result<ThreadId, Error> {
+        match (self.find_deleted(name), self.find(name)) {
+            (Ok(deleted), Ok(newer)) => match self.undeleted(newer)? {
+                unseen if unseen.order > as_of && unseen.messages.len() == 1 => Ok(deleted),
+                _ => Err(Error::PassedOn { deleted, newer }),
+            },
+            (Err(Error::NoThread), open) => open,
+            (deleted, _) => deleted,
+        }
+    }
+
     /// For someone who named the threads, and last saw them at `as_of`. It spares those in which a
     /// source has written since. With no undo, it also spares a follow-up that nobody has opened.
     pub fn plan_unasked(
@@ -94,9 +108,8 @@ impl Desk {
         for_good: bool,
     ) -> Result<Deletion, Error> {
         let named = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
-        let is_followed_up = |one: &Thread| {
-            one.unread() > 0 && one.messages.iter().filter(|it| it.is_tip()).count() > 1
-        };
+        let is_followed_up =
+            |one: &Thread| one.unread() > 0 && !self.has_written_once(one.key.id());
         let spare =
             |one: &Thread| one.order > as_of || (for_good && !one.deleted && is_followed_up(one));
         Ok(Deletion::of(named.collect(), spare, &self.member(login)?.name))
@@ -108,7 +121,9 @@ impl Desk {
         self.check_may(login, Act::Deleted)?;
         let found = self.matching(login, query, &Words::of(&query.search)?)?;
         let spare = |one: &Thread| {
-            one.order > as_of || (one.is_tended() && query.folder != Folder::Deleted)
+            one.order > as_of
+                || (query.folder != Folder::Deleted
+                    && self.parts(one.key.id()).any(Thread::is_tended))
         };
         Ok(Deletion::of(found, spare, login.name()))
     }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use lanternwire_message::{BadText, MAX_WORK_BITS};
+use lanternwire_message::{BadText, MAX_WORK_BITS, ThreadId};
 
 use crate::draft::MAX_DRAFT;
 use crate::staff::{MAX_NAME, MAX_STAFF, MIN_PASSPHRASE};
@@ -108,6 +108,12 @@ pub enum Error {
     NoCopy,
     #[error("several threads match; give more of the id")]
     Ambiguous,
+    #[error(
+        "that can mean the deleted thread {deleted}, or its source's newer one, {newer}, so nothing \
+         was erased. Give the first id to erase the deleted one. To erase the newer one, `delete` \
+         it first"
+    )]
+    PassedOn { deleted: ThreadId, newer: ThreadId },
     #[error("notes can take {0} bytes at most; shorten them")]
     LongNotes(usize),
     #[error("a search can have {MAX_SEARCH} characters at most; use fewer words")]

@@ -1,7 +1,7 @@
 //! Which thread a tip goes in.
 //!
 //! A source has one thread, but for the parts of a long one and for those that are deleted. A tip
-//! is in only one of them, and a hold covers all that are not deleted.
+//! is in only one of them, and a hold or an answer counts for all that are not deleted.
 
 use lanternwire_crypto::Digest;
 use lanternwire_inbox::Shown;
@@ -48,7 +48,7 @@ impl Desk {
         let oldest = self.first_day_kept(self.inbox.era());
         let turn = self.next_turn(source, id).map(|turn| (tip.id, turn));
         if let Some(thread) = self.store.get_mut(id) {
-            thread.order = self.order;
+            (thread.order, thread.replied_last) = (self.order, false);
             thread.turns.extend(turn);
             thread.add_tip(message, tip.number, written);
             // A phone stops naming a reply once it is old.
@@ -77,6 +77,8 @@ impl Desk {
             quoted: Default::default(),
             turns: turn.into_iter().collect(),
             crossings: Default::default(),
+            is_answered_elsewhere: self.parts(source).any(Thread::is_answered),
+            replied_last: false,
             folded: Default::default(),
             print: Default::default(),
         };
@@ -93,6 +95,14 @@ impl Desk {
     /// A source's threads that are not deleted.
     pub(crate) fn parts(&self, source: ThreadId) -> impl Iterator<Item = &Thread> {
         self.store.of_source(source).filter(|one| !one.deleted)
+    }
+
+    /// Whether all that a source has sent is a first contact. A follow-up is none, even if it is all
+    /// that is left of its thread.
+    pub(crate) fn has_written_once(&self, source: ThreadId) -> bool {
+        let messages = self.store.of_source(source).flat_map(|part| &part.messages);
+        let tips = Vec::from_iter(messages.filter(|one| one.is_tip()).map(|one| &one.from));
+        matches!(tips[..], [Author::Source(0)])
     }
 
     /// The id of the thread that takes a source's next tip, which may have yet to be made.
@@ -138,6 +148,12 @@ impl Desk {
                 Vec::from_iter(self.parts(source).filter(|one| !one.held).map(|one| one.id));
             if !loose.is_empty() && self.parts(source).any(|one| one.held) {
                 self.edit(&loose, io, |one| one.held = true)?;
+            }
+            let unanswered = Vec::from_iter(
+                self.parts(source).filter(|one| !one.is_answered()).map(|one| one.id),
+            );
+            if !unanswered.is_empty() && self.parts(source).any(Thread::is_answered) {
+                self.edit(&unanswered, io, |one| one.is_answered_elsewhere = true)?;
             }
         }
         Ok(())

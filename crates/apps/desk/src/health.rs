@@ -189,7 +189,7 @@ impl Desk {
         let is_past =
             |one: &&Thread| !one.deleted && one.lapses(report.retention_days) <= self.today;
         let doomed = self.store.all().filter(is_past).filter_map(|one| {
-            self.erased_on(one, self.today).filter(|day| day.0 <= self.today.0 + GRACE_DAYS)
+            self.erased_on(one, self.today).filter(|day| day.0 <= self.today.0 + GRACE_DAYS + 1)
         });
         let doomed: Vec<Day> = doomed.filter(|day| *day > self.today).collect();
         if let Some(first) = doomed.iter().min() {

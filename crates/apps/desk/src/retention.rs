@@ -67,7 +67,7 @@ impl Desk {
         let (start, days) = (today.max(self.today), self.settings.retention_days);
         for id in self.store.ids(|one| one.grace == Grace::Granted) {
             let thread = self.store.get_mut(id).expect("it was just found");
-            thread.grace = Grace::Until(thread.grace_ends(start));
+            thread.grace = thread.grace.dated(start);
         }
         let is_past = |day: Option<Day>| day.is_some_and(|day| day <= today);
         let due = (self.store)

@@ -88,6 +88,7 @@ pub struct Row {
     pub print: Option<u64>,
     /// The source has written again in a live thread, and it is unread.
     pub follow_up: bool,
+    /// Someone has replied since the last tip came.
     pub replied: bool,
     /// A reply is not yet at the mailbox.
     pub queued: bool,
@@ -297,7 +298,7 @@ pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
         copies: 1,
         print: thread.print(),
         follow_up: is_follow_up(thread),
-        replied: !thread.last().is_tip(),
+        replied: thread.replied_last || !thread.last().is_tip(),
         queued: thread.has_queued(),
         starred: thread.starred,
         held: thread.held,

@@ -301,7 +301,9 @@ impl BorshSerialize for Page {
         })?;
         Vec::from_iter(self.0.iter().map(|one| &one.quoted)).serialize(to)?;
         Vec::from_iter(self.0.iter().map(|one| &one.turns)).serialize(to)?;
-        Vec::from_iter(self.0.iter().map(|one| &one.crossings)).serialize(to)
+        Vec::from_iter(self.0.iter().map(|one| &one.crossings)).serialize(to)?;
+        let answers = self.0.iter().map(|one| (one.is_answered_elsewhere, one.replied_last));
+        Vec::from_iter(answers).serialize(to)
     }
 }
 
@@ -320,6 +322,10 @@ impl BorshDeserialize for Page {
                 (one.quoted, one.turns) = later;
             }
             threads.iter_mut().zip(crossings).for_each(|(one, later)| one.crossings = later);
+            let Later(answers): Later<Vec<_>> = Later::deserialize(rest)?;
+            for (one, later) in threads.iter_mut().zip(answers) {
+                (one.is_answered_elsewhere, one.replied_last) = later;
+            }
         }
         Ok(Self(threads))
     }

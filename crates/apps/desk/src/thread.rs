@@ -33,7 +33,7 @@ pub(crate) struct Thread {
     pub(crate) notes: String,
     /// Never empty.
     pub(crate) messages: Vec<Message>,
-    // A page stores these seven after all of its threads, where version 1 has nothing.
+    // A page stores these nine after all of its threads, where version 1 has nothing.
     #[borsh(skip)]
     pub(crate) deleted: bool,
     #[borsh(skip)]
@@ -50,6 +50,12 @@ pub(crate) struct Thread {
     pub(crate) turns: BTreeMap<MessageId, u64>,
     #[borsh(skip)]
     pub(crate) crossings: Crossings,
+    /// Another part of its long thread has been answered.
+    #[borsh(skip)]
+    pub(crate) is_answered_elsewhere: bool,
+    /// A reply was written after its last tip came, though it may stand above that.
+    #[borsh(skip)]
+    pub(crate) replied_last: bool,
     #[borsh(skip)]
     pub(crate) folded: Folded,
     #[borsh(skip)]
@@ -64,6 +70,7 @@ pub(crate) enum Grace {
     None,
     /// It starts once the network has told the day, so that a wrong clock here can't shorten it.
     Granted,
+    /// To the end of this day.
     Until(Day),
 }
 
@@ -149,10 +156,11 @@ pub struct MessageView {
 impl Thread {
     /// Whether a journalist has taken it up, so that its follow-ups come before first contacts.
     pub(crate) fn is_live(&self) -> bool {
-        self.starred
-            || self.held
-            || self.assignee.is_some()
-            || self.messages.iter().any(|one| !one.is_tip())
+        self.starred || self.held || self.assignee.is_some() || self.is_answered()
+    }
+
+    pub(crate) fn is_answered(&self) -> bool {
+        self.is_answered_elsewhere || self.messages.iter().any(|one| !one.is_tip())
     }
 
     /// Whether anyone has put work into it.
@@ -244,7 +252,10 @@ impl Thread {
         self.messages = joined.into_iter().chain(own).map(|(_, one)| one.clone()).collect();
         self.turns.append(&mut older.turns);
         self.crossings.absorb(older.crossings);
-        self.order = self.order.max(older.order);
+        if older.order > self.order {
+            (self.order, self.replied_last) = (older.order, older.replied_last);
+        }
+        self.is_answered_elsewhere |= older.is_answered_elsewhere;
         if !has_words(&self.notes, &older.notes) {
             self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
             (self.notes_by, self.quoted) = Default::default();
@@ -296,11 +307,12 @@ impl Thread {
         Day(self.last_day().0.saturating_add(retention_days + 1))
     }
 
-    pub(crate) fn grace_ends(&self, today: Day) -> Day {
-        match self.grace {
-            Grace::None => Day(0),
-            Grace::Granted => Day(today.0.saturating_add(GRACE_DAYS)),
-            Grace::Until(day) => day,
+    /// The first day after its grace. The day on which that began counts for nothing, since only
+    /// a minute of it may have been left.
+    fn grace_ends(&self, today: Day) -> Day {
+        match self.grace.dated(today) {
+            Grace::Until(last) => Day(last.0.saturating_add(1)),
+            Grace::None | Grace::Granted => Day(0),
         }
     }
 
@@ -345,6 +357,16 @@ pub(crate) fn has_words(whole: &str, part: &str) -> bool {
 /// Whether one phone numbered both tips.
 fn is_one_run(one: u32, other: u32) -> bool {
     (one ^ other) >> Tip::COUNT_BITS == 0
+}
+
+impl Grace {
+    /// One that has yet to start does so `today`.
+    pub(crate) fn dated(self, today: Day) -> Self {
+        match self {
+            Self::Granted => Self::Until(Day(today.0.saturating_add(GRACE_DAYS))),
+            dated => dated,
+        }
+    }
 }
 
 impl Message {

@@ -166,12 +166,8 @@ impl Desk {
         // A disk that failed half way has kept some, and those must go.
         for (id, reply) in &new {
             if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
-                let source = thread.key.id();
-                // A follow-up may have come while the reply was being written, even if it is all that
-                // is left of its thread.
-                let messages = self.store.of_source(source).flat_map(|part| &part.messages);
-                let tips = Vec::from_iter(messages.filter(|one| one.is_tip()).map(|one| &one.from));
-                if matches!(tips[..], [Author::Source(0)]) {
+                // A follow-up may have come while the reply was being written.
+                if self.has_written_once(thread.key.id()) {
                     self.mark_read(*id);
                 }
                 // After the receipt, so that one letter has both.

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::Error;
 
 /// The files of earlier versions end early: see [`Later`].
-pub(crate) const VERSION: u16 = 4;
+pub(crate) const VERSION: u16 = 5;
 
 /// The store's keys. Files are written under the first. There is a second only while they are all
 /// being rewritten, so that a crash half way loses nothing.

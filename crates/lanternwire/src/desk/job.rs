@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
-    Change, Code, Day, Deletion, Desk, Error, Folder, Format, GRACE_DAYS, Line, Listing, Login,
-    Member, Query, Recovery, Report, Rights, Row, Service, Standing, State, ThreadView,
+    Change, Code, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member,
+    Query, Recovery, Report, Rights, Row, Service, Standing, State, ThreadView,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -286,7 +286,7 @@ impl Action {
             names.iter().map(|name| desk.find(name)).collect::<Result<Vec<_>, _>>()
         };
         let with_copies = |desk: &Desk, threads: Vec<_>, are_wanted| match are_wanted {
-            true => desk.with_copies(&threads, Folder::All, call.as_of),
+            true => desk.with_copies_beside(&threads, call.as_of),
             false => threads,
         };
         let done = |()| say(json, &json!({ "done": true }), "Done.".into());
@@ -337,11 +337,7 @@ impl Action {
                 return Ok((say(json, &json!({ "deleted": count }), text), spared(&deletion)));
             }
             Self::Erase(names, copies) => {
-                // A deleted thread's name passes to a new one as soon as its source writes again.
-                let named = |name: &String| match desk.find_deleted(name) {
-                    Err(Error::NoThread) => desk.find(name),
-                    found => found,
-                };
+                let named = |name: &String| desk.find_to_erase(name, call.as_of);
                 let threads: Vec<_> = names.iter().map(named).collect::<Result<_, _>>()?;
                 let threads = with_copies(desk, threads, copies);
                 let deletion = desk.plan_unasked(login, &threads, call.as_of, true)?;

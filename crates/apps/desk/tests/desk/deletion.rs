@@ -7,11 +7,15 @@ use lanternwire_message::{MessageId, Order, ThreadKey};
 use super::*;
 
 impl Office {
-    fn delete(&mut self, thread: ThreadId) {
+    pub fn delete(&mut self, thread: ThreadId) {
         assert_eq!(self.with(|desk, ada, io| desk.delete(ada, &[thread], io)).unwrap(), 1);
     }
 
-    fn undelete(&mut self, thread: ThreadId) {
+    pub fn erase(&mut self, thread: ThreadId) {
+        assert_eq!(self.with(|desk, ada, io| desk.erase(ada, &[thread], io)).unwrap(), 1);
+    }
+
+    pub fn undelete(&mut self, thread: ThreadId) {
         assert_eq!(self.with(|desk, ada, io| desk.undelete(ada, &[thread], io)).unwrap(), 1);
     }
 }
@@ -23,13 +27,13 @@ fn a_deletion_can_be_undone_for_a_week_and_then_the_thread_is_in_no_file_and_nev
     let (_, thread) = office.tip("doomed");
     office.delete(thread);
     assert_eq!(office.list(Folder::All, "doomed").total, 0);
-    office.pass(GRACE_DAYS - 1);
+    office.pass(GRACE_DAYS);
     office.undelete(thread);
     assert_eq!(office.previews(Folder::Unread, ""), ["doomed"]);
 
     office.delete(thread);
     office.rig.run(1);
-    office.pass(GRACE_DAYS);
+    office.pass(GRACE_DAYS + 1);
     assert_eq!(office.list(Folder::Deleted, "").total, 0);
     assert!(files(&mut office.disk()).iter().all(|(name, _)| !name.starts_with("threads")));
     office.restore(&backup);
@@ -106,7 +110,7 @@ fn a_shorter_limit_and_a_lifted_hold_erase_nothing_at_once() {
     office.with(|desk, ada, io| desk.configure(ada, 2, 8, io)).unwrap();
     office.change(held, Change::Hold(false));
     office.rig.run(1);
-    office.pass(GRACE_DAYS - 1);
+    office.pass(GRACE_DAYS);
     assert_eq!(office.previews(Folder::Deleted, ""), ["too old"]);
     assert_eq!(office.previews(Folder::All, ""), ["held"]);
     office.pass(1);
@@ -328,7 +332,7 @@ fn a_command_deletes_no_tip_that_came_since_and_erases_no_unread_follow_up() {
 }
 
 /// Returns the two parts of a thread. The second holds one tip, "walrus".
-fn long_thread(office: &mut Office, change: Change) -> [ThreadId; 2] {
+pub fn long_thread(office: &mut Office, change: Change) -> [ThreadId; 2] {
     let (mut source, thread) = office.tip("first");
     office.change(thread, change);
     let text = "x".repeat(65_000);

@@ -5,7 +5,7 @@ use tracing::span;
 use super::*;
 
 impl Office {
-    fn set_full(&mut self, full: bool) {
+    pub fn set_full(&mut self, full: bool) {
         self.rig.world.disk(self.desk).set_full(full);
     }
 

@@ -1,5 +1,6 @@
 //! The whole desk, store and all, against real replicas in a simulated world.
 
+mod aim;
 mod clocks;
 mod crossings;
 mod deletion;

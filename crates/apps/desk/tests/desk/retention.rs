@@ -35,7 +35,7 @@ fn a_thread_that_is_near_a_shorter_limit_or_a_lifted_holds_end_gets_a_whole_week
             set_limit(&mut office, 10)
         }
         office.rig.run(1);
-        office.pass(GRACE_DAYS - 1);
+        office.pass(GRACE_DAYS);
         assert_eq!(office.list(Folder::All, "").total, 1);
         office.pass(1);
         assert_eq!(office.list(Folder::All, "").total, 0);
@@ -61,7 +61,7 @@ fn the_overdue_threads_of_an_old_backup_get_a_week_and_a_warning() {
     office.pass(40);
     office.restore(&backup);
     assert!(office.warns("past the limit"));
-    office.pass(GRACE_DAYS - 1);
+    office.pass(GRACE_DAYS);
     assert_eq!(office.list(Folder::All, "").total, 1);
     office.pass(1);
     assert_eq!(office.list(Folder::All, "").total, 0);

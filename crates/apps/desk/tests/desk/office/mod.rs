@@ -52,19 +52,26 @@ pub fn office() -> Office {
 }
 
 pub fn office_on(
-    mut rig: Rig,
-    mut disk: MemoryDisk,
+    rig: Rig,
+    disk: MemoryDisk,
     name: &'static str,
     passphrase: &'static str,
 ) -> Office {
-    let ada =
-        on_disk(&mut disk.clone(), &mut rig, |io| Desk::unlock(name, passphrase, io).unwrap().1);
+    office_opened_by(rig, disk, |io| Desk::unlock(name, passphrase, io))
+}
+
+pub fn office_opened_by(
+    mut rig: Rig,
+    mut disk: MemoryDisk,
+    unlock: impl Fn(&mut Io) -> Result<(Desk, Login), Error> + 'static,
+) -> Office {
+    let ada = on_disk(&mut disk.clone(), &mut rig, |io| unlock(io).unwrap().1);
     let mut made = Some(files(&mut disk));
     let desk = rig.world.add(Place::server(rig.desk_id()), move |io| {
         for (name, bytes) in made.take().into_iter().flatten() {
             io.disk.write(&name, 0, &bytes).and_then(|()| io.disk.sync(&name)).unwrap();
         }
-        Desk::unlock(name, passphrase, io).map(|(desk, _)| desk)
+        unlock(io).map(|(desk, _)| desk)
     });
     rig.run(4);
     Office { rig, desk, ada }
