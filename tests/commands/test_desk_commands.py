@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from newsroom import COLLEAGUE, Newsroom
+from terminal import Phone
 
 # No file may grow past 32 KiB.
 NO_ROOM = ["sh", "-c", 'trap "" XFSZ; ulimit -f 64; exec "$@"', "sh"]
@@ -30,6 +31,16 @@ def test_a_reply_with_no_room_on_the_disk_is_refused_and_can_be_sent_again(
     assert "nothing was saved or sent" in said
     assert newsroom.run("reply", thread, "Again")["state"] == "stored"
     assert [one["text"] for one in newsroom.run("read", thread)["messages"][1:]] == ["Again"]
+
+
+def test_an_export_that_loses_only_its_last_byte_fails(
+    newsroom: Newsroom, word: str, tmp_path: Path
+) -> None:
+    export = newsroom.command("export", newsroom.find(word)[0], "--format", "zip")
+    file = tmp_path / "export.zip"
+    file.write_bytes(bytes(32 * 1024 + 1 - len(subprocess.check_output(export))))
+    with file.open("ab") as out:
+        assert subprocess.run([*NO_ROOM, *export], stdout=out, check=False).returncode == 1
 
 
 def test_a_backup_that_the_desk_cannot_record_is_written_and_not_called_done(
@@ -87,3 +98,14 @@ def test_a_reply_waits_until_its_writer_has_been_shown_a_colleagues(newsroom: Ne
     assert newsroom.run("reply", thread, "Sorry, Tuesday")["state"] == "stored"
     texts = [one["text"] for one in newsroom.run("read", thread)["messages"][1:]]
     assert texts == ["Come on Monday", "Sorry, Tuesday"]
+
+
+def test_a_command_at_a_desk_that_cannot_store_a_tip_gives_up_after_its_timeout(
+    newsroom: Newsroom, tmp_path: Path
+) -> None:
+    # Its page is then too long to be written again.
+    newsroom.run("note", *newsroom.find(newsroom.tips(1)), "Long " * 8000)
+    Phone(newsroom.demo, tmp_path / "phone").json("send", "--to", newsroom.demo["newsroom"], "Tip")
+    # That is longer than a period, in each of which the desk posts a table.
+    listing = newsroom.command("list", "--timeout", "8")
+    assert "make room" in refusal(["timeout", "90", *NO_ROOM, *listing])

@@ -65,6 +65,43 @@ def test_wrong_codes_bring_a_wait_that_outlasts_the_program_until_an_administrat
     newsroom.run("list", *me)
 
 
+def enrol(newsroom: Newsroom, me: list[str]) -> list[str]:
+    """Returns the recovery codes."""
+    app = Authenticator(newsroom.run("second-factor", "begin", *me)["secret"])
+    return list(newsroom.run("second-factor", "confirm", app.code(), *me)["recovery_codes"])
+
+
+def test_a_ticket_makes_no_way_in_that_outlasts_it(newsroom: Newsroom) -> None:
+    me = add(newsroom, "--admin")
+    spares = enrol(newsroom, me)
+    ticket = newsroom.run("second-factor", "ticket", "--code", spares[0], *me)["ticket"]
+    app = Authenticator(newsroom.run("second-factor", "begin", "--code", spares[1], *me)["secret"])
+    for act in (
+        ["second-factor", "confirm", app.code()],
+        ["second-factor", "begin"],
+        ["second-factor", "off"],
+        ["second-factor", "require", "--undo"],
+        ["add-staff", "another", "--their-passphrase-file", str(newsroom.passphrase)],
+    ):
+        assert "a ticket won't do" in refusal(newsroom, *act, "--code", ticket, *me)
+
+
+def test_a_desk_that_cannot_count_a_code_says_the_same_of_a_right_one_and_a_wrong_one(
+    newsroom: Newsroom,
+) -> None:
+    me = add(newsroom)
+    spare = enrol(newsroom, me)[0]
+    # Settings are written under this name first.
+    obstacle = newsroom.home / "data/settings.new"
+    obstacle.mkdir()
+    try:
+        right, wrong = (refusal(newsroom, "log", "--code", code, *me) for code in (spare, "12345"))
+    finally:
+        obstacle.rmdir()
+    assert right == wrong and "can't count" in right
+    newsroom.run("log", "--code", spare, *me)
+
+
 def test_export_and_erasure_need_their_rights_and_are_logged_by_the_day(newsroom: Newsroom) -> None:
     me = add(newsroom, "--no-export", "--no-erase")
     rows = newsroom.run("list", newsroom.tips(2))["threads"]
@@ -133,3 +170,5 @@ def test_identical_junk_is_one_line_and_goes_together_but_for_a_thread_with_note
     assert [row["id"] for row in newsroom.run("list", "--like", copies[0])["threads"]] == copies
     assert newsroom.run("delete", "--with-copies", copies[0]) == {"deleted": 3}
     assert newsroom.find(word) == [noted]
+    assert newsroom.run("delete", "--for-good", "--with-copies", copies[0]) == {"deleted": 3}
+    assert newsroom.run("list", word)["total_deleted"] == 0

@@ -13,7 +13,7 @@ use rand::Rng as _;
 use crate::desk::{OWED, SETTINGS};
 use crate::staff::Keyholes;
 use crate::vault::Vault;
-use crate::{Act, Desk, Error, Login, Recovery, service, staff, store};
+use crate::{Act, Desk, Error, Login, Recovery, service, staff};
 
 const LABEL: &str = "lanternwire/1/desk-backup";
 
@@ -26,11 +26,7 @@ impl Desk {
     /// Fails unless the desk has recorded that it must leave its later keys for this backup.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
         let (backup, recovery) = self.pack(login, io)?;
-        let before = (self.inbox.keys().clone(), self.settings.backed_up);
-        self.record_backup(login, recovery, io).map(|()| backup).inspect_err(|_| {
-            (*self.inbox.keys_mut(), self.settings.backed_up) = before;
-            self.note_keys();
-        })
+        self.commit(io, |desk| desk.note_backup(login, recovery)).map(|()| backup)
     }
 
     /// Has the desk leave its later keys for a backup that is safely written. If its disk refuses
@@ -41,28 +37,30 @@ impl Desk {
         backup: Recovery,
         io: &mut Io,
     ) -> Result<(), Error> {
-        self.check_admin(login)?;
-        self.inbox.keys_mut().record(backup)?;
         self.note_keys();
-        self.settings.backed_up = Some(self.today);
-        self.write_settings(io).map_err(Error::Unsaved)
+        self.note_backup(login, backup)?;
+        self.settings.give_keys_to(&mut self.inbox);
+        // The file exists, so a refusal undoes none of that.
+        self.change_settings(io, |_| {})
     }
 
-    /// A backup that gets no later key until [`Desk::record_backup`]. It needs no room on the disk.
+    fn note_backup(&mut self, login: &Login, backup: Recovery) -> Result<(), Error> {
+        self.check_may(login, Act::BackedUp)?;
+        self.settings_mut().keys.record(backup)?;
+        self.settings.backed_up = Some(self.today);
+        self.record(login, Act::BackedUp, &self.store.ids(|_| true))
+    }
+
+    /// A backup that gets no later key, and is not in the log, until [`Desk::record_backup`]. It needs no room on the disk.
     pub fn pack(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
         self.check_may(login, Act::BackedUp)?;
-        self.record(
-            login,
-            Act::BackedUp,
-            &Vec::from_iter(self.store.all().map(|one| one.name)),
-            io,
-        )
-        .ok();
         self.store.scrub(io.disk);
         self.mend_keys(io.disk);
         let (mut settings, disk) = (self.settings.clone(), &mut MemoryDisk::new());
         let (keys, recovery) = self.inbox.keys().back_up(io.rng)?;
         (settings.keys, settings.work_bits) = (keys, self.inbox.work_bits());
+        let entry = (self.today, login.name().to_owned(), Act::BackedUp);
+        settings.later.0.undated.0.add(entry, self.store.all().count() as u64, []);
         let vault = Vault(vec![Secret(io.rng.random())]);
         let io = &mut Io { now: io.now, disk, rng: io.rng, actions: io.actions };
         vault.save(SETTINGS, &settings, io)?;
@@ -106,5 +104,5 @@ fn files(backup: &[u8]) -> Result<Files, Error> {
 }
 
 pub(crate) fn belongs(name: &str) -> bool {
-    [staff::FILE, SETTINGS, OWED].contains(&name) || store::page_of(name).is_some()
+    crate::files::File::called(name).is_some()
 }

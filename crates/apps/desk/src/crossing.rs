@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{Answered, MessageId};
 
-use crate::Error;
 use crate::thread::{Author, Message, State, Thread};
 
 /// The last tip and the last reply that someone has been shown. One place won't do for both, since
@@ -82,9 +81,9 @@ impl Thread {
         &self.messages[self.messages.iter().rposition(is_known).map_or(0, |last| last + 1)..]
     }
 
-    pub(crate) fn check_not_answered(&self, member: &str, sight: Sight) -> Result<(), Error> {
-        let colleague = self.unseen_replies(member, sight).iter().rev().find_map(Message::by);
-        colleague.map_or(Ok(()), |name| Err(Error::Answered(name.to_owned())))
+    /// The colleague who wrote the last of those.
+    pub(crate) fn unseen_answerer(&self, member: &str, sight: Sight) -> Option<&str> {
+        self.unseen_replies(member, sight).iter().rev().find_map(Message::by)
     }
 
     /// Puts a reply after the last tip that its writer has seen, and after every other reply.

@@ -30,6 +30,8 @@ pub struct Deletion {
     pub spared: usize,
     /// How many of those are on hold.
     pub held: usize,
+    /// The desk may only be trying a backup, so an erasure has yet to reach the mailbox.
+    pub is_on_trial: bool,
 }
 
 /// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
@@ -38,7 +40,7 @@ pub struct Deletion {
 pub(crate) struct Undo(BTreeSet<u64>);
 
 impl Deletion {
-    fn of(asked: Vec<&Thread>, spare: impl Fn(&Thread) -> bool, me: &str) -> Self {
+    fn of(desk: &Desk, asked: Vec<&Thread>, spare: impl Fn(&Thread) -> bool, me: &str) -> Self {
         let (spared, mut doomed): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|one| one.held || spare(one));
         doomed.sort_unstable_by_key(|one| std::cmp::Reverse((one.is_tended(), one.order)));
@@ -55,6 +57,7 @@ impl Deletion {
                 .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
+            is_on_trial: desk.holds_back,
         }
     }
 
@@ -65,7 +68,8 @@ impl Deletion {
     /// What becomes of those replies, if there are any.
     pub fn fate_of_replies(&self, for_good: bool) -> Option<&'static str> {
         (self.undelivered > 0).then_some(match for_good {
-            true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too.",
+            true if self.is_on_trial => "This desk came from a backup, which you may only be trying. So a reply that waits at the mailbox stays there until someone replies from this desk or runs `lanternwire desk rotate` here.",
+            true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too, as soon as the desk reaches that.",
             false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })
     }
@@ -81,7 +85,7 @@ impl Desk {
     pub fn plan_deletion(&self, login: &Login, threads: &[ThreadId]) -> Result<Deletion, Error> {
         self.check_may(login, Act::Deleted)?;
         let named = threads.iter().filter_map(|id| self.store.get(*id)).collect();
-        Ok(Deletion::of(named, |_| false, &self.member(login)?.name))
+        Ok(Deletion::of(self, named, |_| false, &self.member(login)?.name))
     }
 
     /// The thread that someone who last saw the desk at `as_of` means to erase. A deleted thread's id
@@ -112,7 +116,7 @@ impl Desk {
             |one: &Thread| one.unread() > 0 && !self.has_written_once(one.key.id());
         let spare =
             |one: &Thread| one.order > as_of || (for_good && !one.deleted && is_followed_up(one));
-        Ok(Deletion::of(named.collect(), spare, &self.member(login)?.name))
+        Ok(Deletion::of(self, named.collect(), spare, &self.member(login)?.name))
     }
 
     /// All that a query finds, but nothing that anyone has worked on, and nothing that came after
@@ -125,7 +129,7 @@ impl Desk {
                 || (query.folder != Folder::Deleted
                     && self.parts(one.key.id()).any(Thread::is_tended))
         };
-        Ok(Deletion::of(found, spare, login.name()))
+        Ok(Deletion::of(self, found, spare, login.name()))
     }
 
     /// The threads that would be past a shorter limit on their age.
@@ -136,7 +140,7 @@ impl Desk {
         let past = |one: &&Thread| {
             shorter && !one.deleted && has_lapsed(one) && self.parts(one.key.id()).all(has_lapsed)
         };
-        Ok(Deletion::of(self.store.all().filter(past).collect(), |_| false, login.name()))
+        Ok(Deletion::of(self, self.store.all().filter(past).collect(), |_| false, login.name()))
     }
 
     /// Those of its threads that nobody has written in, worked on, deleted or brought back since.
@@ -152,12 +156,19 @@ impl Desk {
         threads: &[ThreadId],
         io: &mut Io,
     ) -> Result<usize, Error> {
-        self.check_may(login, Act::Deleted)?;
+        self.commit(io, |desk| desk.put_in_deleted(login, threads))
+    }
+
+    /// [`Desk::delete`], within an act.
+    pub(crate) fn put_in_deleted(
+        &mut self,
+        login: &Login,
+        threads: &[ThreadId],
+    ) -> Result<usize, Error> {
         let doomed = self.those(threads, |one| !one.held && !one.deleted);
-        let result =
-            self.edit(&doomed, io, |one| (one.deleted, one.grace) = (true, Grace::Granted));
-        self.record(login, Act::Deleted, &self.names(&doomed, |one| one.deleted), io).ok();
-        result.map(|()| doomed.len())
+        self.record(login, Act::Deleted, &doomed)?;
+        self.store.edit(&doomed, |one| (one.deleted, one.grace) = (true, Grace::Granted));
+        Ok(doomed.len())
     }
 
     pub(crate) fn plan_undo(&self, threads: &[ThreadId]) -> Undo {
@@ -194,10 +205,11 @@ impl Desk {
     ) -> Result<usize, Error> {
         self.member(login)?;
         let deleted = self.those(threads, |one| one.deleted);
-        self.edit(&deleted, io, |one| (one.deleted, one.grace) = (false, Grace::Granted))?;
-        // They are back, even if the disk has no room to join them yet.
-        self.gather(io).ok();
-        Ok(deleted.len())
+        self.commit(io, |desk| {
+            desk.store.edit(&deleted, |one| (one.deleted, one.grace) = (false, Grace::Granted));
+            desk.gather();
+            Ok(deleted.len())
+        })
     }
 
     /// Takes all but the held out of every file, with no way back. Returns how many went.
@@ -207,35 +219,18 @@ impl Desk {
         threads: &[ThreadId],
         io: &mut Io,
     ) -> Result<usize, Error> {
-        self.check_may(login, Act::Erased)?;
-        let (doomed, mut taken) = (self.those(threads, |one| !one.held), Vec::new());
-        let result = self.rewrite(&doomed, io, |thread| {
-            taken.push(thread.clone());
-            false
-        });
-        taken.retain(|thread| self.store.get(thread.id).is_none());
-        self.forget(&taken);
-        self.record(login, Act::Erased, &Vec::from_iter(taken.iter().map(|one| one.name)), io).ok();
-        self.save(io).ok();
-        result.map(|()| doomed.len())
+        self.commit_from_reserve(io, |desk| desk.take_for_good(login, threads))
     }
 
-    /// Keeps erased tips from coming back out of the mailbox, and withdraws their threads' letters.
-    pub(crate) fn forget(&mut self, erased: &[Thread]) {
-        for message in erased.iter().flat_map(|thread| &thread.messages) {
-            self.inbox.mark_deleted(message.id);
-            self.unsaved.owed |= self.owed.deleted.insert(message.id);
-            self.queued.remove(&message.id);
-        }
-        for source in erased.iter().map(|thread| thread.key.id()) {
-            if self.store.of_source(source).next().is_none() {
-                self.inbox
-                    .letters_to(source)
-                    .into_iter()
-                    .for_each(|id| self.inbox.mark_deleted(id));
-            }
-        }
-        // A receipt still on its way is the last copy of its thread's key.
-        self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
+    /// [`Desk::erase`], within an act.
+    pub(crate) fn take_for_good(
+        &mut self,
+        login: &Login,
+        threads: &[ThreadId],
+    ) -> Result<usize, Error> {
+        let doomed = self.those(threads, |one| !one.held);
+        self.record(login, Act::Erased, &doomed)?;
+        self.forget(&doomed, true);
+        Ok(doomed.len())
     }
 }

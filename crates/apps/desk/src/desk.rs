@@ -2,13 +2,13 @@
 //!
 //! A tip is on disk before the inbox is told so, and a reply is on disk before it is posted.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Identity, MixSecret, Secret};
 use lanternwire_inbox::{self as inbox, DeskKeys, Event, Inbox};
 use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
-use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey};
+use lanternwire_message::{Era, MessageId, ThreadId};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{
     Certified, Epoch, GenesisFile, MailboxId, Network, Newsroom, Roster, Round, SeatKeys,
@@ -17,12 +17,15 @@ use lanternwire_protocol::{
 use rand::Rng as _;
 
 use crate::canary::Canary;
+use crate::commit::Unsaved;
+use crate::files::Files;
 use crate::health::REACHING_ROUNDS;
+use crate::owed::{Owed, Word};
 use crate::retention::Attendance;
 use crate::staff::{KEYHOLES, Keyholes};
 use crate::store::Store;
-use crate::team::Team;
-use crate::thread::{Day, State, Thread};
+use crate::team::{Log, Team};
+use crate::thread::{Day, State};
 use crate::twin::Twinned;
 use crate::vault::{self, Later, Sealed, Vault};
 use crate::{Error, Login, Member, backup};
@@ -49,12 +52,16 @@ pub struct Desk {
     pub(crate) vault: Vault,
     pub(crate) settings: Settings,
     pub(crate) store: Store,
-    pub(crate) owed: Unsent,
+    pub(crate) files: Files,
+    pub(crate) owed: Owed,
+    pub(crate) untold: Vec<Word>,
     pub(crate) unsaved: Unsaved,
-    /// The replies that are not yet stored, each with its thread.
+    /// The replies that are not yet stored, each with its source.
     pub(crate) queued: HashMap<MessageId, ThreadId>,
-    /// Whether the inbox has yet to be handed any of them.
-    pub(crate) holds_replies: bool,
+    /// Whether the inbox has yet to be handed any of them, or any erasure.
+    pub(crate) holds_back: bool,
+    /// When it last looked for replies that another copy of the desk has erased.
+    pub(crate) withdrawals_noted: Option<Round>,
     pub(crate) order: u64,
     /// What `order` was before this desk had fetched anything.
     pub(crate) order_at_unlock: u64,
@@ -104,23 +111,8 @@ pub(crate) struct LaterSettings {
     /// The first directory with the present seats, unless those are the genesis's.
     checkpoint: Later<Option<Certified>>,
     hand_over: Later<String>,
-}
-
-/// What the mailbox has yet to be told. The inbox holds it in memory only.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Unsent {
-    pub(crate) read: Vec<(ThreadKey, MessageId)>,
-    pub(crate) deleted: BTreeSet<MessageId>,
-}
-
-#[derive(Default)]
-pub(crate) struct Unsaved {
-    pub(crate) settings: bool,
-    pub(crate) owed: bool,
-    pub(crate) keyholes: bool,
-    /// The file that says that this desk has just come from a backup is still there.
-    pub(crate) restored: bool,
-    pub(crate) failing: bool,
+    /// The entries of the log whose day only this machine has told.
+    pub(crate) undated: Later<Log>,
 }
 
 impl Desk {
@@ -151,7 +143,7 @@ impl Desk {
         };
         let vault = Vault(vec![Secret(io.rng.random())]);
         settings.save(&vault, io)?;
-        vault.save(OWED, &Unsent::default(), io)?;
+        vault.save(OWED, &Owed::default(), io)?;
         Ok(Keyholes::seal(&settings.staff, &vault.0, io.rng).save(io.disk)?)
     }
 
@@ -174,7 +166,11 @@ impl Desk {
     }
 
     pub(crate) fn open(vault: Vault, mut settings: Settings, io: &mut Io) -> Result<Self, Error> {
-        // A change of passphrase that was cut short lists a member twice. The staff file decides.
+        let mut files = Files::default();
+        // A disk that refuses this is read as if it had not, and the first poll reports it.
+        files.tidy(io.disk).ok();
+        // An earlier release's change of passphrase, if it was cut short, lists a member twice. The
+        // staff file decides.
         let (staff, keyholes) =
             (settings.staff.clone(), Keyholes::load(io.disk)?.ok_or(Error::Login)?);
         let outdated = |one: &Member| {
@@ -187,7 +183,7 @@ impl Desk {
         let store = Store::open(&vault, io.disk, Inbox::forget)?;
         // Without it, a source may miss a receipt. That is no reason to keep anyone out.
         let (owed, lost) = match vault.load(OWED, io.disk) {
-            Err(Error::Damaged(_)) => (Unsent::default(), true),
+            Err(Error::Damaged(_)) => (Owed::default(), true),
             owed => (owed?, false),
         };
         let restored = io.disk.size(backup::RESTORED)?.is_some();
@@ -205,7 +201,10 @@ impl Desk {
             today: Day::of(io.now.wall.0.as_millis() as u64),
             unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
-            holds_replies: true,
+            holds_back: true,
+            withdrawals_noted: None,
+            untold: Vec::new(),
+            files,
             swept: None,
             room: crate::room::ROOM,
             rationed: None,
@@ -223,35 +222,33 @@ impl Desk {
             desk.grant_grace(|_| true);
         }
         desk.mend_keys(io.disk);
-        desk.gather(io).ok();
-        desk.resume()?;
+        // If the disk refuses this, the next unlock tries again.
+        let key = Secret(io.rng.random());
+        let mend = |desk: &mut Self| {
+            desk.gather();
+            // An earlier release could leave the store's key with a colleague whom it had refused.
+            if keyholes.lists_others_than(&desk.settings.staff) {
+                desk.replace_key(key);
+            }
+            Ok(())
+        };
+        desk.resume();
+        desk.commit(io, mend).ok();
+        crate::reserve::fill(io.disk);
         Ok(desk)
     }
 
     /// Replaces a bad copy of the settings or of the staff file from the other.
     pub(crate) fn mend_keys(&mut self, disk: &mut dyn Disk) {
-        self.store.has_mended |=
-            SETTINGS_FILES.mend::<Sealed>(disk) | KEYHOLES.mend::<Keyholes>(disk);
+        self.store.has_mended |= self.files.is_tidy()
+            && (SETTINGS_FILES.mend::<Sealed>(disk) | KEYHOLES.mend::<Keyholes>(disk));
     }
 
     /// Takes up what was under way when the desk last stopped.
-    fn resume(&mut self) -> Result<(), Error> {
+    fn resume(&mut self) {
         self.recall();
         self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
-        self.owed.deleted.iter().for_each(|tip| self.inbox.mark_deleted(*tip));
-        if self.vault.0.len() > 1 {
-            self.rewrite_all();
-        }
-        self.post_queued()
-    }
-
-    /// A backup that is only being tried sends none, since the real desk may have erased them.
-    fn post_queued(&mut self) -> Result<(), Error> {
-        self.queued.clear();
-        self.holds_replies = self.inbox.keys().is_on_trial();
-        let mut ids = self.store.ids(Thread::has_queued);
-        ids.sort_by_key(|id| self.store.get(*id).map(|thread| thread.order));
-        ids.into_iter().try_for_each(|id| self.post(id, |_| true))
+        self.hand_over_acts();
     }
 
     pub fn network(&self) -> &Network {
@@ -299,7 +296,8 @@ impl Desk {
             self.inbox.keep_a_beat();
         }
         (self.rationed, self.swept) = (None, None);
-        self.resume()
+        self.resume();
+        Ok(())
     }
 
     /// Starts the canary, for a desk that will stay open.
@@ -354,55 +352,6 @@ impl Desk {
             .ok_or(Error::Locked)
     }
 
-    pub(crate) fn rewrite_all(&mut self) {
-        self.store.touch_all();
-        (self.unsaved.settings, self.unsaved.owed) = (true, true);
-    }
-
-    /// Writes whatever has changed. After a failure the changes stay in memory, and each poll tries again.
-    pub(crate) fn save(&mut self, io: &mut Io) -> Result<(), Error> {
-        let result = self.write(io);
-        self.unsaved.failing = result.is_err();
-        result.map_err(Error::Unsaved)
-    }
-
-    pub(crate) fn write_settings(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
-        // A new key reaches the staff before any file needs it.
-        if self.unsaved.keyholes {
-            Keyholes::seal(&self.settings.staff, &self.vault.0, io.rng).save(io.disk)?;
-            self.unsaved.keyholes = false;
-        }
-        if self.unsaved.settings {
-            self.settings.save(&self.vault, io)?;
-            self.unsaved.settings = false;
-        }
-        Ok(())
-    }
-
-    fn write(&mut self, io: &mut Io) -> Result<(), lanternwire_store::Error> {
-        self.write_settings(io)?;
-        // Erasing threads is how a full disk gets room, so it doesn't wait on this file.
-        let owed = if self.unsaved.owed {
-            self.vault.save(OWED, &self.owed, io).map(drop)
-        } else {
-            Ok(())
-        };
-        self.unsaved.owed = owed.is_err();
-        self.store.save(&self.vault, io).and(owed)?;
-        if self.unsaved.restored {
-            let file = backup::RESTORED.to_owned();
-            io.disk
-                .remove(&file)
-                .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
-            self.unsaved.restored = false;
-        }
-        if self.vault.0.len() > 1 {
-            Keyholes::seal(&self.settings.staff, &self.vault.0[..1], io.rng).save(io.disk)?;
-            self.vault.0.truncate(1);
-        }
-        Ok(())
-    }
-
     /// A poll, for a host that keeps its own record. `also` hears the events that have just been
     /// stored. If it returns false, they are offered again.
     pub fn poll_and(
@@ -412,9 +361,7 @@ impl Desk {
     ) -> Duration {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
-        if self.holds_replies && !self.inbox.keys().is_on_trial() {
-            self.post_queued().expect("each was checked when it was written");
-        }
+        self.tell_mailbox();
         self.ration(io.now.steady);
         let wait = self.inbox.poll(io);
         self.waited = io.now.steady - self.opened > self.network.rounds(REACHING_ROUNDS);
@@ -445,8 +392,10 @@ impl Desk {
             match event {
                 Event::Tip(tip) => self.take_tip(tip),
                 Event::ReplyStored(id) => {
-                    let thread =
-                        self.queued.remove(id).and_then(|thread| self.store.get_mut(thread));
+                    let part =
+                        |source| Some(self.store.of_source(source).find(|it| it.has(*id))?.id);
+                    let thread = self.queued.remove(id).and_then(part);
+                    let thread = thread.and_then(|thread| self.store.get_mut(thread));
                     let replies = thread.into_iter().flat_map(|thread| &mut thread.messages);
                     replies
                         .filter(|one| one.id == *id && one.state == State::Queued)
@@ -456,21 +405,20 @@ impl Desk {
                 Event::KeysChanged => self.note_keys(),
             }
         }
+        self.note_withdrawals();
         self.pass_time(io);
+        self.tell_mailbox();
         self.save(io)
     }
 
     pub(crate) fn note_keys(&mut self) {
-        self.settings.keys = self.inbox.keys().clone();
-        *self.settings.hand_over_mut() = self.inbox.hand_over().to_owned();
-        (self.settings.work_bits, self.unsaved.settings) = (self.inbox.work_bits(), true);
+        self.settings.take_keys_of(&self.inbox);
+        self.unsaved.settings = true;
     }
 
     /// The mailbox has all that it was owed, and the keys that the inbox reports are published.
     fn note_idle(&mut self) {
-        if !self.owed.read.is_empty() || !self.owed.deleted.is_empty() {
-            (self.owed, self.unsaved.owed) = (Unsent::default(), true);
-        }
+        self.clear_owed();
         let inbox = self.inbox.summary();
         let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));
         self.unsaved.settings |= std::mem::replace(&mut self.settings.lapses, lapses) != lapses;
@@ -488,6 +436,7 @@ impl Desk {
         if self.inbox.keys().is_on_trial() {
             self.inbox.keys_mut().set_on_trial(false);
             self.note_keys();
+            self.expire_forgotten_replies();
         }
     }
 
@@ -506,6 +455,18 @@ impl Settings {
             Err(error) if !error.is_damage() => Err(error.into()),
             _ => Err(Error::Damaged(SETTINGS.to_owned())),
         }
+    }
+
+    /// The inbox changes these by itself, so its own are the newer.
+    pub(crate) fn take_keys_of(&mut self, inbox: &Inbox) {
+        (self.keys, self.work_bits) = (inbox.keys().clone(), inbox.work_bits());
+        *self.hand_over_mut() = inbox.hand_over().to_owned();
+    }
+
+    pub(crate) fn give_keys_to(&self, inbox: &mut Inbox) {
+        *inbox.keys_mut() = self.keys.clone();
+        inbox.set_work_bits(self.work_bits);
+        inbox.set_hand_over(self.later.0.hand_over.0.clone());
     }
 
     pub(crate) fn team(&self) -> &Team {

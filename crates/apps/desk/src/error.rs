@@ -34,6 +34,12 @@ pub enum Error {
         "this desk requires a second factor; set yours up with `lanternwire desk second-factor begin`"
     )]
     MustEnrol,
+    #[error(
+        "the desk takes no code while it can't count them: {0}, or copy its folder to another disk"
+    )]
+    Uncounted(lanternwire_store::Error),
+    #[error("a ticket won't do for that; give a code from your app with --code")]
+    Ticket,
     #[error("no second factor is being set up for you; begin again")]
     NotOffered,
     #[error("you may not export threads; ask an administrator of this desk")]
@@ -129,8 +135,8 @@ pub enum Error {
     BadBackup,
     #[error("nothing was saved or sent, because {0}, then try again")]
     Unsaved(lanternwire_store::Error),
-    #[error("only some of those threads were changed, because {0}, then try again")]
-    PartlySaved(lanternwire_store::Error),
+    #[error("that stands for now, but a restart may undo it, so look before you do it again: {0}")]
+    InDoubt(lanternwire_store::Error),
     #[error(
         "that picture is not shown, because {}; ask the source to send it again",
         crate::evidence::REFUSED

@@ -2,9 +2,7 @@
 //!
 //! The bytes that a source sent as a picture never leave the desk but in a backup.
 
-use lanternwire_machine::Io;
 use lanternwire_message::MessageId;
-use lanternwire_protocol::NewsroomCard;
 use serde::Serialize;
 
 use crate::{Desk, Error, Login, ThreadId};
@@ -44,22 +42,6 @@ impl Desk {
         let thread = self.store.get(thread).ok_or(Error::NoThread)?;
         let found = thread.messages.iter().find(|one| one.id == message);
         found.and_then(|one| thread.picture_of(one)).ok_or(Error::NoThread)
-    }
-
-    /// Sets what sources are told about sending larger files. It goes on a new card.
-    pub fn set_hand_over(&mut self, login: &Login, words: &str, io: &mut Io) -> Result<(), Error> {
-        self.check_admin(login)?;
-        let words = lanternwire_web::inert::with_line_feeds(words.trim()).to_string();
-        if words.len() > NewsroomCard::MAX_HAND_OVER {
-            return Err(Error::LongHandOver(words.len()));
-        }
-        self.change_keys(io, |new| {
-            if std::mem::replace(new.hand_over_mut(), words.clone()) != words {
-                new.keys.set_on_trial(false);
-            }
-        })?;
-        self.inbox.set_hand_over(words);
-        Ok(())
     }
 }
 

@@ -40,11 +40,32 @@ impl Desk {
         if views.is_empty() {
             return Err(if threads.is_empty() { Error::NoneChosen } else { Error::NoThread });
         }
-        // An administrator may need to save threads from a disk that takes no more.
-        let logged = self.record(login, Act::Exported, &self.names(threads, |_| true), io);
-        logged.or_else(|why| self.check_admin(login).map_err(|_| why))?;
+        let there = self.those(threads, |_| true);
+        match self.commit(io, |desk| desk.record(login, Act::Exported, &there)) {
+            // An administrator may need to save threads from a disk that takes no more.
+            Err(Error::Unsaved(_)) if self.check_admin(login).is_ok() => {
+                self.record(login, Act::Exported, &there)?
+            }
+            logged => logged?,
+        }
         self.note_shown(login, threads, io);
         Ok(views)
+    }
+
+    /// As [`Desk::export`], but one that the format must refuse is not in the log.
+    pub fn export_as(
+        &mut self,
+        login: &Login,
+        threads: &[ThreadId],
+        format: Format,
+        io: &mut Io,
+    ) -> Result<Vec<ThreadView>, Error> {
+        self.check_may(login, Act::Exported)?;
+        let there = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
+        match there.flat_map(|it| &it.messages).filter_map(|one| one.text.picture()).count() {
+            many if format == Format::Zip && many > MAX_PICTURES => Err(Error::ManyPictures(many)),
+            _ => self.export(login, threads, io),
+        }
     }
 }
 
@@ -106,6 +127,7 @@ impl State {
             Self::Stored => "waiting for the source",
             Self::Seen => "seen by the source",
             Self::Expired => "expired, and perhaps never received",
+            Self::Withdrawn => "withdrawn by another copy of this desk, and perhaps never received",
         }
     }
 }
@@ -130,9 +152,6 @@ fn zip(threads: &[ThreadView]) -> Result<Vec<u8>, Error> {
     let messages = threads.iter().flat_map(|thread| &thread.messages);
     let named = messages.filter_map(|one| one.picture.as_ref()).map(|one| (&one.file, one));
     let pictures = std::collections::BTreeMap::from_iter(named);
-    if pictures.len() > MAX_PICTURES {
-        return Err(Error::ManyPictures(pictures.len()));
-    }
     let files = pictures.into_iter().map(|(name, one)| match one.png() {
         Ok(png) => (name.clone(), png),
         Err(_) => (format!("{name}.refused.txt"), format!("Refused, because {REFUSED}.\n").into()),

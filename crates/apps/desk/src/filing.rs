@@ -5,12 +5,11 @@
 
 use lanternwire_crypto::Digest;
 use lanternwire_inbox::Shown;
-use lanternwire_machine::Io;
 use lanternwire_message::ThreadId;
 
+use crate::Desk;
 use crate::pseudonym::Pseudonym;
 use crate::thread::{Author, Grace, Message, State, Thread};
-use crate::{Desk, Error};
 
 /// A thread that grows past this goes on under a new name, so that no page grows without limit.
 const MAX_THREAD_BYTES: usize = 2 << 20;
@@ -131,46 +130,37 @@ impl Desk {
             aside = next_part(aside);
         }
         self.store.rename(id, aside);
-        self.move_queued(id, aside);
     }
 
-    /// Joins the threads that have one name, and spreads each hold over its source's parts. What a
-    /// crash or a full disk leaves half done, the next call finishes.
-    pub(crate) fn gather(&mut self, io: &mut Io) -> Result<(), Error> {
+    /// Within an act, joins the threads that have one name, and spreads each hold and answer over
+    /// its source's parts.
+    pub(crate) fn gather(&mut self) {
         for source in self.store.divided() {
             while let Some((older, id)) = self.twins(source) {
-                // In this order, so that a crash between the two loses nothing.
-                self.edit(&[id], io, |thread| thread.absorb(older.clone()))?;
-                self.rewrite(&[older.id], io, |_| false)?;
-                self.move_queued(older.id, id);
+                let older = self.store.remove(older).expect("it was just found");
+                self.store.get_mut(id).expect("it was just found").absorb(older);
             }
-            let loose =
-                Vec::from_iter(self.parts(source).filter(|one| !one.held).map(|one| one.id));
-            if !loose.is_empty() && self.parts(source).any(|one| one.held) {
-                self.edit(&loose, io, |one| one.held = true)?;
-            }
-            let unanswered = Vec::from_iter(
-                self.parts(source).filter(|one| !one.is_answered()).map(|one| one.id),
-            );
-            if !unanswered.is_empty() && self.parts(source).any(Thread::is_answered) {
-                self.edit(&unanswered, io, |one| one.is_answered_elsewhere = true)?;
-            }
+            self.spread(source, |one| one.held, |one| one.held = true);
+            self.spread(source, Thread::is_answered, |one| one.is_answered_elsewhere = true);
         }
-        Ok(())
     }
 
-    /// A thread, and the id of the next of its name, which should take it in.
-    fn twins(&self, source: ThreadId) -> Option<(Thread, ThreadId)> {
+    fn spread(&mut self, source: ThreadId, has: fn(&Thread) -> bool, give: fn(&mut Thread)) {
+        if self.parts(source).any(has) {
+            let lacking =
+                Vec::from_iter(self.parts(source).filter(|one| !has(one)).map(|one| one.id));
+            self.store.edit(&lacking, give);
+        }
+    }
+
+    /// A thread, and the next of its name, which should take it in.
+    fn twins(&self, source: ThreadId) -> Option<(ThreadId, ThreadId)> {
         let mut parts: Vec<&Thread> = self.parts(source).collect();
         parts.sort_by_key(|one| (one.name == Pseudonym::of(&self.root, one.id), one.order));
         parts.iter().enumerate().rev().find_map(|(place, newer)| {
             let older = parts[..place].iter().rfind(|older| older.name == newer.name)?;
-            Some(((*older).clone(), newer.id))
+            Some((older.id, newer.id))
         })
-    }
-
-    fn move_queued(&mut self, from: ThreadId, to: ThreadId) {
-        self.queued.values_mut().filter(|thread| **thread == from).for_each(|thread| *thread = to);
     }
 }
 

@@ -83,10 +83,10 @@ impl Desk {
         }
     }
 
-    /// Whether it has letters for a mailbox that can take them.
-    pub(crate) fn is_posting(&self) -> bool {
+    /// Whether it has letters or erasures for a mailbox that can take them.
+    pub fn is_posting(&self) -> bool {
         let is_cut = matches!(self.line().0, Line::MailboxUnreachable | Line::MailboxStalled);
-        self.inbox.has_unposted() && !is_cut && !self.is_succeeded()
+        (self.inbox.has_unposted() || self.owes_an_erasure()) && !is_cut && !self.is_succeeded()
     }
 
     pub fn hears_every_replica(&self) -> bool {
@@ -221,8 +221,9 @@ impl Desk {
         }
         if self.inbox.keys().is_on_trial() && !self.is_succeeded() {
             warnings.push(
-                "This desk came from a backup, and renews no reading key and sends no queued reply \
-                 while you may only be trying it. If it is the newsroom's desk now, reply to a \
+                "This desk came from a backup, and while you may only be trying it, it renews no \
+                 reading key, sends no queued reply and tells the mailbox of no erasure. \
+                 If it is the newsroom's desk now, reply to a \
                  source or run `lanternwire desk rotate`."
                     .into(),
             );

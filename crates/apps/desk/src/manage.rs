@@ -3,13 +3,16 @@
 use lanternwire_crypto::Secret;
 use lanternwire_machine::Io;
 use lanternwire_message::MAX_WORK_BITS;
+use lanternwire_protocol::NewsroomCard;
+use lanternwire_web::inert;
 use rand::Rng as _;
 use serde::Serialize;
 
 use crate::desk::Settings;
 use crate::staff::{MAX_STAFF, called};
-use crate::thread::Grace;
-use crate::{CanaryReport, Day, Desk, Error, Line, Login, Member, Rights, Standing};
+use crate::{
+    CanaryReport, Day, Deletion, Desk, Error, Line, Login, Member, Rights, Standing, ThreadId,
+};
 
 #[derive(Clone, Serialize)]
 pub struct Report {
@@ -47,6 +50,15 @@ pub struct Report {
     pub requires_second_factor: bool,
     /// What needs doing, in plain words.
     pub warnings: Vec<String>,
+}
+
+/// The settings that an administrator changes together. One that is `None` stays as it is.
+#[derive(Default)]
+pub struct Rules {
+    pub retention_days: Option<u32>,
+    pub work_bits: Option<u8>,
+    /// What sources are told about sending larger files. It goes on a new card.
+    pub hand_over: Option<String>,
 }
 
 pub(crate) fn check_settings(retention_days: u32, work_bits: u8) -> Result<(), Error> {
@@ -94,8 +106,33 @@ impl Desk {
         self.member(login)?.admin.then_some(()).ok_or(Error::NotAdmin)
     }
 
-    /// Threads that are past a shorter limit are deleted, which can be undone. The others get a
-    /// week too, however near they are to it.
+    /// Threads that are past a shorter limit are deleted, which can be undone. Returns those.
+    pub fn set_rules(
+        &mut self,
+        login: &Login,
+        rules: Rules,
+        io: &mut Io,
+    ) -> Result<Deletion, Error> {
+        let days = rules.retention_days.unwrap_or(self.settings.retention_days);
+        let past = self.plan_retention(login, days)?;
+        self.set_rules_taking(login, rules, &self.unchanged(&past), false, io).map(|_| past)
+    }
+
+    /// For someone who has confirmed that these threads go. It takes no others, and returns how many went.
+    pub fn set_rules_taking(
+        &mut self,
+        login: &Login,
+        rules: Rules,
+        threads: &[ThreadId],
+        for_good: bool,
+        io: &mut Io,
+    ) -> Result<usize, Error> {
+        let take = if for_good { Self::take_for_good } else { Self::put_in_deleted };
+        self.commit(io, |desk| {
+            desk.apply_rules(login, rules).and_then(|()| take(desk, login, threads))
+        })
+    }
+
     pub fn configure(
         &mut self,
         login: &Login,
@@ -103,28 +140,41 @@ impl Desk {
         work_bits: u8,
         io: &mut Io,
     ) -> Result<(), Error> {
+        let (retention_days, work_bits) = (Some(retention_days), Some(work_bits));
+        self.set_rules(login, Rules { retention_days, work_bits, hand_over: None }, io).map(drop)
+    }
+
+    pub fn set_hand_over(&mut self, login: &Login, words: &str, io: &mut Io) -> Result<(), Error> {
+        self.set_rules(login, Rules { hand_over: Some(words.into()), ..Rules::default() }, io)
+            .map(drop)
+    }
+
+    /// Within an act. It deletes nothing: a shorter limit gives every thread a week, however old.
+    fn apply_rules(&mut self, login: &Login, rules: Rules) -> Result<(), Error> {
         self.check_admin(login)?;
-        check_settings(retention_days, work_bits)?;
-        let past = self.unchanged(&self.plan_retention(login, retention_days)?);
-        self.delete(login, &past, io)?;
-        if retention_days < self.settings.retention_days {
-            let kept = self.store.ids(|one| !one.deleted);
-            self.edit(&kept, io, |one| one.grace = Grace::Granted)?;
+        let days = rules.retention_days.unwrap_or(self.settings.retention_days);
+        let bits = rules.work_bits.unwrap_or(self.settings.work_bits);
+        let words = rules.hand_over.map(|words| inert::with_line_feeds(words.trim()).to_string());
+        let words = words.unwrap_or_else(|| self.inbox.hand_over().to_owned());
+        check_settings(days, bits)?;
+        if words.len() > NewsroomCard::MAX_HAND_OVER {
+            return Err(Error::LongHandOver(words.len()));
         }
-        self.change_keys(io, |new| {
-            if work_bits != new.work_bits {
-                new.keys.set_on_trial(false);
-            }
-            (new.retention_days, new.work_bits) = (retention_days, work_bits)
-        })?;
-        self.inbox.set_work_bits(work_bits);
+        if days < self.settings.retention_days {
+            self.grant_grace(|one| !one.deleted);
+        }
+        let new = self.settings_mut();
+        if bits != new.work_bits || words != *new.hand_over_mut() {
+            new.keys.set_on_trial(false);
+        }
+        (new.retention_days, new.work_bits, *new.hand_over_mut()) = (days, bits, words);
         Ok(())
     }
 
     /// Replaces the reading key, as soon as the mailbox can be reached.
     pub fn rotate(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_may_rotate(login)?;
-        self.change_keys(io, |new| new.keys.rotate())
+        self.change_settings(io, |new| new.keys.rotate())
     }
 
     fn check_may_rotate(&self, login: &Login) -> Result<(), Error> {
@@ -136,7 +186,7 @@ impl Desk {
     /// Rotates, to a key that no backup made so far will get.
     pub fn cut_off_backups(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_may_rotate(login)?;
-        self.change_keys(io, |new| {
+        self.change_settings(io, |new| {
             new.keys.cut_off_backups();
             new.backed_up = None;
         })
@@ -146,18 +196,7 @@ impl Desk {
     pub fn take_over(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
         self.check_can_send()?;
-        self.change_keys(io, |new| new.keys.take_over())
-    }
-
-    pub(crate) fn change_keys(
-        &mut self,
-        io: &mut Io,
-        change: impl FnOnce(&mut Settings),
-    ) -> Result<(), Error> {
-        self.note_keys();
-        self.change_settings(io, change)?;
-        *self.inbox.keys_mut() = self.settings.keys.clone();
-        Ok(())
+        self.change_settings(io, |new| new.keys.take_over())
     }
 
     pub fn add_member(&mut self, login: &Login, member: Member, io: &mut Io) -> Result<(), Error> {
@@ -172,6 +211,7 @@ impl Desk {
         io: &mut Io,
     ) -> Result<(), Error> {
         self.check_admin(login)?;
+        login.check_no_ticket()?;
         if member.admin && rights != Rights::default() {
             return Err(Error::AdminsRights);
         }
@@ -180,13 +220,13 @@ impl Desk {
         } else if self.settings.staff.len() >= MAX_STAFF {
             return Err(Error::TooManyStaff);
         }
-        // A removal that was cut short may have left something under this name.
-        self.disown(&member.name);
-        self.save(io)?;
-        self.unsaved.keyholes = true;
-        self.change_settings(io, |new| {
-            new.team_mut().admit(&member.name, rights);
-            new.staff.push(member);
+        self.commit(io, |desk| {
+            // An earlier release's removal, if it was cut short, has left something under this name.
+            desk.disown(&member.name);
+            desk.settings_mut().team_mut().admit(&member.name, rights);
+            desk.settings_mut().staff.push(member);
+            desk.unsaved.keyholes = true;
+            Ok(())
         })
     }
 
@@ -198,11 +238,14 @@ impl Desk {
         if !self.settings.staff.iter().any(|one| one.admin && one.name != name) {
             return Err(Error::LastAdmin);
         }
-        self.replace_key(io, |new| {
-            new.staff.retain(|one| one.name != name);
-            new.team_mut().forget(&name);
+        let key = Secret(io.rng.random());
+        self.commit(io, |desk| {
+            desk.settings_mut().staff.retain(|one| one.name != name);
+            desk.settings_mut().team_mut().forget(&name);
+            desk.disown(&name);
+            desk.replace_key(key);
+            Ok(())
         })?;
-        self.disown(&name);
         // If the disk fails now, a later poll or the next unlock finishes the new encryption.
         self.save(io).ok();
         Ok(())
@@ -238,38 +281,38 @@ impl Desk {
     ) -> Result<Login, Error> {
         let old = self.member(login)?.clone();
         (renewed.name, renewed.admin) = (old.name.clone(), old.admin);
-        // The old passphrase is listed until the new one is, so a crash between the files locks nobody out.
-        self.change_settings(io, |new| new.staff.push(renewed.clone()))?;
-        let replaced = self.replace_key(io, |new| new.staff.retain(|one| *one != old));
-        self.settings.staff.retain(|one| replaced.is_ok() || *one != renewed);
+        let key = Secret(io.rng.random());
+        self.commit(io, |desk| {
+            desk.settings_mut().staff.retain(|one| *one != old);
+            desk.settings_mut().staff.push(renewed.clone());
+            desk.replace_key(key);
+            Ok(())
+        })?;
+        // If the disk fails now, a later poll or the next unlock finishes the new encryption.
         self.save(io).ok();
-        replaced.map(|()| Login { member: renewed, factor: login.factor })
+        Ok(Login { member: renewed, ..login.clone() })
     }
 
-    /// Saves a change of staff under a new key, and marks every other file to follow.
-    fn replace_key(
-        &mut self,
-        io: &mut Io,
-        change: impl FnOnce(&mut Settings),
-    ) -> Result<(), Error> {
-        self.vault.0.insert(0, Secret(io.rng.random()));
+    /// Within an act. The staff keep the old key too, until [`Desk::save`] has rewritten every file.
+    pub(crate) fn replace_key(&mut self, key: Secret) {
+        self.vault.0.insert(0, key);
         self.unsaved.keyholes = true;
-        self.rewrite_all();
-        self.change_settings(io, change)
     }
 
-    /// If the disk refuses the change, it is undone, and the files are put right when they can be.
+    pub(crate) fn settings_mut(&mut self) -> &mut Settings {
+        self.unsaved.settings = true;
+        &mut self.settings
+    }
+
+    /// An act that changes only the settings.
     pub(crate) fn change_settings(
         &mut self,
         io: &mut Io,
         change: impl FnOnce(&mut Settings),
     ) -> Result<(), Error> {
-        let (before, keyholes) = (self.settings.clone(), self.unsaved.keyholes);
-        change(&mut self.settings);
-        (self.unsaved.settings, self.swept) = (true, None);
-        self.write_settings(io).map_err(|error| {
-            (self.settings, self.unsaved.keyholes) = (before, keyholes);
-            Error::Unsaved(error)
+        self.commit(io, |desk| {
+            change(desk.settings_mut());
+            Ok(())
         })
     }
 }

@@ -4,26 +4,21 @@ use lanternwire_inbox::Posted;
 use lanternwire_message::{Earlier, Era, MessageId, Reply, ThreadId, Tip};
 use lanternwire_protocol::Round;
 
+use crate::Day;
 use crate::desk::Desk;
 use crate::thread::{Author, Message, State, Thread};
-use crate::{Day, Error};
 
 impl Desk {
     /// Hands the inbox those of a thread's queued replies that pass the test. While it holds
-    /// replies they are only counted, so that none overtakes another.
-    pub(crate) fn post(
-        &mut self,
-        id: ThreadId,
-        test: impl Fn(MessageId) -> bool,
-    ) -> Result<(), Error> {
-        let thread = self.store.get(id).ok_or(Error::NoThread)?;
+    /// them back they are only counted, so that none overtakes another.
+    pub(crate) fn post(&mut self, id: ThreadId, test: impl Fn(MessageId) -> bool) {
+        let thread = self.store.get(id).expect("it was just found");
         for reply in self.replies(thread, |one| one.state == State::Queued && test(one.id)) {
-            self.queued.insert(reply.id, id);
-            if !self.holds_replies {
-                self.inbox.reply(&thread.key, reply)?;
+            self.queued.insert(reply.id, thread.key.id());
+            if !self.holds_back {
+                self.inbox.reply(&thread.key, reply).expect("it was checked when it was written");
             }
         }
-        Ok(())
     }
 
     /// Those of a thread's unseen replies that pass the test. Each names the ones before it, in
@@ -61,7 +56,11 @@ impl Desk {
                         let answers = thread.answered_by(one.id);
                         Posted::Seen(Reply { answers, ..Reply::new(one.id, &one.text) })
                     }
-                    State::Unread | State::Recovered | State::Queued | State::Expired => continue,
+                    State::Unread
+                    | State::Recovered
+                    | State::Queued
+                    | State::Expired
+                    | State::Withdrawn => continue,
                 };
                 self.inbox.recall(&thread.key, self.era_of(one.day), posted);
             }
@@ -69,7 +68,7 @@ impl Desk {
     }
 
     /// The one in which the day began.
-    fn era_of(&self, day: Day) -> Era {
+    pub(crate) fn era_of(&self, day: Day) -> Era {
         let ms = (u64::from(day.0) * 86_400_000).saturating_sub(self.network.start_ms());
         Era::of(&self.network.genesis().params, Round(ms / self.network.round_ms()))
     }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
 use lanternwire_message::Era;
 
-use crate::thread::{Grace, Message, State, Thread};
+use crate::thread::{Grace, State, Thread};
 use crate::{Day, Desk};
 
 /// For how long the desk says that it was away too long.
@@ -16,7 +16,7 @@ const GAP_NOTICE_DAYS: u32 = 30;
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Attendance {
     /// The last day on which it fetched everything.
-    fetched: Option<Day>,
+    pub(crate) fetched: Option<Day>,
     /// The two such days between which a tip could expire.
     pub(crate) gap: Option<(Day, Day)>,
 }
@@ -32,10 +32,15 @@ impl Desk {
         let era = Era::of(&self.network.genesis().params, confirmed);
         let sweep = Some((today, era, self.inbox.knows_its_letters()));
         if self.swept != sweep {
-            // A full disk is reported already, and the next change tries again.
-            self.gather(io).ok();
-            self.swept = sweep;
-            self.erase_due(today);
+            self.date_graces(today);
+            let erased = self.commit_from_reserve(io, |desk| {
+                desk.gather();
+                desk.erase_due(today);
+                Ok(())
+            });
+            // Threads that the disk won't let go stay listed, and it is asked again.
+            self.swept = sweep.filter(|_| erased.is_ok());
+            self.date_log(self.day_of(confirmed).max(self.today));
             self.unsaved.settings |= self.settings.team_mut().expire_log(today);
             self.expire_replies(era);
             self.attend(self.day_of(confirmed), io);
@@ -61,19 +66,22 @@ impl Desk {
         self.swept = None;
     }
 
-    /// Dates each new grace, and erases what is due.
-    fn erase_due(&mut self, today: Day) {
+    fn date_graces(&mut self, today: Day) {
         // A grace starts on the later of the days, so that a slow clock doesn't shorten it.
-        let (start, days) = (today.max(self.today), self.settings.retention_days);
+        let start = today.max(self.today);
         for id in self.store.ids(|one| one.grace == Grace::Granted) {
             let thread = self.store.get_mut(id).expect("it was just found");
             thread.grace = thread.grace.dated(start);
         }
+    }
+
+    fn erase_due(&mut self, today: Day) {
+        let days = self.settings.retention_days;
         let is_past = |day: Option<Day>| day.is_some_and(|day| day <= today);
         let due = (self.store)
             .ids(|one| is_past(one.erased_on(days, today)) && is_past(self.erased_on(one, today)));
-        let erased: Vec<Thread> = due.into_iter().filter_map(|id| self.store.remove(id)).collect();
-        self.forget(&erased);
+        // A backup's threads may have gone on at the real desk, so their age says nothing of its letters.
+        self.forget(&due, !self.holds_back);
     }
 
     /// A reply's day tells when it first went, and the inbox whether it still waits.
@@ -81,13 +89,9 @@ impl Desk {
         let (oldest, Some(live)) = (self.first_day_kept(era), self.inbox.live_replies()) else {
             return;
         };
-        let is_gone = |one: &Message| {
+        self.restate(State::Expired, |_, one| {
             one.state == State::Stored && one.day <= oldest && !live.contains(&one.id)
-        };
-        for id in self.store.ids(|it| it.messages.iter().any(is_gone)) {
-            let messages = self.store.get_mut(id).into_iter().flat_map(|it| &mut it.messages);
-            messages.filter(|one| is_gone(one)).for_each(|one| one.state = State::Expired);
-        }
+        });
     }
 
     fn attend(&mut self, today: Day, io: &mut Io) {

@@ -18,7 +18,7 @@ use crate::{Code, Desk, Error, Login, Member, Setup};
 
 const DATA: &str = FileDisk::DATA;
 
-/// How long locking waits for the last replies and receipts to reach the mailbox.
+/// How long locking waits for the last replies, receipts and erasures to reach the mailbox.
 const PARTING: Duration = Duration::from_secs(20);
 
 pub struct Service {
@@ -208,9 +208,13 @@ impl Service {
             Ok(())
         })?;
         loop {
-            let (idle, is_succeeded, inbox) = self
-                .with(|desk, _| Ok((desk.is_idle(), desk.is_succeeded(), desk.inbox.summary())))?;
-            let waiting = (inbox.bytes_waiting, inbox.tips_waiting, inbox.table_pages);
+            let (idle, is_succeeded, owes_a_table, inbox) = self.with(|desk, _| {
+                let inbox = &desk.inbox;
+                Ok((desk.is_idle(), desk.is_succeeded(), inbox.owes_a_table(), inbox.summary()))
+            })?;
+            // A table goes in every period, whatever else is stuck.
+            let pages = if owes_a_table { inbox.table_pages } else { last.2 };
+            let waiting = (inbox.bytes_waiting, inbox.tips_waiting, pages);
             if idle || is_succeeded || since.elapsed() > patience {
                 return Ok(idle);
             }

@@ -40,6 +40,8 @@ pub struct Login {
     pub(crate) member: Member,
     /// The mark of the second factor that was shown.
     pub(crate) factor: Option<u64>,
+    /// A ticket stood for it.
+    pub(crate) by_ticket: bool,
 }
 
 /// The file `staff`, which is not encrypted. Who is an administrator is decided by the copy inside
@@ -83,6 +85,11 @@ impl Login {
     pub fn name(&self) -> &str {
         &self.member.name
     }
+
+    /// A ticket gives no way in that outlasts its day.
+    pub(crate) fn check_no_ticket(&self) -> Result<(), Error> {
+        if self.by_ticket { Err(Error::Ticket) } else { Ok(()) }
+    }
 }
 
 impl Keyholes {
@@ -98,6 +105,10 @@ impl Keyholes {
 
     pub(crate) fn lists(&self, member: &Member) -> bool {
         self.0.iter().any(|(listed, _)| listed == member)
+    }
+
+    pub(crate) fn lists_others_than(&self, staff: &[Member]) -> bool {
+        self.0.iter().any(|(listed, _)| !staff.iter().any(|one| one.has_passphrase_of(listed)))
     }
 
     pub(crate) fn load(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
@@ -125,7 +136,7 @@ impl Keyholes {
         let (member, sealed) = self.0.iter().find(|(one, _)| one.key == key).ok_or(Error::Login)?;
         let plain = Zeroizing::new(hpke::open(secret, INFO, sealed).ok_or(Error::Login)?);
         Ok((
-            Login { member: member.clone(), factor: None },
+            Login { member: member.clone(), factor: None, by_ticket: false },
             borsh::from_slice(&plain).map_err(|_| Error::Login)?,
         ))
     }

@@ -19,7 +19,7 @@ use crate::thread::Thread;
 use crate::vault::{Later, Sealed, VERSION, Vault};
 
 /// A page takes no new threads past this size.
-const PAGE_BYTES: usize = 256 << 10;
+pub(crate) const PAGE_BYTES: usize = 256 << 10;
 
 /// Work on fewer pages than this stays on one thread.
 const PAGES_A_THREAD: usize = 16;
@@ -39,6 +39,10 @@ pub(crate) struct Store {
     /// For each source, those of its threads that don't have its own id.
     others: HashMap<ThreadId, BTreeSet<ThreadId>>,
     unsaved: BTreeSet<u32>,
+    /// Those in which a thread has given up its id, which one in another page may now have.
+    renamed: BTreeSet<u32>,
+    /// During an act, each page that it has touched, as that was, and whether it was unsaved.
+    before: Option<BTreeMap<u32, (Option<Page>, bool)>>,
     /// For each page, as it was last read or written.
     weights: BTreeMap<u32, u64>,
     /// The page that takes new threads, and its size so far.
@@ -64,14 +68,11 @@ impl Store {
     ) -> Result<Self, Error> {
         // Each page, and the file that would be set aside for it.
         let (mut listed, mut store) = (BTreeMap::new(), Self::default());
-        for name in disk.list()? {
+        for name in crate::files::list(disk)? {
             if let Some(page) = page_of(&name) {
                 listed.insert(page, name);
             } else if let Some(page) = number(&name, TWIN) {
                 listed.entry(page).or_insert(name);
-            } else if name.strip_suffix(".new").and_then(page_of).is_some() {
-                // A file that a crash left half replaced may hold what has since been erased.
-                disk.remove(&name)?;
             } else if name.starts_with(DAMAGED) {
                 store.damaged.push(name);
             }
@@ -182,6 +183,10 @@ impl Store {
         self.touch(page).iter_mut().find(|thread| thread.id == id).map(for_change)
     }
 
+    pub(crate) fn edit(&mut self, threads: &[ThreadId], mut edit: impl FnMut(&mut Thread)) {
+        threads.iter().for_each(|id| self.get_mut(*id).into_iter().for_each(&mut edit));
+    }
+
     pub(crate) fn insert(&mut self, thread: Thread) {
         if self.filling.1 > PAGE_BYTES {
             self.filling = (self.filling.0 + 1, 0);
@@ -202,6 +207,7 @@ impl Store {
         let page = self.places.get(&id).copied();
         if let Some((page, mut thread)) = page.zip(self.remove(id)) {
             thread.id = new;
+            self.renamed.insert(page);
             self.index(&thread, page);
             self.touch(page).push(thread);
         }
@@ -211,78 +217,59 @@ impl Store {
         self.unsaved.extend(self.pages.keys());
     }
 
-    /// Edits threads, removes those for which `keep` returns false, and writes their pages. A page
-    /// that can't be written stays as it was.
-    pub(crate) fn rewrite(
-        &mut self,
-        threads: &[ThreadId],
-        vault: &Vault,
-        io: &mut Io,
-        mut keep: impl FnMut(&mut Thread) -> bool,
-    ) -> Result<(), Error> {
-        let mut chosen: BTreeMap<u32, BTreeSet<ThreadId>> = BTreeMap::new();
-        for (id, page) in threads.iter().filter_map(|id| Some((id, self.places.get(id)?))) {
-            chosen.entry(*page).or_default().insert(*id);
-        }
-        let mut chosen: Vec<_> = chosen.into_iter().collect();
-        chosen.sort_by_key(|(page, ids)| self.pages[page].0.len() - ids.len());
-        for (done, (page, mut removed)) in chosen.into_iter().enumerate() {
-            let before = self.pages[&page].clone();
-            self.touch(page).retain_mut(|thread| {
-                !removed.contains(&thread.id)
-                    || (keep(for_change(thread)) && removed.remove(&thread.id))
-            });
-            if let Err(error) = self.write(page, vault, io) {
-                self.pages.insert(page, before);
-                return Err(if done == 0 {
-                    Error::Unsaved(error)
-                } else {
-                    Error::PartlySaved(error)
-                });
+    /// From now on it remembers how to undo each change.
+    pub(crate) fn begin(&mut self) {
+        assert!(self.before.replace(BTreeMap::new()).is_none(), "acts don't nest");
+    }
+
+    /// The pages that have changed since [`Store::begin`].
+    pub(crate) fn touched(&self) -> impl Iterator<Item = u32> {
+        self.before.iter().flat_map(BTreeMap::keys).copied()
+    }
+
+    /// Keeps those changes, or undoes them.
+    pub(crate) fn end(&mut self, keep: bool) {
+        let before = self.before.take().filter(|_| !keep).unwrap_or_default();
+        let changed = Vec::from_iter(before.keys().filter_map(|page| self.pages.remove(page)));
+        changed.iter().flat_map(|page| &page.0).for_each(|thread| self.unindex(thread));
+        for (page, (threads, was_unsaved)) in before {
+            threads.iter().flat_map(|it| &it.0).for_each(|thread| self.index(thread, page));
+            self.pages.extend(threads.map(|threads| (page, threads)));
+            if !was_unsaved {
+                self.unsaved.remove(&page);
             }
-            let gone = before.0.iter().filter(|thread| removed.contains(&thread.id));
-            gone.for_each(|thread| self.unindex(thread));
         }
-        Ok(())
     }
 
-    /// Writes every changed page. Empty ones go first, since that needs no room and makes some.
-    pub(crate) fn save(
-        &mut self,
-        vault: &Vault,
-        io: &mut Io,
-    ) -> Result<(), lanternwire_store::Error> {
-        let mut pages: Vec<u32> = self.unsaved.iter().copied().collect();
-        pages.sort_by_key(|page| !self.pages[page].0.is_empty());
-        pages.into_iter().try_for_each(|page| self.write(page, vault, io))
+    pub(crate) fn unsaved(&self) -> impl Iterator<Item = u32> {
+        self.unsaved.iter().copied()
     }
 
-    fn write(
-        &mut self,
-        page: u32,
-        vault: &Vault,
-        io: &mut Io,
-    ) -> Result<(), lanternwire_store::Error> {
-        let file = file(page);
-        if self.pages[&page].0.is_empty() {
-            (io.disk.remove(&twin(page)).and_then(|()| io.disk.remove(&file)))
-                .map_err(|cause| lanternwire_store::Error::Disk { file, cause })?;
-            self.pages.remove(&page);
-        } else {
-            let sealed = vault.save(&file, &self.pages[&page], io)?;
-            keep_twin(page, &sealed, io.disk)?;
+    /// The pages without which no other may be written.
+    pub(crate) fn renamed(&self) -> impl Iterator<Item = u32> {
+        self.renamed.iter().copied()
+    }
+
+    /// What its file holds, unless it is empty and so has none.
+    pub(crate) fn page(&self, page: u32) -> Option<&impl BorshSerialize> {
+        self.pages.get(&page).filter(|threads| !threads.0.is_empty())
+    }
+
+    pub(crate) fn note_saved(&mut self, page: u32) {
+        match self.pages.get(&page).filter(|threads| !threads.0.is_empty()) {
+            Some(threads) => _ = self.weights.insert(page, threads.weight()),
+            None => _ = (self.pages.remove(&page), self.weights.remove(&page)),
         }
-        match self.pages.get(&page) {
-            Some(threads) => self.weights.insert(page, threads.weight()),
-            None => self.weights.remove(&page),
-        };
         self.unsaved.remove(&page);
-        Ok(())
+        self.renamed.remove(&page);
     }
 
     fn touch(&mut self, page: u32) -> &mut Vec<Thread> {
         self.version += 1;
-        self.unsaved.insert(page);
+        let was_unsaved = !self.unsaved.insert(page);
+        if let Some(before) = &mut self.before {
+            before.entry(page).or_insert_with(|| (self.pages.get(&page).cloned(), was_unsaved));
+        }
         &mut self.pages.entry(page).or_default().0
     }
 }
@@ -337,11 +324,11 @@ fn for_change(thread: &mut Thread) -> &mut Thread {
     thread
 }
 
-fn file(page: u32) -> String {
+pub(crate) fn file(page: u32) -> String {
     format!("{PREFIX}{page:08}")
 }
 
-fn twin(page: u32) -> String {
+pub(crate) fn twin(page: u32) -> String {
     format!("{TWIN}{page:08}")
 }
 

@@ -106,6 +106,8 @@ pub enum State {
     Seen,
     /// The mailbox has dropped it, and no tip has said that it arrived.
     Expired,
+    /// Another copy of the desk has erased it, and no tip has said that it arrived.
+    Withdrawn,
 }
 
 /// Days since 1970 in UTC: the only time that a desk stores, since a finer one could be matched
@@ -304,7 +306,7 @@ impl Thread {
 
     /// The day on which it is past the limit on its age.
     pub(crate) fn lapses(&self, retention_days: u32) -> Day {
-        Day(self.last_day().0.saturating_add(retention_days + 1))
+        Day(self.last_day().0.saturating_add(retention_days).saturating_add(1))
     }
 
     /// The first day after its grace. The day on which that began counts for nothing, since only

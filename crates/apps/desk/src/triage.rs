@@ -1,6 +1,6 @@
 //! What staff do to threads: read, reply and sort. A change is saved, or it is not made.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
@@ -8,6 +8,7 @@ use lanternwire_message::{BadText, MessageId, ThreadId, check_text};
 use lanternwire_protocol::fold;
 
 use crate::crossing::Sight;
+use crate::owed::Word;
 use crate::thread::{Author, Grace, Message, State, Thread, has_words};
 use crate::{Act, Desk, Error, Login, ThreadView};
 
@@ -52,6 +53,7 @@ impl Desk {
     pub fn read(&mut self, login: &Login, id: ThreadId, io: &mut Io) -> Result<ThreadView, Error> {
         let view = self.thread(login, id)?;
         self.mark_read(id);
+        self.tell_mailbox();
         self.note_shown(login, &[id], io);
         Ok(view)
     }
@@ -76,17 +78,21 @@ impl Desk {
         io: &mut Io,
     ) -> Result<ThreadView, Error> {
         let (mut view, me) = (self.thread(login, id)?, login.name());
-        let thread = self.undeleted(id)?;
-        let sight = thread.sight_of(me);
-        let unseen = thread.unseen_replies(me, sight);
-        view.messages.drain(..thread.messages.len() - unseen.len());
-        view.messages.retain(|one| one.by.is_some());
-        let sight = Sight { reply: thread.sight().reply, ..sight };
-        self.edit(&[id], io, |thread| {
-            thread.crossings.show(me, sight);
-            thread.keep_reply(me, text);
-        })?;
-        Ok(view)
+        let (mut theirs, mut sights) = (Vec::new(), Vec::new());
+        for part in self.parts(self.undeleted(id)?.key.id()) {
+            let (sight, messages) = (part.sight_of(me), part.view(None).messages.into_iter());
+            let seen = part.messages.len() - part.unseen_replies(me, sight).len();
+            theirs.extend(messages.skip(seen).filter(|one| one.by.is_some()));
+            sights.push((part.id, Sight { reply: part.sight().reply, ..sight }));
+        }
+        view.messages = theirs;
+        self.commit(io, |desk| {
+            for (part, sight) in sights {
+                desk.store.edit(&[part], |part| part.crossings.show(me, sight));
+            }
+            desk.store.edit(&[id], |thread| thread.keep_reply(me, text));
+            Ok(view)
+        })
     }
 
     fn mark_read(&mut self, id: ThreadId) {
@@ -95,7 +101,7 @@ impl Desk {
         {
             for tip in messages.iter_mut().filter(|one| one.is_unread()) {
                 tip.state = State::Read;
-                self.inbox.mark_read(key, tip.id);
+                self.untold.push(Word::Read(key.clone(), tip.id));
                 self.owed.read.push((key.clone(), tip.id));
             }
             self.unsaved.owed = true;
@@ -139,59 +145,65 @@ impl Desk {
     ) -> Result<(), Error> {
         let (from, day) = (Author::Staff(self.member(login)?.name.clone()), self.today);
         self.check_can_send()?;
-        let (mut new, mut turns) = (Vec::new(), BTreeMap::new());
-        for &(id, thread, text) in replies {
-            check_text(text)?;
-            if fold(text).chars().all(|c| c.is_control() || c == ' ') {
-                return Err(BadText::Empty.into());
-            } else if !self.undeleted(thread)?.has(id) {
-                let open = self.undeleted(thread)?;
-                sight.map_or(Ok(()), |sight| open.check_not_answered(login.name(), sight))?;
-                let (from, state, text) = (from.clone(), State::Queued, text.to_owned());
-                new.push((thread, Message { id, day, from, state, text: text.into() }));
-                let next = self.next_turn(self.undeleted(thread)?.key.id(), thread);
-                turns.extend(next.map(|next| (id, next + turns.len() as u64)));
-            }
-        }
-        let threads: Vec<ThreadId> = replies.iter().map(|(_, thread, _)| *thread).collect();
-        let saved = self.edit(&threads, io, |thread| {
-            let id = thread.id;
-            for (_, reply) in new.iter().filter(|(to, _)| *to == id) {
-                thread.add_reply(reply.clone(), sight.unwrap_or(thread.sight()).tip);
-                thread.turns.extend(turns.get_key_value(&reply.id));
-            }
-            thread.junk = false;
-            also(thread);
-        });
-        // A disk that failed half way has kept some, and those must go.
-        for (id, reply) in &new {
-            if let Some(thread) = self.store.get(*id).filter(|thread| thread.has(reply.id)) {
+        self.commit(io, |desk| {
+            for &(id, thread, text) in replies {
+                check_text(text)?;
+                let open = desk.undeleted(thread)?;
+                if fold(text).chars().all(|c| c.is_control() || c == ' ') {
+                    return Err(BadText::Empty.into());
+                } else if open.has(id) {
+                    continue;
+                }
+                sight.map_or(Ok(()), |sight| desk.check_not_answered(open, login.name(), sight))?;
+                let (from, state, text) = (from.clone(), State::Queued, text.to_owned().into());
+                let (source, seen) = (open.key.id(), sight.unwrap_or(open.sight()).tip);
+                let turn = desk.next_turn(source, thread);
+                let open = desk.store.get_mut(thread).expect("it was just found");
+                open.add_reply(Message { id, day, from, state, text }, seen);
+                open.turns.extend(turn.map(|turn| (id, turn)));
+                open.junk = false;
+                also(open);
                 // A follow-up may have come while the reply was being written.
-                if self.has_written_once(thread.key.id()) {
-                    self.mark_read(*id);
+                if desk.has_written_once(source) {
+                    desk.mark_read(thread);
                 }
                 // After the receipt, so that one letter has both.
-                self.post(*id, |queued| queued == reply.id)?;
-                self.put_to_use();
+                desk.untold.push(Word::Reply(source, id));
+                if desk.settings.keys.is_on_trial() {
+                    desk.settings_mut().keys.set_on_trial(false);
+                }
             }
-        }
-        saved.map(|()| _ = self.save(io))
+            Ok(())
+        })
+    }
+
+    /// `sight` is of the open thread. The other parts of a long one go by what the member was last shown.
+    fn check_not_answered(&self, open: &Thread, me: &str, sight: Sight) -> Result<(), Error> {
+        let mut others = self.parts(open.key.id()).filter(|part| part.id != open.id);
+        let elsewhere = |part: &Thread| {
+            Some(format!("{}, under {},", part.unseen_answerer(me, part.sight_of(me))?, part.name))
+        };
+        let colleague = open.unseen_answerer(me, sight).map(str::to_owned);
+        colleague
+            .or_else(|| others.find_map(elsewhere))
+            .map_or(Ok(()), |who| Err(Error::Answered(who)))
     }
 
     /// Passes over threads that a colleague has deleted meanwhile, unless that is all of them.
+    /// Returns how many those are.
     pub fn change(
         &mut self,
         login: &Login,
         threads: &[ThreadId],
         change: Change,
         io: &mut Io,
-    ) -> Result<(), Error> {
+    ) -> Result<usize, Error> {
         let me = self.member(login)?.name.clone();
         let there = self.those(threads, |one| !one.deleted);
         if there.is_empty() {
             self.undeleted(*threads.first().ok_or(Error::NoneChosen)?)?;
         }
-        match change {
+        let changed = match change {
             Change::Star(on) => self.edit(&there, io, |one| one.starred = on),
             Change::Mute(on) => self.edit(&there, io, |one| one.muted = on),
             Change::Junk(on) => self.edit(&there, io, |one| one.junk = on),
@@ -201,24 +213,22 @@ impl Desk {
                     named.flat_map(|one| self.parts(one.key.id())).map(|one| one.id),
                 );
                 let lifted = self.those(&parts, |one| one.held && !on);
-                if !lifted.is_empty() {
-                    self.check_may(login, Act::LiftedHold)?;
-                }
-                let result =
-                    self.edit(&parts, io, |one| (one.held, one.grace) = (on, Grace::Granted));
-                self.record(login, Act::LiftedHold, &self.names(&lifted, |one| !one.held), io).ok();
-                result
+                self.commit(io, |desk| {
+                    if !lifted.is_empty() {
+                        desk.record(login, Act::LiftedHold, &lifted)?;
+                    }
+                    desk.store.edit(&parts, |one| (one.held, one.grace) = (on, Grace::Granted));
+                    Ok(())
+                })
             }
             Change::Unread(true) => self.edit(&there, io, |thread| {
                 let last = thread.messages.iter_mut().rfind(|one| one.is_tip());
                 last.into_iter().for_each(|tip| tip.state = State::Unread);
             }),
-            Change::Unread(false) => {
-                // The source can't be untold, so first see that the disk takes a change.
-                self.edit(&there, io, |_| {})?;
-                there.iter().for_each(|id| self.mark_read(*id));
-                self.save(io)
-            }
+            Change::Unread(false) => self.commit(io, |desk| {
+                there.iter().for_each(|id| desk.mark_read(*id));
+                Ok(())
+            }),
             Change::Assign(name) => {
                 let name = name.map(|name| self.colleague(&name)).transpose()?;
                 self.edit(&there, io, |one| one.assignee = name.clone())
@@ -234,13 +244,14 @@ impl Desk {
                 if !self.those(&there, overwrites).is_empty() {
                     return Err(Error::ColleaguesNotes);
                 }
-                self.change(login, &there, Change::ReplaceNotes(notes), io)
+                self.change(login, &there, Change::ReplaceNotes(notes), io).map(drop)
             }
             Change::ReplaceNotes(notes) => {
                 check_notes(&notes)?;
                 self.edit(&there, io, |one| one.write_notes(&me, &notes))
             }
-        }
+        };
+        changed.map(|()| BTreeSet::from_iter(threads).len() - there.len())
     }
 
     /// Those of the threads whose sources have not written in them since the listing `as_of`.
@@ -256,33 +267,20 @@ impl Desk {
     /// Those of the threads that exist and pass the test, once each.
     pub(crate) fn those(&self, ids: &[ThreadId], test: impl Fn(&Thread) -> bool) -> Vec<ThreadId> {
         let passed = ids.iter().filter(|id| self.store.get(**id).is_some_and(&test));
-        passed.copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+        passed.copied().collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// An act that only edits threads.
     pub(crate) fn edit(
         &mut self,
         threads: &[ThreadId],
         io: &mut Io,
-        mut edit: impl FnMut(&mut Thread),
+        edit: impl FnMut(&mut Thread),
     ) -> Result<(), Error> {
-        self.rewrite(threads, io, |thread| {
-            edit(thread);
-            true
+        self.commit(io, |desk| {
+            desk.store.edit(threads, edit);
+            Ok(())
         })
-    }
-
-    /// Edits each thread, and removes it if `keep` returns false.
-    pub(crate) fn rewrite(
-        &mut self,
-        threads: &[ThreadId],
-        io: &mut Io,
-        keep: impl FnMut(&mut Thread) -> bool,
-    ) -> Result<(), Error> {
-        if self.unsaved.keyholes {
-            self.write_settings(io).map_err(Error::Unsaved)?;
-        }
-        self.swept = None;
-        self.store.rewrite(threads, &self.vault, io, keep)
     }
 }
 

@@ -17,10 +17,18 @@ pub(crate) fn keep(
     version: u16,
     value: &impl BorshSerialize,
 ) -> Result<(), Error> {
-    if snapshot::overwrite(disk, twin, version, value).is_err() {
-        snapshot::remove(disk, twin)?;
-        disk.write(twin, 0, &[]).and_then(|()| disk.sync(twin)).ok();
-    }
+    snapshot::overwrite(disk, twin, version, value).or_else(|_| empty(disk, twin))
+}
+
+/// As [`keep`], from the bytes of its file.
+pub(crate) fn keep_bytes(disk: &mut dyn Disk, twin: &str, bytes: &[u8]) -> Result<(), Error> {
+    let written = disk.write(twin, 0, bytes).and_then(|()| disk.truncate(twin, bytes.len() as u64));
+    written.and_then(|()| disk.sync(twin)).or_else(|_| empty(disk, twin))
+}
+
+fn empty(disk: &mut dyn Disk, twin: &str) -> Result<(), Error> {
+    snapshot::remove(disk, twin)?;
+    disk.write(twin, 0, &[]).and_then(|()| disk.sync(twin)).ok();
     Ok(())
 }
 
@@ -49,7 +57,8 @@ impl Twinned {
         &self,
         disk: &mut dyn Disk,
     ) -> Result<Option<T>, Error> {
-        let first = snapshot::load(disk, self.file, self.version);
+        let file = crate::files::present(disk, self.file)?;
+        let first = snapshot::load(disk, &file, self.version);
         if !first.as_ref().map_or_else(Error::is_damage, Option::is_none) {
             return first;
         }

@@ -59,7 +59,8 @@ impl Vault {
     }
 
     pub(crate) fn read(file: &str, disk: &mut dyn Disk) -> Result<Sealed, Error> {
-        match snapshot::load(disk, file, VERSION) {
+        let present = crate::files::present(disk, file)?;
+        match snapshot::load(disk, &present, VERSION) {
             Err(error) if error.is_damage() => None,
             loaded => loaded?,
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
     Change, Code, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member,
-    Query, Recovery, Report, Rights, Row, Service, Standing, State, ThreadView,
+    MessageId, Query, Recovery, Report, Rights, Row, Rules, Service, Standing, State, ThreadView,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -73,8 +73,8 @@ pub struct Done {
 /// What is left to say of an action once the mailbox has had its time.
 enum Sequel {
     None,
-    /// The thread as it was saved.
-    Reply(Box<ThreadView>),
+    /// With its thread as that was saved.
+    Reply(MessageId, Box<ThreadView>),
     Packed(Recovery),
     Unfinished(String),
 }
@@ -98,6 +98,7 @@ const KEY_WAITS: &str = "that is saved here, but sources write to the old key un
 const UNRECORDED: &str = "the file holds the threads and today's keys, but the desk couldn't \
     record it, so it may not open tips that are sealed to a later key; make room, and back up again";
 const WRITTEN_TO: &str = "a thread with a tip that you may not have seen was kept; `read` it first";
+const NOT_WITHDRAWN: &str = "that is erased here, but no reply is withdrawn from the mailbox yet";
 const LEFT_UNREAD: &str = "a thread with a tip that you may not have seen was left unread";
 
 impl Job {
@@ -125,6 +126,7 @@ impl Job {
             }
             // These don't wait for the mailbox, which has no part in them.
             Action::Team(command) => {
+                is_wanted()?;
                 let output =
                     service.with(move |desk, io| command.perform(desk, &login, json, io))?;
                 Ok(Done { output, ..Done::default() })
@@ -226,11 +228,12 @@ impl Action {
         let (mut unfinished, mut recovery, mut ticket) =
             (unfinished.map(str::to_owned), None, None);
         match sequel {
-            Sequel::Reply(saved) => {
+            Sequel::Reply(id, saved) => {
                 let thread = saved.id;
                 let view =
                     service.with(move |desk, _| desk.thread(&login, thread)).unwrap_or(*saved);
-                let queued = view.messages.iter().any(|one| one.state == State::Queued);
+                let queued =
+                    view.messages.iter().all(|one| one.id != id || one.state == State::Queued);
                 let state = if queued { State::Queued } else { State::Stored };
                 let mut text = format!("The reply to {} is {}.", view.name, state.describe());
                 if view
@@ -303,7 +306,7 @@ impl Action {
             }
             Self::Reply(name, text) => {
                 let thread = desk.find(&name)?;
-                match desk.reply(login, thread, &text, io) {
+                let id = match desk.reply(login, thread, &text, io) {
                     Err(Error::Answered(_)) => {
                         let theirs = desk.hold_reply(login, thread, &text, io)?;
                         let output = say(json, &theirs, theirs.transcript());
@@ -311,7 +314,7 @@ impl Action {
                     }
                     sent => sent?,
                 };
-                return Ok((Vec::new(), Sequel::Reply(desk.thread(login, thread)?.into())));
+                return Ok((Vec::new(), Sequel::Reply(id, desk.thread(login, thread)?.into())));
             }
             Self::Change(names, change @ Change::Unread(false)) => {
                 let named = find(desk, &names)?;
@@ -326,7 +329,7 @@ impl Action {
                 done(())
             }
             Self::Change(names, change) => {
-                desk.change(login, &find(desk, &names)?, change, io).map(done)?
+                desk.change(login, &find(desk, &names)?, change, io).map(drop).map(done)?
             }
             Self::Delete(names, copies) => {
                 let threads = with_copies(desk, find(desk, &names)?, copies);
@@ -343,10 +346,15 @@ impl Action {
                 let deletion = desk.plan_unasked(login, &threads, call.as_of, true)?;
                 let count = desk.erase(login, &desk.unchanged(&deletion), io)?;
                 let mut told = json!({ "deleted": count });
-                if deletion.undelivered > 0 {
-                    told["replies_withdrawn_in"] = deletion.undelivered.into();
-                }
-                return Ok((say(json, &told, gone(&deletion, true)), spared(&deletion)));
+                let sequel = match deletion.undelivered {
+                    0 => spared(&deletion),
+                    _ if deletion.is_on_trial => Sequel::Unfinished(NOT_WITHDRAWN.into()),
+                    threads => {
+                        told["replies_withdrawn_in"] = threads.into();
+                        spared(&deletion)
+                    }
+                };
+                return Ok((say(json, &told, gone(&deletion, true)), sequel));
             }
             Self::Undelete(names) => {
                 let threads: Result<Vec<_>, _> =
@@ -363,8 +371,8 @@ impl Action {
                 if ids.is_empty() {
                     find(desk, &names)?;
                 }
-                let output = (if json { Format::Json } else { format })
-                    .file(&desk.export(login, &ids, io)?)?;
+                let format = if json { Format::Json } else { format };
+                let output = format.file(&desk.export_as(login, &ids, format, io)?)?;
                 let lacks = missing.iter().filter_map(|(name, why)| {
                     Some(format!("{}: {}", inert::line(name, 40), why.as_ref().err()?))
                 });
@@ -381,12 +389,9 @@ impl Action {
                 say(json, &json!({ "digest": text }), text.clone())
             }
             Self::Status => desk.report(login).map(|report| say(json, &report, status(&report)))?,
-            Self::Set(days, bits, hand_over) => {
-                hand_over.map_or(Ok(()), |words| desk.set_hand_over(login, &words, io))?;
-                let now = desk.report(login)?;
-                let days = days.unwrap_or(now.retention_days);
-                let past = desk.plan_retention(login, days)?;
-                desk.configure(login, days, bits.unwrap_or(now.work_bits), io)?;
+            Self::Set(retention_days, work_bits, hand_over) => {
+                let past =
+                    desk.set_rules(login, Rules { retention_days, work_bits, hand_over }, io)?;
                 let text = if past.total() > 0 { gone(&past, false) } else { "Done.".into() };
                 say(json, &json!({ "done": true, "deleted": past.total() }), text)
             }

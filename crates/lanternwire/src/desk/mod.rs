@@ -319,8 +319,8 @@ impl Args {
             done = run(Job { action, timeout, code, ..job }).context(UNRECORDED_BACKUP)?;
         }
         // A backup's exit code is about its file, which is written.
-        std::io::stdout()
-            .write_all(&done.output)
+        let mut out = std::io::stdout();
+        (out.write_all(&done.output).and_then(|()| out.flush()))
             .or_else(|why| is_backup.then_some(()).ok_or(why))?;
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }

@@ -119,9 +119,14 @@ fn a_command_reaches_a_server_by_a_long_path_and_gives_up_on_a_stopped_one_for_g
 
     let pid = Pid::from_raw(server.0.id() as i32);
     kill(pid, Signal::SIGSTOP).unwrap();
-    let refusal = said(folder, &at("set --retention-days 7"));
+    let refusals = std::thread::scope(|scope| {
+        let lines = ["set --retention-days 7", "second-factor require"];
+        lines.map(|line| scope.spawn(move || said(folder, &at(line)))).map(|it| it.join().unwrap())
+    });
     kill(pid, Signal::SIGCONT).unwrap();
-    assert!(refusal.contains("silent") && refusal.contains("Nothing was done"), "{refusal}");
+    for refusal in refusals {
+        assert!(refusal.contains("silent") && refusal.contains("Nothing was done"), "{refusal}");
+    }
     for _ in 0..2 {
         assert!(said(folder, &at("status --json")).contains("\"retention_days\":90"));
     }

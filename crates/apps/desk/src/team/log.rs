@@ -14,8 +14,8 @@ use crate::pseudonym::Pseudonym;
 /// For how long an entry is kept.
 pub const LOG_DAYS: u32 = 400;
 
-/// The most threads that one entry names.
-const MAX_NAMED: usize = 100;
+/// The most threads that one entry of deletions or erasures names, since floods go that way.
+const MAX_NAMED: usize = 1000;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Log(BTreeMap<(Day, String, Act), (u64, BTreeSet<Pseudonym>)>);
@@ -39,24 +39,40 @@ pub struct Entry {
     pub act: Act,
     /// A thread counts each time.
     pub count: u64,
-    /// The pseudonyms of the first hundred.
+    /// Their pseudonyms. Those of a day's deletions or erasures stop at a thousand.
     pub threads: Vec<String>,
 }
 
 impl Log {
     pub(crate) fn add(
         &mut self,
-        day: Day,
-        by: &str,
-        act: Act,
-        count: usize,
-        threads: &[Pseudonym],
+        key: (Day, String, Act),
+        count: u64,
+        threads: impl IntoIterator<Item = Pseudonym>,
     ) {
-        if count > 0 {
-            let (total, named) = self.0.entry((day, by.to_owned(), act)).or_default();
-            *total += count as u64;
-            named.extend(threads.iter().take(MAX_NAMED - named.len()));
+        let most = match key.2 {
+            Act::Exported | Act::LiftedHold => usize::MAX,
+            Act::Deleted | Act::Erased => MAX_NAMED,
+            Act::BackedUp => 0,
+        };
+        let (total, named) = self.0.entry(key).or_default();
+        *total += count;
+        for name in threads {
+            if named.len() < most {
+                named.insert(name);
+            }
         }
+    }
+
+    /// Takes in another's entries, each under the day that `date` gives for its own.
+    pub(crate) fn absorb(&mut self, other: Self, date: impl Fn(Day) -> Day) {
+        for ((day, by, act), (count, named)) in other.0 {
+            self.add((date(day), by, act), count, named);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Returns whether any entry was too old.

@@ -13,9 +13,8 @@ use serde::Serialize;
 
 pub use self::factor::Enrolment;
 use self::factor::Factor;
-use self::log::Log;
+pub(crate) use self::log::Log;
 pub use self::log::{Act, Entry, LOG_DAYS};
-use crate::pseudonym::Pseudonym;
 use crate::{Day, Desk, Error, Login, Member};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -136,27 +135,28 @@ impl Desk {
         code: &Code,
         io: &mut Io,
     ) -> Result<Login, Error> {
-        let Some(factor) = self
-            .settings
-            .team_mut()
-            .accounts
-            .get_mut(login.name())
-            .and_then(|one| one.factor.as_mut())
-        else {
+        let Some(mut factor) = self.settings.team().factor(login.name()).cloned() else {
             return Ok(login);
         };
         let login = Login { factor: Some(factor.mark()), ..login };
         let spent = match code {
-            Code::OrTicket(code) if factor.is_ticket(code, by_clock(io)) => return Ok(login),
+            Code::OrTicket(code) if factor.is_ticket(code, by_clock(io)) => {
+                return Ok(Login { by_ticket: true, ..login });
+            }
             Code::Once(code) | Code::OrTicket(code) if code.trim().is_empty() => {
                 return Err(Error::NoCode);
             }
             Code::Once(code) | Code::OrTicket(code) => factor.spend(code, io.now.wall.0.as_secs()),
         };
-        // A full disk must keep nobody from coming in to make room.
-        self.unsaved.settings = true;
-        self.write_settings(io).ok();
-        spent.map(|()| login)
+        // Nobody learns whether a code was right until the try is on the disk.
+        let counted = self.commit_from_reserve(io, |desk| {
+            desk.settings_mut().team_mut().account(login.name()).factor = Some(factor.clone());
+            Ok(())
+        });
+        match counted {
+            Err(Error::Unsaved(why) | Error::InDoubt(why)) => Err(Error::Uncounted(why)),
+            counted => counted.and(spent).map(|()| login),
+        }
     }
 
     /// Stands for this member's code in commands, until midnight UTC. `None` if they need no code.
@@ -174,6 +174,7 @@ impl Desk {
     /// Draws a second factor. Nothing changes for its member until [`Desk::confirm_factor`].
     pub fn offer_factor(&mut self, login: &Login, io: &mut Io) -> Result<Enrolment, Error> {
         self.signed_in(login)?;
+        login.check_no_ticket()?;
         let factor = Factor::new(io.rng);
         let enrolment = factor.enrolment(login.name());
         self.change_settings(io, |new| {
@@ -190,6 +191,7 @@ impl Desk {
         io: &mut Io,
     ) -> Result<(Vec<String>, Login), Error> {
         self.signed_in(login)?;
+        login.check_no_ticket()?;
         let offered =
             self.settings.team().accounts.get(login.name()).and_then(|one| one.offered.clone());
         let mut factor = offered.ok_or(Error::NotOffered)?;
@@ -215,6 +217,7 @@ impl Desk {
         if name != login.name() {
             self.check_admin(login)?;
         }
+        login.check_no_ticket()?;
         self.change_settings(io, |new| new.team_mut().account(&name).factor = None)?;
         Ok(Login { factor: login.factor.filter(|_| name != login.name()), ..login.clone() })
     }
@@ -222,6 +225,9 @@ impl Desk {
     /// While it is required, a member without one can do nothing but set one up.
     pub fn require_factor(&mut self, login: &Login, on: bool, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
+        if !on {
+            login.check_no_ticket()?;
+        }
         self.change_settings(io, |new| new.team_mut().requires_factor = on)
     }
 
@@ -248,7 +254,10 @@ impl Desk {
     }
 
     pub fn log(&self, login: &Login) -> Result<Vec<Entry>, Error> {
-        self.member(login).map(|_| self.settings.team().log.entries())
+        self.member(login)?;
+        let mut log = self.settings.team().log.clone();
+        log.absorb(self.settings.later.0.undated.0.clone(), |day| day);
+        Ok(log.entries())
     }
 
     pub(crate) fn check_may(&self, login: &Login, act: Act) -> Result<(), Error> {
@@ -262,32 +271,37 @@ impl Desk {
         }
     }
 
-    /// Enters an act in the log. If the disk refuses that, the entry is written when it can be.
+    /// Within an act, checks that the member may do it, and enters it in the log.
     pub(crate) fn record(
         &mut self,
         login: &Login,
         act: Act,
-        threads: &[Pseudonym],
-        io: &mut Io,
+        threads: &[ThreadId],
     ) -> Result<(), Error> {
-        let named = if act == Act::BackedUp { &[] } else { threads };
-        self.settings.team_mut().log.add(self.today, login.name(), act, threads.len(), named);
-        self.unsaved.settings |= !threads.is_empty();
-        self.write_settings(io).map_err(Error::Unsaved)
+        self.check_may(login, act)?;
+        // Even a backup of no threads holds the keys.
+        if threads.is_empty() && act != Act::BackedUp {
+            return Ok(());
+        }
+        let named = Vec::from_iter(threads.iter().filter_map(|id| Some(self.store.get(*id)?.name)));
+        let (today, is_dated) = (self.today, self.certain == Some(self.today));
+        let settings = self.settings_mut();
+        let log =
+            if is_dated { &mut settings.team_mut().log } else { &mut settings.later.0.undated.0 };
+        log.add((today, login.name().to_owned(), act), threads.len() as u64, named);
+        Ok(())
     }
 
-    /// The pseudonyms of those of the threads that pass the test.
-    pub(crate) fn names(
-        &self,
-        threads: &[ThreadId],
-        test: impl Fn(&crate::thread::Thread) -> bool,
-    ) -> Vec<Pseudonym> {
-        threads
-            .iter()
-            .filter_map(|id| self.store.get(*id))
-            .filter(|one| test(one))
-            .map(|one| one.name)
-            .collect()
+    /// An entry keeps the day that this machine gave it, if that lies between the last on which the
+    /// mailbox was heard and `today`. Otherwise the clock was wrong, and it takes today's.
+    pub(crate) fn date_log(&mut self, today: Day) {
+        let later = &mut self.settings.later.0;
+        let first = later.attendance.fetched.unwrap_or(Day::of(self.network.start_ms()));
+        let undated = std::mem::take(&mut later.undated.0);
+        if !undated.is_empty() {
+            let date = |day| if (first..=today).contains(&day) { day } else { today };
+            self.settings_mut().team_mut().log.absorb(undated, date);
+        }
     }
 }
 

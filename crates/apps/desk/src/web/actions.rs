@@ -150,7 +150,7 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
             return Ok(here.with(Flash::Orphan(typed.unsaved())));
         }
         // Erasing is how a full disk gets room.
-        (Err(Error::Unsaved(_)), _) if verb == "delete" => {}
+        (Err(Error::Unsaved(_)), _) if matches!(verb, "delete" | "erase") => {}
         (kept, _) => kept?,
     }
     let save = match verb {
@@ -200,11 +200,19 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         })?,
         _ => {
             let change = change(verb).ok_or(Error::Stale)?;
-            visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
+            let passed_over =
+                visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
             if form.has("ticks") {
                 visit.memory().ticks = named(form).map(str::to_owned).collect();
             }
-            if verb == "unread" { Outcome::to(closed.link("./")) } else { here }
+            let next = if verb == "unread" { Outcome::to(closed.link("./")) } else { here };
+            match passed_over {
+                0 => next,
+                _ => next.with(Flash::Bad(format!(
+                    "That left out {}, deleted meanwhile. Look in Deleted.",
+                    parts::threads(passed_over)
+                ))),
+            }
         }
     })
 }
@@ -242,8 +250,9 @@ fn bring_back(
 /// The page stays as it is, with whatever is typed in it. The file's name says if threads are missing.
 fn export(visit: &Visit, threads: Vec<ThreadId>, format: Format) -> Result<Response, Error> {
     let asked = threads.len();
-    let (views, today) =
-        visit.with(move |desk, login, io| Ok((desk.export(login, &threads, io)?, desk.today)))?;
+    let (views, today) = visit.with(move |desk, login, io| {
+        Ok((desk.export_as(login, &threads, format, io)?, desk.today))
+    })?;
     let mut file = download(&format.file_name(&views, asked, today), format.file(&views)?);
     if views.len() < asked {
         let notice =

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::mail::Place;
 use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{blocking, parts};
-use crate::{Day, Deletion, Error, GRACE_DAYS, Row};
+use crate::{Day, Deletion, Error, GRACE_DAYS, Row, Rules};
 
 pub(super) struct Question {
     deletion: Deletion,
@@ -128,11 +128,15 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
         let threads = desk.those(&desk.unchanged(&asked.deletion), |one| {
             !one.deleted || asked.then == Then::Erase
         });
-        let take = if erase { crate::Desk::erase } else { crate::Desk::delete };
-        let count = take(desk, login, &threads, io)?;
-        if let Then::Configure(days, bits) = asked.then {
-            desk.configure(login, days, bits, io)?;
-        }
+        let count = match asked.then {
+            Then::Configure(days, bits) => {
+                let rules =
+                    Rules { retention_days: Some(days), work_bits: Some(bits), hand_over: None };
+                desk.set_rules_taking(login, rules, &threads, erase, io)?
+            }
+            _ if erase => desk.erase(login, &threads, io)?,
+            _ => desk.delete(login, &threads, io)?,
+        };
         Ok((desk.plan_undo(&threads), count))
     })?;
     let mut news =

@@ -181,7 +181,9 @@ fn notes(thread: &ThreadView, typed: &Typed) -> Markup {
 
 fn message(message: &MessageView, thread: &ThreadView, me: &str) -> Markup {
     let tone = match message.state {
-        State::Unread | State::Recovered | State::Queued | State::Expired => "warn",
+        State::Unread | State::Recovered | State::Queued | State::Expired | State::Withdrawn => {
+            "warn"
+        }
         State::Seen => "good",
         State::Read | State::Stored => "",
     };

@@ -72,6 +72,24 @@ fn a_reply_above_an_unopened_follow_up_counts_as_replied_until_the_source_writes
 }
 
 #[test]
+fn a_reply_waits_once_for_a_colleagues_in_another_part_of_a_long_thread() {
+    let mut office = office();
+    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    let disk = office.disk();
+    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    let [first, second] = long_thread(&mut office, Change::Junk(false));
+    office.with(|desk, ada, io| {
+        desk.read(&bo, first, io).unwrap();
+        desk.reply(&bo, first, "come", io).unwrap();
+        assert!(matches!(desk.reply(ada, second, "do not come", io), Err(Error::Answered(_))));
+        let theirs = desk.hold_reply(ada, second, "do not come", io).unwrap().messages;
+        assert_eq!(Vec::from_iter(theirs.into_iter().map(|one| one.text)), ["come"]);
+        desk.reply(ada, second, "do not come", io).unwrap();
+    });
+}
+
+#[test]
 fn an_id_that_has_passed_to_a_newer_thread_erases_the_deleted_one_only_if_nobody_can_have_seen_both()
  {
     let mut office = office();
@@ -89,4 +107,20 @@ fn an_id_that_has_passed_to_a_newer_thread_erases_the_deleted_one_only_if_nobody
     assert_eq!(meant(&mut office, &threads[0].id, as_of).unwrap(), threads[0].id);
     office.delete(thread);
     assert_eq!(meant(&mut office, &thread, as_of).unwrap(), thread);
+}
+
+#[test]
+fn a_confirmed_shorter_limit_leaves_alone_a_thread_that_has_changed_since_the_question() {
+    let mut office = office();
+    let [(_, noted), _] = ["noted", "as it was"].map(|text| office.tip(text));
+    office.pass(4);
+    let asked = office.with(|desk, ada, _| desk.plan_retention(ada, 2)).unwrap();
+    office.change(noted, Change::Notes("important".into()));
+    let rules = Rules { retention_days: Some(2), ..Rules::default() };
+    office
+        .with(|desk, ada, io| desk.set_rules_taking(ada, rules, &desk.unchanged(&asked), false, io))
+        .unwrap();
+    office.rig.run(1);
+    assert_eq!(office.previews(Folder::Deleted, ""), ["as it was"]);
+    assert!(office.previews(Folder::All, "") == ["noted"] && office.warns("past the limit"));
 }

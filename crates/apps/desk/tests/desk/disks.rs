@@ -159,7 +159,7 @@ fn after_a_power_cut_in_a_change_of_passphrase_the_one_that_opens_the_desk_goes_
     const NEW: &str = "a quite different passphrase";
     let mut office = office();
     let before = office.disk();
-    // After the settings list both, and the staff file only the new one.
+    // After the change counts, and before all of its files are in place.
     office.rig.world.crash_after(office.desk, 11);
     let renewed = Member::new("Ada", NEW, true).unwrap();
     office.with(|desk, ada, io| desk.change_passphrase(ada, renewed, io)).ok();
@@ -222,7 +222,7 @@ fn a_thread_that_a_power_cut_left_erased_does_not_come_back_from_its_pages_twin(
     let mut office = office();
     let [_, (_, erased)] = ["kept", "erased"].map(|text| office.tip(text));
     let (before, mut outcomes) = (office.disk(), Vec::new());
-    for steps in 1..12 {
+    for steps in 1..28 {
         office.rig.restart_on(office.desk, before.clone());
         office.rig.world.crash_after(office.desk, steps);
         office.with(|desk, ada, io| desk.erase(ada, &[erased], io)).ok();
@@ -342,4 +342,39 @@ fn a_full_desk_logs_nothing_when_a_tip_comes() {
     office.set_full(true);
     tracing::subscriber::with_default(Lines(lines), || office.tip("tip"));
     assert_eq!((office.report().line, logged.try_iter().count()), (Line::DiskFailing, 0));
+}
+
+#[test]
+fn a_thread_that_a_failing_disk_keeps_past_its_time_stays_listed_until_it_is_erased() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    office.delete(thread);
+    office.rig.run(1);
+    office.set_full(true);
+    office.pass(GRACE_DAYS + 1);
+    assert_eq!(office.list(Folder::Deleted, "").total, 1);
+    office.set_full(false);
+    office.rig.run(1);
+    assert_eq!(office.list(Folder::Deleted, "").total, 0);
+}
+
+#[test]
+fn a_desk_with_no_free_byte_can_erase_by_hand_and_by_age_though_tips_wait() {
+    let mut office = office();
+    let [erased, deleted, _] = ["erased", "deleted", "kept"].map(|text| office.tip(text).1);
+    office.delete(deleted);
+    office.rig.run(1);
+    let fill = |office: &mut Office| {
+        let disk = office.rig.world.disk(office.desk);
+        disk.set_capacity(Some(disk.bytes_used()));
+    };
+    fill(&mut office);
+    office.tip("waits");
+    office.erase(erased);
+    fill(&mut office);
+    office.pass(GRACE_DAYS + 1);
+    office.restart();
+    assert_eq!(office.previews(Folder::All, ""), ["waits", "kept"]);
+    assert_eq!(office.list(Folder::Deleted, "").total, 0);
+    assert_eq!(office.with(|desk, ada, _| desk.log(ada)).unwrap()[0].act, Act::Erased);
 }

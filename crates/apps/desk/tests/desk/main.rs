@@ -1,5 +1,6 @@
 //! The whole desk, store and all, against real replicas in a simulated world.
 
+mod acts;
 mod aim;
 mod clocks;
 mod crossings;
@@ -9,6 +10,7 @@ mod fetching;
 mod flood;
 mod keys;
 mod line;
+mod log;
 mod months;
 mod office;
 mod order;
@@ -17,6 +19,7 @@ mod released;
 mod replies;
 mod retention;
 mod site;
+mod trial;
 mod words;
 
 use lanternwire_desk::*;

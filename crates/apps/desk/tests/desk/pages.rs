@@ -1,5 +1,6 @@
 //! The desk's pages over HTTP, with no network behind them.
 
+use lanternwire_desk::Query;
 use lanternwire_message::{Body, MAX_TEXT};
 
 use crate::site::{PASSPHRASE, TIP, is_login, site, site_with};
@@ -392,4 +393,19 @@ fn what_a_hostile_source_sends_as_a_picture_is_refused_and_is_in_no_page_or_expo
         assert!(file.contains("Caption 7") && file.contains(".png") && !file.contains("PAYLOAD"));
         assert_eq!(file.matches("Refused, because").count(), if verb == "zip" { 3 } else { 0 });
     }
+}
+
+#[test]
+fn a_hold_that_passes_over_a_thread_which_a_colleague_has_deleted_says_so() {
+    let site = site_with(&["first words", "other words"]);
+    let (mut ada, list) = site.sign_in("", PASSPHRASE);
+    let (login, first) = (site.service.sign_in("", PASSPHRASE).unwrap(), site.thread);
+    let other = site.service.with(move |desk, io| {
+        desk.delete(&login, &[first], io)?;
+        desk.list(&login, &Query { limit: 1, ..Query::default() })
+    });
+    let [first, other] = [first, other.unwrap().threads[0].id].map(|id| id.to_string());
+    let page =
+        ada.submit(&list, "threads", &[("verb", "hold"), ("thread", &first), ("thread", &other)]);
+    assert!(page.contains("left out 1 thread, deleted meanwhile"));
 }

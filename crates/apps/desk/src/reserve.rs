@@ -1,0 +1,29 @@
+//! Room that is set aside on the desk's disk. An erasure needs some before it frees any, for its
+//! entry in the log and for the rest of its page, and a code can't be checked unless it is counted.
+
+use lanternwire_machine::{Disk, Rng};
+use rand::{RngCore as _, SeedableRng as _};
+
+use crate::desk::SETTINGS;
+use crate::store::PAGE_BYTES;
+
+const FILE: &str = "reserve";
+
+/// Takes as much of it as the disk has.
+pub(crate) fn fill(disk: &mut dyn Disk) {
+    let [held, settings] = [FILE, SETTINGS].map(|name| disk.size(name).ok().flatten().unwrap_or(0));
+    // In whole pages, so that it is seldom written.
+    let wanted = (settings + PAGE_BYTES as u64).next_multiple_of(PAGE_BYTES as u64);
+    if held < wanted {
+        // A file system that compresses would keep no room for zeros.
+        let mut filler = vec![0; (wanted - held) as usize];
+        Rng::seed_from_u64(held).fill_bytes(&mut filler);
+        disk.write(FILE, held, &filler).ok();
+        disk.sync(FILE).ok();
+    }
+}
+
+/// Returns whether that has made any room.
+pub(crate) fn free(disk: &mut dyn Disk) -> bool {
+    disk.size(FILE).is_ok_and(|size| size > Some(0)) && disk.remove(FILE).is_ok()
+}

@@ -1,0 +1,71 @@
+//! The log has what was done, and nothing else.
+
+use super::*;
+
+impl Office {
+    fn log(&mut self) -> Vec<Entry> {
+        self.with(|desk, ada, _| desk.log(ada)).unwrap()
+    }
+
+    fn export(&mut self, threads: &[ThreadId]) {
+        self.with(|desk, ada, io| desk.export(ada, threads, io)).unwrap();
+    }
+}
+
+#[test]
+fn a_backup_of_no_threads_is_logged_and_one_that_was_never_written_is_not() {
+    let mut office = office();
+    office.backup();
+    office.restart();
+    office.rig.run(4);
+    office.tip("tip");
+    office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
+    assert_eq!(Vec::from_iter(office.log().iter().map(Entry::in_words)), ["backed up 0 threads"]);
+}
+
+#[test]
+fn a_full_disk_leaves_a_refused_export_out_of_the_log_and_an_administrators_in_it() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
+    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+    let disk = office.disk();
+    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    office.set_full(true);
+    assert!(office.with(|desk, _, io| desk.export(&bo, &[thread], io)).is_err());
+    office.export(&[thread]);
+    office.set_full(false);
+    office.rig.run(1);
+    office.restart();
+    assert_eq!(Vec::from_iter(office.log().into_iter().map(|one| one.by)), ["Ada"]);
+}
+
+#[test]
+fn the_log_names_every_thread_that_was_exported_however_many_came_before_it() {
+    let mut office = office();
+    let threads = Vec::from_iter((0..102).map(|_| office.rig.tip(0, "tip").thread()));
+    office.rig.run(4);
+    office.export(&threads[..101]);
+    office.export(&threads);
+    assert_eq!(office.log()[0].threads.len(), 102);
+}
+
+#[test]
+fn an_act_keeps_its_day_in_the_log_unless_the_mailbox_shows_that_the_clock_was_wrong() {
+    for days_off in [-9, 0, 730] {
+        let mut office = office();
+        office.pass(10);
+        let (_, thread) = office.tip("tip");
+        let (then, replicas) = (office.report().today, office.rig.replicas.clone());
+        replicas.iter().for_each(|one| office.rig.world.kill(*one));
+        office.rig.world.skew(office.desk, days_off * DAY.as_millis() as i64);
+        office.restart();
+        office.export(&[thread]);
+        office.rig.world.kill(office.desk);
+        office.rig.world.skew(office.desk, -days_off * DAY.as_millis() as i64);
+        replicas.iter().for_each(|one| office.rig.world.start(*one).unwrap());
+        office.stay_away(1);
+        let day = if days_off == 0 { then } else { Day(then.0 + 1) };
+        assert_eq!(Vec::from_iter(office.log().iter().map(|one| one.day)), [day]);
+    }
+}

@@ -1,0 +1,106 @@
+//! A backup that is only being tried, beside the desk that is in use.
+
+use super::*;
+
+fn unpacked(backup: &[u8]) -> MemoryDisk {
+    let mut disk = MemoryDisk::new();
+    Desk::unpack(backup, &mut disk).unwrap();
+    disk
+}
+
+#[test]
+fn neither_retention_nor_an_erasure_at_a_tried_backup_withdraws_the_real_desks_reply() {
+    for by_hand in [false, true] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        office.reply(thread, "before the backup");
+        office.delete(thread);
+        let backup = office.backup();
+        office.undelete(thread);
+        office.reply(thread, "after it");
+        let real = office.swap(unpacked(&backup));
+        if by_hand {
+            office.erase(thread)
+        } else {
+            office.pass(GRACE_DAYS + 1)
+        }
+        assert_eq!(office.list(Folder::Deleted, "").total, 0);
+        office.settle();
+        office.restart();
+        office.settle();
+        office.swap(real);
+        office.settle();
+        assert_eq!(office.rig.replies(0, &mut source), ["before the backup", "after it"]);
+    }
+}
+
+#[test]
+fn a_tip_that_is_erased_at_a_tried_backup_still_reaches_the_real_desk() {
+    let mut office = office();
+    let backup = office.backup();
+    let real = office.swap(unpacked(&backup));
+    let (_, thread) = office.tip("tip");
+    office.erase(thread);
+    office.settle();
+    office.swap(real);
+    assert_eq!(office.previews(Folder::Unread, ""), ["tip"]);
+}
+
+#[test]
+fn an_erasure_at_a_restored_desk_says_that_it_waits_and_takes_effect_once_that_is_in_use() {
+    let mut office = office();
+    let backup = office.backup();
+    let (source, thread) = office.tip("tip");
+    office.reply(thread, "known to the backup");
+    let later = office.backup();
+    office.reply(thread, "only at the mailbox");
+    office.restore(&later);
+    let plan = office.with(|desk, ada, _| desk.plan_deletion(ada, &[thread])).unwrap();
+    assert!(plan.fate_of_replies(true).unwrap().contains("came from a backup"));
+    office.erase(thread);
+    office.settle();
+    office.restart();
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+    office.rig.run(4);
+    office.settle();
+    assert_eq!(office.rig.replies(0, &mut source.clone()), [""; 0]);
+    office.restore(&backup);
+    assert_eq!(office.list(Folder::All, "").total, 0);
+}
+
+#[test]
+fn a_reply_that_another_copy_of_the_desk_has_erased_is_shown_as_withdrawn() {
+    for was_stored in [false, true] {
+        let mut office = office();
+        let (_, thread) = office.tip("tip");
+        office.with(|desk, ada, io| desk.reply(ada, thread, "old", io)).unwrap();
+        if was_stored {
+            office.settle();
+        }
+        let backup = office.backup();
+        office.erase(thread);
+        office.settle();
+        office.restore(&backup);
+        office.reply(thread, "new");
+        let states = office.states(thread);
+        assert!(states[1].describe().starts_with("withdrawn"), "{states:?}");
+        assert_eq!((states[2], office.report().replies_queued), (State::Stored, 0));
+    }
+}
+
+#[test]
+fn a_backup_that_outlasts_the_mark_of_an_erasure_does_not_send_the_reply_that_it_has_queued() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    office.with(|desk, ada, io| desk.reply(ada, thread, "withdrawn", io)).unwrap();
+    let backup = office.backup();
+    office.erase(thread);
+    office.settle();
+    (0..11).for_each(|_| office.stay_away(20));
+    office.restore(&backup);
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+    office.rig.run(4);
+    office.settle();
+    assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
+    assert_eq!(office.states(thread)[1], State::Expired);
+}
