@@ -265,13 +265,11 @@ impl Source {
     pub(crate) fn queue_tip(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
         let place = Place::Tip { newsroom };
         let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
-        let thread = leaving_no_trace(|| {
+        leaving_no_trace(|| {
             let seed = Seed::draw(MailboxId(newsroom));
             let conversation = self.worked(seed.conversation())?;
-            self.start(seed, conversation)
-        })?;
-        let written = self.with(move |phone, io| phone.write(id(thread), place, text, io));
-        written.inspect_err(|_| drop(self.delete(thread))).map(|()| thread)
+            self.with(|phone, io| Ok(phone.send((seed, conversation), text, io)?.0 + 1))
+        })
     }
 
     pub(crate) fn queue_reply(&self, thread: u32, text: Body) -> Result<(), SourceError> {

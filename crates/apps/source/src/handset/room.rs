@@ -33,8 +33,18 @@ impl Handset {
         (self.spare() + freed).saturating_sub(LONGEST_REPLY)
     }
 
+    /// A packet to trace and the reason for a delay come after their message was measured, and so only
+    /// borrow the replies' room.
+    fn drop_an_extra(&mut self) -> Option<()> {
+        self.unlocked.as_mut()?.papers.history.values_mut().find_map(|record| {
+            let mut reason = || record.messages.iter_mut().find_map(|one| one.hindrance.take());
+            record.last_packet.take().map(drop).or_else(|| reason().map(drop))
+        })
+    }
+
     /// Call it after anything that changes what the vault holds.
     pub(super) fn share_room(&mut self) {
+        while self.spare() == 0 && self.drop_an_extra().is_some() {}
         while self.spare() == 0 && self.phones.mail(ME).drop_some_slips().is_some() {}
         self.full = self.unlocked.is_some() && self.spare() == 0;
         self.phones.mail(ME).hold_reads = self.full;

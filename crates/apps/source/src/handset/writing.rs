@@ -98,6 +98,19 @@ impl Handset {
         Ok(self.phones.mail(ME).conversation(id).ok_or(Refused::UnknownThread)?)
     }
 
+    /// Starts a conversation with its first message, or does neither. That message's cost covers both.
+    pub(crate) fn send(
+        &mut self,
+        (seed, worked): (Seed, Conversation),
+        text: Body,
+        io: &mut Io,
+    ) -> Result<ThreadId, SourceError> {
+        let place = Place::Tip { newsroom: seed.mailbox.0 };
+        self.check_newsroom(seed.mailbox).and_then(|()| self.check_room(place, &text))?;
+        let id = self.start(seed, worked)?;
+        self.queue(id, place, text, io).inspect_err(|_| drop(self.delete(id, io))).map(|()| id)
+    }
+
     pub(crate) fn write(
         &mut self,
         id: ThreadId,
@@ -105,7 +118,16 @@ impl Handset {
         text: Body,
         io: &mut Io,
     ) -> Result<(), SourceError> {
-        self.check_room(place, &text)?;
+        self.check_room(place, &text).and_then(|()| self.queue(id, place, text, io))
+    }
+
+    fn queue(
+        &mut self,
+        id: ThreadId,
+        place: Place,
+        text: Body,
+        io: &mut Io,
+    ) -> Result<(), SourceError> {
         self.phones.follow_up(ME, id, text.clone(), io)?;
         let draft = self.draft_of(place, &text)?;
         self.record(id)?.messages.push(Message::new(text, Progress::Queued));

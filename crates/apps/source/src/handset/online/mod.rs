@@ -152,9 +152,7 @@ impl Rig {
             if let Some(card) = phone.likely_card(NEWSROOM).unwrap() {
                 conversation.work(&card, u64::MAX);
             }
-            let id = phone.start(seed, conversation).unwrap();
-            phone.write(id, crate::drafts::Place::Thread(id.0 + 1), text.into(), io).unwrap();
-            id
+            phone.send((seed, conversation), text.into(), io).unwrap()
         })
     }
 

@@ -288,3 +288,29 @@ fn that_look_does_not_count_if_the_newsrooms_card_has_lapsed() {
     rig.until(100, "the look is over", |rig| !rig.thread(0).busy);
     assert!(!rig.thread(0).looked);
 }
+
+#[test]
+fn the_longest_reply_fits_after_a_source_with_no_network_has_used_all_the_room_offered() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    rig.set_offline(true);
+    rig.send(&"a".repeat(50_000));
+    (0..6).for_each(|_| _ = rig.send("short"));
+    rig.send(&"b".repeat(rig.phone().room_for(None)));
+    rig.set_offline(false);
+    rig.until(300, "all arrive", |rig| rig.tips().len() == 8);
+    let longest = "r".repeat(crate::MAX_TEXT);
+    let first = rig.tips().iter().position(|text| text.starts_with('a')).unwrap();
+    rig.answer(first, &longest);
+    rig.look();
+    rig.agree();
+    assert!(rig.look() == [longest]);
+}
+
+#[test]
+fn a_new_tip_may_take_all_the_room_offered_and_no_more() {
+    let mut rig = Rig::new(params());
+    rig.send(&"a".repeat(60_000));
+    let (room, place) = (rig.phone().room_for(None), crate::drafts::Place::Tip { newsroom: 1 });
+    rig.with(|phone, _| phone.check_room(place, &"b".repeat(room + 1).into())).unwrap_err();
+    rig.send(&"b".repeat(room));
+}
