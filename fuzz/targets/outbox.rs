@@ -18,7 +18,7 @@ const NETWORK: Digest = Digest([0; 32]);
 /// A file with three tips, whose two states are alike but for their turns.
 static SAMPLE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(0));
-    let (mut file, mut outbox) = OutboxFile::open(NETWORK, disk, rng);
+    let (mut file, mut outbox) = OutboxFile::open(NETWORK, disk, rng).unwrap();
     for number in 1..=3 {
         let id = MessageId { phone: PhoneId(0), thread: ThreadId(0), number };
         outbox.add(id, (MailboxId(1), Round(0)), (0..number).map(|_| Piece::padding(rng)).collect(), rng);
@@ -34,7 +34,7 @@ fn open(mask: &[u8], disk: &mut MemoryDisk, rng: &mut Rng) -> (OutboxFile, Outbo
     let digest = Digest::of("lanternwire/1/outbox-state", &[&NETWORK.0, &[1], state]);
     let file = [&digest.0[..], state, &[0; PAGE], &SAMPLE[2 * PAGE..]].concat();
     disk.write(OUTBOX_FILE, 0, &file).unwrap();
-    OutboxFile::open(NETWORK, disk, rng)
+    OutboxFile::open(NETWORK, disk, rng).unwrap()
 }
 
 /// Returns how many pieces left.

@@ -38,7 +38,7 @@ fn contents(disk: &mut MemoryDisk, key: impl Fn([u8; 16]) -> Key) -> Vec<u8> {
 fn rewritten(network: &Network, plain: &[u8]) -> Option<Vec<u8>> {
     decode_contents(plain).ok()?;
     let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(0));
-    Vault::seal(&Key::quick([0; 16]), plain, rng)?.write(disk).unwrap();
+    Vault::seal(&Key::quick([0; 16]), plain, rng)?.write(disk, rng).unwrap();
     // The phone would fill a missing diary with random bytes, which is slow.
     disk.write(DIARY_FILE, DIARY_LEN as u64 - 1, &[0]).unwrap();
     let io = &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() };

@@ -208,7 +208,8 @@ def test_a_message_that_the_disk_refuses_is_seen_off_or_said_not_to_be_taken(dem
             resource.prlimit(sending.pid, resource.RLIMIT_FSIZE, (0, 0))
         said, complaint = sending.communicate()
     assert "disk" in complaint and "on its way" not in complaint
-    assert ("has stored" in said) == ("will forget" in complaint) == (sending.returncode == 0)
+    assert ("has stored" in complaint) == ("will forget" in complaint)
+    assert (said, sending.returncode) == ("", 1)
 
 
 def test_a_mailbox_is_called_up_only_once_it_has_answered(own_demo, tmp_path):

@@ -69,7 +69,7 @@ def test_a_message_is_delivered_or_said_not_to_be_taken(ailing: Ailing, demo: De
 
 
 @pytest.mark.parametrize(
-    ("command", "report"), [(("delete", "1"), "is gone"), (("wipe", "--yes"), "is erased")]
+    ("command", "report"), [(("delete", "1"), "is deleted"), (("wipe", "--yes"), "is erased")]
 )
 def test_an_erasure_is_reported_just_if_it_has_happened(
     ailing: Ailing, command: list[str], report: str

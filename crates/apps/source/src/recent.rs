@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Rng, Secret, aead};
 use lanternwire_machine::Disk;
-use lanternwire_store::Error;
+use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
 use crate::vault::{Key, Nonce};
@@ -67,9 +67,9 @@ impl Recent {
     pub fn read(follows: Nonce, disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
         let is_laid_out = disk.size(FILE).map_err(failed)? == Some((PAGES * PAGE) as u64);
         let mut pages = vec![0; PAGES * PAGE];
-        match is_laid_out {
-            true => pages = disk.read(FILE, 0, pages.len()).map_err(failed)?,
-            false => rng.fill(&mut pages[..]),
+        rng.fill(&mut pages[..]);
+        for (number, page) in pages.chunks_mut(PAGE).enumerate().filter(|_| is_laid_out) {
+            read_page(disk, FILE, number, PAGE)?.inspect(|read| page.copy_from_slice(read));
         }
         let (needed, unwritten) = ([false; PAGES], VecDeque::new());
         Ok(Self { pages, is_laid_out, needed, next: 0, unwritten, follows, last: 0 })
@@ -135,13 +135,13 @@ impl Recent {
         }
     }
 
-    /// Writes the next page.
-    pub fn beat(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+    /// Writes the next page. Unless it `may_change`, that gets the bytes that it had.
+    pub fn beat(&mut self, may_change: bool, disk: &mut dyn Disk) -> Result<(), Error> {
         let place = self.next % PAGES;
         self.next = place + 1;
         self.lay_out(disk)?;
         let page = &mut self.pages[place * PAGE..][..PAGE];
-        let news = self.unwritten.front().filter(|_| !self.needed[place]);
+        let news = self.unwritten.front().filter(|_| may_change && !self.needed[place]);
         news.inspect(|news| page.copy_from_slice(news));
         write(disk, place * PAGE, page)?;
         if news.is_some() {

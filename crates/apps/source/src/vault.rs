@@ -2,16 +2,26 @@
 //!
 //! It is a salt, a nonce and a ciphertext, with no header. An unused vault is random bytes, so it
 //! fails to open exactly as a wrong passphrase does. [`Vault::write`] always writes all of it.
+//!
+//! A full disk has no room for a new file. The vault is then written in place, while a spare file of
+//! its size holds a whole copy.
+
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use argon2::{Algorithm, Argon2, Version};
 use lanternwire_crypto::{Digest, MixSecret, Rng, Secret, aead};
 use lanternwire_machine::Disk;
-use lanternwire_store::{Error, snapshot};
+use lanternwire_store::{Error, read_page, snapshot};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
 const FILE: &str = "vault";
+pub const SPARE: &str = "spare";
 const VERSION: u16 = 3;
+
+/// A spare that holds nothing begins with as many zeros as the vault's file has bytes beyond [`END`].
+/// The rest is random, so that it takes its room on any disk.
+const IDLE: [u8; 44] = [0; 44];
 
 /// The bytes of contents that a phone lets itself hold. Only a migration goes past that.
 pub const CAPACITY: usize = 256 * 1024;
@@ -70,8 +80,42 @@ impl Key {
 
 impl Vault {
     pub fn read(disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
-        let stored: Option<Self> = snapshot::load(disk, FILE, VERSION)?;
+        let stored = Self::load(disk)?;
+        Self::free_spare(disk, rng).ok();
         Ok(stored.unwrap_or_else(|| Self::blank(rng)).filled(rng))
+    }
+
+    fn load(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
+        match snapshot::load(disk, FILE, VERSION) {
+            Err(torn @ Error::Damaged { .. }) => Self::spare(disk)?.ok_or(torn).map(Some),
+            loaded => loaded,
+        }
+    }
+
+    fn spare(disk: &mut dyn Disk) -> Result<Option<Self>, Error> {
+        match snapshot::load(disk, SPARE, VERSION) {
+            Err(error) if error.is_damage() => Ok(None),
+            loaded => loaded,
+        }
+    }
+
+    /// Makes the spare, or erases what it holds, once the vault's own file is whole.
+    fn free_spare(disk: &mut dyn Disk, rng: &mut Rng) -> Result<(), Error> {
+        let failed = |cause| Error::Disk { file: SPARE.to_owned(), cause };
+        let is_there = disk.size(SPARE).map_err(failed)? >= Some(END as u64);
+        if is_there && read_page(disk, SPARE, 0, IDLE.len())?.is_some_and(|start| start == IDLE) {
+            return Ok(());
+        }
+        if let Some(copy) = Self::spare(disk)? {
+            match snapshot::load::<Self>(disk, FILE, VERSION) {
+                Err(Error::Damaged { .. }) => snapshot::overwrite(disk, FILE, VERSION, &copy)?,
+                loaded => drop(loaded?),
+            }
+        }
+        let idle = [&IDLE[..], &Self::blank(rng).sealed].concat();
+        // On a full disk, part of this file would take the room that the vault needs.
+        let written = disk.write(SPARE, 0, &idle).and_then(|()| disk.sync(SPARE));
+        written.inspect_err(|_| drop((!is_there).then(|| disk.remove(SPARE)))).map_err(failed)
     }
 
     pub fn blank(rng: &mut Rng) -> Self {
@@ -86,8 +130,20 @@ impl Vault {
         self
     }
 
-    pub fn write(&self, disk: &mut dyn Disk) -> Result<(), Error> {
-        snapshot::save(disk, FILE, VERSION, self)
+    pub fn write(&self, disk: &mut dyn Disk, rng: &mut Rng) -> Result<(), Error> {
+        match snapshot::save(disk, FILE, VERSION, self) {
+            Err(Error::Disk { cause, .. })
+                if matches!(cause.kind(), StorageFull | QuotaExceeded) =>
+            {
+                Self::free_spare(disk, rng)?;
+                snapshot::overwrite(disk, SPARE, VERSION, self)?;
+                snapshot::overwrite(disk, FILE, VERSION, self)?;
+            }
+            saved => saved?,
+        }
+        // The next write or start tries again.
+        Self::free_spare(disk, rng).ok();
+        Ok(())
     }
 
     /// The contents, followed by zeros.

@@ -10,16 +10,17 @@ use lanternwire_machine::{Disk, Rng};
 use lanternwire_store::{Access, FileDisk, Folder};
 use rand::{Rng as _, SeedableRng};
 
+use crate::vault::SPARE;
 use crate::{SourceError, diary, recent};
 
 /// All that is this phone's own: its vault and recent changes, its outbox, diary and late packet, its lane and
 /// phase, and its complaints.
-pub const OWN: [&str; 7] =
-    ["vault", recent::FILE, OUTBOX_FILE, diary::FILE, FLIGHT_FILE, "cohorts", "complaints"];
+pub const OWN: [&str; 8] =
+    ["vault", SPARE, recent::FILE, OUTBOX_FILE, diary::FILE, FLIGHT_FILE, "cohorts", "complaints"];
 
 /// Those of them that a phone makes only once. They are filled with noise and kept, since a new
 /// file's birth would date the wipe.
-const LASTING: [&str; 5] = [recent::FILE, OUTBOX_FILE, diary::FILE, FLIGHT_FILE, "cohorts"];
+const LASTING: [&str; 6] = [SPARE, recent::FILE, OUTBOX_FILE, diary::FILE, FLIGHT_FILE, "cohorts"];
 
 /// An empty file of this name asks the process that has the folder to wipe it. Anything else would
 /// be undone when that process next wrote its vault.

@@ -73,7 +73,7 @@ impl Error {
 }
 
 /// Opens something whose every file can be fetched or drawn again, and so throws away each one
-/// that it can't read.
+/// that is damaged or too new.
 pub fn open_cache<T>(
     io: &mut lanternwire_machine::Io,
     mut open: impl FnMut(&mut lanternwire_machine::Io) -> Result<T, Error>,
@@ -88,9 +88,29 @@ pub fn open_cache<T>(
         else {
             return Err(error);
         };
-        if matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
+        let is_useless = error.is_damage() || matches!(error, Error::Newer { .. });
+        if !is_useless || matches!(io.disk.size(file), Ok(None)) || io.disk.remove(file).is_err() {
             return Err(error);
         }
+    }
+}
+
+/// Reads page `number` of a file whose pages are `len` long. `None` if the file doesn't have it, or
+/// has it on a bad sector.
+pub fn read_page(
+    disk: &mut dyn Disk,
+    file: &str,
+    number: usize,
+    len: usize,
+) -> Result<Option<Vec<u8>>, Error> {
+    if disk.size(file).map_err(Error::disk(file))? < Some(((number + 1) * len) as u64) {
+        return Ok(None);
+    }
+    // The caller will write over what it can't read, so one failure is not enough.
+    let mut read = || disk.read(file, (number * len) as u64, len);
+    match read().or_else(|_| read()).map_err(Error::disk(file)) {
+        Err(error) if error.is_damage() => Ok(None),
+        read => read.map(Some),
     }
 }
 

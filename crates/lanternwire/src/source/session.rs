@@ -207,17 +207,21 @@ impl Session {
     fn see_off(&mut self, id: u32, connected: Result<()>, was_kept: bool) -> Result<()> {
         self.only = Some(id);
         let is_kept = self.source.save().is_ok() || was_kept;
+        let last = || {
+            let mut own = self.thread(id)?.messages.into_iter();
+            own.rfind(|one| one.state != Progress::Received).context("the message is gone")
+        };
         let advice = || match is_kept || self.source.save().is_ok() {
-            true => format!("it stays queued, and `lanternwire source read {id}` sends the rest"),
+            true => {
+                let why = last().ok().and_then(|one| one.hindrance);
+                let why = why.map_or(String::new(), |why| format!(" ({why})"));
+                format!("it stays queued, and `lanternwire source read {id}` sends the rest{why}")
+            }
             false => {
                 "the disk has refused it, so it ends here; mend the disk and send it again".into()
             }
         };
         connected.with_context(|| format!("the message has not left; {}", advice()))?;
-        let last = || {
-            let mut own = self.thread(id)?.messages.into_iter();
-            own.rfind(|one| one.state != Progress::Received).context("the message is gone")
-        };
         let mut said = None;
         let is_stored = |state| matches!(state, Progress::Stored | Progress::Read);
         self.wait_online(self.timeout, || {
@@ -232,8 +236,12 @@ impl Session {
             self.stuck(&format!("the newsroom has not confirmed the message yet; {}", advice()))?;
         }
         if let Err(why) = self.source.save() {
-            let loss = if is_kept { "" } else { "; this phone will forget the message" };
-            eprintln!("{why}{loss}");
+            ensure!(
+                is_kept,
+                "the newsroom has stored your message, but this phone will forget it, and can't read \
+                 a reply if it began a conversation: {why}"
+            );
+            eprintln!("{why}");
         }
         let words = format!("Conversation {id}: the newsroom has stored your message.");
         self.output.print(&json!({ "thread": id, "state": last()?.state }), &words)

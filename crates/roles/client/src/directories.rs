@@ -49,7 +49,7 @@ impl Directories {
         phones: u32,
         disk: &mut dyn Disk,
     ) -> Result<Self, lanternwire_store::Error> {
-        let stored: Vec<Certified> = snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
+        let stored: Vec<Certified> = snapshot::salvage(disk, FILE, VERSION)?.unwrap_or_default();
         let mut taken: Vec<_> =
             stored.into_iter().filter_map(|one| one.verify(network).ok()).collect();
         let first = [&[Roster::founding(network)], &taken[..]].concat();

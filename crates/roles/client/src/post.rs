@@ -129,6 +129,10 @@ impl Post {
         let Some(outbox) = self.outboxes.get_mut(&cx.phone) else { return };
         let (view, stored) = (cx.view, cx.view.params().stored_share);
         let draw = |to, rng: &mut Rng| Some((view.sealing_card(to, cx.round)?, stored.draw(rng)));
+        // Off the screen two states can be read side by side, and would show the move.
+        if self.mail.get(&cx.phone).is_some_and(|mail| mail.threads() > 0) {
+            outbox.advance_reads(cx.rng);
+        }
         outbox.place_reads(draw, cx.rng);
         if !self.is_crowd {
             if cx.view.is_current() {

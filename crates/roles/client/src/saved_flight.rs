@@ -10,7 +10,7 @@ use lanternwire_caller::{Accepted, Checks};
 use lanternwire_machine::Disk;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Acceptance, Round, codec};
-use lanternwire_store::snapshot;
+use lanternwire_store::{Error, snapshot};
 
 use crate::view::View;
 use crate::{PhoneId, Slot};
@@ -37,11 +37,15 @@ pub struct SavedFlight {
 }
 
 impl SavedFlight {
-    /// A file that is missing or can't be read is written afresh.
-    pub fn open(view: &View, checks: &mut Checks, disk: &mut dyn Disk) -> Self {
-        let Ok(Some(padded)) = snapshot::load::<Vec<u8>>(disk, FILE, VERSION) else {
-            write(None, disk);
-            return Self::default();
+    /// A file that is missing or damaged is written afresh.
+    pub fn open(view: &View, checks: &mut Checks, disk: &mut dyn Disk) -> Result<Self, Error> {
+        let padded = match snapshot::load::<Vec<u8>>(disk, FILE, VERSION) {
+            Ok(Some(padded)) => padded,
+            Err(error) if !error.is_damage() => return Err(error),
+            _ => {
+                write(None, disk);
+                return Ok(Self::default());
+            }
         };
         let saved = lanternwire_message::unpad::<Option<Signed>>(&padded).flatten();
         let on_disk = saved.as_ref().map(|(sent, _)| sent.batch.round);
@@ -51,7 +55,7 @@ impl SavedFlight {
             let slot = Slot { round: sent.batch.round, phone: PhoneId(0) };
             Some((slot, Accepted { sent, roster: roster.clone(), receipt }))
         });
-        Self { on_disk, found, is_asking: false }
+        Ok(Self { on_disk, found, is_asking: false })
     }
 
     pub fn is_open(&self) -> bool {

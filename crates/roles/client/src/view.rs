@@ -114,8 +114,7 @@ impl View {
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
         let directories = Directories::open(&network, phones, io.disk)?;
-        let stored_keys: Option<Bundle> =
-            snapshot::load(io.disk, KEYS_FILE, VERSION).ok().flatten();
+        let stored_keys: Option<Bundle> = snapshot::salvage(io.disk, KEYS_FILE, VERSION)?;
         // Which keys are current depends on the time, and which cards doesn't.
         let cards = stored_keys.iter().flat_map(|stored| stored.cards.clone()).collect();
         let mut keys = KeyRing::default();

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Disk, NodeId};
 use lanternwire_protocol::{MailboxId, Network, Roster};
-use lanternwire_store::snapshot;
+use lanternwire_store::{Error, snapshot};
 
 const FILE: &str = "first-roots";
 
@@ -20,9 +20,9 @@ pub(super) struct FirstRoots {
 }
 
 impl FirstRoots {
-    pub(super) fn open(disk: &mut dyn Disk) -> Self {
-        let replaced = snapshot::load(disk, FILE, 1).ok().flatten().unwrap_or_default();
-        Self { replaced, ..Self::default() }
+    pub(super) fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
+        let replaced = snapshot::salvage(disk, FILE, 1)?.unwrap_or_default();
+        Ok(Self { replaced, ..Self::default() })
     }
 
     /// The genesis names the founders' first roots.

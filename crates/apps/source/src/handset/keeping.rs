@@ -3,7 +3,8 @@
 //! The vault changes only while the app is on screen. Meanwhile every phone writes one page of
 //! [`Recent`](crate::recent::Recent) and a few of the outbox on each beat. On leaving, it writes
 //! the vault and the outbox whole. Nothing is written because something was typed or received.
-//! A tip leaves only once its keys are on disk, and a read once its date is.
+//! A tip leaves only once its keys are on disk, and a read once its date is. The vault forgets a tip
+//! only once the outbox on disk has.
 
 use std::sync::mpsc;
 
@@ -13,7 +14,7 @@ use lanternwire_machine::{Duration, Io, Steady};
 use super::{Handset, ME};
 use crate::contents::Contents;
 use crate::diary::Diary;
-use crate::vault::{Key, Plain, Vault};
+use crate::vault::{Key, Plain, SPARE, Vault};
 use crate::{SourceError, patch};
 
 /// So many beats take a slot's time, but each takes between these two.
@@ -77,9 +78,10 @@ impl Handset {
         io: &mut Io,
     ) -> Result<(), SourceError> {
         let sealed = self.seal(io);
-        let mut saved = match self.damaged {
-            true => Err(SourceError::Damaged),
-            false => self.vault.write(io.disk).map_err(SourceError::system).and(sealed),
+        let mut saved = match self.phones.save_withdrawals(io) {
+            _ if self.damaged => Err(SourceError::Damaged),
+            Err(why) if self.phones.is_withdrawing() => Err(SourceError::system(why)),
+            _ => self.vault.write(io.disk, io.rng).map_err(SourceError::system).and(sealed),
         };
         if saved.is_ok() {
             self.recent.follow(self.vault.nonce);
@@ -99,7 +101,9 @@ impl Handset {
 
     /// Makes the files that every phone has, at its first start or after a wipe.
     pub(super) fn lay_out(&mut self, io: &mut Io) {
-        if crate::wipe::OWN.iter().any(|file| matches!(io.disk.size(file), Ok(None))) {
+        // A phone that was upgraded on a full disk must get by without its spare.
+        let mut needed = crate::wipe::OWN.into_iter().filter(|file| *file != SPARE);
+        if needed.any(|file| matches!(io.disk.size(file), Ok(None))) {
             self.write_vault(true, io).ok();
             self.recent.lay_out(io.disk).ok();
             Diary::lay_out(io.disk, io.rng).ok();
@@ -196,7 +200,7 @@ impl Handset {
             if self.recent.is_written() {
                 self.note_change(io);
             }
-            let written = self.recent.beat(io.disk);
+            let written = self.recent.beat(!self.phones.is_withdrawing(), io.disk);
             let is_kept = self.recent.is_written() && self.is_noted();
             if is_kept || written.is_err() {
                 self.phones.release();

@@ -137,7 +137,7 @@ pub struct Status {
 }
 
 impl Handset {
-    /// It starts on a full disk, and with any file damaged.
+    /// It starts on a full disk, and with any file damaged. Any other failure to read changes nothing.
     pub fn open(network: Network, io: &mut Io) -> Result<Self, Error> {
         if wipe::is_requested(io.disk) {
             wipe::erase(io.disk, io.rng).ok();
@@ -151,7 +151,7 @@ impl Handset {
             diary: Diary::new(phones.pieces_tried(), io.rng),
             phones,
             rosters: [Roster::founding(&network)].into(),
-            first_roots: FirstRoots::open(io.disk),
+            first_roots: FirstRoots::open(io.disk)?,
             outbox: Config::new(network.clone()).outbox,
             network,
             recent: Recent::read(vault.nonce, io.disk, io.rng)?,
@@ -504,7 +504,7 @@ pub fn forget(io: &mut Io) {
     lanternwire_forget::wipe_stack();
 }
 
-/// Everything that [`Phones`] stores can be fetched or drawn again, so a file that it can't read
+/// Everything that [`Phones`] stores can be fetched or drawn again, so a later release's file
 /// is thrown away.
 fn open_phones(network: &Network, io: &mut Io) -> Result<Phones, Error> {
     let config = Config { has_vault: true, ..Config::new(network.clone()) };

@@ -49,6 +49,12 @@ impl Watched {
         phone
     }
 
+    /// As when it was full before the upgrade that brought the spare.
+    fn fill_with_no_spare(&mut self) {
+        self.disk.remove("spare").unwrap();
+        self.disk.set_full(true);
+    }
+
     fn run(&mut self, phone: &mut Handset, beats: u64) {
         for _ in 0..beats {
             self.now = self.now + Duration::from_secs(3);
@@ -99,7 +105,7 @@ fn a_phone_that_has_never_sent_has_the_files_of_one_that_has() {
     unused.start();
     assert_eq!(
         unused.disk.list().unwrap(),
-        ["cohorts", "complaints", "diary", "flight", "outbox", "recent", "vault"]
+        ["cohorts", "complaints", "diary", "flight", "outbox", "recent", "spare", "vault"]
     );
 }
 
@@ -108,7 +114,7 @@ fn a_full_disk_is_reported_and_loses_nothing_once_there_is_room() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
     begin_conversation(&mut disk, &mut phone);
-    disk.disk.set_full(true);
+    disk.fill_with_no_spare();
     disk.run(&mut phone, 100);
     assert!(phone.problem.as_ref().is_some_and(|problem| problem.contains("free space")));
     disk.disk.set_full(false);
@@ -149,7 +155,8 @@ fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
             let released =
                 codec::bare(&(threads, 1u32, &phone.unlocked.as_ref().unwrap().papers.history));
             let key = key(phone.salt());
-            disk.lend(|io| Vault::seal(&key, &released, io.rng).unwrap().write(io.disk)).unwrap();
+            disk.lend(|io| Vault::seal(&key, &released, io.rng).unwrap().write(io.disk, io.rng))
+                .unwrap();
         }
         let opened = [2, 1].map(|network| {
             let mut phone = disk.start_in(network);
@@ -248,7 +255,7 @@ fn what_was_confirmed_outlasts_any_run_of_power_cuts() {
     let (mut disk, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
     let mut phone = disk.start();
     begin_conversation(&mut disk, &mut phone);
-    assert_eq!(disk.confirm(&mut phone), 1);
+    assert_eq!(disk.confirm(&mut phone), 2, "the outbox is emptied first");
     phone = disk.after_power_cut(0);
     let mut id = None;
     for seed in 0..12 {
@@ -274,7 +281,8 @@ fn typing_and_waiting_for_the_disk_bring_no_write_that_an_unused_phone_lacks() {
     let (mut used, mut unused) = (Watched::default(), Watched::default());
     let (mut writer, mut idler) = (used.start(), unused.start());
     begin_conversation(&mut used, &mut writer);
-    let mut id = None;
+    let (mut id, beats) = (None, used.confirm(&mut writer));
+    unused.run(&mut idler, beats);
     for len in 1..150 {
         id = Some(used.keep(&mut writer, &"more ".repeat(len), id));
         assert_eq!(used.confirm(&mut writer), 1);
@@ -300,7 +308,7 @@ fn nothing_is_confirmed_or_sent_on_a_full_disk() {
     let mut disk = Watched::default();
     let mut phone = disk.start();
     begin_conversation(&mut disk, &mut phone);
-    disk.disk.set_full(true);
+    disk.fill_with_no_spare();
     disk.lend(|io| phone.save(io)).unwrap_err();
     assert!(phone.when_kept().try_recv().unwrap().is_some_and(|why| why.contains("free space")));
     assert!(phone.check_room(Place::Thread(1), &"more".into()).is_err());
@@ -418,4 +426,56 @@ fn a_phone_on_screen_goes_on_writing_after_a_wipe() {
         writes
     });
     assert_eq!(before, after);
+}
+
+#[test]
+fn a_full_disk_takes_any_number_of_changes() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.disk.set_full(true);
+    let mut id = None;
+    for edit in 1..=150 {
+        id = Some(disk.keep(&mut phone, &edit.to_string(), id));
+        disk.confirm(&mut phone);
+    }
+    assert_eq!(texts(&disk.after_power_cut(0)), ["150"]);
+}
+
+#[test]
+fn no_run_of_power_cuts_on_a_full_disk_loses_what_was_confirmed() {
+    let (mut disk, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
+    let (mut phone, mut id) = (disk.start(), None);
+    disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
+    disk.disk.set_full(true);
+    for cut in 0..100 {
+        id = Some(disk.keep(&mut phone, &cut.to_string(), id));
+        disk.confirm(&mut phone);
+        // The second try finds what the first has left.
+        for mut changes in [0..cut % 25, 0..cut % 23] {
+            disk.lend(|io| {
+                let failing = &mut WatchedDisk::new(io.disk, |_, _| {
+                    changes.next().map(drop).ok_or(std::io::ErrorKind::Other.into())
+                });
+                phone.save(&mut Io { now: io.now, disk: failing, rng: io.rng, actions: io.actions })
+            })
+            .ok();
+            disk.disk.crash(rng);
+        }
+        phone = disk.start();
+        disk.lend(|io| phone.unlock(Key::quick(phone.salt()), io)).unwrap();
+        assert_eq!(texts(&phone), [cut.to_string()]);
+        let copy = lanternwire_store::snapshot::load::<Vault>(&mut disk.disk, "spare", u16::MAX);
+        assert!(copy.is_err(), "a copy of the vault is left behind");
+    }
+}
+
+#[test]
+fn a_bad_sector_in_recent_costs_no_change_that_lies_elsewhere() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    disk.disk.set_bad_sectors("recent", 100_000..100_512).unwrap();
+    assert_eq!(disk.after_power_cut(0).threads().unwrap().len(), 1);
 }

@@ -59,7 +59,7 @@ impl Complaints {
 
     pub fn open(disk: &mut dyn Disk) -> Result<Self, Error> {
         let Stored { mut queue, out, mut resting, padding } =
-            snapshot::load(disk, FILE, VERSION)?.unwrap_or_default();
+            snapshot::salvage(disk, FILE, VERSION)?.unwrap_or_default();
         let Tail { borrowed, tallies, vouchers } =
             Tail::deserialize(&mut &padding[..]).unwrap_or_default();
         let cases = queue.iter_mut().chain(resting.iter_mut().map(|(_, case)| case));

@@ -156,6 +156,7 @@ impl Unread {
                 Course::Stored => (Stage::Stored, true),
                 Course::Unknown => (Stage::Unsealed, true),
             };
+            self.stub.filter(|_| course == Course::Unknown).inspect(|stub| outbox.disown(stub));
             self.is_opened |= is_opened;
             if is_opened && course != Course::Unknown {
                 self.reach(State::Accepted, id, cx);

@@ -1,169 +1,170 @@
-//! The outbox on disk: two pages that take turns to hold its state, and one for each piece.
+//! The outbox on disk: two pages for its [state](super::state), and a place for each piece.
 //!
-//! Every write is of whole pages in place, in numbers that don't depend on what the outbox holds.
+//! Every write is in place, in numbers and sizes that don't depend on what the outbox holds.
 //! A crash loses nothing, by two rules. A state lists only envelopes whose pieces are all on disk.
-//! A page gets another piece only once no state that could be read lists it.
+//! A place gets another piece only once no state that could be read lists it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
+
+use borsh::BorshDeserialize;
 use lanternwire_crypto::Digest;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::envelope::Piece;
 use lanternwire_protocol::codec;
-use lanternwire_store::Error;
+use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
-use super::{CAPACITY, Carried, Envelope, Header, Held, Label, Outbox, Query, REFUSALS};
+use super::state::{Entry, FILE, Found, PAGE, STATES, State, States, failed, write};
+use super::{
+    CAPACITY, Carried, DROPS_KEPT, Envelope, Header, Held, Label, Outbox, Query, REFUSALS,
+};
 
-pub const FILE: &str = "outbox";
-const VERSION: u8 = 1;
-
-const PAGE: usize = 4096;
-const STATES: usize = 2;
-const LEN: usize = (STATES + CAPACITY) * PAGE;
+/// Each page after the states has two places. Version 1 used only the first.
+const PLACE: usize = PAGE / 2;
+const PAGES: usize = CAPACITY / 2;
+const LEN: u64 = ((STATES + PAGES) * PAGE) as u64;
 
 /// The pieces written on each beat, while the app is on screen.
 const PIECES_A_BEAT: usize = 3;
 
-/// A set of pages.
-type Pages = u128;
-
 pub struct OutboxFile {
-    network: Digest,
+    states: States,
     is_laid_out: bool,
-    /// That of the state on disk. It wraps, so it is no count of the phone's use.
-    turn: u8,
-    /// What each page holds. One that no envelope has is random, or soon will be.
-    pieces: Vec<Piece>,
-    /// And its piece's query, masked by its envelope's label. So whatever takes the page over, and
+    /// From a beat until the next save. Only then can the vault be at work.
+    is_on_screen: bool,
+    /// One that no envelope has is random, or soon will be.
+    places: Vec<Place>,
+}
+
+struct Place {
+    piece: Piece,
+    check: [u8; 2],
+    /// Its piece's query, masked by its envelope's label. So whatever takes the place over, and
     /// whoever reads it later, gets no old tag.
-    queries: Vec<[u8; 32]>,
-    /// Those that the state on disk lists, and those that hold random bytes that never left.
-    listed: Pages,
-    clean: Pages,
+    query: [u8; 32],
+    /// By the state on disk.
+    is_listed: bool,
+    /// It is free, and holds random bytes that never left.
+    is_clean: bool,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct State {
-    turn: u8,
-    ticket: u64,
-    drops: u32,
-    tries: u16,
-    dropped: Vec<([u8; 8], u8)>,
-    /// In their order.
-    envelopes: Vec<(Header, Vec<Place>)>,
-}
+impl Place {
+    fn new(piece: Piece, query: [u8; 32]) -> Self {
+        let digest = Digest::of("lanternwire/1/outbox-piece", &[&*piece.bytes]);
+        let check = *digest.0.first_chunk().expect("2 of 32");
+        Self { piece, check, query, is_listed: false, is_clean: true }
+    }
 
-/// A piece's page, a check on it and whether that page's tag may leave, unless it has been stored.
-type Place = Option<(u8, [u8; 2], bool)>;
+    fn random(rng: &mut Rng) -> Self {
+        Self::new(Piece::padding(rng), rng.random())
+    }
+
+    fn decode(mut bytes: &[u8]) -> Self {
+        let (bytes, query) = BorshDeserialize::deserialize(&mut bytes).expect("a place is longer");
+        Self::new(Piece { is_opener: false, bytes }, query)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = [&self.piece.bytes[..], &self.query].concat();
+        bytes.resize(PLACE, 0);
+        bytes
+    }
+
+    fn query(&self, envelope: Label) -> Query {
+        borsh::from_slice(&mask(&self.query, envelope)).expect("any 32 bytes are a query")
+    }
+}
 
 fn mask(bytes: &[u8], envelope: Label) -> [u8; 32] {
     let pad = Digest::of("lanternwire/1/query-mask", &[&envelope.0]);
     std::array::from_fn(|at| bytes[at] ^ pad.0[at])
 }
 
-fn unmask(masked: &[u8; 32], envelope: Label) -> Query {
-    borsh::from_slice(&mask(masked, envelope)).expect("any 32 bytes are a query")
+fn offset(place: usize) -> usize {
+    (STATES + place % PAGES) * PAGE + place / PAGES * PLACE
 }
 
-fn check(piece: &Piece) -> [u8; 2] {
-    *Digest::of("lanternwire/1/outbox-piece", &[&*piece.bytes]).0.first_chunk().expect("2 of 32")
-}
-
-fn members(pages: Pages) -> impl Iterator<Item = u8> {
-    (0..CAPACITY as u8).filter(move |page| pages >> page & 1 == 1)
-}
-
-fn pages_of<'a>(envelopes: impl IntoIterator<Item = &'a Envelope>) -> Pages {
+/// For each place, whether one of these has it.
+fn taken_by<'a>(envelopes: impl IntoIterator<Item = &'a Envelope>) -> [bool; CAPACITY] {
+    let mut taken = [false; CAPACITY];
     let held = envelopes.into_iter().flat_map(|one| one.pieces.iter().flatten());
-    held.filter_map(|held| held.page).fold(0, |all, page| all | 1 << page)
+    held.filter_map(|held| held.place).for_each(|place| taken[place] = true);
+    taken
+}
+
+fn choose(is_apt: impl Fn(&usize) -> bool, rng: &mut Rng) -> Option<usize> {
+    Vec::from_iter((0..CAPACITY).filter(is_apt)).choose(rng).copied()
 }
 
 fn is_placed(envelope: &Envelope) -> bool {
-    envelope.pieces.iter().flatten().all(|held| held.page.is_some())
+    envelope.pieces.iter().flatten().all(|held| held.place.is_some())
 }
 
 impl OutboxFile {
-    /// A file that can't be read, or is another network's, gives an empty outbox. The vault then
+    /// A file that is missing, damaged or another network's gives an empty outbox. The vault then
     /// seals its tips again.
-    pub fn open(network: Digest, disk: &mut dyn Disk, rng: &mut Rng) -> (Self, Outbox) {
-        let pieces = (0..CAPACITY).map(|_| Piece::padding(rng)).collect();
-        let queries = (0..CAPACITY).map(|_| rng.random()).collect();
-        let mut file = Self {
-            network,
-            is_laid_out: false,
-            turn: 0,
-            pieces,
-            queries,
-            listed: 0,
-            clean: Pages::MAX,
-        };
+    pub fn open(
+        network: Digest,
+        disk: &mut dyn Disk,
+        rng: &mut Rng,
+    ) -> Result<(Self, Outbox), Error> {
+        let (states, Found { states: mut found, is_released }) = States::open(network, disk, rng)?;
+        let places = (0..CAPACITY).map(|_| Place::random(rng)).collect();
+        let mut file = Self { states, is_laid_out: false, is_on_screen: false, places };
         let mut outbox = Outbox::new(rng);
-        let mut page = |at: usize| disk.read(FILE, (at * PAGE) as u64, PAGE).ok();
-        let [even, odd] = [0, 1].map(|at| file.decode(&page(at)?));
-        // A state that can't be read may have been the newer, and have spent a tag.
-        let may_be_old = even.is_none() || odd.is_none();
-        let state = match (even, odd) {
-            (Some(even), Some(odd)) if odd.turn == even.turn.wrapping_add(1) => odd,
-            (Some(state), _) | (None, Some(state)) => state,
-            (None, None) => return (file, outbox),
-        };
-        for (at, (piece, query)) in (STATES..).zip(file.pieces.iter_mut().zip(&mut file.queries)) {
-            if let Some(Ok(read)) = page(at).map(|page| BorshDeserialize::deserialize(&mut &*page))
-            {
-                (*piece.bytes, *query) = read;
+        let Some(state) = found.pop() else { return Ok((file, outbox)) };
+        for at in 0..PAGES {
+            let page = read_page(disk, FILE, STATES + at, PAGE)?.unwrap_or_default();
+            let used = page.chunks(PLACE).take(if is_released { 1 } else { 2 });
+            for (bytes, place) in used.zip([at, at + PAGES]) {
+                file.places[place] = Place::decode(bytes);
             }
         }
         (outbox.ticket, outbox.issued, outbox.drops) = (state.ticket, state.ticket, state.drops);
-        (outbox.dropped, outbox.tries) = (state.dropped.into(), state.tries);
-        for (header, places) in state.envelopes {
-            match file.envelope(header.clone(), &places, may_be_old) {
-                Some(envelope) => outbox.queue.push(envelope),
-                None => outbox.note_drop(&header),
+        outbox.dropped = state.dropped.into_iter().chain(outbox.dropped).take(DROPS_KEPT).collect();
+        outbox.tries = state.tries;
+        for (header, entries) in state.envelopes.into_iter().rev() {
+            match file.envelope(header.clone(), &entries) {
+                Some(envelope) => outbox.queue.insert(0, envelope),
+                None => outbox.note_drop(header.label, header.front),
             }
         }
-        file.listed = pages_of(&outbox.queue);
-        (file.turn, file.clean) = (state.turn, !file.listed);
-        file.is_laid_out = matches!(disk.size(FILE), Ok(Some(len)) if len == LEN as u64);
-        (file, outbox)
+        // A read that was being moved may be in both places.
+        let mut labels = BTreeSet::new();
+        for (_, Held { carried, .. }) in all_held(&mut outbox) {
+            carried.is_spent |= !labels.insert(carried.query.label.0) || file.states.may_be_old;
+        }
+        for (place, is_taken) in file.places.iter_mut().zip(taken_by(&outbox.queue)) {
+            (place.is_listed, place.is_clean) = (is_taken, !is_taken);
+        }
+        file.is_laid_out = !is_released && disk.size(FILE).map_err(failed)? == Some(LEN);
+        Ok((file, outbox))
     }
 
     /// `None` if a piece is damaged.
-    fn envelope(&self, header: Header, places: &[Place], may_be_old: bool) -> Option<Envelope> {
-        let held = |(at, place): (usize, &Place)| {
-            let Some((page, sum, is_live)) = *place else { return Some(None) };
-            let piece = self.pieces.get(usize::from(page)).filter(|piece| check(piece) == sum)?;
-            let piece = Piece { is_opener: at == 0 && !header.is_opened, ..piece.clone() };
-            let mut carried = Carried::new(unmask(&self.queries[usize::from(page)], header.label));
-            carried.is_spent = !is_live || may_be_old;
-            Some(Some(Held { piece: Some(piece), page: Some(page), is_out: false, carried }))
+    fn envelope(&self, header: Header, entries: &[Entry]) -> Option<Envelope> {
+        let held = |(index, entry): (usize, &Entry)| {
+            let Some((at, check, is_live)) = *entry else { return Some(None) };
+            let place = self.places.get(usize::from(at)).filter(|place| place.check == check)?;
+            let piece = Piece { is_opener: index == 0 && !header.is_opened, ..place.piece.clone() };
+            let mut carried = Carried::new(place.query(header.label));
+            carried.is_spent = !is_live;
+            Some(Some(Held { piece: Some(piece), place: Some(at.into()), is_out: false, carried }))
         };
-        let pieces = places.iter().enumerate().map(held).collect::<Option<_>>()?;
-        (u32::from(header.refusals) < REFUSALS).then_some(Envelope {
-            header,
-            pieces,
-            mark: None,
-            lapses: None,
-        })
+        let pieces = entries.iter().enumerate().map(held).collect::<Option<_>>()?;
+        let is_sound = u32::from(header.refusals) < REFUSALS;
+        is_sound.then_some(Envelope { header, pieces, mark: None, lapses: None })
     }
 
-    fn digest(&self, state: &[u8]) -> Digest {
-        Digest::of("lanternwire/1/outbox-state", &[&self.network.0, &[VERSION], state])
-    }
-
-    fn decode(&self, page: &[u8]) -> Option<State> {
-        let (digest, mut state) = page.split_first_chunk()?;
-        (self.digest(state).0 == *digest).then(|| State::deserialize(&mut state).ok())?
-    }
-
-    /// The state, which spends the tag that is about to leave, and then the page that this has freed.
+    /// The state, which spends the tag that is about to leave, and then the place that this has freed.
     pub fn slot(
         &mut self,
         outbox: &mut Outbox,
         disk: &mut dyn Disk,
         rng: &mut Rng,
     ) -> Result<(), Error> {
-        self.write_state(outbox, disk)?;
+        self.write_state(outbox, disk, rng)?;
         self.write_pieces(outbox, 1, disk, rng)
     }
 
@@ -174,8 +175,20 @@ impl OutboxFile {
         disk: &mut dyn Disk,
         rng: &mut Rng,
     ) -> Result<(), Error> {
+        self.is_on_screen = true;
         self.write_pieces(outbox, PIECES_A_BEAT, disk, rng)?;
-        self.write_state(outbox, disk)
+        self.write_state(outbox, disk, rng)
+    }
+
+    /// The state alone, which is all that a withdrawal changes.
+    pub fn save_state(
+        &mut self,
+        outbox: &mut Outbox,
+        disk: &mut dyn Disk,
+        rng: &mut Rng,
+    ) -> Result<(), Error> {
+        self.is_on_screen = true;
+        self.write_state(outbox, disk, rng)
     }
 
     /// Writes every page.
@@ -185,17 +198,18 @@ impl OutboxFile {
         disk: &mut dyn Disk,
         rng: &mut Rng,
     ) -> Result<(), Error> {
-        self.write_state(outbox, disk)?;
-        let changed = (0..CAPACITY).filter_map(|_| self.change_page(outbox, rng));
-        let changed = changed.fold(0, |all, page| all | 1 << page);
+        self.save_state(outbox, disk, rng)?;
+        let changed = Vec::from_iter(std::iter::from_fn(|| self.change_place(outbox, rng)));
         self.place_padding(outbox, rng);
-        self.write_all_pieces(disk).inspect_err(|_| self.disown(changed, outbox))?;
-        self.write_state(outbox, disk)
+        self.write_all_pieces(disk).inspect_err(|_| self.disown(&changed, outbox))?;
+        self.write_state(outbox, disk, rng)?;
+        self.is_on_screen = false;
+        Ok(())
     }
 
     fn write_all_pieces(&self, disk: &mut dyn Disk) -> Result<(), Error> {
-        let pages = Vec::from_iter((0..CAPACITY).flat_map(|at| self.page(at)));
-        write(disk, [(STATES, pages)])
+        let places = (0..PAGES).flat_map(|at| [at, at + PAGES]).map(|at| self.places[at].encode());
+        write(disk, [(offset(0), Vec::from_iter(places).concat())])
     }
 
     fn write_pieces(
@@ -206,111 +220,106 @@ impl OutboxFile {
         rng: &mut Rng,
     ) -> Result<(), Error> {
         self.lay_out(disk)?;
-        let (mut changed, mut pages) = (0, Vec::new());
+        let (mut changed, mut runs) = (Vec::new(), Vec::new());
         for _ in 0..count {
-            let page = self.change_page(outbox, rng).inspect(|page| changed |= 1 << page);
-            let at = page.map_or_else(|| rng.random_range(0..CAPACITY), usize::from);
-            pages.push((STATES + at, self.page(at)));
+            let at = self.change_place(outbox, rng).inspect(|at| changed.push(*at));
+            let at = at.unwrap_or_else(|| rng.random_range(0..CAPACITY));
+            runs.push((offset(at), self.places[at].encode()));
         }
         self.place_padding(outbox, rng);
-        write(disk, pages).inspect_err(|_| self.disown(changed, outbox))
+        write(disk, runs).inspect_err(|_| self.disown(&changed, outbox))
     }
 
-    fn page(&self, at: usize) -> Vec<u8> {
-        let mut page = [&self.pieces[at].bytes[..], &self.queries[at]].concat();
-        page.resize(PAGE, 0);
-        page
-    }
-
-    /// Gives a page to the next piece or query that the disk lacks, or else erases one that was sent
+    /// Gives a place to the next piece or query that the disk lacks, or else erases one that was sent
     /// or discarded.
-    fn change_page(&mut self, outbox: &mut Outbox, rng: &mut Rng) -> Option<u8> {
-        let free = !(self.listed | pages_of(&outbox.queue));
-        let spent = members(free & !self.clean).choose(rng);
-        let is_lacking = |held: &Held| match held.page {
+    fn change_place(&mut self, outbox: &mut Outbox, rng: &mut Rng) -> Option<usize> {
+        let taken = taken_by(&outbox.queue);
+        let is_free = |at: &usize| !self.places[*at].is_listed && !taken[*at];
+        let spent = choose(|at| is_free(at) && !self.places[*at].is_clean, rng);
+        let free = spent.or_else(|| choose(is_free, rng));
+        let is_lacking = |held: &Held| match held.place {
             Some(_) => held.carried.is_unwritten,
-            None => free != 0 && (held.piece.is_some() || held.carried.is_unwritten),
+            None => free.is_some() && (held.piece.is_some() || held.carried.is_unwritten),
         };
         let Some((label, held)) = all_held(outbox).find(|(_, held)| is_lacking(held)) else {
-            return spent.inspect(|page| {
-                self.pieces[usize::from(*page)] = Piece::padding(rng);
-                self.queries[usize::from(*page)] = rng.random();
-                self.clean |= 1 << page;
-            });
+            return spent.inspect(|at| self.places[*at] = Place::random(rng));
         };
-        let page = held.page.or(spent).or_else(|| members(free).choose(rng))?;
-        if held.page.replace(page).is_none() {
-            self.pieces[usize::from(page)] =
-                held.piece.clone().unwrap_or_else(|| Piece::padding(rng));
+        let at = held.place.or(free)?;
+        let (place, query) = (&mut self.places[at], mask(&codec::bare(&held.carried.query), label));
+        if held.place.replace(at).is_none() {
+            *place = Place::new(held.piece.clone().unwrap_or_else(|| Piece::padding(rng)), query);
         }
-        self.queries[usize::from(page)] = mask(&codec::bare(&held.carried.query), label);
-        (held.carried.is_unwritten, self.clean) = (false, self.clean & !(1 << page));
-        Some(page)
+        (place.query, place.is_clean) = (query, false);
+        held.carried.note_written();
+        Some(at)
     }
 
-    /// Padding takes pages that are random already, so it needs no write.
+    /// Padding takes places that are random already, so it needs no write.
     fn place_padding(&mut self, outbox: &mut Outbox, rng: &mut Rng) {
-        for (label, Held { piece, page, carried, .. }) in all_held(outbox) {
-            if page.is_none()
+        for (label, Held { piece, place, carried, .. }) in all_held(outbox) {
+            if place.is_none()
                 && piece.is_none()
-                && let Some(clean) = members(self.clean).choose(rng)
+                && let Some(clean) = choose(|at| self.places[*at].is_clean, rng)
             {
-                (*page, self.clean) = (Some(clean), self.clean & !(1 << clean));
+                (*place, self.places[clean].is_clean) = (Some(clean), false);
                 if !carried.is_unwritten && !carried.is_spent {
-                    carried.query = unmask(&self.queries[usize::from(clean)], label);
+                    carried.query = self.places[clean].query(label);
                 }
+                carried.note_place_has(self.places[clean].query(label));
             }
         }
     }
 
-    /// Takes back pages whose write has failed. One that was listed has only had a new query.
-    fn disown(&mut self, pages: Pages, outbox: &mut Outbox) {
-        self.clean &= !pages;
+    /// Takes back places whose write has failed. One that was listed has only had a new query.
+    fn disown(&mut self, changed: &[usize], outbox: &mut Outbox) {
+        changed.iter().for_each(|at| self.places[*at].is_clean = false);
         for (_, held) in all_held(outbox) {
-            held.carried.is_unwritten |= held.page.is_some_and(|page| pages >> page & 1 == 1);
-            held.page.take_if(|page| (pages & !self.listed) >> *page & 1 == 1);
+            held.carried.is_unwritten |= held.place.is_some_and(|at| changed.contains(&at));
+            held.place.take_if(|at| changed.contains(at) && !self.places[*at].is_listed);
         }
     }
 
-    fn write_state(&mut self, outbox: &mut Outbox, disk: &mut dyn Disk) -> Result<(), Error> {
+    fn write_state(
+        &mut self,
+        outbox: &mut Outbox,
+        disk: &mut dyn Disk,
+        rng: &mut Rng,
+    ) -> Result<(), Error> {
         self.lay_out(disk)?;
         let (placed, unplaced): (Vec<_>, Vec<_>) =
             outbox.queue.iter().partition(|one| is_placed(one));
         // The vault takes a tip for sent if this count has passed it and the state doesn't list it.
         let unlisted = unplaced.iter().find_map(|one| one.tip()).map(|mark| mark.stub.ticket);
-        let place = |held: &Option<Held>| {
-            let Held { page, carried, .. } = held.as_ref()?;
-            let is_live = !carried.is_spent && !carried.is_unwritten;
-            page.map(|page| (page, check(&self.pieces[usize::from(page)]), is_live))
+        let entry = |held: &Option<Held>| {
+            let Held { place, carried, .. } = held.as_ref()?;
+            place.map(|at| (at as u8, self.places[at].check, carried.is_live()))
         };
         let listing =
-            |one: &&Envelope| (one.header.clone(), one.pieces.iter().map(place).collect());
-        let turn = self.turn.wrapping_add(1);
-        let mut state = codec::bare(&State {
-            turn,
+            |one: &&Envelope| (one.header.clone(), one.pieces.iter().map(entry).collect());
+        let state = State {
             ticket: unlisted.map_or(outbox.ticket, |ticket| ticket.wrapping_sub(1)),
             drops: outbox.drops,
             tries: outbox.tries,
             dropped: outbox.dropped.iter().copied().collect(),
             envelopes: placed.iter().map(listing).collect(),
-        });
-        let room = PAGE - size_of::<Digest>();
-        assert!(state.len() <= room, "the most envelopes that an outbox holds fit in a page");
-        state.resize(room, 0);
-        let (page, listed) = ([&self.digest(&state).0[..], &state].concat(), pages_of(placed));
-        // A write that fails may have reached the disk all the same.
-        self.listed |= listed;
-        write(disk, [(usize::from(turn) % STATES, page)])?;
-        (self.turn, self.listed) = (turn, listed);
+        };
+        let written = self.states.write(&state, self.is_on_screen || outbox.is_changed, disk, rng);
+        for (place, is_taken) in self.places.iter_mut().zip(taken_by(placed)) {
+            // After a write that fails, the disk may have either state.
+            place.is_listed = is_taken || place.is_listed && written.is_err();
+        }
+        written?;
         outbox.is_changed &= unlisted.is_some();
+        outbox.is_withdrawing = false;
         Ok(())
     }
 
     fn lay_out(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
         if !self.is_laid_out {
+            let is_new = disk.size(FILE).map_err(failed)?.is_none();
             // On a full disk, part of this file would take the room that the vault needs.
-            self.write_all_pieces(disk).inspect_err(|_| drop(disk.remove(FILE)))?;
-            disk.truncate(FILE, LEN as u64).map_err(failed)?;
+            self.write_all_pieces(disk).inspect_err(|_| drop(is_new.then(|| disk.remove(FILE))))?;
+            disk.truncate(FILE, LEN).map_err(failed)?;
             self.is_laid_out = true;
         }
         Ok(())
@@ -322,18 +331,4 @@ fn all_held(outbox: &mut Outbox) -> impl Iterator<Item = (Label, &mut Held)> {
     outbox.queue.iter_mut().flat_map(|Envelope { header, pieces, .. }| {
         pieces.iter_mut().flatten().map(|held| (header.label, held))
     })
-}
-
-fn write(
-    disk: &mut dyn Disk,
-    runs: impl IntoIterator<Item = (usize, Vec<u8>)>,
-) -> Result<(), Error> {
-    let mut runs = runs.into_iter();
-    runs.try_for_each(|(at, bytes)| disk.write(FILE, (at * PAGE) as u64, &bytes))
-        .map_err(failed)?;
-    disk.sync(FILE).map_err(failed)
-}
-
-fn failed(cause: std::io::Error) -> Error {
-    Error::Disk { file: FILE.to_owned(), cause }
 }

@@ -6,6 +6,7 @@
 
 mod file;
 mod reads;
+mod state;
 #[cfg(test)]
 mod tests;
 
@@ -14,20 +15,31 @@ use std::collections::VecDeque;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
 use lanternwire_machine::Rng;
-use lanternwire_message::envelope::{Piece, padded_len};
+use lanternwire_message::envelope::{MAX_PIECES, Piece, padded_len};
 use lanternwire_protocol::{MailboxId, NewsroomCard, NodeId, Round};
 use rand::Rng as _;
 
-pub use self::file::{FILE, OutboxFile};
+pub use self::file::OutboxFile;
 pub use self::reads::Query;
 use self::reads::{Carried, Reads};
+pub use self::state::FILE;
 use crate::MessageId;
 
-/// The most pieces that it holds.
-const CAPACITY: usize = 128;
+/// The most pieces that it holds: more than all the text that a source can have waiting.
+const CAPACITY: usize = 256;
 
-/// Blanks are added while it holds no more than this, so the longest always fits.
-const STOCK: usize = 64;
+/// As many as its state has room for.
+const MOST_ENVELOPES: usize = 72;
+
+/// A blank is added only while it holds no more than this, so the longest always fits.
+const STOCK: usize = CAPACITY - MAX_PIECES;
+
+/// The chance that a stored piece is made up for by a blank. Its length thus wanders, or the gap
+/// that a tip leaves while it is written, or once it is deleted, would show.
+const RESTOCKING: f64 = 0.3;
+
+/// With no more pieces than this, it is filled to a random length.
+const LOW: usize = MAX_PIECES;
 
 /// An envelope is dropped once it has been refused through this many exits in a row.
 const REFUSALS: u32 = 12;
@@ -105,15 +117,16 @@ pub struct Outbox {
     arriving: VecDeque<Envelope>,
     /// How many of those wait only for room.
     released: usize,
-    /// Envelopes that are sent no more, and stay until the vault has that on disk. Were one gone
-    /// sooner, a crash would have the vault take it for stored.
-    withdrawn: Vec<Label>,
+    /// The disk may still have an envelope that was withdrawn.
+    is_withdrawing: bool,
+    /// The pieces stored since it was last topped up.
+    gone: u32,
     /// Counts the tips taken, from a random start. `issued` also counts those that are arriving.
     ticket: u64,
     issued: u64,
     /// Counts the envelopes dropped, from a random start.
     drops: u32,
-    /// The latest of those, each with the number of its front piece.
+    /// The latest of those, each with the number of its front piece. It starts full of random ones.
     dropped: VecDeque<([u8; 8], u8)>,
     /// The vault has added or withdrawn something that the disk doesn't show yet.
     is_changed: bool,
@@ -152,7 +165,7 @@ struct Held {
     /// `None` for padding, which any random bytes will do for.
     piece: Option<Piece>,
     /// Where the disk has it.
-    page: Option<u8>,
+    place: Option<usize>,
     is_out: bool,
     carried: Carried,
 }
@@ -181,6 +194,11 @@ impl Stub {
         piece.label == self.label && self.real_from(piece.number) > 0
     }
 
+    /// A number that none of its pieces has.
+    fn no_number(&self) -> u8 {
+        self.first.wrapping_add(1)
+    }
+
     /// How many pieces are not padding, from this one on.
     fn real_from(&self, number: u8) -> usize {
         usize::try_from(number.wrapping_sub(self.last).cast_signed()).map_or(0, |more| more + 1)
@@ -189,7 +207,7 @@ impl Stub {
 
 impl Held {
     fn new(piece: Option<Piece>, rng: &mut Rng) -> Self {
-        Self { piece, page: None, is_out: false, carried: Carried::new(Query::random(rng)) }
+        Self { piece, place: None, is_out: false, carried: Carried::new(Query::random(rng)) }
     }
 }
 
@@ -217,6 +235,11 @@ impl Envelope {
         self.pieces.len()
     }
 
+    /// Whether a piece of it has been tried.
+    fn is_begun(&self) -> bool {
+        self.header.is_opened || self.pieces.iter().flatten().any(|held| held.carried.is_spent)
+    }
+
     /// Only its opener needs the card's key.
     fn is_stale(&self, oldest_lapse: Round) -> bool {
         !self.header.is_opened && self.lapses.is_some_and(|lapses| lapses < oldest_lapse)
@@ -242,12 +265,14 @@ impl Envelope {
 impl Outbox {
     pub fn new(rng: &mut Rng) -> Self {
         let (ticket, drops, tries) = rng.random();
-        let (queue, arriving, released, withdrawn, dropped, is_changed) = Default::default();
+        let (queue, arriving, released, is_withdrawing, gone, is_changed) = Default::default();
+        let dropped = (0..DROPS_KEPT).map(|_| rng.random()).collect();
         Self {
             queue,
             arriving,
             released,
-            withdrawn,
+            is_withdrawing,
+            gone,
             ticket,
             issued: ticket,
             drops,
@@ -265,7 +290,12 @@ impl Outbox {
 
     /// Whether the disk shows all that the vault has done to it, but for tips that have no room yet.
     pub fn is_saved(&self) -> bool {
-        !self.is_changed && self.withdrawn.is_empty() && self.released == self.arriving.len()
+        !self.is_changed && self.released == self.arriving.len()
+    }
+
+    /// Whether a restart would send an envelope that has been withdrawn.
+    pub fn is_withdrawing(&self) -> bool {
+        self.is_withdrawing
     }
 
     /// Tops it up. `draw` gives a blank's newsroom, and whether it is to be stored.
@@ -274,7 +304,11 @@ impl Outbox {
         mut draw: impl FnMut(&mut Rng) -> Option<(&'a NewsroomCard, bool)>,
         rng: &mut Rng,
     ) {
-        while self.len() <= STOCK
+        let least = if self.len() <= LOW { rng.random_range(STOCK / 2..=STOCK) } else { 0 };
+        let gone = 0..std::mem::take(&mut self.gone);
+        let mut owed = 0..gone.filter(|_| rng.random_bool(RESTOCKING)).count();
+        while (self.len() < least || owed.next().is_some() && self.len() <= STOCK)
+            && self.queue.len() < MOST_ENVELOPES
             && let Some((card, is_stored)) = draw(rng)
         {
             let opener = Piece::blank(card, rng);
@@ -307,14 +341,9 @@ impl Outbox {
         stub
     }
 
-    /// Lets in the tips that have been added, and lets go of those withdrawn. The vault must be on
-    /// disk first, or a crash could leave a tip on its way whose keys are lost.
+    /// Lets in the tips that have been added. The vault must be on disk first, or a crash could leave
+    /// a tip on its way whose keys are lost.
     pub fn release(&mut self) {
-        for label in self.withdrawn.drain(..) {
-            self.arriving.retain(|one| one.header.label != label);
-            self.is_changed |=
-                self.queue.extract_if(.., |one| one.header.label == label).count() > 0;
-        }
         self.released = self.arriving.len();
         self.admit();
     }
@@ -327,7 +356,8 @@ impl Outbox {
                 self.reads.cut(envelope.real().unwrap_or(usize::MAX), envelope);
             }
             let room = CAPACITY - self.queue.iter().filter_map(Envelope::real).sum::<usize>();
-            if next.real() > Some(room) {
+            let tips = self.queue.iter().filter_map(Envelope::tip).count();
+            if next.real() > Some(room) || tips == MOST_ENVELOPES {
                 return;
             }
             next.pieces.truncate(room);
@@ -345,24 +375,37 @@ impl Outbox {
     /// Puts an envelope behind those that the vault needs, and ahead of all others.
     fn put_ahead(&mut self, envelope: Envelope) {
         // One that was begun and then passed over would show that the vault had been at work.
-        self.queue.retain(|one| one.is_own() || !one.header.is_opened);
+        self.queue.retain(|one| one.is_own() || !one.is_begun());
         self.queue.push(envelope);
         self.queue.sort_by_key(|one| !one.is_own());
         while let Some(last) = self.queue.last().filter(|last| !last.is_own())
-            && self.len() - last.len() > STOCK
+            && (self.len() - last.len() > STOCK || self.queue.len() > MOST_ENVELOPES)
         {
             self.queue.pop();
         }
     }
 
-    /// Sends no more of an envelope.
+    /// Drops an envelope. A vault that never learns why seals its tip again.
     pub fn withdraw(&mut self, label: Label) {
-        self.withdrawn.push(label);
+        let is_it = |one: &Envelope| one.header.label == label;
+        if let Some(at) = self.arriving.iter().position(is_it) {
+            self.released -= usize::from(at < self.released);
+            self.queue.extend(self.arriving.remove(at));
+        }
+        if self.drop_where(is_it) {
+            (self.is_changed, self.is_withdrawing) = (true, true);
+        }
+    }
+
+    /// Notes that an envelope's course is unknown, since a later tip may get its ticket.
+    pub fn disown(&mut self, stub: &Stub) {
+        self.note_drop(stub.label, stub.no_number());
     }
 
     /// Forgets every envelope, so that no stub is of any use.
     pub fn clear(&mut self, rng: &mut Rng) {
-        *self = Self { is_changed: true, tries: self.tries, ..Self::new(rng) };
+        *self =
+            Self { is_changed: true, is_withdrawing: true, tries: self.tries, ..Self::new(rng) };
     }
 
     /// What has become of the envelope of message `id`. If it is still here, it is marked as that.
@@ -378,6 +421,7 @@ impl Outbox {
         }
         let hidden = label.hidden();
         match self.dropped.iter().find(|(one, _)| *one == hidden) {
+            Some(&(_, front)) if front == stub.no_number() => Course::Unknown,
             Some(&(_, front)) if stub.real_from(front) > 0 => {
                 Course::Dropped { opened: front != first }
             }
@@ -408,7 +452,6 @@ impl Outbox {
             } else if front.is_none()
                 && is_open(envelope.header.mailbox)
                 && !envelope.is_stale(self.oldest_lapse)
-                && !self.withdrawn.contains(&envelope.header.label)
             {
                 front = envelope.next().map(|at| (envelope, at));
             }
@@ -423,6 +466,7 @@ impl Outbox {
             let is_last = id.number == mark.stub.last;
             (mark.id, is_last && !std::mem::replace(&mut mark.has_left, true))
         });
+        query.inspect(|query| self.note_spent(query.label));
         Some(Leaving { id, mailbox, is_stored, piece, tip, query })
     }
 
@@ -445,7 +489,7 @@ impl Outbox {
                 }
             }
             Outcome::Stored => {
-                pieces[at] = None;
+                (pieces[at], self.gone) = (None, self.gone.saturating_add(1));
                 (header.is_opened, header.refusals, header.exits, header.pause) = (true, 0, 0, 0);
                 while pieces.front().is_some_and(Option::is_none) {
                     pieces.pop_front();
@@ -478,13 +522,14 @@ impl Outbox {
     fn drop_where(&mut self, is_one: impl Fn(&Envelope) -> bool) -> bool {
         let dropped = Vec::from_iter(self.queue.extract_if(.., |one| is_one(one)));
         // Tips stand first, and so are remembered longest.
-        dropped.iter().rev().for_each(|envelope| self.note_drop(&envelope.header));
+        dropped.iter().rev().for_each(|one| self.note_drop(one.header.label, one.header.front));
         !dropped.is_empty()
     }
 
-    fn note_drop(&mut self, header: &Header) {
+    /// No tip goes without this before all of it is stored, so any other that is gone has been.
+    fn note_drop(&mut self, label: Label, front: u8) {
         self.drops = self.drops.wrapping_add(1);
-        self.dropped.push_front((header.label.hidden(), header.front));
+        self.dropped.push_front((label.hidden(), front));
         self.dropped.truncate(DROPS_KEPT);
     }
 }

@@ -6,11 +6,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
 use lanternwire_message::Tag;
-use lanternwire_message::envelope::Piece;
+use lanternwire_message::envelope::{MAX_PIECES, Piece};
 use lanternwire_protocol::{MailboxId, NewsroomCard};
 use rand::Rng as _;
 
-use super::{CAPACITY, Envelope, Held, Label, Outbox, STOCK};
+use super::{CAPACITY, Envelope, Held, Label, Outbox};
 
 /// Reads get no blank of their own while so many envelopes are ahead of it.
 const MOST_AHEAD: usize = 32;
@@ -25,8 +25,10 @@ pub struct Query {
 pub(super) struct Carried {
     pub query: Query,
     pub is_spent: bool,
-    /// Its piece's page has another.
+    /// Its piece's place has another.
     pub is_unwritten: bool,
+    /// That other, while it is known not to have left.
+    former: Option<Label>,
     /// The vault awaits its answer. This never reaches the disk.
     is_read: bool,
 }
@@ -48,11 +50,27 @@ impl Query {
 
 impl Carried {
     pub fn new(query: Query) -> Self {
-        Self { query, is_spent: false, is_unwritten: false, is_read: false }
+        Self { query, is_spent: false, is_unwritten: false, former: None, is_read: false }
     }
 
-    fn read(query: Query) -> Self {
-        Self { is_unwritten: true, is_read: true, ..Self::new(query) }
+    fn replace(&mut self, query: Query, is_read: bool) {
+        let former = if self.is_unwritten { self.former } else { Some(self.query.label) };
+        let former = former.filter(|_| !self.is_spent);
+        *self = Self { is_unwritten: true, former, is_read, ..Self::new(query) };
+    }
+
+    /// Whether the tag in its piece's place may leave after a restart. One that may not, on a piece
+    /// that was never tried, would show a read.
+    pub fn is_live(&self) -> bool {
+        !self.is_spent && (!self.is_unwritten || self.former.is_some())
+    }
+
+    pub fn note_written(&mut self) {
+        (self.is_unwritten, self.former) = (false, None);
+    }
+
+    pub fn note_place_has(&mut self, unspent: Query) {
+        self.former = self.is_unwritten.then_some(unspent.label);
     }
 }
 
@@ -87,8 +105,8 @@ impl Envelope {
         let vacancy = self.vacancy()?;
         let mut later = self.pieces.range_mut(vacancy..).flatten().map(|held| &mut held.carried);
         let (free, read) = (later.next()?, later.find(|one| one.is_read && !one.is_spent)?);
-        *free = Carried::read(read.query);
-        *read = Carried { is_read: false, ..Carried::read(Query::random(rng)) };
+        free.replace(read.query, true);
+        read.replace(Query::random(rng), false);
         Some(())
     }
 
@@ -125,8 +143,9 @@ impl Outbox {
         self.reads.arriving.retain(|(_, query)| query.label != label);
         self.reads.waiting.retain(|(_, query)| query.label != label);
         if let Some(carried) = self.carried(label) {
-            (carried.query, carried.is_unwritten, carried.is_read) =
-                (Query::random(rng), true, false);
+            let is_spent = carried.is_spent;
+            carried.replace(Query::random(rng), false);
+            carried.is_spent = is_spent;
         }
     }
 
@@ -138,9 +157,18 @@ impl Outbox {
         }
     }
 
-    fn carried(&mut self, label: Label) -> Option<&mut Carried> {
+    /// A query is leaving, and may still be in the place of a piece that it was moved from.
+    pub(super) fn note_spent(&mut self, label: Label) {
+        self.all_carried().for_each(|one| _ = one.former.take_if(|former| *former == label));
+    }
+
+    fn all_carried(&mut self) -> impl Iterator<Item = &mut Carried> {
         let all = self.queue.iter_mut().flat_map(|one| one.pieces.iter_mut().flatten());
-        all.map(|held| &mut held.carried).find(|carried| carried.query.label == label)
+        all.map(|held| &mut held.carried)
+    }
+
+    fn carried(&mut self, label: Label) -> Option<&mut Carried> {
+        self.all_carried().find(|carried| carried.query.label == label)
     }
 
     /// The envelope and the piece that the next read for a newsroom would go in: one of the vault's,
@@ -148,9 +176,8 @@ impl Outbox {
     fn vacancy(&self, mailbox: MailboxId) -> Option<(usize, usize)> {
         let first_blank = self.queue.iter().position(|one| !one.is_own());
         self.queue.iter().enumerate().find_map(|(place, one)| {
-            let is_apt = one.header.mailbox == mailbox
-                && (one.is_own() || first_blank == Some(place))
-                && !self.withdrawn.contains(&one.header.label);
+            let is_apt =
+                one.header.mailbox == mailbox && (one.is_own() || first_blank == Some(place));
             Some((place, is_apt.then(|| one.vacancy())??))
         })
     }
@@ -163,6 +190,11 @@ impl Outbox {
         queued.map(Envelope::own_len).sum::<usize>() + at + unplaced
     }
 
+    /// See [`Envelope::advance_read`].
+    pub fn advance_reads(&mut self, rng: &mut Rng) {
+        self.queue.iter_mut().for_each(|one| _ = one.advance_read(rng));
+    }
+
     /// Gives pieces to the reads that wait. `draw` gives a newsroom's card, and whether a blank for it
     /// is to be stored.
     pub fn place_reads<'a>(
@@ -170,16 +202,15 @@ impl Outbox {
         mut draw: impl FnMut(MailboxId, &mut Rng) -> Option<(&'a NewsroomCard, bool)>,
         rng: &mut Rng,
     ) {
-        self.queue.iter_mut().for_each(|one| _ = one.advance_read(rng));
         let mut waiting = std::mem::take(&mut self.reads.waiting);
         waiting.retain(|&(mailbox, query)| {
             let vacancy = self.vacancy(mailbox);
             let held = vacancy.and_then(|(place, at)| self.queue[place].pieces[at].as_mut());
-            held.map(|held| held.carried = Carried::read(query)).is_none()
+            held.map(|held| held.carried.replace(query, true)).is_none()
         });
         while let Some(&(mailbox, _)) = waiting.first() {
             let own = self.queue.iter().map(Envelope::own_len).filter(|len| *len > 0);
-            let room = STOCK.min(CAPACITY - own.clone().sum::<usize>());
+            let room = MAX_PIECES.min(CAPACITY - own.clone().sum::<usize>());
             if room == 0 || own.count() >= MOST_AHEAD || self.released > 0 {
                 break;
             }
@@ -189,7 +220,7 @@ impl Outbox {
             let mut blank =
                 Envelope::new((mailbox, card.lapses), is_stored, reads.len(), opener, rng);
             for (held, (_, query)) in blank.pieces.iter_mut().flatten().zip(reads) {
-                held.carried = Carried::read(query);
+                held.carried.replace(query, true);
             }
             for one in self.queue.iter_mut().filter(|one| one.is_own()) {
                 one.pieces.truncate(one.own_len());

@@ -1,3 +1,5 @@
+mod copies;
+
 use lanternwire_crypto::HybridSecret;
 use lanternwire_machine::{Disk, DiskChange, WatchedDisk};
 use lanternwire_store::MemoryDisk;
@@ -23,7 +25,7 @@ fn id(number: u32) -> MessageId {
 impl Bench {
     fn new(seed: u64) -> Self {
         let (mut disk, mut rng) = (MemoryDisk::new(), Rng::seed_from_u64(seed));
-        let (file, outbox) = OutboxFile::open(Digest::default(), &mut disk, &mut rng);
+        let (file, outbox) = OutboxFile::open(Digest::default(), &mut disk, &mut rng).unwrap();
         let (network, lapses, desks) = Default::default();
         let reading_key = HybridSecret::from_seed([2; 32]).public();
         let card = NewsroomCard {
@@ -43,6 +45,7 @@ impl Bench {
     }
 
     fn stock(&mut self) {
+        self.outbox.advance_reads(&mut self.rng);
         self.outbox.place_reads(|_, _| Some((&self.card, true)), &mut self.rng);
         self.outbox.stock(|_| Some((&self.card, true)), &mut self.rng);
     }
@@ -54,7 +57,7 @@ impl Bench {
     fn restart(&mut self) {
         self.disk.crash(&mut self.rng);
         (self.file, self.outbox) =
-            OutboxFile::open(Digest::default(), &mut self.disk, &mut self.rng);
+            OutboxFile::open(Digest::default(), &mut self.disk, &mut self.rng).unwrap();
     }
 
     fn add(&mut self, number: u32, len: usize) -> (Stub, Vec<Piece>) {
@@ -123,9 +126,9 @@ fn nothing_of_an_envelope_leaves_before_its_opener_is_stored() {
 #[test]
 fn a_tip_that_has_no_room_waits_and_follows() {
     let mut bench = Bench::new(1);
-    let tips = [0, 1, 2].map(|number| bench.add(number, 60));
+    let tips = [0, 1, 2, 3, 4].map(|number| bench.add(number, 60));
     assert!(bench.outbox.len() <= CAPACITY && bench.outbox.arriving.len() == 1);
-    let sent = Vec::from_iter((0..180).map(|_| bench.slot(Outcome::Stored).piece.unwrap()));
+    let sent = Vec::from_iter((0..300).map(|_| bench.slot(Outcome::Stored).piece.unwrap()));
     assert!(sent == tips.map(|(_, pieces)| pieces).concat());
 }
 
@@ -133,7 +136,10 @@ fn a_tip_that_has_no_room_waits_and_follows() {
 fn padding_keeps_no_tip_waiting_for_room() {
     for seed in 0..20 {
         let mut bench = Bench::new(seed);
-        [60, 60, 6].into_iter().zip(0..).for_each(|(len, number)| _ = bench.add(number, len));
+        [60, 60, 60, 60, 14]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(len, number)| _ = bench.add(number, len));
         assert!(bench.outbox.arriving.is_empty() && bench.outbox.len() <= CAPACITY);
     }
 }
@@ -147,7 +153,7 @@ fn a_withdrawn_tip_is_not_taken_for_stored_if_the_vault_forgets_the_withdrawal()
     assert!(!stub.holds(bench.slot(Outcome::Stored).id));
     bench.write_until_cut(false, 99);
     bench.restart();
-    assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: false });
+    assert_eq!(bench.outbox.follow(id(0), &stub), Course::Dropped { opened: false });
 }
 
 #[test]
@@ -232,7 +238,7 @@ fn a_damaged_piece_drops_its_envelope_and_a_damaged_file_disowns_all() {
         let mut bench = Bench::new(1);
         let (stub, _) = bench.add(0, 4);
         bench.save();
-        (from..130).for_each(|page| bench.disk.write(FILE, page * 4096 + 9, &[7; 9]).unwrap());
+        (2 * from..260).for_each(|half| bench.disk.write(FILE, half * 2048 + 9, &[7; 9]).unwrap());
         bench.disk.sync(FILE).unwrap();
         bench.restart();
         assert_eq!(bench.outbox.follow(id(0), &stub), course);
@@ -246,7 +252,7 @@ fn a_stored_piece_is_erased_from_the_disk() {
     bench.save();
     let is_on_disk = |bench: &mut Bench| {
         let file = bench.disk.read(FILE, 0, 130 * 4096).unwrap();
-        file.chunks(4096).any(|page| page.starts_with(&*pieces[0].bytes))
+        file.chunks(2048).any(|place| place.starts_with(&*pieces[0].bytes))
     };
     assert!(is_on_disk(&mut bench));
     bench.slot(Outcome::Stored);
@@ -279,9 +285,8 @@ fn a_tip_and_an_equally_long_stored_blank_give_the_same_pieces_and_the_same_byte
 #[test]
 fn the_most_envelopes_fit_in_the_state() {
     let mut bench = Bench::new(1);
-    (0..DROPS_KEPT).for_each(|_| bench.outbox.note_drop(&bench.outbox.queue[0].header.clone()));
     bench.outbox.queue.clear();
-    for len in [1; STOCK].into_iter().chain([CAPACITY - STOCK]) {
+    for len in [1; MOST_ENVELOPES - 1].into_iter().chain([CAPACITY + 1 - MOST_ENVELOPES]) {
         let blank = Envelope::new(
             (NEWSROOM, Round(0)),
             true,
@@ -375,4 +380,32 @@ fn a_new_tip_goes_ahead_of_reads_and_carries_those_for_its_newsroom() {
     let [first, second, third] = [(); 3].map(|()| bench.slot(Outcome::Stored));
     assert!(stub.holds(first.id) && stub.holds(second.id));
     assert_eq!((first.query, third.query, third.mailbox), (Some(own), Some(other), MailboxId(2)));
+}
+
+/// A file of version 0.5.0 with a tip whose pieces are all ones, twos, threes and fours, and then its stub.
+const RELEASED: &[u8] = include_bytes!("../../../../../vectors/outbox-5");
+
+#[test]
+fn a_released_outbox_keeps_its_tip_through_a_power_cut_at_any_write_on_a_full_disk() {
+    let (file, stub) = RELEASED.split_at(130 * 4096);
+    let stub = borsh::from_slice(stub).unwrap();
+    for seed in 0..80 {
+        let mut bench = Bench::new(seed);
+        bench.disk.write(FILE, 0, file).and(bench.disk.sync(FILE)).unwrap();
+        bench.disk.set_full(true);
+        for changes in [seed % 16, seed % 7] {
+            bench.restart();
+            bench.write_until_cut(seed >= 32, changes as usize);
+        }
+        bench.restart();
+        for number in 1..=4 {
+            assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: number > 1 });
+            assert_eq!(*bench.slot(Outcome::Stored).piece.unwrap().bytes, [number; 1152]);
+        }
+        bench.save();
+        bench.restart();
+        let mut blanks = (0..300).filter_map(|_| bench.slot(Outcome::Stored).piece);
+        assert!(blanks.all(|piece| *piece.bytes != [0; 1152]));
+        assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
+    }
 }

@@ -134,7 +134,7 @@ impl Phones {
     ) -> Result<Self, lanternwire_store::Error> {
         let mut cohorts: Vec<Cohort> = match snapshot::load(io.disk, COHORTS_FILE, 1) {
             // A wipe leaves noise in the file, since a new one's birth would date it.
-            Err(lanternwire_store::Error::Damaged { .. }) => Vec::new(),
+            Err(error) if error.is_damage() => Vec::new(),
             loaded => loaded?.unwrap_or_default(),
         };
         let first_start = cohorts.len() != config.phones as usize;
@@ -145,12 +145,12 @@ impl Phones {
         }
         let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let open = || OutboxFile::open(config.network.id(), io.disk, io.rng);
-        let (outbox_file, mut outbox) = (config.phones == 1).then(open).unzip();
+        let (outbox_file, mut outbox) = (config.phones == 1).then(open).transpose()?.unzip();
         outbox.iter_mut().for_each(|one| one.date(|to| view.keys.card(to).map(|card| card.lapses)));
         let mut flights = Flights::new(config.network.clone());
         let open = || SavedFlight::open(&view, &mut flights.caller.checks, io.disk);
         let mut phones = Self {
-            saved_flight: (config.phones == 1).then(open),
+            saved_flight: (config.phones == 1).then(open).transpose()?,
             events: Vec::new(),
             post: Post::open(outbox, config.has_vault, io.disk)?,
             outbox_file,

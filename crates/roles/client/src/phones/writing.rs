@@ -185,7 +185,17 @@ impl Phones {
         self.write_outbox(OutboxFile::beat, io)
     }
 
-    /// Writes all of them.
+    /// Whether a restart would send a tip that has been deleted.
+    pub fn is_withdrawing(&self) -> bool {
+        self.post.outboxes.values().any(Outbox::is_withdrawing)
+    }
+
+    /// Writes what ends that.
+    pub fn save_withdrawals(&mut self, io: &mut Io) -> Result<(), Error> {
+        self.write_outbox(OutboxFile::save_state, io)
+    }
+
+    /// Writes all of the outbox.
     pub fn save_outbox(&mut self, io: &mut Io) -> Result<(), Error> {
         self.write_outbox(OutboxFile::save, io)
     }

@@ -1,5 +1,6 @@
 //! A phone with its vault, on a simulated network with one newsroom.
 
+mod disks;
 mod locked;
 mod rationing;
 mod reading;

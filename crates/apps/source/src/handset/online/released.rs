@@ -132,7 +132,7 @@ impl Rig {
             let history = vec![(ThreadId(0), (seed, vec![shown], false))];
             let plain = codec::bare(&(vec![(ThreadId(0), thread)], 1u32, history));
             let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
-            vault.write(io.disk).unwrap();
+            vault.write(io.disk, io.rng).unwrap();
         });
         self.world.kill(self.phone);
     }

@@ -535,7 +535,7 @@ fn news_from_before_an_unlock_does_not_confirm_a_sealing_that_was_made_after_it(
         assert_eq!(phone.threads().unwrap()[0].leaving(), 1);
         phone.note_change(io);
         while !phone.recent.is_written() {
-            phone.recent.beat(io.disk).unwrap();
+            phone.recent.beat(true, io.disk).unwrap();
         }
     });
     rig.world.kill(rig.phone);
