@@ -111,10 +111,10 @@ impl Names {
         }
     }
 
-    /// Moves on to the name's next address, for a caller that tries one at a time.
+    /// Moves on to the name's next address, for a caller that tries one at a time and has failed.
     pub fn next(&mut self, name: &Address) {
-        if let Some(entry) = self.known.get_mut(name).filter(|entry| entry.found.len() > 1) {
-            entry.found.rotate_left(1);
+        if let Some(first) = self.known.get(name).and_then(|entry| entry.found.first().copied()) {
+            self.failed(name, first);
         }
     }
 
@@ -127,8 +127,9 @@ impl Names {
             let entry = self.known.entry(address).or_default();
             (entry.running, entry.answered) = (None, Some(Instant::now()));
             entry.doubted = found.is_empty();
-            // The address in use keeps its place.
-            found.sort_by_key(|one| entry.found.first() != Some(one));
+            // The address in use stays first, and those that have failed stay last.
+            let place = |one: &SocketAddr| entry.found.iter().position(|old| old == one);
+            found.sort_by_key(|one| (place(one) != Some(0), place(one)));
             if !found.is_empty() {
                 entry.found = found;
             }

@@ -3,10 +3,11 @@
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Mutex;
 
-use lanternwire_machine::{Action, Address, CallId, Duration, Input};
+use lanternwire_machine::{Action, Address, CallId, Duration, Input, Peer};
 use lanternwire_node::Options;
 use socket2::{Domain, Socket, Type};
 
+use crate::links::{id, server};
 use crate::{PATIENCE, Probe, any_port, options};
 
 /// A caller for which a name is its addresses, with spaces between.
@@ -109,4 +110,22 @@ fn a_name_that_a_sign_in_page_answered_is_looked_up_again_after_it_fails() {
         std::thread::sleep(Duration::from_millis(200));
     }
     assert!(phone.node.reach().unwrap().regained.is_some());
+}
+
+#[test]
+fn a_server_that_has_moved_under_its_name_is_looked_up_again_when_its_old_address_refuses() {
+    static ANSWER: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    let ((_held, old), moved) = (bound(), Probe::start(server(2)));
+    *ANSWER.lock().unwrap() = vec![moved.node.listening.peers.unwrap(), old];
+    let resolver = |_: &Address| Ok(Vec::from_iter(ANSWER.lock().unwrap().pop()));
+    let (peer, began) =
+        (Probe::start(Options { resolver, ..server(1) }), std::time::Instant::now());
+    moved.admit(1, None);
+    peer.act(Action::Admit(vec![Peer { id: id(2), address: "relay.invalid:1".parse().ok() }]));
+    while moved.seen.recv_timeout(Duration::from_millis(200)).is_err() {
+        assert!(began.elapsed() < PATIENCE, "the old address is still in use");
+        peer.send(2, "hello");
+    }
+    peer.send(2, "hello");
+    assert_eq!(moved.message(1), "hello");
 }
