@@ -105,8 +105,8 @@ impl Supervisor {
         let process = self.process(node);
         match (step, fault.kind) {
             (Step::CopyDisk, _) if is_new => self.copy_disk(node, &copy)?,
-            (Step::Begin, FaultKind::Pause) => process.pauses += 1,
-            (Step::End, FaultKind::Pause) => process.pauses -= 1,
+            (Step::Begin, kind) if kind.pauses() => process.pauses += 1,
+            (Step::End, kind) if kind.pauses() => process.pauses -= 1,
             // The relay reads the plan, and stops by itself.
             (_, FaultKind::Drain) => {
                 process.rest_ms = fault.end.map_or(0, |end| (end - fault.start).as_millis() as u64);

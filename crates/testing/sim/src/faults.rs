@@ -78,7 +78,7 @@ impl Simulation {
             (Step::CopyDisk, _) => {
                 self.faults.copies.insert((index, node), self.world.disk(handle).clone());
             }
-            (Step::Begin, FaultKind::Pause) => {
+            (Step::Begin, kind) if kind.pauses() => {
                 self.world.pause(handle, fault.end.unwrap_or(fault.start) - fault.start);
             }
             (_, FaultKind::Drain) => {}

@@ -33,6 +33,8 @@ pub struct Afflictions {
     faults: Vec<(Fault, BTreeSet<NodeId>)>,
     /// The drift from before this start, which a monotonic clock doesn't remember.
     drift_at_start: f64,
+    /// The same, of the time for which the clocks have stood still.
+    frozen_at_start: Duration,
     cache: Arc<Mutex<Cache>>,
     is_replica: bool,
 }
@@ -51,10 +53,11 @@ impl Afflictions {
             cue,
             faults,
             drift_at_start: 0.0,
+            frozen_at_start: Duration::ZERO,
             cache: Arc::new(cache.into()),
             is_replica: node.role == Role::Mailbox,
         };
-        new.drift_at_start = new.drift(now);
+        (new.drift_at_start, new.frozen_at_start) = (new.drift(now), new.frozen(now));
         new
     }
 
@@ -135,21 +138,40 @@ impl Afflictions {
     /// The seconds that drift has added so far.
     fn drift(&self, now: Now) -> f64 {
         let time = self.cue.time(now.wall).unwrap_or_default();
-        let added = |(fault, _): &(Fault, _)| {
-            let lasted = fault.end.map_or(time, |end| end.min(time)).saturating_sub(fault.start);
-            lasted.as_secs_f64() * fault.ppm / 1e6
-        };
+        let added = |(fault, _): &(Fault, _)| lasted(fault, time).as_secs_f64() * fault.ppm / 1e6;
         self.faults.iter().filter(|one| one.0.kind == FaultKind::ClockDrift).map(added).sum()
     }
 
+    /// For how long the clocks have stood still so far.
+    fn frozen(&self, now: Now) -> Duration {
+        let time = self.cue.time(now.wall).unwrap_or_default();
+        let mut freezes =
+            Vec::from_iter(self.faults.iter().filter(|one| one.0.kind == FaultKind::Freeze));
+        freezes.sort_by_key(|one| one.0.start);
+        let (mut all, mut counted) = (Duration::ZERO, Duration::ZERO);
+        for (fault, _) in freezes {
+            let end = fault.start + lasted(fault, time);
+            all += end.saturating_sub(fault.start.max(counted));
+            counted = counted.max(end);
+        }
+        all
+    }
+
     fn clocks(&self, mut now: Now) -> Now {
-        let drift = self.drift(now);
+        let (drift, frozen) = (self.drift(now), self.frozen(now));
         let skew: f64 = self.active(FaultKind::ClockSkew, now).map(|one| one.0.ms / 1000.0).sum();
         now.steady.0 = shifted(now.steady.0, drift - self.drift_at_start);
         now.awake.0 = shifted(now.awake.0, drift - self.drift_at_start);
-        now.wall.0 = shifted(now.wall.0, drift + skew);
+        now.wall.0 = shifted(now.wall.0, drift + skew).saturating_sub(frozen);
+        // The driver has stopped the awake clock already.
+        now.steady.0 = (now.steady.0 + self.frozen_at_start).saturating_sub(frozen);
         now
     }
+}
+
+/// For how long a fault has been in force by this time.
+fn lasted(fault: &Fault, time: Duration) -> Duration {
+    fault.end.map_or(time, |end| end.min(time)).saturating_sub(fault.start)
 }
 
 fn on_faulty_disk<T>(

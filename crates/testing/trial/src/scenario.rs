@@ -212,6 +212,8 @@ words! {
         Restore,
         /// A seat replaces its keys, and its servers start afresh.
         Rekey,
+        /// A pause in which every clock stands still, as in a virtual machine.
+        Freeze,
     }
 }
 

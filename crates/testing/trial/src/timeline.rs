@@ -58,6 +58,10 @@ impl Fault {
 }
 
 impl FaultKind {
+    pub fn pauses(self) -> bool {
+        matches!(self, Self::Pause | Self::Freeze)
+    }
+
     /// Whether the fault ends the node's process.
     pub fn stops(self) -> bool {
         matches!(self, Self::Kill | Self::Restart | Self::Drain | Self::Restore)
@@ -136,7 +140,7 @@ fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Durati
         FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
         FaultKind::BlockPublicPort => given?,
         FaultKind::OldDiskAfterEmpty => given.unwrap_or(duration),
-        kind if kind.fails_disk() || matches!(kind, FaultKind::Pause | FaultKind::Partition) => {
+        kind if kind.fails_disk() || kind.pauses() || kind == FaultKind::Partition => {
             let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
             given.or(in_ms).unwrap_or(duration)
         }

@@ -44,7 +44,12 @@ impl Run<'_> {
                 (FaultKind::Kill | FaultKind::Restart, _) => self.told_the_time(node, span.end),
                 // With only the genesis it admits no relay, so a witness must give it a directory.
                 (FaultKind::WipeDisk, Role::Relay) => {
-                    let away = [FaultKind::Pause, FaultKind::Kill, FaultKind::Partition];
+                    let away = [
+                        FaultKind::Pause,
+                        FaultKind::Freeze,
+                        FaultKind::Kill,
+                        FaultKind::Partition,
+                    ];
                     self.witnesses_back(&away, span.end)[0]
                 }
                 _ => span.end,
@@ -64,7 +69,7 @@ impl Run<'_> {
 
     /// When a server that starts at `ms` can know the time. With a wrong date it needs most witnesses.
     fn told_the_time(&self, node: Node, ms: u64) -> u64 {
-        let back = self.witnesses_back(&[FaultKind::Pause, FaultKind::Kill], ms);
+        let back = self.witnesses_back(&[FaultKind::Pause, FaultKind::Freeze, FaultKind::Kill], ms);
         back[back.len() / 2].min(self.free_of(node, &[FaultKind::ClockSkew], ms))
     }
 
@@ -89,8 +94,10 @@ impl Run<'_> {
         let started = end.saturating_add(STARTING_ROUNDS * round_ms);
         let until = match kind {
             FaultKind::ClockSkew | FaultKind::ClockDrift | FaultKind::Drain => return None,
-            FaultKind::Pause if end.saturating_sub(start) <= round_ms / 2 => return None,
+            _ if kind.pauses() && end.saturating_sub(start) <= round_ms / 2 => return None,
             FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
+            // It learns the time from its next ping.
+            FaultKind::Freeze => end.saturating_add(round_ms),
             FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
             FaultKind::Kill | FaultKind::Restart | FaultKind::Restore => started,
             FaultKind::Rekey | FaultKind::WipeDisk | FaultKind::OldDisk => started,
