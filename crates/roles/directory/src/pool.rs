@@ -9,10 +9,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternwire_protocol::{Change, Charter, Digest, NodeId, Round, Signed, Silence};
+use lanternwire_protocol::{Change, Charter, Digest, NodeId, Round, Schedule, Signed, Silence};
 
 use crate::item::Subject;
-use crate::{Item, Ledger};
+use crate::{Item, Lapse, Ledger, Offence};
 
 /// Answers kept for each sender, in case a report of silence that they void comes later.
 const SPARE_ANSWERS: usize = 256;
@@ -202,7 +202,7 @@ impl Pool {
     }
 
     /// A relay's new key replaces its old one, though a fast clock dated that. An earlier lapse replaces
-    /// one that may never fall due.
+    /// one that may never fall due, and one that keeps a cascade closed replaces a restart's refusal.
     /// A later dispute or setback replaces an earlier one.
     /// A report of silence replaces a void one, and a snub any plain one.
     fn replaces(&self, ledger: &Ledger, new: &Item, subject: Subject, held: &Item) -> bool {
@@ -215,7 +215,15 @@ impl Pool {
                 (new.issued >= held.issued || is_misdated)
                     && (new.mix_key, &new.endpoint) != (held.mix_key, &held.endpoint)
             }
-            (Item::Lapse(new), Item::Lapse(held)) => new.place().0.round < held.place().0.round,
+            (Item::Lapse(new), Item::Lapse(held)) => {
+                let soon = self.round.map(|now| now + Schedule::DRAIN_ROUNDS + 1);
+                let rank = |lapse: &Lapse| {
+                    let round = lapse.place().0.round;
+                    let is_far = soon.is_some_and(|soon| round > soon);
+                    (is_far.then_some(round), lapse.offence() == Some(Offence::Restart), round)
+                };
+                rank(new) < rank(held)
+            }
             (Item::Dispute(new), Item::Dispute(held)) => {
                 new.body.batch.round > held.body.batch.round
             }

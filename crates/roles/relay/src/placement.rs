@@ -53,10 +53,10 @@ impl Placement {
                 // round to come, for which it may have its own disk back.
                 admission.begin_drain(first, cx);
             }
-        } else if place.hop != Hop::ENTRY && cx.node.began_before_start(first) {
+        } else if cx.node.began_before_start(first) {
             // It takes back its grant for the round in which it started. This owns to that round.
             let drain = Message::Drain(Box::new(admission.sign_drain(first, cx)));
-            cx.send(place.relay(Hop::ENTRY), &drain);
+            place.mates().take(1).for_each(|first| cx.send(first, &drain));
         }
         placement
     }

@@ -1,14 +1,14 @@
 //! Whether a repair is worth an epoch, by what one authority would report. It tries the repair on
 //! its own items.
 
-use lanternwire_protocol::{Cascade, NodeId, Round};
+use lanternwire_protocol::{Cascade, NodeId, RelayEntry, Round};
 
 use super::{Grounds, candidates, changes, notice_rounds, rests, sanctions};
 use crate::item::Subject;
 use crate::{Item, Ledger, Offence, Record};
 
-/// Whether a repair would gain a cascade, settle a dispute, let in a relay that a cascade is waiting
-/// for, or be a reset.
+/// Whether a repair would gain a cascade, charge a placed relay, settle a dispute, let in a relay that
+/// a cascade is waiting for, or be a reset.
 pub(crate) fn is_damaged(ledger: &Ledger, items: &[Item], round: Round) -> bool {
     let starts = round + notice_rounds(&ledger.roster().params);
     if ledger.resets(starts) {
@@ -33,7 +33,10 @@ pub(crate) fn is_damaged(ledger: &Ledger, items: &[Item], round: Round) -> bool 
     let after = ledger.rulebook.repair(ledger, &mut record, &candidates, starts, &last.seed);
     let joins = changes::has_room(&record)
         && grounds.items.iter().any(|(subject, _)| matches!(subject, Subject::Ticket(_)));
+    // With no spare this gains nothing, but an uncharged absence ends in a dispute and a rest.
+    let is_absent = |relay: &RelayEntry| !grounds.live.contains_key(&relay.id);
     after.len() > working
+        || !after.is_empty() && last.cascades.iter().flatten().any(is_absent)
         || joins && after.len() < ledger.most_cascades()
         || ledger.record().rests.resting != record.rests.resting
         || rests::were_most_cut_off(ledger, &grounds)

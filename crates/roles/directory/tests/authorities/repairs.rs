@@ -94,9 +94,18 @@ fn stopped_relays_are_replaced_within_rounds_whatever_two_liars_do() {
 }
 
 #[test]
-fn false_silence_and_a_loss_without_a_spare_start_no_epoch() {
+fn a_loss_without_a_spare_moves_no_other_cascade_and_false_silence_starts_no_epoch() {
     let mut rig = started(9, 100, &[(2, Behaviour::Censor), (3, Behaviour::Censor)]);
+    let before = rig.latest();
     stop(&mut rig, 1);
+    let repair = next(&mut rig);
+    let [old, new] = [&before, &repair].map(|one| {
+        BTreeSet::from_iter(
+            one.directory().cascades.iter().map(|five| five.each_ref().map(|it| it.id)),
+        )
+    });
+    assert!(is_repair(&repair) && new.len() == 19 && new.is_subset(&old));
+    assert_eq!(repair.record.conduct.len(), 1);
     assert!(!is_repair(&next(&mut rig)));
 }
 

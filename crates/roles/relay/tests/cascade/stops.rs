@@ -92,10 +92,10 @@ fn a_freeze_of_every_server_between_two_batches_costs_no_link() {
     });
 }
 
-/// No spare could take its place, so no repair finds it absent.
+/// The other four make no cascade, so no repair finds it absent.
 #[test]
 fn a_relay_that_wakes_too_late_for_its_batch_has_no_lapse() {
-    let mut rig = Rig::new(1);
+    let mut rig = Rig::with(1, params(), 5, 12);
     rig.run_into_round(ROUND / 2);
     rig.world.pause(rig.at(2), ROUND * 14);
     rig.run(20);
