@@ -194,6 +194,13 @@ impl Relay {
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
+        let follower = &self.node.follower;
+        if let Message::Pong(pong) = &message
+            && follower.clock().is_settled(io.now)
+            && follower.newest().is_witness(from)
+        {
+            self.blame.hear_pong(from, pong);
+        }
         let Some(message) = self.node.follow(io, |it, io| it.handle(from, message, io)) else {
             return self.follow(io);
         };

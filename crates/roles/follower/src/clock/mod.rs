@@ -31,6 +31,8 @@ pub struct RoundClock {
     offset: i64,
     /// The offset that its last step gave it, if it is locked.
     stepped: Option<i64>,
+    /// All that it has stepped over since it was locked.
+    skipped: i64,
     /// The reading at the last correction.
     floor: i64,
     /// When the last correction was made, if any was.
@@ -88,6 +90,7 @@ impl RoundClock {
             round: micros(network.round()),
             offset: wall_offset(now),
             stepped: None,
+            skipped: 0,
             floor: 0,
             steered: None,
             leapt: 0,
@@ -132,6 +135,11 @@ impl RoundClock {
     pub fn round_at_start(&self) -> Round {
         let first = self.stepped.filter(|first| (self.offset - first).abs() < self.round / 4);
         self.round_of(duration(self.booted + first.unwrap_or(self.offset) - self.start))
+    }
+
+    /// For how long in all this machine's clocks have stood still, as far as others have shown it.
+    pub fn skipped(&self) -> Duration {
+        duration(self.skipped)
     }
 
     /// Whether a majority has ever agreed on the time. The first time they do, the clock steps.
@@ -201,7 +209,7 @@ impl RoundClock {
     pub fn hear(&mut self, seat: usize, sent: Steady, time: u64, is_unbroken: bool, now: Now) {
         let (sent, at) = (micros(sent.0), micros(now.steady.0));
         // A slow answer, or one read after a pause, says little about the present.
-        if !(0..=self.round.max(500_000) / 2).contains(&(at - sent)) {
+        if !(0..=self.longest_trip()).contains(&(at - sent)) {
             return;
         }
         let told = micros(Duration::from_micros(time));
@@ -212,6 +220,11 @@ impl RoundClock {
             let (median, agreeing) = median(offsets, self.round.max(AGREEMENT));
             self.steer(median, agreeing >= self.majority, now);
         }
+    }
+
+    /// A sample is out by half of this at most.
+    fn longest_trip(&self) -> i64 {
+        self.round.max(500_000) / 2
     }
 
     /// Microseconds since 1970, once it is locked.
@@ -246,6 +259,9 @@ impl RoundClock {
         if !self.is_locked() || offset - self.offset > GREAT_LEAP {
             self.leapt = at;
         }
+        if self.is_locked() {
+            self.skipped = self.skipped.saturating_add(offset - self.offset);
+        }
         (self.offset, self.stepped) = (offset, Some(offset));
     }
 
@@ -264,12 +280,18 @@ impl RoundClock {
             && is_great(error)
             && is_great(target - wall_offset(now))
             && !is_vouched;
+        let mut told = Vec::from_iter(self.samples.values().map(|sample| sample.0));
+        told.sort_unstable();
+        let borne_out = told[told.len() - self.majority];
         match self.steered {
             None if !agreed => return,
             None => self.step(target, at),
             Some(_) if self.astray => return,
-            // The steady clock stood still, as it does in a suspended virtual machine.
-            Some(_) if agreed && error > 2 * self.round => self.step(target, at),
+            // The steady clock stood still, as it does in a suspended virtual machine. While it
+            // slewed, a relay would be too late for each round.
+            Some(_) if agreed && borne_out - self.offset > self.longest_trip() => {
+                self.step(borne_out, at);
+            }
             Some(last) => {
                 self.floor = self.reading(at);
                 let most = (at - last).min(self.round) / SLEW;

@@ -18,8 +18,10 @@ mod waits;
 use std::collections::BTreeSet;
 
 use lanternwire_machine::{Awake, Duration, NodeId, Steady};
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Dispute, Drain, HOPS, Hop, Round, Schedule, Signed, Standing};
+use lanternwire_protocol::wire::{Message, Pong};
+use lanternwire_protocol::{
+    BatchId, Dispute, Drain, Epoch, HOPS, Hop, Round, Schedule, Signed, Standing,
+};
 
 use self::excuses::Excuses;
 pub use self::ground::{Ground, Plea};
@@ -77,6 +79,8 @@ struct Company {
     missed: Option<(Round, Ground)>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
+    /// The epoch of the last dispute among the five, until the next begins.
+    disputed: Option<Epoch>,
 }
 
 impl Company {
@@ -238,6 +242,9 @@ impl Blame {
     fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) {
         if self.pleading.dispute(place, against, round, cx) {
             self.excuses.note_own_dispute(cx.round);
+            if self.company.relays == place.ids() {
+                self.company.disputed = Some(place.roster.epoch);
+            }
             self.company.start_afresh();
         }
     }
@@ -348,6 +355,11 @@ impl Blame {
             self.company = Company { relays: place.ids(), ..Company::default() };
         }
         let company = &mut self.company;
+        if company.disputed.take_if(|epoch| *epoch < place.roster.epoch).is_some() {
+            // That dispute stands for its whole epoch. A second would find the plea for it spent.
+            company.rounds.write_off(place.roster.starts);
+            company.start_afresh();
+        }
         company.newest = company.newest.max(batches.clone().map(|one| one.batch.round).max());
         company.rounds.follow(batches, round);
         if !place.has_key(cx) {
@@ -439,6 +451,10 @@ impl Blame {
         }
     }
 
+    pub fn hear_pong(&mut self, witness: NodeId, pong: &Pong) {
+        self.vitals.hear(witness, pong);
+    }
+
     /// A mate has asked for something that it is owed.
     pub fn note_question(&mut self, from: NodeId, now: Round) {
         if from == self.neglect.entry {
@@ -480,7 +496,7 @@ impl Blame {
         if !is_news {
             return;
         }
-        company.shown = Some(round);
+        (company.shown, company.disputed) = (Some(round), Some(batch.epoch));
         company.rounds.write_off(cx.round);
         company.start_afresh();
         show(place, &shown, Some(from), cx);

@@ -57,7 +57,7 @@ impl Rounds {
     }
 
     pub fn write_off(&mut self, before: Round) {
-        self.first = before;
+        self.first = self.first.max(before);
     }
 
     pub fn note_lapse(&mut self, round: Round) {

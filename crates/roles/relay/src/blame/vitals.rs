@@ -1,14 +1,16 @@
 //! What a relay can tell of its own line and machine: its pauses, and how the witnesses' pongs come.
 //!
 //! Invariant: it goes by most of the witnesses. So hostile ones can't bring it to plead a setback,
-//! and of two relays that a partition parts, at least one knows that it is cut off. A silence alone
-//! is no setback, since the witnesses may have been away or cut off. They say which when they are back.
+//! and of two relays that a partition parts, at least one knows that it is cut off. If neither side
+//! has a quorum, both are unsure, and neither disputes the other. A silence alone is no setback,
+//! since the witnesses may have been away or cut off. They say which when they are back.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
+use lanternwire_protocol::wire::Pong;
 use lanternwire_protocol::{Round, Schedule};
 
 use super::Ground;
@@ -33,6 +35,8 @@ pub struct Vitals {
     began: Option<Awake>,
     /// Since when it has pinged four times a round.
     wary: Option<Awake>,
+    /// The pongs since the last poll. After a gap several come at once, and only one tells of it.
+    unread: Vec<(NodeId, Pong)>,
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
@@ -40,9 +44,9 @@ pub struct Vitals {
     resent: BTreeMap<Round, BTreeSet<NodeId>>,
     /// The last round in which those showed a line that loses packets.
     lossy: Option<Round>,
-    /// When it last woke, or lacked most witnesses. Pongs to earlier pings say nothing of its line.
+    /// When it last woke, or lacked a quorum of witnesses. Pongs to earlier pings say nothing of its line.
     woke: Steady,
-    /// Since when, and until when, it has lately lacked most witnesses without knowing why.
+    /// Since when, and until when, it has lately lacked a quorum without knowing why.
     doubt: Option<(Awake, Awake)>,
     /// The rounds in which it did. It may have been cut off in them.
     doubted: BTreeSet<Round>,
@@ -79,10 +83,14 @@ impl Echo {
 }
 
 impl Vitals {
+    pub fn hear(&mut self, witness: NodeId, &Pong { sent, prompt_ms, missed_ms, .. }: &Pong) {
+        self.unread.push((witness, Pong { sent, prompt_ms, missed_ms, ..Pong::default() }));
+    }
+
     /// Gives the mishap that has just been seen, if it is enough to fail a link by itself.
     pub fn take(&mut self, follower: &Follower, now: Now) -> Option<Ground> {
         let (round, length) = (follower.round(now), follower.network().round());
-        let slept = now.steady.0.saturating_sub(now.awake.0);
+        let slept = now.steady.0.saturating_sub(now.awake.0) + follower.clock().skipped();
         let nap = slept.saturating_sub(std::mem::replace(&mut self.slept, slept));
         if !nap.is_zero() {
             *self.naps.entry(round).or_default() += nap;
@@ -97,9 +105,11 @@ impl Vitals {
         let is_wary = |then: Awake| wary.is_some_and(|since| since <= then);
         let patience = |then: Awake| length * if is_wary(then) { 7 } else { 10 } / 8;
         let is_recent = |then: Awake| now.awake - then <= patience(then);
-        let is_silent = !is_recent(*self.began.get_or_insert(now.awake))
-            && self.echoes.values().filter(|echo| is_recent(echo.came)).count() < most;
-        for (witness, pong) in follower.pongs(now) {
+        let has_listened = !is_recent(*self.began.get_or_insert(now.awake));
+        let answering = self.echoes.values().filter(|echo| is_recent(echo.came)).count();
+        let quorum = follower.newest().thresholds().quorum;
+        let [is_silent, lacks_most] = [quorum, most].map(|least| has_listened && answering < least);
+        for (witness, pong) in std::mem::take(&mut self.unread) {
             let sent = Steady(Duration::from_micros(pong.sent));
             let (came, trip) = (now.awake, now.steady - sent);
             // A witness that was cut off counts the gaps between pings on both sides of that.
@@ -125,6 +135,9 @@ impl Vitals {
                     // A ping may have got through at once, and its pong been held up.
                     let was_held = is_prompt && trip > length / 4;
                     echo.silence = (came, was_held || is_missed(echo.came));
+                } else if is_recent(echo.silence.0) {
+                    // The pong that ended the silence may have been to a ping from before it.
+                    echo.silence.1 |= is_missed(Awake::default());
                 }
                 let counts = is_prompt && sent >= self.woke;
                 let delay = if counts { trip.saturating_sub(echo.usual) } else { Duration::ZERO };
@@ -133,7 +146,8 @@ impl Vitals {
                     self.resent.entry(round).or_default().insert(witness);
                 }
                 let gap = came - echo.came;
-                echo.has_skipped = is_wary(echo.came)
+                echo.has_skipped &= gap.is_zero();
+                echo.has_skipped |= is_wary(echo.came)
                     && gap > length * 7 / 16
                     && gap.as_millis() <= pong.prompt_ms.into();
                 (echo.sent, echo.came) = (sent, came);
@@ -158,7 +172,7 @@ impl Vitals {
             self.doubt = Some((self.doubt.map_or(now.awake, |(since, _)| since), now.awake));
             self.doubted.extend([round - 1, round]);
             let heard = self.echoes.values().filter(|echo| now.awake - echo.came <= 3 * length);
-            self.deaf.extend((heard.count() < most).then_some(round));
+            self.deaf.extend((heard.count() < quorum).then_some(round));
         }
         let is_cut_off = self.doubt.is_some_and(|(since, _)| {
             let (broken, whole): (Vec<_>, Vec<_>) =
@@ -172,7 +186,7 @@ impl Vitals {
         self.lossy = if self.is_lossy(most) { Some(round) } else { self.lossy };
         match () {
             () if is_paused => Some(Ground::Paused),
-            () if is_silent && self.was_swamped(round - 1) => Some(Ground::FullLine),
+            () if lacks_most && self.was_swamped(round - 1) => Some(Ground::FullLine),
             () => is_cut_off.then_some(Ground::CutOff),
         }
     }

@@ -1,9 +1,13 @@
 //! Nodes that come back with an empty disk.
 
 use lanternwire_machine::Duration;
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::Report;
+use lanternwire_trial::{Report, Role};
 use lanternwire_world::{Fate, Via};
+
+use crate::outages::{Network, ROUND};
 
 fn wipe(role: &str, count: u32) -> Report {
     let report = Simulation::of(&format!(
@@ -71,4 +75,35 @@ fn a_load_without_answers_fails_unless_lost_disks_shut_every_cascade() {
         let broken = under_repeated(kind, count, every_s, true).broken;
         assert!(broken.iter().any(|one| one.contains("no packet was answered")), "{broken:?}");
     }
+}
+
+/// A batch's answers reach no phone, and the first so many of its hops then lose their disks.
+fn after_losing_the_lists_of(hops: usize) -> Report {
+    let mut network = Network::new(10, "");
+    let five = network.cascades[0];
+    network
+        .run_until(move |passing, one| passing.to == five[0] && matches!(one, Message::Answers(_)));
+    let (phones, until) = (network.all(Role::Phones), network.simulation.world.elapsed() + ROUND);
+    network.simulation.watch(move |passing| match codec::decode(passing.bytes) {
+        Ok(Response::Answered(_)) if phones.contains(&passing.to) && passing.at < until => {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    network.simulation.world.run_for(ROUND / 2);
+    five[..hops].iter().for_each(|relay| network.wipe(*relay));
+    network.simulation.finish()
+}
+
+#[test]
+fn packets_have_verdicts_while_one_relay_of_five_keeps_its_disk() {
+    assert_eq!(after_losing_the_lists_of(4).packets.silent_losses, 0);
+}
+
+/// The batch has a verdict, which says that it came back. Only its lists tie a packet to that.
+#[test]
+#[should_panic(expected = "packets have no verdict of their own")]
+fn packets_have_verdicts_though_all_five_relays_lose_their_disks() {
+    let lost = after_losing_the_lists_of(5).packets.silent_losses;
+    assert!(lost == 0, "{lost} packets have no verdict of their own");
 }

@@ -12,6 +12,7 @@ mod limits;
 mod lost_disks;
 mod mail;
 mod obstruction;
+mod outages;
 mod overload;
 mod repairs;
 mod restored_seats;

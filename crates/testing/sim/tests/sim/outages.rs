@@ -1,0 +1,229 @@
+//! One outage is charged once, to the relay that had it, and its cascade is repaired.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lanternwire_machine::{Duration, Input, Machine as _};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Epoch, HOPS, NodeId, bulk};
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{Document, Role};
+use lanternwire_world::{Fate, Node, Passing};
+
+pub const ROUND: Duration = Duration::from_secs(4);
+
+/// An honest network, six and a half rounds into a term of an hour.
+pub struct Network {
+    pub simulation: Simulation,
+    pub cascades: Vec<[Node; HOPS]>,
+}
+
+impl Network {
+    pub fn new(relays: u32, more: &str) -> Self {
+        Self::with_seats(4, relays, more)
+    }
+
+    fn with_seats(seats: u32, relays: u32, more: &str) -> Self {
+        let mut simulation = Simulation::of(&format!(
+            "name = 'outage'
+            seed = 1
+            duration_s = 200
+            network = {{ relays = {relays}, authorities = {seats}, newsrooms = 1, round_ms = 4000, epoch_rounds = 900 }}
+            traffic = {{ phones = 24, rate = 3 }}
+            params = {{ relay_loops = 0, witness_loops = 1 }}
+            {more}"
+        ));
+        simulation.settle_within(40 * ROUND);
+        simulation.run_to(ROUND * 13 / 2);
+        let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+        let node = |id| simulation.world.node_of(id).unwrap();
+        let cascades =
+            first.directory.cascades.iter().map(|five| five.each_ref().map(|one| node(one.id)));
+        Self { cascades: cascades.collect(), simulation }
+    }
+
+    pub fn run(&mut self, rounds: u32) {
+        self.simulation.run_to(self.simulation.time().unwrap() + ROUND * rounds);
+    }
+
+    /// Runs until just after such a message has been sent.
+    pub fn run_until(&mut self, is_it: impl Fn(&Passing, Message) -> bool + 'static) {
+        let has_passed = Rc::new(Cell::new(false));
+        let seen = has_passed.clone();
+        self.simulation.watch(move |passing| {
+            seen.set(
+                seen.get() || bulk::decode(passing.bytes).is_ok_and(|one| is_it(passing, one)),
+            );
+            Fate::Pass
+        });
+        assert!(self.simulation.world.run_until(3 * ROUND, |_| has_passed.get()));
+    }
+
+    pub fn all(&self, role: Role) -> Vec<Node> {
+        let nodes = self.simulation.cast().plan.nodes_of(role);
+        nodes.map(|one| self.simulation.node(one).into()).collect()
+    }
+
+    pub fn wipe(&mut self, relay: Node) {
+        self.simulation.world.kill(relay);
+        *self.simulation.world.disk(relay) = Default::default();
+        self.simulation.world.start(relay).unwrap();
+    }
+
+    fn kill_for(&mut self, relay: Node, rounds: u32) {
+        self.simulation.world.kill(relay);
+        self.run(rounds);
+        self.simulation.world.start(relay).unwrap();
+    }
+
+    fn listed(&self, list: impl Fn(&Document) -> Vec<NodeId>) -> Vec<Node> {
+        let ids = self
+            .simulation
+            .read(|run| Vec::from_iter(run.record.documents.values().flat_map(&list)));
+        ids.into_iter().filter_map(|id| self.simulation.world.node_of(id)).collect()
+    }
+
+    fn rested(&self) -> BTreeSet<Node> {
+        let all = |one: &Document| {
+            one.resting.iter().flatten().chain(&one.resting_alone).copied().collect()
+        };
+        self.listed(all).into_iter().collect()
+    }
+
+    fn lapses(&self) -> Vec<Node> {
+        self.listed(|one| one.lapsed.iter().copied().collect())
+    }
+
+    /// How many cascades have returned a batch of the round before the last.
+    fn carrying(&self) -> usize {
+        let round = self.simulation.cast().round_at(self.simulation.now_ms()) - 2;
+        self.simulation
+            .read(|run| run.record.returned.iter().filter(|one| one.round == round).count())
+    }
+
+    #[track_caller]
+    fn assert_one_lapse_was_all(&self, relay: Node) {
+        let hop = self.cascades[0].iter().position(|one| *one == relay);
+        assert_eq!(
+            (self.lapses(), self.rested().len(), self.carrying()),
+            (vec![relay], 0, 2),
+            "{hop:?}"
+        );
+    }
+}
+
+/// What waited in a connection arrives together when its line is back, and is all read before a poll.
+#[test]
+fn relays_of_a_site_that_was_cut_off_own_to_it_though_their_pongs_come_in_a_burst() {
+    let mut network = Network::new(10, "");
+    let site = BTreeSet::from_iter(network.cascades.iter().flat_map(|five| five[2..].to_vec()));
+    network.simulation.world.partition(site.clone());
+    network.run(14);
+    network.simulation.world.heal();
+    let (held, pongs) = std::sync::mpsc::channel();
+    let inside = site.clone();
+    network.simulation.watch(move |passing| match bulk::decode(passing.bytes) {
+        Ok(Message::Pong(_)) if inside.contains(&passing.to) => {
+            held.send((passing.from, passing.to, passing.bytes.clone())).unwrap();
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    network.simulation.world.run_for(ROUND * 3 / 4);
+    network.simulation.watch(|_| Fate::Pass);
+    let (pongs, simulation) = (Vec::from_iter(pongs.try_iter()), &mut network.simulation);
+    let cast = simulation.stage.cast.clone();
+    for relay in cast.plan.nodes_of(Role::Relay) {
+        let mut burst = Vec::new();
+        for witness in cast.plan.nodes_of(Role::Witness) {
+            let link = [witness, relay].map(|one| Node::from(simulation.node(one)));
+            let (from, own) =
+                (cast.id(witness).unwrap(), pongs.iter().filter(|one| [one.0, one.1] == link));
+            burst.extend(own.map(|(_, _, bytes)| Input::Peer { from, bytes: bytes.clone() }));
+        }
+        simulation.world.with(simulation.node(relay), |relay, io| {
+            burst.into_iter().for_each(|pong| relay.handle(pong, io));
+        });
+    }
+    network.run(12);
+    let pleads = |relay: &&Node| !network.simulation.world.status(**relay)["setback"].is_null();
+    assert_eq!(site.iter().filter(pleads).count(), site.len());
+    assert!(network.rested().is_subset(&site), "{:?}", network.rested());
+}
+
+/// Most placed relays plead, so a repair spends their pleas and leaves the cascades as they were.
+#[test]
+fn an_outage_that_has_been_answered_for_brings_no_second_dispute() {
+    for rounds in [16] {
+        let mut network = Network::new(10, "");
+        let site = BTreeSet::from_iter(network.cascades.iter().flat_map(|five| five[2..].to_vec()));
+        network.simulation.world.partition(site.clone());
+        network.run(rounds);
+        network.simulation.world.heal();
+        network.run(20);
+        assert!(network.rested().is_subset(&site), "{rounds}: {:?}", network.rested());
+    }
+}
+
+#[test]
+fn a_partition_that_leaves_neither_side_a_quorum_rests_nobody() {
+    let mut network = Network::with_seats(9, 20, "");
+    let seats = [Role::Authority, Role::Witness].map(|role| network.all(role)[..4].to_vec());
+    let relays = Vec::from_iter(network.cascades.iter().map(|five| five[0]));
+    network.simulation.world.partition(seats.concat().into_iter().chain(relays));
+    network.run(15);
+    network.simulation.world.heal();
+    network.run(12);
+    assert_eq!((network.rested().len(), network.carrying()), (0, 4));
+}
+
+#[test]
+fn a_pause_in_which_the_clocks_stand_still_costs_nobody_a_lapse_or_a_rest() {
+    for (at_s, for_s) in [(30, 5.2), (31, 6.4), (32, 7.2), (33, 7.6)] {
+        let fault = format!(
+            "fault = [{{ at_s = {at_s}, kind = 'freeze', role = 'relay', count = 1, for_s = {for_s} }}]"
+        );
+        let mut network = Network::new(10, &fault);
+        network.run(8);
+        assert_eq!(network.carrying(), 2, "{for_s} s");
+        network.run(20);
+        assert_eq!((network.lapses().len(), network.rested().len()), (0, 0), "{for_s} s");
+    }
+}
+
+#[test]
+fn a_first_crash_is_a_free_lapse_though_there_is_no_spare() {
+    for (hop, rounds) in [(0, 1), (0, 12), (2, 12), (4, 12)] {
+        let mut network = Network::new(10, "");
+        let relay = network.cascades[0][hop];
+        network.kill_for(relay, rounds);
+        network.run(20);
+        network.assert_one_lapse_was_all(relay);
+    }
+}
+
+#[test]
+fn a_relay_that_has_just_paused_does_not_rest_for_its_neighbours_crash() {
+    let mut network = Network::new(10, "");
+    let [.., paused, exit] = network.cascades[0];
+    network.simulation.world.pause(paused, ROUND);
+    network.run(6);
+    network.kill_for(exit, 20);
+    network.run(12);
+    network.assert_one_lapse_was_all(exit);
+}
+
+#[test]
+fn a_cascade_is_repaired_though_the_relay_that_lost_its_key_had_a_batch_out() {
+    for hop in 0..HOPS {
+        let mut network = Network::new(13, "");
+        let relay = network.cascades[0][hop];
+        network.run_until(move |passing, message| {
+            passing.from == relay && matches!(message, Message::Batch(_) | Message::Slice(_))
+        });
+        network.wipe(relay);
+        network.run(10);
+        network.assert_one_lapse_was_all(relay);
+    }
+}
