@@ -5,7 +5,10 @@ use std::io::Cursor;
 use image::metadata::Orientation;
 use image::{DynamicImage, ImageDecoder, ImageFormat, ImageReader};
 
-use crate::{BadPicture, SIDE};
+use crate::{BadPicture, SIDE, colours};
+
+/// The marker that ends a JPEG.
+const END: u8 = 0xd9;
 
 #[derive(Clone, Copy)]
 pub struct Bounds {
@@ -37,25 +40,40 @@ pub fn size(file: &[u8], bounds: Bounds) -> Result<(u32, u32), BadPicture> {
     Ok(open(file, bounds)?.dimensions())
 }
 
+/// It reads no metadata.
+pub fn pixels(file: &[u8], bounds: Bounds) -> Result<DynamicImage, BadPicture> {
+    Ok(DynamicImage::from_decoder(open(file, bounds)?)?)
+}
+
 /// The pixels as they are stored, and how to show them.
 pub struct Stored {
     pub pixels: DynamicImage,
     pub orientation: Orientation,
-    /// An ICC profile.
-    pub colours: Option<Vec<u8>>,
+    pub colours: Option<moxcms::ColorProfile>,
 }
 
 pub fn stored(file: &[u8], bounds: Bounds) -> Result<Stored, BadPicture> {
     let mut decoder = open(file, bounds)?;
-    let orientation = decoder.orientation().unwrap_or(Orientation::NoTransforms);
-    let colours = decoder.icc_profile().ok().flatten();
+    let orientation = decoder.exif_metadata().ok().flatten().and_then(|exif| orientation_in(&exif));
+    let orientation = orientation.unwrap_or(Orientation::NoTransforms);
+    let colours = colours::profile(file, decoder.icc_profile().ok().flatten());
     Ok(Stored { pixels: DynamicImage::from_decoder(decoder)?, orientation, colours })
 }
 
+/// Some programs repeat a JPEG's prefix, and some cameras store the tag as a longer number.
+fn orientation_in(exif: &[u8]) -> Option<Orientation> {
+    let bare = exif.strip_prefix(b"Exif\0\0").unwrap_or(exif);
+    let read = exif::Reader::new().continue_on_error(true).read_raw(bare.to_vec());
+    let tags = read.or_else(|error| error.distill_partial_result(drop)).ok()?;
+    let number = tags.get_field(exif::Tag::Orientation, exif::In::PRIMARY)?.value.get_uint(0)?;
+    Orientation::from_exif(number.try_into().ok()?)
+}
+
 fn open(file: &[u8], Bounds { format, pixels }: Bounds) -> Result<impl ImageDecoder, BadPicture> {
-    if format == ImageFormat::Jpeg && segments(file).any(|it| matches!(it, [0xff, 0xc9..=0xcf, ..]))
+    if format == ImageFormat::Jpeg
+        && let Some(kind) = segments(file).find_map(rare_kind)
     {
-        return Err(BadPicture::Format("arithmetic JPEG"));
+        return Err(BadPicture::Format(kind));
     }
     let decoder = ImageReader::with_format(Cursor::new(file), format).into_decoder()?;
     let (width, height) = decoder.dimensions();
@@ -67,19 +85,33 @@ fn open(file: &[u8], Bounds { format, pixels }: Bounds) -> Result<impl ImageDeco
     }
 }
 
-/// The decoder fills in a JPEG that was cut short. A thumbnail before the first scan has an end
-/// marker of its own, and cameras put videos after the true one.
-fn has_its_end(jpeg: &[u8]) -> bool {
-    let scans = segments(jpeg).last().unwrap_or_default();
-    scans.windows(2).any(|marker| marker == [0xff, 0xd9])
+/// Names a sound JPEG that the decoder can't read, by its frame's header.
+fn rare_kind(segment: &[u8]) -> Option<&'static str> {
+    match segment {
+        [0xc9..=0xcf, ..] => Some("arithmetic JPEG"),
+        [0xc3, ..] => Some("lossless JPEG"),
+        [0xc0..=0xc2, _, _, 12, ..] => Some("12-bit JPEG"),
+        _ => None,
+    }
 }
 
-/// The rest of the file from each marker on, as far as the first scan's.
+/// The decoder fills in a JPEG that was cut short. A thumbnail has an end marker of its own, a table
+/// may hold the same two bytes, and cameras put videos after the true one.
+fn has_its_end(jpeg: &[u8]) -> bool {
+    matches!(segments(jpeg).last(), Some([END, ..]))
+}
+
+/// The rest of the file from each marker's second byte on, as far as the picture's end.
 fn segments(jpeg: &[u8]) -> impl Iterator<Item = &[u8]> {
-    const START_OF_SCAN: u8 = 0xda;
-    std::iter::successors(jpeg.get(2..), |rest| match **rest {
-        [0xff, marker @ 0xc0..=0xfe, high, low, ..] if marker != START_OF_SCAN => {
-            Some(rest.get(2 + usize::from(u16::from_be_bytes([high, low]))..).unwrap_or_default())
+    // It passes over filling, and over a scan's data with its escapes and restarts.
+    fn next_in(rest: &[u8]) -> Option<&[u8]> {
+        let at =
+            rest.windows(2).position(|pair| matches!(pair, [0xff, 0xc0..=0xcf | END..=0xfe]))?;
+        rest.get(at + 1..)
+    }
+    std::iter::successors(next_in(jpeg), |rest| match **rest {
+        [marker, high, low, ..] if marker != END => {
+            next_in(rest.get(1 + usize::from(u16::from_be_bytes([high, low]))..)?)
         }
         _ => None,
     })

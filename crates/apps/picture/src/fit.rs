@@ -5,11 +5,11 @@
 
 use image::imageops::{self, FilterType};
 use image::{DynamicImage, RgbImage};
-use moxcms::{ColorProfile, DataColorSpace, Layout};
 use mozjpeg_rs::{Encoder, Preset};
 
+use crate::colours::in_srgb;
 use crate::decode::{Bounds, Stored};
-use crate::{BadPicture, MAX_BYTES, Picture};
+use crate::{BadPicture, MAX_BYTES, Picture, ground};
 
 const LEAST_QUALITY: u8 = 18;
 const BEST_QUALITY: u8 = 82;
@@ -21,16 +21,11 @@ const TRIES: u32 = 6;
 /// The longest side that every browser shows.
 const LONGEST: u32 = 16_384;
 
-/// The picture upright, on white, in sRGB, and with no more pixels than may be sent.
+/// The picture upright, opaque, in sRGB, and with no more pixels than may be sent.
 pub fn reduce(Stored { pixels: mut whole, orientation, colours }: Stored) -> RgbImage {
     // Before any scaling, which would blend what an eraser has only made clear into its neighbours.
     if whole.color().has_alpha() {
-        let mut clear = whole.into_rgba8();
-        for image::Rgba([colours @ .., alpha]) in clear.pixels_mut() {
-            let ink = |colour: u8| (u16::from(255 - colour) * u16::from(*alpha) / 255) as u8;
-            *colours = colours.map(|colour| 255 - ink(colour));
-        }
-        whole = clear.into();
+        whole = ground::fill(whole.into_rgba8()).into();
     }
     let whole = whole.into_rgb8();
     let (width, height) = (f64::from(whole.width()), f64::from(whole.height()));
@@ -45,16 +40,6 @@ pub fn reduce(Stored { pixels: mut whole, orientation, colours }: Stored) -> Rgb
     small.apply_orientation(orientation);
     let small = small.into_rgb8();
     colours.and_then(|profile| in_srgb(&small, &profile)).unwrap_or(small)
-}
-
-/// Without this a phone's wide colours would fade, and a screenshot's would show which screen it was
-/// made on. A profile that makes no sense is ignored, as browsers do.
-fn in_srgb(pixels: &RgbImage, profile: &[u8]) -> Option<RgbImage> {
-    let own = ColorProfile::new_from_slice(profile).ok();
-    let own = own.filter(|own| own.color_space == DataColorSpace::Rgb)?;
-    let (usual, mut shown) = (ColorProfile::new_srgb(), pixels.clone());
-    let change = own.create_transform_8bit(Layout::Rgb, &usual, Layout::Rgb, Default::default());
-    change.ok()?.transform(pixels, &mut shown).ok().map(|()| shown)
 }
 
 pub fn encode(largest: &RgbImage) -> Result<Picture, BadPicture> {

@@ -4,8 +4,10 @@
 //! that no metadata leaves it. A desk decodes what came and makes another [`safe_copy`], so that no
 //! byte of a stranger's choosing reaches a browser's or a viewer's decoder.
 
+mod colours;
 mod decode;
 mod fit;
+mod ground;
 
 use std::io::Cursor;
 
@@ -44,7 +46,7 @@ pub enum BadPicture {
     ManyPixels(u64),
 }
 
-/// Turns a source's file upright, lays it on white and encodes it in at most [`MAX_BYTES`].
+/// Turns a source's file upright, fills in what is clear and encodes it in at most [`MAX_BYTES`].
 pub fn prepare(file: &[u8]) -> Result<Picture, BadPicture> {
     if file.len() > MAX_FILE {
         return Err(BadPicture::LargeFile(MAX_FILE >> 20));
@@ -61,8 +63,7 @@ pub fn measure(sent: &[u8]) -> Result<(u32, u32), BadPicture> {
 /// A PNG of the pixels of a picture that came in a message.
 pub fn safe_copy(sent: &[u8]) -> Result<Vec<u8>, BadPicture> {
     contained(|| {
-        let (pixels, mut png) =
-            (decode::stored(sent, Bounds::SENT)?.pixels, Cursor::new(Vec::new()));
+        let (pixels, mut png) = (decode::pixels(sent, Bounds::SENT)?, Cursor::new(Vec::new()));
         pixels.into_rgb8().write_to(&mut png, ImageFormat::Png)?;
         Ok(png.into_inner())
     })

@@ -92,11 +92,71 @@ fn a_screenshot_from_a_wide_screen_has_the_colours_of_any_other() {
 }
 
 #[test]
+fn a_rotation_is_obeyed_after_a_repeated_prefix_and_as_a_long_number() {
+    let tag = |kind: u8| {
+        [&b"II*\0\x08\0\0\0\x01\0\x12\x01"[..], &[kind, 0, 1, 0, 0, 0, 6], &[0; 7]].concat()
+    };
+    for exif in [tag(3), tag(4), [&b"Exif\0\0"[..], &tag(3)].concat()] {
+        let mut file = Vec::new();
+        let mut encoder = image::codecs::webp::WebPEncoder::new_lossless(&mut file);
+        encoder.set_exif_metadata(exif).unwrap();
+        RgbImage::new(64, 32).write_with_encoder(encoder).unwrap();
+        assert_eq!(at_the_desk(&file).dimensions(), (32, 64));
+    }
+}
+
+#[test]
+fn the_paper_of_a_screenshot_with_a_high_dynamic_range_stays_white() {
+    // The two curves of BT.2100, each with the value at which it stores the reference white.
+    for (curve, white) in [(16, 148), (18, 191)] {
+        let mut file = Vec::new();
+        let mut encoder = png::Encoder::new(&mut file, 32, 16);
+        encoder.set_color(png::ColorType::Rgb);
+        let mut writer = encoder.write_header().unwrap();
+        writer.write_chunk(png::chunk::cICP, &[9, curve, 0, 1]).unwrap();
+        let pixels = RgbImage::from_fn(32, 16, |x, _| Rgb([if x < 16 { white } else { 10 }; 3]));
+        writer.write_image_data(&pixels).and_then(|()| writer.finish()).unwrap();
+        let shown = at_the_desk(&file);
+        assert!(shown[(8, 8)][1] > 245 && shown[(24, 8)][1] < 20, "{curve}: {:?}", shown[(8, 8)]);
+    }
+}
+
+#[test]
+fn print_of_any_shade_shows_on_a_clear_ground() {
+    for inks in [[0, 0], [255, 255], [128, 128], [0, 255]] {
+        let pixel = |x: u32, _| match x / 16 {
+            stripe @ (1 | 3) => image::LumaA([inks[stripe as usize / 2], 255u8]),
+            _ => image::LumaA([0, 0]),
+        };
+        let shown =
+            at_the_desk(&saved(image::GrayAlphaImage::from_fn(80, 16, pixel), ImageFormat::Png));
+        let stands_out = |x| shown[(x, 8)][1].abs_diff(shown[(40, 8)][1]) > 100;
+        assert!(stands_out(24) && stands_out(56), "{inks:?}");
+    }
+}
+
+#[test]
+fn a_jpeg_is_whole_only_with_the_end_marker_of_its_last_scan() {
+    let whole = prepare(&saved(noise(64, 64), ImageFormat::Png)).unwrap().jpeg;
+    let last_scan = whole.windows(2).rposition(|marker| marker == [0xff, 0xda]).unwrap();
+    // A comment that holds an end marker, behind a byte of filling.
+    for at in [2, last_scan] {
+        let file = [&whole[..at], b"\xff\xff\xfe\0\x04\xff\xd9", &whole[at..]].concat();
+        assert_eq!(measure(&file), Ok((64, 64)));
+        assert_eq!(measure(&file[..file.len() - 9]), Err(BadPicture::Damaged));
+    }
+}
+
+#[test]
 fn a_sound_file_of_a_rare_kind_is_not_called_damaged() {
     let mut file = saved(noise(8, 8), ImageFormat::Jpeg);
     let frame = frame_of(&file);
     file[frame + 1] = 0xc9;
     assert_eq!(prepare(&file), Err(BadPicture::Format("arithmetic JPEG")));
+    file[frame + 1] = 0xc3;
+    assert_eq!(prepare(&file), Err(BadPicture::Format("lossless JPEG")));
+    (file[frame + 1], file[frame + 4]) = (0xc1, 12);
+    assert_eq!(prepare(&file), Err(BadPicture::Format("12-bit JPEG")));
     assert_eq!(prepare(b"\xff\x0a\xfa\x7f"), Err(BadPicture::Format("JPEG XL")));
 }
 
