@@ -24,6 +24,8 @@ generate() {
   own=$(library cdylib)
   cargo run "${options[@]}" --features bindgen --bin uniffi-bindgen -- \
     generate "$own" --language "$1" --no-format --out-dir "$2"
-  # Python loads the library from beside its module.
-  [[ $1 != python ]] || cp "$own" "$2"
+  [[ $1 == python ]] || return 0
+  # Python loads the library from beside its module, and must not be called while it closes.
+  cp "$own" "$2"
+  printf '\nimport atexit\natexit.register(end_events)\n' >> "$2/lanternwire.py"
 }

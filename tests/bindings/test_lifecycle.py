@@ -1,11 +1,14 @@
 """A phone as an app runs it: on screen, suspended, in the background and between networks."""
 
 import queue
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import lanternwire
 import pytest
 from lanternwire import Connection, Event, Listener, Progress, Source, SourceError, new_passphrase
 
@@ -176,3 +179,39 @@ def test_an_app_that_only_listens_follows_a_tip_its_reply_and_a_lock(app, demo):
     for _ in range(3):
         app.see_a_packet_answered()
     assert told.events.empty()
+
+
+def test_a_listener_that_has_raised_is_told_of_later_changes(app):
+    class Careless(Told):
+        def on_event(self, event):
+            super().on_event(event)
+            app.source.threads()
+
+    told = Careless(app.source)
+    told.wait_for(Event.STATUS_CHANGED())
+    app.write("After a mistake")
+    told.wait_for(Event.THREAD_CHANGED(1))
+
+
+LISTENING = """
+import sys, threading, time
+from lanternwire import Listener, Source
+
+class Slow(Listener):
+    def on_event(self, event):
+        has_begun.set()
+        for _ in range(200):
+            time.sleep(0.001)
+
+has_begun = threading.Event()
+source = Source.open_suspended(sys.argv[1], open(sys.argv[2], "rb").read(), None)
+source.listen(Slow())
+has_begun.wait()
+"""
+
+
+@pytest.mark.parametrize("ending", ["", "source.stop_listening()", "del source"])
+def test_a_program_ends_cleanly_while_its_listener_is_being_told(demo, tmp_path, ending):
+    for _ in range(5):
+        program = [sys.executable, "-c", LISTENING + ending, tmp_path, demo["genesis"]]
+        subprocess.run(program, cwd=Path(lanternwire.__file__).parent, check=True)

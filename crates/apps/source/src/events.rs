@@ -5,13 +5,28 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::mpsc;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Condvar, Mutex, mpsc};
+use std::time::Duration;
 
 use lanternwire_forget::wipe_stack;
+use lanternwire_machine::lock;
 use lanternwire_node::{Handle, Stopped};
 
 use crate::hosted::Hosted;
 use crate::{Newsroom, Status, Thread};
+
+/// How long an ending program waits for a listener that doesn't return.
+const LAST_CALL: Duration = Duration::from_secs(5);
+
+static CALLS: Mutex<Calls> = Mutex::new(Calls { under_way: 0, have_ended: false });
+static RETURNED: Condvar = Condvar::new();
+
+/// The calls that the library's threads make into the app, for all of its phones.
+struct Calls {
+    under_way: usize,
+    have_ended: bool,
+}
 
 /// None holds a text. Those about a conversation come only while the vault is unlocked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +48,7 @@ pub enum Event {
 #[cfg_attr(feature = "bindings", uniffi::export(callback_interface))]
 pub trait Listener: Send + Sync {
     /// It is called on a thread of the library's, one event at a time, and may call the `Source`.
+    /// If it throws, later events still come.
     fn on_event(&self, event: Event);
 }
 
@@ -49,6 +65,36 @@ struct Seen {
 pub(crate) fn watch(
     node: &Handle<Hosted>,
     nudges: &mpsc::Receiver<()>,
+    listener: Box<dyn Listener>,
+) {
+    tell_changes(node, nudges, &*listener).ok();
+    call_app(move || drop(listener));
+}
+
+/// For a program that is ending: once this returns, no listener of any phone is called again. The
+/// Python module calls it by itself, since a call into an interpreter that is closing aborts it.
+#[cfg_attr(feature = "bindings", uniffi::export)]
+pub fn end_events() {
+    let mut calls = lock(&CALLS);
+    calls.have_ended = true;
+    drop(RETURNED.wait_timeout_while(calls, LAST_CALL, |calls| calls.under_way > 0));
+}
+
+/// An exception in the app arrives as a panic.
+fn call_app(call: impl FnOnce()) {
+    match &mut *lock(&CALLS) {
+        // To drop what it holds would call the app too.
+        Calls { have_ended: true, .. } => return std::mem::forget(call),
+        Calls { under_way, .. } => *under_way += 1,
+    }
+    catch_unwind(AssertUnwindSafe(call)).ok();
+    lock(&CALLS).under_way -= 1;
+    RETURNED.notify_all();
+}
+
+fn tell_changes(
+    node: &Handle<Hosted>,
+    nudges: &mpsc::Receiver<()>,
     listener: &dyn Listener,
 ) -> Result<(), Stopped> {
     let (key, mut before) = (RandomState::new(), Seen::default());
@@ -58,7 +104,7 @@ pub(crate) fn watch(
             let status = hosted.report(reach, io.now.awake);
             Seen::of(&key, status, hosted.phone.newsrooms(), hosted.phone.threads().ok())
         })?;
-        now.since(&before).into_iter().for_each(|event| listener.on_event(event));
+        now.since(&before).into_iter().for_each(|event| call_app(|| listener.on_event(event)));
         before = now;
         wipe_stack();
     }

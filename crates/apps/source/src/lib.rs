@@ -29,7 +29,7 @@ mod wipe;
 pub use connection::Connection;
 pub use drafts::Draft;
 pub use error::SourceError;
-pub use events::{Event, Listener};
+pub use events::{Event, Listener, end_events};
 pub use handset::{Handset, Newsroom, Status, check_body, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::{Body, MAX_TEXT};

@@ -71,7 +71,7 @@ impl Source {
     /// that everything has changed.
     pub fn listen(&self, listener: Box<dyn Listener>) -> Result<(), SourceError> {
         let ((watcher, nudges), node) = (mpsc::sync_channel(1), self.node.handle());
-        let watch = move || events::watch(&node, &nudges, &*listener);
+        let watch = move || events::watch(&node, &nudges, listener);
         std::thread::Builder::new()
             .name("events".into())
             .spawn(watch)
