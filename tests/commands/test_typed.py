@@ -164,12 +164,17 @@ def test_a_terminal_is_asked_before_a_long_text_or_a_picture_goes(
     assert run(["--picture", str(picture), "--yes"]) == (0, 2)
 
 
-def test_a_piped_text_goes_with_its_picture(
+def test_a_picture_takes_a_piped_text_only_when_asked_and_says_so(
     newsroom: Newsroom, phone: Phone, tmp_path: Path
 ) -> None:
     Image.new("RGB", (60, 40), "blue").save(picture := tmp_path / "small.png")
     send = phone.command("send", "--to", newsroom.demo["newsroom"], "--picture", picture)
-    for text in ("See the second row", ""):
-        assert piped(send, text, phone.passphrase) == ""
+    assert piped([*send, "-"], "See the second row", phone.passphrase) == ""
+    # As in a shell's loop over the names of files.
+    (tmp_path / "names").write_text("second.png\n")
+    with (tmp_path / "names").open() as names:
+        done = phone.run("reply", "1", "--picture", picture, stdin=names)
+        assert (done.returncode, names.read()) == (0, "second.png\n")
+    assert "standard input was not read" in done.stderr
     assert piped([*send, "--passphrase-file", "-"], phone.passphrase) == ""
     assert phone.texts() == ["See the second row", "", ""]

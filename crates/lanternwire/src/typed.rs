@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::IsTerminal;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -84,15 +85,20 @@ pub struct Text {
 }
 
 impl Text {
-    /// For a message that needs no text. A terminal is not asked for one, but a pipe's is taken.
+    /// For a message that needs no text. Standard input is read only for a dash, since a shell's
+    /// loop may have its next turns there.
     pub fn read_if_any(self) -> Result<String> {
         if self.text.is_some() || self.file.is_some() {
-            self.read()
-        } else if std::io::stdin().is_terminal() || IS_INPUT_SPENT.load(Ordering::Relaxed) {
-            Ok(String::new())
-        } else {
-            read(DASH.as_ref(), ASK_TEXT, Asking::Text)
+            return self.read();
         }
+        // A terminal and /dev/null are such devices.
+        let may_hold_text = !standard_input()?.metadata()?.file_type().is_char_device();
+        if may_hold_text && !IS_INPUT_SPENT.load(Ordering::Relaxed) {
+            eprintln!(
+                "This has no text: standard input was not read. Give - to take a text from it."
+            );
+        }
+        Ok(String::new())
     }
 
     pub fn read(self) -> Result<String> {
@@ -108,13 +114,14 @@ impl Text {
     }
 }
 
+fn standard_input() -> std::io::Result<File> {
+    std::io::stdin().as_fd().try_clone_to_owned().map(File::from)
+}
+
 /// Reads a file of text, for which a dash means standard input. Either may be a terminal.
 fn read(path: &Path, question: &str, asking: Asking) -> Result<String> {
     let (name, opened) = match path == Path::new(DASH) {
-        true => (
-            "standard input".as_ref(),
-            std::io::stdin().as_fd().try_clone_to_owned().map(File::from),
-        ),
+        true => ("standard input".as_ref(), standard_input()),
         false => (path, File::open(path)),
     };
     let bytes = match opened {

@@ -19,7 +19,8 @@ pub const PICTURE_RISK: &str = "What a picture shows can identify you: a name, a
 pub struct Writing {
     #[command(flatten)]
     text: Text,
-    /// Attach a small copy of this picture, as `source picture` shows it. It needs no text
+    /// Attach a small copy of this picture, as `source picture` shows it. It needs no text, and
+    /// standard input is then read only for `-`
     #[arg(long, value_name = "FILE")]
     picture: Option<PathBuf>,
     /// Send a picture or a long text without asking
