@@ -174,3 +174,9 @@ def test_a_reply_stands_ahead_of_a_message_that_crossed_it(demo, client, tmp_pat
     answer(demo, "damson", "Yes")
     client("send", file, "--to", demo["newsroom"], text=b"May I name you?")
     assert client("read", file, "--wait", "--all") == [1, "Yes", 2]
+
+
+def test_a_refused_text_is_not_counted_as_a_message(demo, client, tmp_path):
+    send = ("send", tmp_path / "thread", "--to", demo["newsroom"])
+    assert "bytes long" in client(*send, text=b"x" * 70_000, fails=True)
+    assert load(tmp_path / "thread").arranged() == []

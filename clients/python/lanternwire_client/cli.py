@@ -60,7 +60,7 @@ async def send(network: Network, arguments: Namespace) -> object:
         # The key and the tip's number must be safe before any packet leaves.
         with file.changing(Thread(mailbox)) as stored:
             require(stored.mailbox == mailbox, "that conversation is with another newsroom")
-            thread = replace(stored)
+            thread, number = replace(stored), stored.tips
             stored.tips += 1
         try:
             try:
@@ -68,6 +68,9 @@ async def send(network: Network, arguments: Namespace) -> object:
             finally:
                 with file.changing() as stored:
                     stored.nonce = max(stored.nonce, thread.nonce)
+                    # A tip that was never sealed gives its number back, unless another has followed.
+                    if stored.tips == number + 1:
+                        stored.tips = thread.tips
             if arguments.receipt:
                 arguments.receipt.write_bytes(VERSION + encode(receipt, Exhibit))
         except OSError as error:
