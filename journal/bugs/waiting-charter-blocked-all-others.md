@@ -8,8 +8,8 @@
 
 **Fix.** `Ledger::obstacle` is that rule, for the builder, the authorities, the witnesses and `submit`. The pool keeps every signed next charter, and an authority reports the likeliest. `submit` and `status` name the seats that a change waits for. The builder's results and the pool's file are unchanged, so a blocked network recovers once its seats have upgraded.
 
-**Options.** Letting the later expiry win would let a long stuck charter block a shorter one. Always letting the last one win would undo a charter that had just been confirmed. Judging only by who is in touch misses a seat that answers and never reports, so draws that passed a charter over count as well.
+**Options.** Letting the later expiry win would let a long stuck charter block a shorter one. Always letting the last one win would undo a charter that had just been confirmed. Judging only by who is in touch misses a seat that answers and never reports, so draws that passed a charter over count as well. At first they all did. The seeded test then found two charters that had waited for the same absent seats, of which the abandoned one came in, so a draw counts against one only if no absence explains it.
 
 **Cost.** Without `--wait`, `submit` now exits 1 for a change that is held up, after four rounds of looking.
 
-**Tests.** Those on charters in `crates/roles/directory/tests/authorities/waiting.rs`.
+**Tests.** Those on charters in `crates/roles/directory/tests/authorities/waiting.rs`, and the seeded ones in `sequences.rs`.

@@ -21,8 +21,11 @@ pub fn open(path: &Path) -> Result<Home> {
     let followed =
         names.iter().filter_map(|name| Follower::stored_directory(name, || copy(&data, name).ok()));
     for certified in followed.chain(archived.map(|document| document.certified)) {
-        if certified.directory.has_newer_keys(&home.network.known())
+        let (known, directory) = (home.network.known(), &certified.directory);
+        let has_newer_keys = directory.has_newer_keys(&known);
+        if (has_newer_keys || directory.epoch > known.epoch && directory.seats != known.seats)
             && let Ok(roster) = certified.verify(&home.network)
+            && (has_newer_keys || roster.supersedes(&known))
         {
             home.network = home.network.with_checkpoint(roster);
         }

@@ -44,8 +44,8 @@ pub fn render(view: &View) -> Markup {
 /// The headline, with its class in the style sheet.
 fn verdict(view: &View) -> (&'static str, &'static str) {
     let (carrying, all, record) = (view.carrying(), view.health.len(), &view.document.record);
-    let (taking, mailboxes) = (view.roll.taking_tips(), view.roll.mailboxes.len());
-    let members = record.members.len() - record.expelled().count();
+    let (taking, mailboxes) = (view.roll.taking_tips(), view.roll.in_service());
+    let members = record.serving().count();
     match carrying {
         _ if !view.roll.settled => ("", "This witness has just started"),
         _ if all == 0 && view.running.epoch == Epoch(0) => ("", "Waiting for the first cascades"),
@@ -57,7 +57,7 @@ fn verdict(view: &View) -> (&'static str, &'static str) {
         _ if 2 * view.roll.absent.len() >= members => {
             ("warn", "Tips are flowing, but half of the relays or more are absent")
         }
-        _ if !view.reaches_quorum => ("warn", "Every cascade is carrying tips"),
+        _ if !view.has_quorum() => ("warn", "Every cascade is carrying tips"),
         _ => ("good", "Every cascade is carrying tips"),
     }
 }
@@ -70,7 +70,7 @@ fn time(view: &View, round: Round, form: &str) -> Markup {
 
 fn summary(view: &View) -> Markup {
     let (carrying, all, record) = (view.carrying(), view.health.len(), &view.document.record);
-    let (taking, mailboxes) = (view.roll.taking_tips(), view.roll.mailboxes.len());
+    let (taking, mailboxes) = (view.roll.taking_tips(), view.roll.in_service());
     let ((tone, headline), due) = (verdict(view), view.running.due());
     let figures = [
         (format!("{carrying} of {all}"), "cascades open"),
@@ -98,6 +98,8 @@ fn summary(view: &View) -> Markup {
             }
             @if !view.reaches_quorum {
                 p.notice.warn { "This witness can't reach a quorum of the authorities, so its view may be out of date." }
+            } @else if !view.has_quorum() {
+                p.notice.warn { "Too few witnesses answer for a quorum, so no epoch can begin and no cascade be repaired." }
             }
             @if view.crowd.is_some_and(|phones| phones < Params::LEAST_CROWD) {
                 p.notice.warn {
@@ -145,7 +147,11 @@ fn mailboxes(view: &View) -> Markup {
                     tbody { @for one in &view.roll.mailboxes { tr {
                         td.name { bdi { (one.newsroom) } }
                         td { (one.answering) " of " (one.replicas) " answer" }
-                        td { (badge(one.taking_tips, "Open", if one.has_key { "Down" } else { "No key" })) }
+                        td {
+                            @if one.closed { span.badge { "Closed" } } @else {
+                                (badge(one.taking_tips, "Open", if one.has_key { "Down" } else { "No key" }))
+                            }
+                        }
                     } } }
                 }
             }
@@ -307,11 +313,14 @@ mod tests {
     use lanternwire_directory::{Document, Rest};
     use lanternwire_founding::{Coalition, Spec};
     use lanternwire_machine::Rng;
-    use lanternwire_protocol::{Params, Roster, Round};
+    use lanternwire_protocol::{
+        Certified, Directory, Endpoint, Params, RelayEntry, Roster, Round, Standing,
+    };
+    use lanternwire_witness::Health;
     use rand::SeedableRng;
 
     use super::*;
-    use crate::roll::Roll;
+    use crate::roll::{Mailbox, Roll, Seat};
 
     /// Of a network that began at noon.
     fn view(change: impl FnOnce(&mut Document)) -> View {
@@ -343,6 +352,72 @@ mod tests {
         let words = [&relay.short(), &other.short(), "round 2700", "No relay is suspended."];
         assert!(words.iter().all(|words| page.contains(words)), "{page}");
         assert_eq!(view.json()["resting"][0]["relays"], serde_json::json!([relay, other]));
+    }
+
+    /// Four seats, twelve relays, a newsroom and a cascade that has just returned a batch.
+    fn healthy(params: Params) -> View {
+        let spec = Spec::named(params, 4, 12, 1);
+        let Coalition { network, authorities, relays, .. } =
+            Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let cascades = vec![std::array::from_fn(|hop| RelayEntry {
+            id: relays[hop].id(),
+            mix_key: Default::default(),
+            endpoint: Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 },
+        })];
+        let directory =
+            Directory { epoch: Epoch(1), cascades, ..Directory::clone(&network.known()) };
+        let signatures = authorities.iter().map(|keys| keys.authority.sign(&directory.digest()));
+        let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+        let seat = |_| Seat { name: "Seat".into(), authority_answers: true, witness_answers: true };
+        let (mailboxes, seats) = (vec![mailbox(false)], (0..4).map(seat).collect());
+        View {
+            running: certified.verify(&network).unwrap(),
+            health: vec![Health { closed: None, returned: Some(Round(9)) }],
+            document: Document::founding(&network).into(),
+            roll: Roll { settled: true, mailboxes, seats, absent: Default::default() },
+            network,
+            ..view(|_| {})
+        }
+    }
+
+    fn mailbox(closed: bool) -> Mailbox {
+        let newsroom = "Post".into();
+        Mailbox { newsroom, replicas: 3, answering: 3, has_key: true, closed, taking_tips: !closed }
+    }
+
+    #[test]
+    fn a_closed_newsroom_is_no_outage_and_a_retired_relay_is_not_present() {
+        let mut view = healthy(Params::default());
+        view.roll.mailboxes.push(mailbox(true));
+        view.roll.absent = view.network.genesis().relays[5..10].iter().map(|one| one.id).collect();
+        assert_eq!(verdict(&view).0, "good");
+        assert!(render(&view).into_string().contains(">Closed<"));
+        let record = &mut std::sync::Arc::make_mut(&mut view.document).record;
+        for relay in &view.network.genesis().relays[10..] {
+            let at = record.index_of(relay.id).unwrap();
+            record.members[at].standing = Standing::Retired { epoch: Epoch(1) };
+        }
+        assert!(verdict(&view).1.contains("half of the relays"));
+    }
+
+    #[test]
+    fn authorities_without_their_witnesses_make_no_quorum() {
+        let mut view = healthy(Params::default());
+        let said = [0, 1].map(|seat| {
+            view.roll.seats[seat].witness_answers = false;
+            (verdict(&view).0, view.json()["reaches_quorum"] == true)
+        });
+        assert_eq!(said, [("good", true), ("warn", false)]);
+    }
+
+    #[test]
+    fn a_lack_of_returns_is_an_outage_only_if_loops_were_sent() {
+        let tones = [0, 1].map(|witness_loops| {
+            let mut view = healthy(Params { witness_loops, ..Params::default() });
+            view.health[0].returned = None;
+            verdict(&view).0
+        });
+        assert_eq!(tones, ["good", "bad"]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ pub struct Roll {
     pub settled: bool,
     pub mailboxes: Vec<Mailbox>,
     pub seats: Vec<Seat>,
-    /// The members that are silent, other than the expelled.
+    /// The members that are silent, other than the expelled and the retired.
     pub absent: BTreeSet<NodeId>,
 }
 
@@ -25,6 +25,8 @@ pub struct Mailbox {
     pub answering: usize,
     /// Whether phones have what they seal to: the period's key, and a card that hasn't lapsed.
     pub has_key: bool,
+    /// Whether its newsroom has closed. It is listed until its last replies have expired.
+    pub closed: bool,
     pub taking_tips: bool,
 }
 
@@ -44,12 +46,14 @@ impl Roll {
             let answering = newsroom.replicas.iter().filter(|one| witness.hears(one.id)).count();
             let has_key = keys.key(id, roster.params.key_period(round)).is_some()
                 && keys.card(id).is_some_and(|card| card.lapses > round);
+            let closed = roster.closure(id).is_some();
             Mailbox {
+                closed,
                 newsroom: newsroom.name.clone(),
                 replicas: newsroom.replicas.len(),
                 answering,
                 has_key,
-                taking_tips: has_key && answering >= copies(newsroom.replicas.len()),
+                taking_tips: !closed && has_key && answering >= copies(newsroom.replicas.len()),
             }
         });
         let seats = roster.seats.iter().map(|seat| Seat {
@@ -65,6 +69,11 @@ impl Roll {
             seats: seats.collect(),
             absent: absent.collect(),
         }
+    }
+
+    /// The mailboxes that ought to be taking tips.
+    pub fn in_service(&self) -> usize {
+        self.mailboxes.iter().filter(|mailbox| !mailbox.closed).count()
     }
 
     pub fn taking_tips(&self) -> usize {

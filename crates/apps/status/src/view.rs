@@ -8,7 +8,9 @@ use jiff::Timestamp;
 use lanternwire_directory::Document;
 use lanternwire_evidence::{Conviction, judge};
 use lanternwire_machine::Io;
-use lanternwire_protocol::{Cascade, Epoch, Hop, Network, NodeId, Roster, Round, Standing};
+use lanternwire_protocol::{
+    Cascade, Epoch, Hop, Network, NodeId, Roster, Round, Standing, Thresholds,
+};
 use lanternwire_witness::{Cause, Health, Witness};
 use serde_json::{Value, json};
 
@@ -110,6 +112,7 @@ impl View {
                 state("warn", &format!("Closed: a link of hop {hop} failed"), &[])
             }
             (None, []) if is_new => state("good", "Opening", &[]),
+            (None, []) if health.carries(&self.running, self.round) => state("good", "Open", &[]),
             (None, []) => state("warn", "Not answering", &[]),
         }
     }
@@ -119,6 +122,13 @@ impl View {
         let ms =
             self.network.start_ms().saturating_add(self.network.rounds(round.0).as_millis() as u64);
         Timestamp::from_second((ms / 1000) as i64).unwrap_or(Timestamp::MAX)
+    }
+
+    /// Whether enough seats answer to make a document. Each takes both of its servers.
+    pub fn has_quorum(&self) -> bool {
+        let Roll { settled, seats, .. } = &self.roll;
+        let whole = seats.iter().filter(|seat| seat.authority_answers && seat.witness_answers);
+        self.reaches_quorum && (!settled || whole.count() >= Thresholds::of(seats.len()).quorum)
     }
 
     pub fn carrying(&self) -> usize {
@@ -170,7 +180,7 @@ impl View {
             "time": self.time_of(self.round).to_string(),
             "epoch": self.running.epoch,
             "document": self.document.epoch(),
-            "reaches_quorum": self.reaches_quorum,
+            "reaches_quorum": self.has_quorum(),
             "cascades": cascades.collect::<Value>(),
             "crowd": self.crowd,
             "settled": self.roll.settled,

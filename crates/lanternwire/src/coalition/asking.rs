@@ -66,15 +66,15 @@ impl Canvass {
                 sender.send((at, answer.and_then(|response| read(&network, response)))).ok();
             });
         }
+        let liars = self.network.known().thresholds().liars;
         let next = || {
-            let answer: (_, Result<T>) =
-                match self.times.get(self.network.genesis().thresholds().liars) {
-                    None => answers.recv().ok()?,
-                    Some(time) => {
-                        let limit = self.patience.max(2 * *time);
-                        answers.recv_timeout(limit.saturating_sub(began.elapsed())).ok()?
-                    }
-                };
+            let answer: (_, Result<T>) = match self.times.get(liars) {
+                None => answers.recv().ok()?,
+                Some(time) => {
+                    let limit = self.patience.max(2 * *time);
+                    answers.recv_timeout(limit.saturating_sub(began.elapsed())).ok()?
+                }
+            };
             self.times.extend(answer.1.is_ok().then(|| began.elapsed()));
             Some(answer)
         };

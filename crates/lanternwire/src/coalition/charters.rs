@@ -158,6 +158,11 @@ pub fn differences(
         (false, false) => lines.push(format!("It LEAVES OFF {NOISE}.")),
         (_, true) => {}
     }
+    if last.params.witness_loops > 0 && new.params.witness_loops == 0 {
+        lines.push(
+            "It TURNS OFF the witnesses' test packets, which catch relays that drop tips.".into(),
+        );
+    }
     if old.version != new.version {
         lines.push(format!(
             "It SWITCHES ON version {} of the protocol, for good. Servers and apps that don't speak \
@@ -296,6 +301,15 @@ pub(super) fn behind(
 /// Writes the genesis together with the newest directory.
 pub fn export(network: &Network, out: &Path) -> Result<()> {
     let newest = Witnesses::find(network)?.newest;
+    let held = files::read_genesis(out).ok().filter(|held| held.id() == network.id());
+    if let Some(better) = held.as_ref().and_then(|held| held.checkpoint_after(&newest)) {
+        bail!(
+            "{} already holds epoch {}, and the witnesses that were found are behind that; give it \
+             as --genesis too",
+            out.display(),
+            better.epoch
+        );
+    }
     let (epoch, serial) = (newest.epoch, newest.charter().serial);
     files::write_genesis(out, &network.clone().with_checkpoint(newest))?;
     println!("Wrote {}: the genesis, with charter {serial} and epoch {epoch}.", out.display());

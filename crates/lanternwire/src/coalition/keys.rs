@@ -12,6 +12,9 @@ use lanternwire_protocol::{Address, Endpoint, Identity, Network, Roster, Seat, S
 
 use super::{Genesis, name, read_value, rng};
 
+/// The file in which an authority that came after the genesis finds its witness's public port.
+pub const OWN_WITNESS: &str = "witness.address";
+
 /// `root.key`, `beacon.key`, the genesis, and the newest seat with its online keys.
 pub struct Keys<'a>(pub &'a Path);
 
@@ -157,6 +160,10 @@ impl Keys<'_> {
         );
         let listen = listen_address(&seat.authority_address);
         self.write_authority(&out.join("authority"), listen, network, &authority)?;
+        if network.is_some_and(|it| !Roster::founding(it).is_witness(seat.witness)) {
+            let public = codec::encode(&seat.witness_address.public());
+            files::write(&out.join("authority").join(OWN_WITNESS), &public)?;
+        }
         let settings = Settings {
             listen_public: Some(listen_address(&seat.witness_address.public())),
             ..Settings::new(Role::Witness, listen_address(&seat.witness_address.peers))

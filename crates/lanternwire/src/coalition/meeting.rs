@@ -154,7 +154,8 @@ pub fn hold(folder: &Path) -> Result<()> {
     let meeting = Meeting::read(folder)?.context("this ceremony was begun without --meet")?;
     read_charter(folder)?;
     let (all, seats) = (read_all(folder, "papers")?, meeting.seats);
-    let host = Host { folder: folder.into(), seats, all, founded: None, left: BTreeSet::new() };
+    let left = read_all(folder, "left")?.into_iter().collect();
+    let host = Host { folder: folder.into(), seats, all, founded: None, left };
     let public = Some(listen_address(&meeting.address));
     let options = Options { network: meeting.mask(), public, ..Options::default() };
     let node = Node::spawn(options, MemoryDisk::new(), |_| Ok::<_, Infallible>(host))?;
@@ -181,7 +182,13 @@ impl Host {
             (Visit::Leaves(server), Some(network)) => {
                 let mut seats = network.genesis().seats.iter().map(|seat| &seat.body);
                 let is_founder = seats.any(|seat| [seat.authority, seat.witness].contains(&server));
-                self.left.extend(is_founder.then_some(server));
+                // It says so only once, and the meeting may be restarted.
+                if is_founder && self.left.insert(server) {
+                    files::write(
+                        &self.folder.join(format!("{server}.left")),
+                        &codec::encode(&server),
+                    )?;
+                }
             }
             _ => {}
         }

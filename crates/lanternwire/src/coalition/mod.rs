@@ -25,8 +25,9 @@ use rand::SeedableRng;
 
 pub use asking::Canvass;
 pub use charters::{differences, lack_of_noise};
+pub use keys::OWN_WITNESS;
 pub use meeting::{attend, is_awaited};
-pub use witnesses::{Handed, Witnesses, in_parallel};
+pub use witnesses::{Handed, Witnesses, has_switched, in_parallel};
 pub use {petitions::read_ticket, witnesses::submit};
 
 #[derive(Subcommand)]

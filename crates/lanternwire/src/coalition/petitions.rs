@@ -208,6 +208,13 @@ impl Sponsor {
         let home = crate::home::open(&self.home)?;
         let role = home.settings.role;
         ensure!(role == Role::Authority, "that is a {role}'s folder; name an authority's");
+        let known = home.network.known();
+        ensure!(
+            known.seats.iter().any(|seat| seat.body.authority == home.identity.id()),
+            "the key in {} holds no seat, so its signature would count for nothing; name the folder \
+             of the authority that is seated and running",
+            self.home.display()
+        );
         Ok(home)
     }
 }

@@ -56,6 +56,10 @@ impl Witnesses {
                 }
             }
         }
+        // Only a certified directory fails like that, and the witnesses that answer were left behind too.
+        if let Some(at) = failures.iter().position(has_switched) {
+            return Err(failures.swap_remove(at));
+        }
         if answered.is_empty() {
             return Err(why_none_answers(failures));
         }
@@ -153,6 +157,23 @@ impl Witnesses {
         told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
     }
 
+    /// A public port doesn't prove whose it is, so only its address and its directory can tell.
+    fn state(&self, seat: &Seat) -> String {
+        let public = seat.witness_address.public();
+        let there =
+            self.newest.seats.iter().filter(|one| one.body.witness_address.public() == public);
+        match self.shown.iter().find(|(at, _)| *at == public) {
+            None => "DOESN'T ANSWER".to_owned(),
+            Some(_) if there.count() > 1 => "SHARES THAT ADDRESS with another seat's".to_owned(),
+            Some((_, held))
+                if !held.is_witness(seat.witness) || held.epoch + 1 < self.newest.epoch =>
+            {
+                format!("IS BEHIND, in epoch {}", held.epoch)
+            }
+            Some(_) => "answers".to_owned(),
+        }
+    }
+
     /// What a change waits for. Servers that have only just started get a few rounds to be heard.
     fn obstacle(&self, ledger: &Ledger, change: &Change) -> Option<Obstacle> {
         let network = ledger.network();
@@ -172,7 +193,8 @@ impl Witnesses {
     /// The answers of the present witnesses, one for each seat at most.
     fn ask_all(&self, network: &Network, request: &Request) -> Vec<Response> {
         let seats = self.newest.seats.iter().map(|seat| seat.body.witness_address.public());
-        let seats = Vec::from_iter(seats.filter(|address| self.addresses.contains(address)));
+        let seats = BTreeSet::from_iter(seats.filter(|address| self.addresses.contains(address)));
+        let seats = Vec::from_iter(seats);
         let answers = Canvass::new(network, TIMEOUT).ask(&seats, request, |_, it| Ok(it));
         answers.into_iter().flat_map(|(_, answer)| answer).collect()
     }
@@ -206,7 +228,7 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
     let witnesses = Witnesses::find(network)?;
     let ledger = witnesses.ledger(network)?;
     let change = &ledger.trimmed(change.clone());
-    let has_applied = |ledger: &Ledger| match ledger.check_change(change) {
+    let has_applied = |ledger: &Ledger| match ledger.check_new(change) {
         Ok(()) => Ok(false),
         Err(BadChange::Applied) => Ok(true),
         Err(refused) => Err(anyhow!(refused)),
@@ -260,8 +282,7 @@ pub fn show(network: &Network) -> Result<()> {
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
     for seat in roster.seats.iter().map(|seat| &seat.body) {
         let public = seat.witness_address.public();
-        let state =
-            if witnesses.addresses.contains(&public) { "answers" } else { "DOESN'T ANSWER" };
+        let state = witnesses.state(seat);
         let (key, name, at) =
             (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
         println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
@@ -300,14 +321,15 @@ fn why_none_answers(failures: Vec<anyhow::Error>) -> anyhow::Error {
             .is_some_and(|one| one.kind() == ErrorKind::UnexpectedEof)
     };
     let mismatch = failures.iter().find_map(mismatch_in).map(|mismatch| anyhow!(mismatch));
-    let has_switched =
-        |why: &anyhow::Error| matches!(why.downcast_ref(), Some(BadDirectory::Version(_)));
-    match mismatch
-        .or_else(|| failures.into_iter().find(|why| has_switched(why) || has_hung_up(why)))
-    {
+    match mismatch.or_else(|| failures.into_iter().find(has_hung_up)) {
         Some(why) => why.context("no witness can be asked"),
         None => anyhow!("no witness answers; check the network, and that they are running"),
     }
+}
+
+/// Whether the network is on a version that this program lacks.
+pub fn has_switched(why: &anyhow::Error) -> bool {
+    matches!(why.downcast_ref(), Some(BadDirectory::Version(_)))
 }
 
 fn mismatch_in(error: &anyhow::Error) -> Option<Mismatch> {

@@ -10,7 +10,7 @@ use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
 use super::{Process, kernel, ports};
-use crate::coalition::{Canvass, Witnesses, lack_of_noise};
+use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_noise};
 
 /// A door keeps about 6,700 calls at full size, in three quarters of what its links and files leave.
 const DESCRIPTORS: u64 = 16_384;
@@ -63,6 +63,9 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     check("ports", ports::check(home, newest, running.is_some(), traffic));
     if let Some(traffic) = traffic {
         check("line", line(traffic));
+    }
+    let is_outdated = found.as_ref().is_err_and(has_switched);
+    if let Some(traffic) = traffic.filter(|_| !is_outdated) {
         check("version", version(running.as_ref().and_then(|one| one.release), traffic));
     }
     match found {
@@ -73,7 +76,7 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
                 check("noise", Ok((Grade::Warn, lack)));
             }
         }
-        Err(error) => check("witnesses", Err(error)),
+        Err(error) => check(if is_outdated { "version" } else { "witnesses" }, Err(error)),
     }
     check("disk", disk(home));
     check("sync", sync(home));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::{Identity, Secret};
-use lanternwire_directory::Ledger;
+use lanternwire_directory::{Authority, Ledger};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_mailbox::{Mailbox, Whereabouts};
@@ -21,7 +21,7 @@ use sd_notify::NotifyState;
 
 use super::ration::{Ration, Spent};
 use super::{Process, ports};
-use crate::coalition::Witnesses;
+use crate::coalition::{OWN_WITNESS, Witnesses};
 
 /// By then every batch that a relay held has returned or has a verdict.
 const DRAIN_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
@@ -49,8 +49,12 @@ pub fn run(home: &Home) -> Result<()> {
             serve(home, |io| Mailbox::open(config, io).map(unplaced), |one| tend_replica(one, home))
         }
         Role::Authority => {
-            let config = authority(home)?;
-            serve(home, |io| lanternwire_directory::Authority::open(config, io), stop_on_signal)
+            let (config, note) = (authority(home)?, home.path.join(OWN_WITNESS));
+            let witness =
+                note.exists().then(|| files::read_value(&note, "an address")).transpose()?;
+            let open =
+                |io: &mut Io| Authority::open(config, io).map(|it| it.with_witness_at(witness));
+            serve(home, open, stop_on_signal)
         }
         Role::Witness => {
             let config = lanternwire_witness::Config { network, identity };

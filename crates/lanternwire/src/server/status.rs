@@ -191,7 +191,10 @@ impl Status {
         row("process", self.pid.map_or("not running".into(), |pid| format!("running, id {pid}")));
         match &self.listing {
             Some(listing) => listing.print(),
-            None if self.role == Role::Relay => row("standing", "unknown: no witness answered"),
+            None if self.role == Role::Relay => row(
+                "standing",
+                "unknown: no witness answered, or gave a directory that this program can read",
+            ),
             None => {}
         }
         let Some(node) = &self.node else { return };

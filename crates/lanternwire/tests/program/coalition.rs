@@ -12,9 +12,9 @@ use lanternwire_protocol::Epoch;
 use lanternwire_store::FileDisk;
 use serde_json::Value;
 
-const FOUNDERS: [&str; 4] = ["ada", "ben", "cleo", "dev"];
+pub const FOUNDERS: [&str; 4] = ["ada", "ben", "cleo", "dev"];
 
-struct Coalition {
+pub struct Coalition {
     // The servers stop before their folder goes.
     servers: Vec<(String, Running)>,
     folder: tempfile::TempDir,
@@ -22,37 +22,37 @@ struct Coalition {
 }
 
 impl Coalition {
-    fn path(&self) -> &Path {
+    pub fn path(&self) -> &Path {
         self.folder.path()
     }
 
-    fn port(&mut self) -> u16 {
+    pub fn port(&mut self) -> u16 {
         self.ports.pop().unwrap()
     }
 
-    fn address(&mut self) -> String {
+    pub fn address(&mut self) -> String {
         format!("127.0.0.1:{}", self.port())
     }
 
     #[track_caller]
-    fn step(&self, args: &str) -> String {
+    pub fn step(&self, args: &str) -> String {
         passes(self.path(), &format!("coalition {args}"))
     }
 
     #[track_caller]
-    fn refused(&self, args: &str, cause: &str) {
+    pub fn refused(&self, args: &str, cause: &str) {
         let said = fails(self.path(), args);
         assert!(said.contains(cause), "{args}: {said}");
     }
 
-    fn start(&mut self, home: &str) {
+    pub fn start(&mut self, home: &str) {
         let log = fs::File::create(self.path().join(home).join("log")).unwrap();
         let mut command = lanternwire(self.path(), &format!("run --exit-with-stdin --home {home}"));
         let server = command.stdin(Stdio::piped()).stderr(log).spawn().unwrap();
         self.servers.push((home.to_owned(), Running(server)));
     }
 
-    fn stop(&mut self, prefix: &str) {
+    pub fn stop(&mut self, prefix: &str) {
         self.servers.retain(|(home, _)| !home.starts_with(prefix));
     }
 
@@ -62,7 +62,7 @@ impl Coalition {
     }
 
     /// What a server says at its own `/status`, as a monitor reads it.
-    fn own_status(&self, home: &str) -> Value {
+    pub fn own_status(&self, home: &str) -> Value {
         let ask = || {
             let run = fs::read(self.path().join(home).join("run.json")).ok()?;
             let run: Value = serde_json::from_slice(&run).ok()?;
@@ -74,18 +74,18 @@ impl Coalition {
         ask().unwrap_or_default()
     }
 
-    fn epoch_at(&self, authority: &str) -> u64 {
+    pub fn epoch_at(&self, authority: &str) -> u64 {
         self.status_at(authority)["epoch"].as_u64().unwrap_or(0)
     }
 
     /// What `doctor` makes of one thing. Others depend on the machine.
-    fn doctor(&self, home: &str, name: &str) -> Value {
+    pub fn doctor(&self, home: &str, name: &str) -> Value {
         let said = run(self.path(), &format!("doctor --json --home {home}"));
         let checks: Vec<Value> = serde_json::from_slice(&said.stdout).unwrap();
         checks.into_iter().find(|check| check["name"] == name).unwrap()
     }
 
-    fn shows(&self, words: &str) -> bool {
+    pub fn shows(&self, words: &str) -> bool {
         let shown = run(self.path(), "coalition show --genesis genesis.bin");
         String::from_utf8_lossy(&shown.stdout).contains(words)
     }
@@ -96,7 +96,7 @@ fn put_off(charter: &str, days: u64) -> String {
     charter.replace(start, &(start.parse::<u64>().unwrap() + days * 86_400_000).to_string())
 }
 
-fn found(days_to_start: u64) -> Coalition {
+pub fn found(days_to_start: u64) -> Coalition {
     let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(39).unwrap());
     let mut it = Coalition { servers: Vec::new(), folder, ports };
     it.step("begin ceremony --name Test");

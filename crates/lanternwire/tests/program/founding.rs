@@ -171,6 +171,9 @@ fn a_meeting_outlasts_restarts_admits_no_stranger_and_leaves_each_root_key_offli
     it.await_log("late/witness", "this seat is left out");
     it.serve("ada/witness");
     it.await_log("meeting", "Every server has the genesis");
+    it.running.clear();
+    it.start("restarted", "coalition meet ceremony");
+    it.await_log("restarted", "Every server has the genesis");
 
     it.enter("coalition finish ada/authority/ceremony --keys keys-ada");
     let bytes = |file: &str| fs::read(it.path().join(file)).unwrap();

@@ -1,6 +1,7 @@
 //! The `lanternwire` program, run as its users run it.
 
 mod blocked_log;
+mod changes;
 mod coalition;
 mod commands;
 mod demo;

@@ -7,6 +7,7 @@ use lanternwire_protocol::{
     Signed, fold,
 };
 
+use crate::intake::addresses;
 use crate::item::Subject;
 use crate::{BadChange, Checked, Item, Ledger, Record};
 
@@ -38,9 +39,6 @@ impl Ledger {
     /// Whether a new seat can sit beside those that stay under this charter.
     pub fn check_joining(&self, new: &Signed<Seat>, charter: &Charter) -> Result<(), BadChange> {
         self.check_seat(new)?;
-        let addresses = |Seat { authority_address, witness_address: witness, .. }: &Seat| {
-            [authority_address.clone(), witness.peers.clone(), witness.public()]
-        };
         let clashes = |seat: &Signed<Seat>| {
             fold(&seat.body.name) == fold(&new.body.name)
                 || addresses(&seat.body).iter().any(|one| addresses(&new.body).contains(one))
@@ -81,10 +79,7 @@ pub(crate) fn due<'a>(
     checked: &Checked,
     items: &[(Subject, &'a Item)],
 ) -> Option<&'a Amendment> {
-    let amendment = items.iter().find_map(|(_, item)| match item {
-        Item::Change(Change::Charter(amendment)) => Some(amendment),
-        _ => None,
-    })?;
+    let amendment = first(items)?;
     let (charter, basis) = (&amendment.signed.charter, checked.basis());
     let speaks = |seat: &Seat| {
         let bits = checked.report_of(seat)?;
@@ -93,6 +88,13 @@ pub(crate) fn due<'a>(
         Some(if holds { charter.version } else { ledger.roster().version() })
     };
     ledger.charters_obstacle(charter, speaks).is_none().then_some(amendment)
+}
+
+pub(crate) fn first<'a>(items: &[(Subject, &'a Item)]) -> Option<&'a Amendment> {
+    items.iter().find_map(|(_, item)| match item {
+        Item::Change(Change::Charter(amendment)) => Some(&**amendment),
+        _ => None,
+    })
 }
 
 pub(crate) fn enact(amendment: &Amendment, directory: &mut Directory, record: &mut Record) {

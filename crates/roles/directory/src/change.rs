@@ -29,6 +29,11 @@ pub enum BadChange {
     Malformed(&'static str),
     #[error("it is signed by {got} of the authorities and needs {want}; ask more to endorse it")]
     Sponsors { got: usize, want: usize },
+    #[error(
+        "too few of the authorities' present keys have signed that invitation, so nobody can use \
+         it now. To end it for good, {0} authorities must endorse this petition"
+    )]
+    Unsponsored(usize),
     #[error("the invitation has expired; ask for a new one")]
     Expired,
     #[error("the invitation was used by another relay; ask for a new one")]
@@ -45,10 +50,25 @@ pub enum BadChange {
     Closed,
     #[error("its root key holds no seat here; a new seat comes by `coalition amend --add-seat`")]
     NoSeat,
-    #[error("another relay has just used the invitation; ask for a new one")]
+    #[error(
+        "another relay has just used the invitation, or it is being withdrawn; ask for a new one"
+    )]
     Taken,
-    #[error("another change to it is waiting for the next document; hand this one in after that")]
+    #[error(
+        "another change to it is waiting for the next document, or one that takes its name, its \
+         address or the last free place; hand this one in after that"
+    )]
     Waiting,
+    #[error(
+        "that relay has been retired or expelled, so it needs a new key; use the invitation with a \
+         new --home"
+    )]
+    Left,
+    #[error(
+        "the other seats must make a quorum while one changes its keys, which takes three seats; \
+         replace this one with `coalition amend --add-seat` and `--remove-seat`"
+    )]
+    TooFewSeats,
     #[error("it has already taken effect")]
     Applied,
     #[error("a later change has replaced it; make a new one, with new keys")]
@@ -119,10 +139,10 @@ impl Ledger {
             Change::Succession(successions) => trim(self, successions),
             Change::Withdrawal { signed, invitations } => {
                 trim(self, invitations);
-                match signed.iter().find(|one| one.signer == one.body.of.own_key()) {
-                    Some(own) => *signed = vec![own.clone()],
-                    None => trim(self, signed),
-                }
+                let own = signed.iter().find(|one| one.signer == one.body.of.own_key()).cloned();
+                trim(self, signed);
+                let has_quorum = self.sponsored(signed, self.roster().thresholds().quorum).is_ok();
+                own.into_iter().filter(|_| !has_quorum).for_each(|own| *signed = vec![own]);
             }
             Change::Seat(_) | Change::Charter(_) => {}
         }
@@ -146,8 +166,8 @@ impl Ledger {
                 let members = &self.record().members;
                 if redemption.signer != invitation.ticket || !self.is_name(&invitation.operator) {
                     Err(BadChange::Malformed("the ticket or the operator's name is wrong"))
-                } else if self.record().member(redemption.body.relay).is_some() {
-                    Err(BadChange::Applied)
+                } else if let Some(member) = self.record().member(redemption.body.relay) {
+                    Err(if member.has_left() { BadChange::Left } else { BadChange::Applied })
                 } else if members.iter().any(|member| member.ticket == Some(invitation.ticket)) {
                     Err(BadChange::Used)
                 } else if self.record().withdrawn.contains(&invitation.ticket) {
@@ -190,7 +210,8 @@ impl Ledger {
                 [own] if own.signer == own.body.of.own_key() => {
                     own.check().map_err(forged)?;
                     match own.body.of {
-                        Withdrawn::Invitation(_) => self.sponsored(invitations, some_honest),
+                        Withdrawn::Invitation(_) => (self.sponsored(invitations, some_honest))
+                            .map_err(|_| BadChange::Unsponsored(self.roster().thresholds().quorum)),
                         Withdrawn::Relay(_) | Withdrawn::Newsroom(_) => Ok(()),
                     }
                 }

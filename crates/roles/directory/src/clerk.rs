@@ -142,13 +142,15 @@ impl Clerk {
     }
 
     /// The waiting charter to try at the next draw: one with nothing in its way, then the one that
-    /// the fewest draws have passed over, then the last to come.
+    /// the fewest draws have passed over all the same, then the last to come.
     pub fn next_charter(&self, now: Now) -> Option<WaitingCharter<'_>> {
         let spoken = self
             .pool
             .charters()
             .filter(|one| one.charter.version <= self.ledger.network().speaks());
-        spoken.max_by_key(|one| (self.obstacle(one.change, now).is_none(), Reverse(one.misses)))
+        spoken.max_by_key(|one| {
+            (self.obstacle(one.change, now).is_none(), Reverse(one.tries.unexplained))
+        })
     }
 
     pub fn hello(&self, to: NodeId, now: Now) -> Hello {
@@ -264,7 +266,7 @@ impl Clerk {
     }
 
     /// Takes the next document. Returns whether it was that.
-    pub fn take_document(&mut self, from: NodeId, document: Arc<Document>) -> bool {
+    pub fn take_document(&mut self, from: NodeId, document: Arc<Document>, now: Now) -> bool {
         let is_worth_checking = self.archive.has_room()
             && document.epoch() == self.ledger.next_epoch()
             && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
@@ -285,6 +287,13 @@ impl Clerk {
         self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
+        let record = self.ledger.record();
+        if !record.term.is_repair(self.ledger.epoch())
+            && let Some(tried @ Item::Change(change)) =
+                record.basis.items.iter().find(|item| item.charter().is_some())
+        {
+            self.pool.pass_over(tried, self.obstacle(change, now).is_some());
+        }
         let seats = &self.ledger.roster().seats;
         self.contacts.retain(|id, contact| {
             // Items that we were too far behind to check must come again.

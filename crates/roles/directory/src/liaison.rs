@@ -94,9 +94,11 @@ impl Liaison {
             Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
                 self.clerk.mend(from, &old, io);
             }
-            Talk::Document(document) if self.clerk.take_document(from, document.clone()) => {
+            Talk::Document(document)
+                if self.clerk.take_document(from, document.clone(), io.now) =>
+            {
                 while let Some(filed) = self.clerk.filed_next(io)
-                    && self.clerk.take_document(self.clerk.me, filed)
+                    && self.clerk.take_document(self.clerk.me, filed, io.now)
                 {}
                 return Some(self.latest().clone());
             }
@@ -122,7 +124,7 @@ impl Liaison {
     ) -> bool {
         let is_taken = certified.directory.epoch == self.clerk.ledger.next_epoch()
             && Document::from_parts(certified, record)
-                .is_some_and(|one| self.clerk.take_document(self.clerk.me, Arc::new(one)));
+                .is_some_and(|one| self.clerk.take_document(self.clerk.me, Arc::new(one), io.now));
         if is_taken {
             self.ask_for_copy(relay, io);
         }
@@ -138,7 +140,7 @@ impl Liaison {
         self.liveness.hear(call, true, io);
         let clerk = &mut self.clerk;
         let document = clerk.search.hear(call, bytes, &clerk.ledger, io)?;
-        clerk.take_document(clerk.me, document.clone()).then(|| clerk.search.go_on(io))?;
+        clerk.take_document(clerk.me, document.clone(), io.now).then(|| clerk.search.go_on(io))?;
         Some(document)
     }
 
@@ -178,6 +180,14 @@ impl Liaison {
     /// Takes the newest directory that the witness holds, which any server may have shown it. Its
     /// authority is told once a tick, for as long as both lack its document.
     pub fn hear_of(&mut self, newest: &Roster, io: &mut Io) {
+        let known = self.clerk.ledger.epoch().max(self.clerk.search.found());
+        // A new witness may know of no address that is still in use.
+        if newest.epoch > known
+            && self.own_authority().is_none()
+            && !self.ledger().network().is_checkpoint(newest)
+        {
+            self.clerk.search.learn(newest.certified().clone(), &self.clerk.ledger);
+        }
         if newest.epoch > self.clerk.ledger.epoch()
             && io.now.steady >= self.next_warning
             && let Some(own) = self.own_authority()
@@ -284,8 +294,8 @@ impl Liaison {
         pool.offer(ledger, *me, item);
     }
 
-    /// Passes on a change to the coalition, if the next document could apply it, and no other on
-    /// the same subject waits for that. A charter that is held up stands in no other's way.
+    /// Passes on a change to the coalition, if the next document could apply it beside those
+    /// that wait. A charter that is held up stands in no other's way.
     pub fn change(&mut self, change: Change, now: Now) -> Result<(), BadChange> {
         let clerk @ Clerk { pool, ledger, .. } = &self.clerk;
         ledger.check_change(&change)?;
@@ -294,23 +304,22 @@ impl Liaison {
         let round = pool.round.unwrap_or(Round(by_wall / network.round_ms()));
         let is_same = |item: &Item| matches!(item, Item::Change(it) if asks_the_same(it, &change));
         let is_expected =
-            |one: WaitingCharter| one.misses == 0 && clerk.obstacle(one.change, now).is_none();
+            |one: &WaitingCharter| one.tries.all == 0 && clerk.obstacle(one.change, now).is_none();
         match &change {
             Change::Charter(next) if next.signed.charter.expires <= round => {
                 return Err(BadChange::Malformed("its charter has expired"));
             }
             _ if pool.lasting().any(is_same) => {}
-            _ if pool.get(&ledger.change_subject(&change)?).is_some() => {
-                return Err(BadChange::behind(&change));
-            }
-            Change::Charter(_) if pool.charters().any(is_expected) => {
-                return Err(BadChange::Waiting);
-            }
             // The last document may be weeks old, so it is no measure.
             Change::Relay { invitations, .. } if invitations[0].body.expires < round => {
                 return Err(BadChange::Expired);
             }
-            _ => {}
+            _ => {
+                ledger.check_new(&change)?;
+                let charter = pool.charters().filter(is_expected).last();
+                let charter = charter.map(|one| (Subject::Charter, one.item));
+                ledger.check_beside(&change, &Vec::from_iter(pool.changes().chain(charter)))?;
+            }
         }
         self.offer(Item::Change(change));
         Ok(())

@@ -16,6 +16,7 @@ mod clerk;
 mod conduct;
 mod document;
 mod hearing;
+mod intake;
 mod item;
 mod ledger;
 mod liaison;

@@ -20,8 +20,8 @@ const SPARE_ANSWERS: usize = 256;
 #[derive(Debug, Default)]
 pub(crate) struct Pool {
     items: BTreeMap<Subject, Entry>,
-    /// In the order in which they came, each with its [misses](WaitingCharter::misses).
-    charters: Vec<(Entry, u32)>,
+    /// In the order in which they came.
+    charters: Vec<(Entry, Tries)>,
     /// By the subject of the report of silence that each voids.
     voiders: BTreeMap<Subject, Entry>,
     /// Not yet checked.
@@ -44,10 +44,18 @@ struct Entry {
 
 #[derive(Clone, Copy)]
 pub(crate) struct WaitingCharter<'a> {
+    pub item: &'a Item,
     pub change: &'a Change,
     pub charter: &'a Charter,
-    /// The draws since the start that tried it, and had too few reports to bring it in.
-    pub misses: u32,
+    pub tries: Tries,
+}
+
+/// The draws since the start that have passed a charter over, for lack of reports.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tries {
+    pub all: u32,
+    /// Those for which enough seats were in touch.
+    pub unexplained: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +99,7 @@ impl Pool {
         self.unsaved |= is_saved(&item);
         let entry = self.entry(item);
         if subject == Subject::Charter {
-            self.charters.push((entry, 0));
+            self.charters.push((entry, Tries::default()));
             return Unwanted::Held;
         }
         self.items.insert(subject, entry);
@@ -116,7 +124,9 @@ impl Pool {
             self.unsaved |= kept.is_none() && is_saved(&entry.item);
             self.items.extend(kept.map(|subject| (subject, entry)));
         }
-        self.review_charters(ledger);
+        let before = self.charters.len();
+        self.charters.retain(|(entry, _)| ledger.subject(&entry.item).is_some());
+        self.unsaved |= self.charters.len() < before;
         self.voiders.retain(|subject, _| self.items.contains_key(subject));
         self.spare.retain(|_, answers| {
             answers.retain(|answer| ledger.subject(&answer.item).is_some());
@@ -124,22 +134,25 @@ impl Pool {
         });
     }
 
-    fn review_charters(&mut self, ledger: &Ledger) {
-        let (before, record) = (self.charters.len(), ledger.record());
-        self.charters.retain(|(entry, _)| ledger.subject(&entry.item).is_some());
-        self.unsaved |= self.charters.len() < before;
-        let tried = record.basis.items.iter().find_map(Item::charter);
-        let tried = tried.filter(|_| !record.term.is_repair(ledger.epoch()));
-        for (entry, misses) in &mut self.charters {
-            *misses += u32::from(entry.item.charter() == tried);
+    pub fn pass_over(&mut self, tried: &Item, was_held_up: bool) {
+        for (entry, tries) in &mut self.charters {
+            if entry.item.charter() == tried.charter() {
+                tries.all += 1;
+                tries.unexplained += u32::from(!was_held_up);
+            }
         }
     }
 
     /// Those that have not expired, in the order in which they came.
     pub fn charters(&self) -> impl Iterator<Item = WaitingCharter<'_>> {
-        let all = self.charters.iter().filter_map(|(entry, misses)| {
+        let all = self.charters.iter().filter_map(|(entry, tries)| {
             let Item::Change(change) = &entry.item else { return None };
-            Some(WaitingCharter { change, charter: entry.item.charter()?, misses: *misses })
+            Some(WaitingCharter {
+                item: &entry.item,
+                change,
+                charter: entry.item.charter()?,
+                tries: *tries,
+            })
         });
         all.filter(|one| self.round.is_none_or(|now| now < one.charter.expires))
     }
@@ -181,6 +194,12 @@ impl Pool {
         let lasting = self.items.iter().filter(|(subject, _)| is_lasting(subject));
         let charters = self.charters.iter().map(|(entry, _)| &entry.item);
         lasting.map(|(_, entry)| &entry.item).chain(charters)
+    }
+
+    /// The changes other than charters.
+    pub fn changes(&self) -> impl Iterator<Item = (Subject, &Item)> {
+        let all = self.items.iter().map(|(subject, entry)| (*subject, &entry.item));
+        all.filter(|(_, item)| matches!(item, Item::Change(_)))
     }
 
     pub fn disputes(&self) -> usize {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lanternwire_follower::Seeker;
 use lanternwire_machine::{CallId, Io, Now};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Certified, Epoch, Network, NodeId, Roster, codec};
+use lanternwire_protocol::{Address, Certified, Epoch, Network, NodeId, Roster, codec};
 
 use crate::{Document, Ledger};
 
@@ -19,11 +19,13 @@ pub(crate) struct Search {
     seeker: Seeker,
     /// The newest directory that has been found.
     found: Option<Roster>,
+    /// The public port of the witness that was made with this authority, and whether it was asked last.
+    pub own_witness: Option<(Address, bool)>,
 }
 
 impl Search {
     pub fn new(network: &Network, me: NodeId, now: Now) -> Self {
-        Self { seeker: Seeker::new(SEEKING, me.0[0], network, now), found: None }
+        Self { seeker: Seeker::new(SEEKING, me.0[0], network, now), found: None, own_witness: None }
     }
 
     /// The newest epoch that it has found to be certified.
@@ -47,7 +49,11 @@ impl Search {
     pub fn poll(&mut self, is_lost: bool, ledger: &Ledger, io: &mut Io) {
         self.found.take_if(|found| !found.supersedes(ledger.roster()));
         if self.seeker.is_due(is_lost, io) {
+            self.own_witness.iter_mut().for_each(|(_, is_its_turn)| *is_its_turn ^= true);
             match &self.found {
+                None if let Some((at, true)) = &self.own_witness => {
+                    self.seeker.ask_among(std::slice::from_ref(at), io)
+                }
                 None => {
                     let known = ledger.network().checkpoint_after(ledger.roster());
                     self.seeker.ask_for_directory(known.unwrap_or(ledger.roster()), io)

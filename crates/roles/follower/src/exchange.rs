@@ -92,8 +92,8 @@ impl Follower {
 
     fn verify(&mut self, certified: Certified) -> Option<Roster> {
         let checked = certified.verify(&self.network);
-        if let Err(why @ BadDirectory::Version(_)) = &checked
-            && !std::mem::replace(&mut self.is_outdated, true)
+        if let Err(why @ BadDirectory::Version(version)) = &checked
+            && self.lacks.replace(*version).is_none()
         {
             tracing::error!("{why}");
         }
@@ -210,7 +210,7 @@ impl Follower {
             sent,
             wall,
             time: self.clock.tell(now),
-            descriptor: self.descriptor.clone().filter(|_| !self.is_outdated),
+            descriptor: self.descriptor.clone().filter(|_| self.lacks.is_none()),
             pleas: self.pleas.clone(),
             is_caught_up: self.is_caught_up,
             epoch: self.newest().epoch,

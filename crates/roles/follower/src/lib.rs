@@ -21,8 +21,8 @@ use lanternwire_machine::{
 };
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Replica, Roster, Round,
-    Schedule, Signed, Standing, codec,
+    BadDirectory, BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Replica,
+    Roster, Round, Schedule, Signed, Standing, Version, codec,
 };
 
 use clock::OwnTime;
@@ -51,8 +51,8 @@ pub struct Follower {
     wall: WallClock,
     /// Whether the log has said that the wall clock is refused.
     warned: bool,
-    /// The same, that this program must be upgraded.
-    is_outdated: bool,
+    /// A version that the network has switched to, and that this program doesn't speak.
+    lacks: Option<Version>,
     shelf: Shelf,
     records: Records,
     seeker: Seeker,
@@ -105,7 +105,7 @@ impl Follower {
             seeker: Seeker::new(SEEKING, me.0[0], &network, io.now),
             wall,
             warned: false,
-            is_outdated: false,
+            lacks: None,
             descriptor: None,
             pleas: Pleas::default(),
             is_caught_up: false,
@@ -158,6 +158,14 @@ impl Follower {
     /// The newest directory, which may not have started yet.
     pub fn newest(&self) -> &Roster {
         self.shelf.newest()
+    }
+
+    /// Why it can't follow the network until this program is upgraded, if that is so.
+    pub fn outdated(&self) -> Option<String> {
+        let why = BadDirectory::Version(self.lacks?);
+        Some(format!(
+            "It is left behind, since {why}, and remove any max_protocol from its node.toml."
+        ))
     }
 
     /// The newest directory that has started by `round`.
@@ -367,12 +375,28 @@ impl Follower {
             self.ping(io);
         }
         self.fetch_keys(io);
-        if self.seeker.is_due(!self.hears_most_witnesses(io.now), io) {
-            self.seeker.ask_for_directory(self.shelf.newest(), io);
+        let (is_lost, strays) = (!self.hears_most_witnesses(io.now), self.strays(io.now));
+        match self.seeker.is_due(is_lost || !strays.is_empty(), io) {
+            true if is_lost => self.seeker.ask_for_directory(self.shelf.newest(), io),
+            true => self.seeker.ask_among(&strays, io),
+            false => {}
         }
         self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
         next_round.min(self.next_ping - io.now.steady)
+    }
+
+    /// For a witness, the public ports of the silent ones that came after the genesis. They may know of
+    /// no address that is still in use, and one that shows an older directory is told of the newest.
+    fn strays(&self, now: Now) -> Vec<Address> {
+        if !self.newest().is_witness(self.me) {
+            return Vec::new();
+        }
+        let is_heard = |id| id == self.me || self.pongs(now).any(|(other, _)| other == id);
+        let is_founder = |id| self.network.genesis().seats.iter().any(|one| one.body.witness == id);
+        let seats = self.newest().seats.iter().map(|seat| &seat.body);
+        let strays = seats.filter(|seat| !is_founder(seat.witness) && !is_heard(seat.witness));
+        strays.map(|seat| seat.witness_address.public()).collect()
     }
 
     /// Goes by the wall clock, if nobody has told the time and it has earned that.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Address, CallId, Duration, Io, Now, Steady};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, Roster, codec};
+use rand::seq::IndexedRandom;
 
 /// The rounds out of touch before the first call.
 const PATIENCE_ROUNDS: u64 = 2;
@@ -69,6 +70,13 @@ impl Seeker {
         self.ask(to, &Request::Directory(None), io);
     }
 
+    /// Asks one of these for its directory, at random.
+    pub fn ask_among(&mut self, all: &[Address], io: &mut Io) {
+        if let Some(to) = all.choose(io.rng) {
+            self.ask(to.clone(), &Request::Directory(None), io);
+        }
+    }
+
     /// Asks the next witness, or the last one again if that has just been [of use](Self::go_on).
     pub fn ask_witness(&mut self, known: &Roster, request: &Request, io: &mut Io) {
         self.turn += 1;
@@ -78,7 +86,7 @@ impl Seeker {
     /// Makes the next call due now, and to the witness that has just answered.
     pub fn go_on(&mut self, io: &mut Io) {
         self.wait(0, io);
-        self.turn = self.answered.as_ref().map_or(self.turn, |(turn, _)| turn - 1);
+        self.turn = self.answered.as_ref().map_or(self.turn, |(turn, _)| turn.saturating_sub(1));
     }
 
     /// Makes a request of the server that has just answered.

@@ -120,6 +120,7 @@ impl Relay {
         let placement = self.placements.values().find(|placement| placement.admission.runs(round));
         let late_with = self.blame.was_late_with(round - LATE_ROUNDS);
         match standing {
+            _ if let Some(outdated) = node.follower.outdated() => outdated,
             Standing::Expelled { epoch } => format!(
                 "Expelled in epoch {epoch} for a signed lie; any witness's status page has the \
                  proof. This identity can't return. If you didn't cheat, its key was stolen or \

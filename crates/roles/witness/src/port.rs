@@ -16,7 +16,7 @@ use lanternwire_protocol::{Evidence, Hop, codec};
 use crate::BURST;
 use crate::station::Station;
 
-/// No request to a witness is longer.
+/// No request to a witness is longer, but for a charter of many seats and a directory.
 const MAX_REQUEST: usize = MAX_PROOF_BYTES + 16;
 /// Requests that may wait in each queue. Past this, the caller with the most gets `Busy`.
 const WAITING: usize = 512;
@@ -106,8 +106,11 @@ impl Port {
         io: &mut Io,
     ) {
         self.requests += 1;
-        let request = Some(bytes).filter(|bytes| bytes.len() <= MAX_REQUEST);
-        let Some(Ok(request)) = request.map(codec::decode::<Request>) else {
+        let fits = |request: &Request| {
+            bytes.len() <= MAX_REQUEST
+                || matches!(request, Request::Change(_) | Request::Announce(_))
+        };
+        let Some(request) = codec::decode(bytes).ok().filter(fits) else {
             return io.finish(id, station.follower.decline(Decline::Invalid, io.now));
         };
         // Servers make these too, and may be cut off together with this one.

@@ -75,6 +75,7 @@ impl Witness {
             disk_failing: self.disk_failing.into(),
             problems: (self.disk_failing.then(|| DISK_ADVICE.to_owned()).into_iter())
                 .chain(station.liaison.damage())
+                .chain(station.follower.outdated())
                 .collect(),
             cascades: running.cascades.len(),
             crowd: self.crowd(),

@@ -70,6 +70,8 @@ pub struct Amendment {
 pub enum BadCharter {
     #[error("it doesn't follow the charter that is in force")]
     Chain,
+    #[error("a network can have {MAX_CHARTERS} charters, and this one has had them all")]
+    TooMany,
     #[error(
         "a charter has 1 to {MAX_AUTHORITIES} seats, adds one and removes one at most, and brings \
          back no retired key"
@@ -131,10 +133,10 @@ impl Charter {
     pub fn check_after(&self, last: &Self) -> Result<(), BadCharter> {
         let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
         require(
-            (self.serial, self.previous) == (last.serial + 1, last.digest())
-                && self.serial as usize <= MAX_CHARTERS,
+            (self.serial, self.previous) == (last.serial + 1, last.digest()),
             BadCharter::Chain,
         )?;
+        require(self.serial as usize <= MAX_CHARTERS, BadCharter::TooMany)?;
         let staying = Vec::from_iter(last.roots().filter(|root| self.has_root(*root)));
         let joining = self.roots().find(|root| !last.has_root(*root));
         require(

@@ -1,6 +1,6 @@
 //! The authority: reports, agrees, certifies and hands down each epoch's document.
 //!
-//! It has no public port, and admits only the authorities and witnesses of its newest document.
+//! It has no public port, and admits only the authorities and witnesses that its newest document names.
 
 mod keys;
 mod pledge;
@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use lanternwire_founding::BadBeacon;
 use lanternwire_machine::{Action, Input, Io, Machine, Now, Peer, Steady};
-use lanternwire_protocol::{Digest, Epoch, NodeId, Round, Seat};
+use lanternwire_protocol::{Address, Digest, Epoch, NodeId, Round, Seat};
 use lanternwire_store as store;
 
 use crate::agreement::{Agreement, Recovery, Stage};
@@ -111,6 +111,13 @@ impl Authority {
         Ok(authority)
     }
 
+    /// Has it look for the network at its own witness's public port too. The other seats find that
+    /// one, even if every address in the genesis has been given up.
+    pub fn with_witness_at(mut self, public: Option<Address>) -> Self {
+        self.clerk.search.own_witness = public.map(|at| (at, false));
+        self
+    }
+
     pub fn ledger(&self) -> &Ledger {
         &self.clerk.ledger
     }
@@ -172,12 +179,22 @@ impl Authority {
         self.ledger().authorities().filter(|id| *id != self.clerk.me)
     }
 
+    /// The seat that the newest document has removed. Its witness must still be given that document,
+    /// since it may be the only one that the relays know.
+    fn leaving(&self) -> Option<&Seat> {
+        let roster = self.ledger().roster();
+        let mut former = roster.former.iter();
+        former.find(|seat| !roster.charter().has_root(seat.signer)).map(|seat| &seat.body)
+    }
+
     fn admit(&self, io: &mut Io) {
         let seats = self.ledger().roster().seats.iter().map(|seat| &seat.body);
         let peers = seats.flat_map(|seat| {
             [(seat.authority, &seat.authority_address), (seat.witness, &seat.witness_address.peers)]
         });
-        let peers = peers.map(|(id, address)| Peer { id, address: Some(address.clone()) });
+        let leaving = self.leaving().map(|seat| (seat.witness, &seat.witness_address.peers));
+        let peers =
+            peers.chain(leaving).map(|(id, address)| Peer { id, address: Some(address.clone()) });
         io.actions.push(Action::Admit(peers.filter(|peer| peer.id != self.clerk.me).collect()));
     }
 
@@ -215,7 +232,7 @@ impl Authority {
     fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
         let (epoch, last) = (document.epoch(), self.ledger().roster().clone());
         let witness = self.own_witness();
-        if !self.clerk.take_document(from, document.clone()) {
+        if !self.clerk.take_document(from, document.clone(), io.now) {
             return false;
         }
         let roster = self.clerk.ledger.roster();

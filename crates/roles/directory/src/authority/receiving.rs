@@ -12,6 +12,9 @@ use crate::talk::{Hello, Talk};
 impl Authority {
     pub(super) fn receive(&mut self, from: NodeId, bytes: &[u8], io: &mut Io) {
         let seat = self.ledger().seat_of(from);
+        if self.leaving().is_some_and(|seat| seat.witness == from) {
+            return self.see_off(from, bytes, io);
+        }
         if from == self.clerk.me || seat.is_none() && !self.ledger().roster().is_witness(from) {
             return;
         }
@@ -42,6 +45,18 @@ impl Authority {
             }
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}
+        }
+    }
+
+    /// Gives a witness the document that has removed its seat, for as long as it shows that it lacks that.
+    fn see_off(&mut self, witness: NodeId, bytes: &[u8], io: &mut Io) {
+        if self.clerk.hears(witness, bytes)
+            && let Some(Talk::Hello(hello)) = Talk::from_message(bytes)
+            && hello.epoch < self.ledger().epoch()
+            && self.clerk.budget.take(witness, Work::Serving, Budget::HEAVY)
+            && let Some(next) = self.clerk.hand_out(hello.epoch + 1, io)
+        {
+            self.clerk.serve(witness, &Talk::Document(next), io);
         }
     }
 

@@ -224,7 +224,7 @@ impl Reporting {
         // One that has never been tried gets a draw, since witnesses may take no other until then.
         let may_renew = || {
             let next = clerk.next_charter(now);
-            next.is_some_and(|one| one.misses == 0 || clerk.obstacle(one.change, now).is_none())
+            next.is_some_and(|one| one.tries.all == 0 || clerk.obstacle(one.change, now).is_none())
         };
         if round >= ledger.roster().charter().expires && !joined && !may_renew() {
             return Err(Holdup::Expired);

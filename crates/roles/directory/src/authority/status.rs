@@ -1,6 +1,6 @@
 //! An authority's status: the figures, and in words whatever is holding agreement up.
 
-use lanternwire_protocol::{Change, Round};
+use lanternwire_protocol::{Change, Epoch, Round};
 use serde_json::{Value, json};
 
 use super::Authority;
@@ -182,6 +182,10 @@ fn problems(authority: &Authority) -> Vec<String> {
             let seconds = error.unsigned_abs() as f64 / 1000.0;
             problems.push(format!("the clock of {name} is {seconds:.1} s {way}; set it by NTP"));
         }
+    }
+    if authority.seat().is_none() && clerk.ledger.epoch() == Epoch(0) {
+        let advice = "if every founder has moved, give it the genesis.bin of `coalition export`";
+        problems.push(format!("it has been given no document; {advice}"));
     }
     problems.extend(debts(authority));
     problems.extend(held_up(authority));

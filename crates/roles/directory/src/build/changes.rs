@@ -18,15 +18,29 @@ pub(super) fn apply(
     directory: &mut Directory,
     record: &mut Record,
 ) {
+    let is_draw = !record.term.is_repair(directory.epoch);
+    let charter = amendment::due(ledger, checked, items).filter(|_| is_draw);
+    charter.inspect(|charter| amendment::enact(charter, directory, record));
+    let seats = list(ledger, items, directory, record);
+    unlist_closed(directory, record);
+    if charter.is_none() {
+        reseat(ledger, checked, seats, directory);
+    }
+}
+
+/// Applies the changes to relays and newsrooms. Gives those to seats.
+pub(crate) fn list<'a>(
+    ledger: &Ledger,
+    items: &[(Subject, &'a Item)],
+    directory: &mut Directory,
+    record: &mut Record,
+) -> Vec<(u8, &'a Signed<Seat>)> {
     let mut changes = BTreeMap::new();
     for (subject, item) in items {
         if let Item::Change(change) = item {
             changes.entry(*subject).or_insert(change);
         }
     }
-    let is_draw = !record.term.is_repair(directory.epoch);
-    let charter = amendment::due(ledger, checked, items).filter(|_| is_draw);
-    charter.inspect(|charter| amendment::enact(charter, directory, record));
     let mut seats = Vec::new();
     for (subject, change) in changes {
         match (change, subject) {
@@ -44,14 +58,11 @@ pub(super) fn apply(
             _ => unreachable!("a change fills a slot of its own kind"),
         }
     }
-    unlist_closed(directory, record);
-    if charter.is_none() {
-        reseat(ledger, checked, seats, directory);
-    }
+    seats
 }
 
 /// This comes before placement, and before any ticket is redeemed. A proof has outranked it.
-pub(super) fn withdraw(epoch: Epoch, items: &[(Subject, &Item)], record: &mut Record) {
+pub(crate) fn withdraw(epoch: Epoch, items: &[(Subject, &Item)], record: &mut Record) {
     for (subject, _) in items {
         match *subject {
             Subject::Withdrawal(Withdrawn::Invitation(ticket)) => {

@@ -1,7 +1,7 @@
 //! The next document, as a pure function of the ledger, the agreed reports and the seed.
 //! `docs/spec/documents.md` gives the same rules.
 
-mod changes;
+pub(crate) mod changes;
 mod charges;
 mod damage;
 mod grounds;

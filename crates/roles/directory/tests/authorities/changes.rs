@@ -185,9 +185,9 @@ fn one_operator_in_five_spellings_gets_one_place_in_a_cascade() {
 fn a_newsroom_can_not_take_another_spelling_of_a_listed_name() {
     let mut rig = Rig::new(6, spec(4, 5), &[]);
     rig.next();
-    for name in ["L’Écho", "l'echo"] {
+    for (witness, name) in [(0, "L’Écho"), (1, "l'echo")] {
         let root = Identity::generate(rig.world.rng()).id();
-        rig.hand_in(0, admission(&rig, name, root, 1)).unwrap();
+        rig.hand_in(witness, admission(&rig, name, root, 1)).unwrap();
     }
     assert_eq!(rig.next().directory().newsrooms.len(), 2, "one of the two is let in");
     let root = Identity::generate(rig.world.rng()).id();

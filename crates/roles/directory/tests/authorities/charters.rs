@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::Behaviour::{Censor, Equivocate, Silent};
 use lanternwire_auditor::audit;
+use lanternwire_directory::talk::Talk;
 use lanternwire_directory::{BadChange, Document, Ledger};
 use lanternwire_founding::{AuthorityKeys, Beacon, Proposal};
 use lanternwire_machine::Duration;
 use lanternwire_protocol::*;
 use lanternwire_rig::{newcomer, ratify};
+use lanternwire_world::Fate;
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
@@ -203,6 +205,26 @@ fn a_coalition_grows_from_one_seat_to_five_and_loses_its_founder() {
     rig.crash([0, 1]);
     rig.next();
     assert_eq!(audited(&rig).roster().seat(MailboxId(0)), None);
+}
+
+/// The relays know no other witness, so only that one can tell them of the heir.
+#[test]
+fn a_lone_seats_witness_learns_of_its_heir_though_the_first_copy_is_lost() {
+    let mut rig = started(1);
+    let (joining, leaving) = (applicant(&mut rig), root(&rig, 0));
+    let proposal = Proposal { joining, leaving, ..unchanged(&rig) };
+    let change = signed(&mut rig, proposal, [1, 0]);
+    rig.hand_in(0, change).unwrap();
+    let (witness, lost) = (rig.witnesses[0], std::cell::Cell::new(0));
+    rig.world.watch(move |passing| {
+        let is_document = matches!(Talk::from_message(passing.bytes), Some(Talk::Document(_)));
+        let is_lost = is_document && passing.to == witness.0 && lost.replace(lost.get() + 1) == 0;
+        if is_lost { Fate::Lose } else { Fate::Pass }
+    });
+    let handover = rig.next();
+    rig.run(ROUND * 2);
+    assert_eq!(handover.directory().charters.len(), 1);
+    assert_eq!(rig.world.get(witness).unwrap().liaison.ledger().epoch(), handover.epoch());
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod rests;
 mod rig;
 mod sanctions;
 mod seats;
+mod sequences;
 mod unplaced;
 mod waiting;
 mod withdrawals;

@@ -1,10 +1,15 @@
-//! A change that has to wait holds up no other.
+//! A change that has to wait holds up no other, and one that could not take effect is refused.
 
-use lanternwire_founding::Proposal;
+use lanternwire_directory::BadChange;
+use lanternwire_founding::{Proposal, Spec};
 use lanternwire_protocol::*;
 
-use crate::charters::{applicant, audited, enact, root, roster, signed, started, unchanged};
+use crate::changes::{admission, new_relay, succession, ticket};
+use crate::charters::{
+    applicant, audited, enact, rekeyed, root, roster, signed, started, unchanged,
+};
 use crate::rig::{EPOCH, ROUND, Rig, spec};
+use crate::withdrawals::{by_key, by_seats};
 
 /// Hands in a charter for a fifth seat, which can't come in unless all four report.
 fn add_fifth(rig: &mut Rig, expires: Round) -> Option<Signed<Seat>> {
@@ -73,4 +78,74 @@ fn a_charter_that_waits_does_not_lengthen_the_life_of_the_one_in_force() {
     let proposal = Proposal { expires: Round(10_000), ..unchanged(&rig) };
     let renewal = signed(&mut rig, proposal, 0..3);
     enact(&mut rig, 0, renewal);
+}
+
+fn newsroom(rig: &mut Rig, name: &str) -> Change {
+    let root = Identity::generate(rig.world.rng()).id();
+    admission(rig, name, root, 9)
+}
+
+#[test]
+fn a_second_newsroom_of_one_name_is_refused_whichever_key_is_lower() {
+    let mut rig = started(4);
+    let first = newsroom(&mut rig, "Post");
+    rig.hand_in(0, first).unwrap();
+    for _ in 0..8 {
+        let second = newsroom(&mut rig, "POST");
+        assert_eq!(rig.hand_in(0, second), Err(BadChange::Waiting));
+    }
+    let other = newsroom(&mut rig, "Gazette");
+    assert_eq!(enact(&mut rig, 0, other).directory().newsrooms.len(), 3);
+}
+
+#[test]
+fn the_last_mailbox_is_promised_once() {
+    let full = Spec::named(spec(1, 5).params, 1, 5, MAX_MAILBOXES - 2);
+    let mut rig = Rig::new(1, full, &[]);
+    rig.next();
+    let [last, extra] = ["Last", "Extra"].map(|name| newsroom(&mut rig, name));
+    let proposal = Proposal { joining: applicant(&mut rig), ..unchanged(&rig) };
+    let charter = signed(&mut rig, proposal, 0..2);
+    rig.hand_in(0, last).unwrap();
+    for late in [extra, charter] {
+        assert_eq!(rig.hand_in(0, late), Err(BadChange::Waiting));
+    }
+}
+
+#[test]
+fn a_change_that_a_waiting_one_would_void_is_refused() {
+    let mut rig = started(9);
+    let (old, new) = (rig.coalition.newsrooms[0].root.clone(), Identity::generate(rig.world.rng()));
+    let close = by_key(&rig, Withdrawn::Newsroom(old.id()), &old);
+    rig.hand_in(0, succession(&rig, new.id(), 6)).unwrap();
+    assert_eq!(rig.hand_in(0, close.clone()), Err(BadChange::Waiting));
+    // A thief of the old key can't keep the new one out like that.
+    rig.hand_in(1, close).unwrap();
+    rig.hand_in(1, succession(&rig, new.id(), 6)).unwrap();
+
+    let (leaked, relay) = (ticket(&mut rig, "Leaked", 9999, &[0, 1, 2]), new_relay(&mut rig));
+    rig.hand_in(0, by_seats(&rig, Withdrawn::Invitation(leaked.invitation.ticket), 6)).unwrap();
+    assert_eq!(rig.hand_in(0, leaked.redeem(relay)), Err(BadChange::Taken));
+}
+
+#[test]
+fn a_seat_can_not_move_to_where_another_is_or_is_about_to_be() {
+    let mut rig = started(4);
+    let moved = |rig: &mut Rig, at: usize, witness_address: Endpoint| {
+        let seat = Seat { serial: 1, witness_address, ..roster(rig).seats[at].body.clone() };
+        let change = Change::Seat(Signed::new(seat, &rig.coalition.authorities[at].root));
+        rig.hand_in(0, change)
+    };
+    let taken = roster(&rig).seats[2].body.witness_address.clone();
+    let free = Endpoint { peers: "elsewhere:1".parse().unwrap(), public_port: 2 };
+    assert!(moved(&mut rig, 3, taken).unwrap_err().to_string().contains("another seat"));
+    assert_eq!(moved(&mut rig, 3, free.clone()), Ok(()));
+    assert_eq!(moved(&mut rig, 1, free), Err(BadChange::Waiting));
+}
+
+#[test]
+fn new_keys_are_refused_where_the_other_seats_can_never_make_a_quorum() {
+    let mut rig = started(2);
+    let keys = rekeyed(&mut rig, 1);
+    assert!(rig.hand_in(0, keys).unwrap_err().to_string().contains("--add-seat"));
 }

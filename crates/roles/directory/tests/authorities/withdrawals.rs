@@ -5,6 +5,7 @@ use lanternwire_founding::Petition;
 use lanternwire_protocol::*;
 
 use crate::changes::{admission, new_relay, succession, ticket};
+use crate::charters::{rekeyed, started};
 use crate::rig::{Rig, spec};
 
 fn change(petition: Petition) -> Change {
@@ -12,14 +13,14 @@ fn change(petition: Petition) -> Change {
     Change::Withdrawal { signed, invitations }
 }
 
-fn by_seats(rig: &Rig, of: Withdrawn, seats: usize) -> Change {
+pub fn by_seats(rig: &Rig, of: Withdrawn, seats: usize) -> Change {
     let keys = &rig.coalition.authorities;
     let mut petition = Petition::withdrawal(rig.coalition.network.id(), of, &keys[0].authority);
     keys[..seats].iter().for_each(|one| petition.endorse(&one.authority));
     change(petition)
 }
 
-fn by_key(rig: &Rig, of: Withdrawn, key: &Identity) -> Change {
+pub fn by_key(rig: &Rig, of: Withdrawn, key: &Identity) -> Change {
     change(Petition::withdrawal(rig.coalition.network.id(), of, key))
 }
 
@@ -50,7 +51,7 @@ fn a_ticket_that_nobody_invited_leaves_no_tombstone_and_a_used_one_retires_no_re
     let (key, real) =
         (Identity::generate(rig.world.rng()), ticket(&mut rig, "Ours", 9999, &[0, 1]));
     let made_up = by_key(&rig, Withdrawn::Invitation(key.id()), &key);
-    assert!(matches!(rig.hand_in(0, made_up.clone()), Err(BadChange::Sponsors { .. })));
+    assert_eq!(rig.hand_in(0, made_up.clone()), Err(BadChange::Unsponsored(3)));
     let Change::Withdrawal { signed, .. } = made_up else { unreachable!() };
     let borrowed = Change::Withdrawal { signed, invitations: real.sponsors.clone() };
     assert!(matches!(rig.hand_in(0, borrowed), Err(BadChange::Malformed(_))));
@@ -165,4 +166,28 @@ fn a_new_root_key_reopens_a_newsroom_that_a_thief_of_the_old_one_closed() {
         }
         assert_eq!(rig.hand_in(0, closing), Err(BadChange::NoNewsroom));
     }
+}
+
+#[test]
+fn a_quorum_completes_an_owners_withdrawal_after_a_sponsor_has_changed_its_keys() {
+    let mut rig = started(4);
+    let (leaked, keys) = (ticket(&mut rig, "Leaked", 9999, &[0, 1]), rekeyed(&mut rig, 0));
+    rig.hand_in(1, keys).unwrap();
+    rig.next();
+    let mut petition = leaked.withdraw();
+    rig.coalition.authorities[1..].iter().for_each(|keys| petition.endorse(&keys.authority));
+    let ledger = rig.world.get(rig.witnesses[1]).unwrap().liaison.ledger().clone();
+    rig.hand_in(1, ledger.trimmed(change(petition))).unwrap();
+    assert!(rig.next().record.withdrawn.contains(&leaked.invitation.ticket));
+}
+
+#[test]
+fn a_retired_relay_with_a_new_invitation_is_told_that_it_needs_a_new_key() {
+    let mut rig = Rig::new(1, spec(4, 6), &[]);
+    rig.next();
+    let key = rig.place(2).2;
+    rig.hand_in(0, by_key(&rig, Withdrawn::Relay(key.id()), &key)).unwrap();
+    rig.next();
+    let again = ticket(&mut rig, "Again", 9999, &[0, 1]).redeem(key.id());
+    assert!(rig.hand_in(0, again).unwrap_err().to_string().contains("needs a new key"));
 }

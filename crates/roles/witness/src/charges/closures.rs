@@ -43,8 +43,10 @@ impl Health {
     /// The rounds for which a return shows that its cascade carries, and a new one needs none.
     pub const ROUNDS: u64 = 5;
 
+    /// A witness that sends no loops sees no returns.
     pub fn carries(&self, running: &Roster, now: Round) -> bool {
-        self.closed.is_none() && self.returned.unwrap_or(running.starts) + Self::ROUNDS >= now
+        let has_returned = self.returned.unwrap_or(running.starts) + Self::ROUNDS >= now;
+        self.closed.is_none() && (has_returned || running.params.witness_loops == 0)
     }
 }
 

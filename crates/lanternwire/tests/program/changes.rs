@@ -1,0 +1,80 @@
+//! `docs/reference/changes.md` on real processes, in coalitions that have no relays to help them.
+
+use std::fs;
+
+use crate::coalition::{Coalition, FOUNDERS, found};
+use crate::support::{eventually, passes};
+
+const GENESIS: &str = "--genesis genesis.bin";
+
+/// Returns what the last signer was told.
+fn sign(it: &Coalition, options: &str) -> String {
+    it.step(&format!("amend {GENESIS} --out charter.petition {options}"));
+    let [.., told] =
+        FOUNDERS.map(|name| it.step(&format!("endorse --keys keys-{name} charter.petition")));
+    told
+}
+
+#[test]
+fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
+    let mut it = found(0);
+    for name in FOUNDERS {
+        let (authority, witness, public) = (it.address(), it.address(), it.port());
+        let at = format!("--authority {authority} --witness {witness} --public-port {public}");
+        it.step(&format!("rekey --keys keys-{name} --out new-{name} {at}"));
+        it.step(&format!("submit --wait {GENESIS} new-{name}/seat.petition"));
+        it.step(&format!("export {GENESIS} --out genesis.bin"));
+        let is_unseated = || {
+            it.own_status(&format!("{name}/authority"))["state"]
+                .to_string()
+                .contains("holds no seat")
+        };
+        eventually("the old authority knows", is_unseated);
+        it.stop(&format!("{name}/"));
+        it.start(&format!("new-{name}/authority"));
+        it.start(&format!("new-{name}/witness"));
+        eventually("the new one is seated", || {
+            it.own_status(&format!("new-{name}/authority"))["name"] == name
+        });
+    }
+    it.refused("coalition invite --home dev/authority --operator Late --out late", "holds no seat");
+    it.step("invite --home new-dev/authority --operator Late --out late");
+
+    it.stop("new-");
+    it.start("ada/witness");
+    eventually("an old witness answers", || it.own_status("ada/witness").is_object());
+    it.refused("coalition export --genesis ada/genesis.bin --out genesis.bin", "already holds");
+}
+
+#[test]
+fn a_network_without_noise_says_so_and_so_does_a_server_that_it_has_left_behind() {
+    let mut it = found(0);
+    it.stop("dev/witness");
+    let settings = it.path().join("dev/witness/node.toml");
+    fs::write(&settings, format!("max_protocol = 1\n{}", fs::read_to_string(&settings).unwrap()))
+        .unwrap();
+    it.start("dev/witness");
+    assert!(!it.shows("noise"));
+
+    assert!(sign(&it, "--set relay_loops=4 --protocol 2").contains("TURNS OFF the relays' noise"));
+    it.step(&format!("submit --wait --leave-behind {GENESIS} charter.petition"));
+    assert!(it.shows("--set relay_loops=256"));
+    assert!(passes(it.path(), &format!("audit {GENESIS}")).contains("--set relay_loops=256"));
+    assert_eq!(it.doctor("ada/witness", "noise")["result"], "warn");
+
+    let problems = || it.own_status("dev/witness")["problems"].to_string();
+    eventually("it asks to be upgraded", || problems().contains("upgrade this program"));
+    assert_eq!(it.doctor("dev/witness", "version")["result"], "fail");
+}
+
+#[test]
+fn submit_and_status_name_the_seat_that_new_keys_wait_for() {
+    let mut it = found(0);
+    it.stop("dev/");
+    it.step("rekey --keys keys-ada --out new-ada");
+    let submit = format!("coalition submit {GENESIS} new-ada/seat.petition");
+    let said = || String::from_utf8(crate::support::run(it.path(), &submit).stderr).unwrap();
+    eventually("submit names it", || said().contains("\"dev\" doesn't answer"));
+    let problems = || it.own_status("ben/authority")["problems"].to_string();
+    eventually("status says so", || problems().contains("the change of keys for ada waits"));
+}
