@@ -10,11 +10,12 @@ use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
 use lanternwire_message::{MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, Whole};
-use lanternwire_post::note::{Heading, NoteName};
+use lanternwire_post::note::NoteName;
 use lanternwire_post::talk::{Talk, copies};
 use lanternwire_protocol::{Params, Round, Signed};
 use rand::SeedableRng;
 
+use crate::ancestry::Ancestry;
 use crate::feed::Feed;
 use crate::letters::Letters;
 use crate::{Config, notes, sealed};
@@ -31,8 +32,7 @@ const ROWS_TO_LETTERS: usize = 16;
 pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
 
 pub(crate) struct Editions {
-    /// That of its latest edition, with every one that it has merged since.
-    heading: Heading,
+    ancestry: Ancestry,
     /// Those whose letters none of its keys opens.
     pub(crate) shut: BTreeSet<NoteName>,
     reading: Option<(Edition, Fetching)>,
@@ -58,12 +58,12 @@ struct Out {
 impl Editions {
     pub(crate) fn new(writer: u64) -> Self {
         let (shut, reading, failed, serial, building, latest, out, pages) = Default::default();
-        let heading = Heading::new(writer);
-        Self { heading, shut, reading, failed, serial, building, latest, out, pages }
+        let ancestry = Ancestry::new(writer);
+        Self { ancestry, shut, reading, failed, serial, building, latest, out, pages }
     }
 
     fn is_read(&self, edition: &Edition) -> bool {
-        self.heading.covers(edition.heading.name) || self.shut.contains(&edition.heading.name)
+        self.ancestry.has(edition.heading.name) || self.shut.contains(&edition.heading.name)
     }
 
     /// Before the first table, the letters are among an earlier release's records.
@@ -77,7 +77,7 @@ impl Editions {
     }
 
     pub(crate) fn has_found_any(&self) -> bool {
-        !self.heading.replaces.is_empty()
+        self.ancestry.has_merged_any()
     }
 
     /// Asks for the letters that it hasn't read, the newest first.
@@ -138,7 +138,7 @@ impl Editions {
         letters.merge(found);
         // Even if it adds nothing, it may be answering in place of one that has more.
         letters.version += 1;
-        self.heading.include(&edition.heading);
+        self.ancestry.include(&edition.heading);
         if is_first {
             self.latest = Some((letters.version, edition));
         }
@@ -174,14 +174,15 @@ impl Editions {
         &mut self,
         letters: Letters,
         (config, desk, key): (&Config, u32, Secret),
+        feeds: &[Feed],
         round: Round,
         io: &mut Io,
     ) {
         // By the round, so that it outranks any that comes back on an old disk.
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
-        self.heading.name.serial = self.serial;
-        let (params, root, heading) =
-            (config.network.genesis().params, config.keys.root(), self.heading.clone());
+        let names = |feed: &Feed| feed.index.tables.iter().map(|it| it.body.heading.name).collect();
+        let heading = self.ancestry.next(self.serial, &Vec::from_iter(feeds.iter().map(names)));
+        let (params, root) = (config.network.genesis().params, config.keys.root());
         let (network, mailbox, mut rng) =
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
         let (version, least) = (letters.version, least_len(&params));

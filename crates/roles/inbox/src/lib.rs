@@ -6,6 +6,7 @@
 //! between noting and showing offers the tip again, as one that is not fresh. So an owner that
 //! stores tips drops the ids and aliases that it knows, and keeps the others.
 
+mod ancestry;
 mod beat;
 mod earlier;
 mod editions;

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_message::{Era, MessageId, period_rounds};
-use lanternwire_post::note::{Heading, Note, NoteName};
+use lanternwire_post::note::{Note, NoteName};
 use lanternwire_post::talk::{Index, Talk, copies};
 use lanternwire_protocol::{Params, Signed};
 use rand::Rng as _;
 
+use crate::ancestry::Ancestry;
 use crate::feed::Feed;
 use crate::register::{Name, Register};
 use crate::{Config, sealed};
@@ -33,8 +34,7 @@ const MAX_MARKS: usize = (Note::MAX_LEN - sealed::OVERHEAD - 4) / size_of::<Entr
 
 pub(crate) struct Notes {
     params: Params,
-    /// That of its latest note, with every note that it has read since.
-    heading: Heading,
+    ancestry: Ancestry,
     /// The serial of the latest note that enough replicas have synced.
     stored: u64,
     /// That of the first that has every mark.
@@ -54,19 +54,28 @@ struct Out {
 
 impl Notes {
     pub(crate) fn new(params: Params, now: Steady, rng: &mut Rng) -> Self {
-        let (heading, asked) = (Heading::new(rng.random()), BTreeMap::new());
-        Self { params, heading, stored: 0, needed: 0, is_due: true, written: now, out: None, asked }
+        let (ancestry, asked) = (Ancestry::new(rng.random()), BTreeMap::new());
+        Self {
+            params,
+            ancestry,
+            stored: 0,
+            needed: 0,
+            is_due: true,
+            written: now,
+            out: None,
+            asked,
+        }
     }
 
     pub(crate) fn has_read(&self, index: &Index) -> bool {
-        index.notes.iter().all(|name| self.heading.covers(*name))
+        index.notes.iter().take(Note::MOST).all(|name| self.ancestry.has(*name))
     }
 
     /// Asks for each note that it hasn't read, and after a silence asks another replica.
     pub(crate) fn fetch(&mut self, feeds: &[Feed], io: &mut Io) {
         let (now, params) = (io.now.steady, &self.params);
         let listed = feeds.iter().flat_map(|feed| feed.index.notes.iter().take(Note::MOST));
-        let unread = BTreeSet::from_iter(listed.filter(|name| !self.heading.covers(**name)));
+        let unread = BTreeSet::from_iter(listed.filter(|name| !self.ancestry.has(**name)));
         self.asked.retain(|name, _| unread.contains(name));
         for name in unread {
             let last = self.asked.get(name);
@@ -81,7 +90,7 @@ impl Notes {
     }
 
     pub(crate) fn take(&mut self, note: &Signed<Note>, config: &Config, register: &mut Register) {
-        if self.heading.covers(note.body.heading.name) || !Note::is_from(note, config.signer()) {
+        if self.ancestry.has(note.body.heading.name) || !Note::is_from(note, config.signer()) {
             return;
         }
         let marks: Option<Vec<Entry>> =
@@ -89,12 +98,12 @@ impl Notes {
         for (mark, era) in marks.unwrap_or_default() {
             register.add(Name::Mark(mark), Era(era.into()));
         }
-        self.heading.include(&note.body.heading);
+        self.ancestry.include(&note.body.heading);
     }
 
     /// Call it when there is a new mark. Returns the serial of the note that will hold that.
     pub(crate) fn owe(&mut self) -> u64 {
-        self.needed = self.heading.name.serial + 1;
+        self.needed = self.ancestry.name().serial + 1;
         self.needed
     }
 
@@ -108,7 +117,7 @@ impl Notes {
 
     /// Whether there is a mark that no note has.
     pub(crate) fn is_unwritten(&self) -> bool {
-        self.needed > self.heading.name.serial
+        self.needed > self.ancestry.name().serial
     }
 
     /// How long the note that is out has waited for two replicas.
@@ -121,12 +130,13 @@ impl Notes {
     pub(crate) fn post(
         &mut self,
         (config, marks): (&Config, impl Iterator<Item = (MessageId, Era)>),
+        feeds: &[Feed],
         more: bool,
         io: &mut Io,
     ) {
         let (now, params) = (io.now.steady, self.params);
         let period = params.rounds(period_rounds(&params));
-        let replicas = config.newsroom.replicas.iter().map(|replica| replica.id);
+        let replicas = feeds.iter().map(|feed| feed.replica);
         if let Some(out) = &mut self.out {
             // The wait doubles, so that a slow line isn't buried in copies.
             let wait = (out.sent - self.written).clamp(params.round(), params.rounds(4));
@@ -139,7 +149,7 @@ impl Notes {
             && (!more || now - self.written >= params.round())
         {
             self.is_due = false;
-            let bytes = self.write(config, marks, least_len(period), io.rng);
+            let bytes = self.write((config, feeds), marks, least_len(period), io.rng);
             replicas.for_each(|replica| io.send(replica, bytes.clone()));
             (self.written, self.out) =
                 (now, Some(Out { bytes, synced: BTreeSet::new(), sent: now }));
@@ -148,7 +158,7 @@ impl Notes {
 
     fn write(
         &mut self,
-        config: &Config,
+        (config, feeds): (&Config, &[Feed]),
         marks: impl Iterator<Item = (MessageId, Era)>,
         least: usize,
         rng: &mut Rng,
@@ -157,18 +167,18 @@ impl Notes {
         let mut marks: Vec<Entry> = marks.collect();
         marks.sort_by_key(|(_, era)| std::cmp::Reverse(*era));
         marks.truncate(MAX_MARKS);
-        self.heading.name.serial += 1;
+        let listed = Vec::from_iter(feeds.iter().map(|feed| feed.index.notes.clone()));
         let note = Note {
             network: config.network.id(),
             mailbox: config.mailbox,
-            heading: self.heading.clone(),
+            heading: self.ancestry.next(self.ancestry.name().serial + 1, &listed),
             sealed: sealed::seal(config.keys.root_secret(), PURPOSE, &marks, least, rng).into(),
         };
         Talk::Note(Box::new(Signed::new(note, &config.keys.root()))).encode(&self.params, 0)
     }
 
     pub(crate) fn synced(&mut self, name: NoteName, replica: NodeId, replicas: usize) {
-        let Some(out) = self.out.as_mut().filter(|_| name == self.heading.name) else { return };
+        let Some(out) = self.out.as_mut().filter(|_| name == self.ancestry.name()) else { return };
         out.synced.insert(replica);
         if out.synced.len() >= copies(replicas) {
             (self.stored, self.out) = (name.serial, None);

@@ -257,7 +257,7 @@ impl Inbox {
             let Posting { letters, editions, unconfirmed, left, .. } = &mut self.posting;
             *left = letters.shed(CAPACITY, |id| unconfirmed.contains_key(&id));
             left.iter().for_each(|(_, item)| _ = unconfirmed.remove(&item.id()));
-            editions.build(letters.clone(), (&self.config, desk, key), round, io);
+            editions.build(letters.clone(), (&self.config, desk, key), &self.feeds, round, io);
         }
     }
 }

@@ -211,6 +211,7 @@ impl Inbox {
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));
         self.notes.post(
             (&self.config, self.register.marks().chain(unshown)),
+            &self.feeds,
             self.reader.is_fetching(),
             io,
         );

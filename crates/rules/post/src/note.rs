@@ -25,7 +25,7 @@ pub struct Note {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heading {
     pub name: NoteName,
-    /// The latest note of each other writer whose content it includes.
+    /// The latest note of other writers whose content it includes, up to [`Note::MOST`].
     pub replaces: Vec<NoteName>,
 }
 
@@ -54,21 +54,6 @@ impl Note {
 }
 
 impl Heading {
-    pub fn new(writer: u64) -> Self {
-        Self { name: NoteName { writer, serial: 0 }, replaces: Vec::new() }
-    }
-
-    /// For a writer that has merged what the other heads.
-    pub fn include(&mut self, other: &Self) {
-        for name in other.replaces.iter().rev().chain([&other.name]) {
-            if !self.covers(*name) {
-                self.replaces.retain(|one| one.writer != name.writer);
-                self.replaces.insert(0, *name);
-            }
-        }
-        self.replaces.truncate(Note::MOST);
-    }
-
     /// Whether its note holds all that the other does.
     pub fn covers(&self, other: NoteName) -> bool {
         let mut known = self.replaces.iter().chain([&self.name]);

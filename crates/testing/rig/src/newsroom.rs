@@ -19,7 +19,7 @@ use lanternwire_protocol::packet::{self, Route, Sent};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::*;
 use lanternwire_store::MemoryDisk;
-use lanternwire_world::{Handle, Node, Place, World};
+use lanternwire_world::{Handle, Limits, Node, Place, World};
 use rand::{Rng as _, SeedableRng};
 
 use crate::add_replica;
@@ -111,18 +111,37 @@ fn certify(coalition: &Coalition, directory: Directory) -> Roster {
 
 impl Rig {
     pub fn new(params: Params) -> Self {
+        Self::in_world(params, World::new)
+    }
+
+    /// With the drivers' own links, so that a test can give a machine a slow line.
+    pub fn on_wires(params: Params) -> Self {
+        let limits = Limits { params, round_trip: Duration::from_millis(20), connection_bytes: 0 };
+        Self::in_world(params, |seed, wall_ms| World::with_limits(seed, wall_ms, limits))
+    }
+
+    fn in_world(params: Params, world: impl FnOnce(u64, u64) -> World) -> Self {
         let mut rng = Rng::seed_from_u64(1);
         let coalition = Coalition::generate(Spec::named(params, 1, HOPS, 2), &mut rng).unwrap();
-        Self::of(coalition, Duration::ZERO, rng)
+        Self::start(coalition, Duration::ZERO, rng, world)
     }
 
     /// Starts this long after the coalition's founding.
     pub fn of(coalition: Coalition, skipped: Duration, rng: Rng) -> Self {
+        Self::start(coalition, skipped, rng, World::new)
+    }
+
+    fn start(
+        coalition: Coalition,
+        skipped: Duration,
+        rng: Rng,
+        world: impl FnOnce(u64, u64) -> World,
+    ) -> Self {
         let (params, wall_ms) = (
             coalition.network.genesis().params,
             coalition.network.start_ms() + skipped.as_millis() as u64,
         );
-        let (mut world, roster) = (World::new(1, wall_ms), first_epoch(&coalition));
+        let (mut world, roster) = (world(1, wall_ms), first_epoch(&coalition));
         let relay = |hop: usize| coalition.relays[hop].id();
         let mut stand_in = |id| {
             let (network, roster) = (coalition.network.clone(), roster.clone());

@@ -1,5 +1,6 @@
 //! Mailboxes and inboxes together, under the faults that each must survive.
 
+mod converging;
 mod inbox;
 mod mailbox;
 mod pools;
@@ -11,7 +12,7 @@ use std::rc::Rc;
 
 use lanternwire_inbox::{Config, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_message::{Cell, MessageId, Payload};
+use lanternwire_message::{Cell, MessageId, Payload, ThreadId};
 use lanternwire_protocol::Params;
 use lanternwire_world::{Handle, Place, World};
 
@@ -68,7 +69,11 @@ fn send(rig: &mut Rig, replica: usize, text: &str) -> Vec<Cell> {
 }
 
 fn newsroom_with(params: Params) -> (Rig, Desk) {
-    let (mut rig, events) = (Rig::new(params), Rc::<RefCell<Vec<Event>>>::default());
+    with_desk(Rig::new(params))
+}
+
+fn with_desk(mut rig: Rig) -> (Rig, Desk) {
+    let events = Rc::<RefCell<Vec<Event>>>::default();
     let (network, root, log) = (rig.coalition.network.clone(), rig.root(), events.clone());
     let node = rig.world.add(Place::server(root.id()), move |io| {
         let config = Config { work_bits: 6, ..Config::new(network.clone(), root.clone()).unwrap() };
@@ -83,6 +88,13 @@ impl Desk {
         let tip =
             |event: &Event| if let Event::Tip(tip) = event { Some(tip.clone()) } else { None };
         self.events.borrow().iter().filter_map(tip).collect()
+    }
+
+    /// Locks and unlocks it, as each command does.
+    fn unlock(&self, rig: &mut Rig, rounds: u64) {
+        rig.world.kill(self.node);
+        rig.world.start(self.node).unwrap();
+        rig.run(rounds);
     }
 
     fn has_fetched_all(&self, world: &World) -> bool {
@@ -110,6 +122,12 @@ impl Desk {
                 .inbox
                 .reply(&thread, lanternwire_message::Reply::new(MessageId([id; 16]), text))
                 .unwrap()
+        });
+    }
+
+    fn erase(&self, rig: &mut Rig, thread: ThreadId) {
+        rig.world.with(self.node, |Reader { inbox, .. }, _| {
+            inbox.letters_to(thread).into_iter().for_each(|id| inbox.mark_deleted(id))
         });
     }
 
