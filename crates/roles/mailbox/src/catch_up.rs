@@ -10,7 +10,7 @@ use lanternwire_post::talk::{Cursor, Listing, MAX_WANTED, Talk};
 use lanternwire_protocol::{Digest, Params};
 use rand::Rng as _;
 
-use crate::copier::Copier;
+use crate::copier::{Copied, Copier};
 use crate::depot::Depot;
 
 /// The rounds between passes.
@@ -61,9 +61,9 @@ impl CatchUp {
         }
     }
 
-    /// Whether a pass has been made, and the pools and notes that it listed are here too.
+    /// Whether a pass has been made, and the pools and notes that the peer will hand over are here too.
     pub(crate) fn has_copied(&self) -> bool {
-        self.done && self.copier.is_done
+        self.done && self.copier.copied <= Copied::AllGiven
     }
 
     pub(crate) fn is_silent(&self, params: &Params, now: Steady) -> bool {

@@ -1,6 +1,6 @@
 //! Copying the pools and the notes that one peer lists and this replica lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Io, NodeId, Steady};
 use lanternwire_message::MessageId;
@@ -14,7 +14,7 @@ use crate::pool_file::Draft;
 use crate::shelf::Shelf;
 
 /// What a peer has failed to hand over is asked for again after this many rounds. Meanwhile it
-/// holds nothing up, or a broken peer could keep this replica from ever catching up.
+/// holds no mail up, or a broken peer could keep this replica from ever serving its desk.
 pub(crate) const RETRY_ROUNDS: u64 = 4;
 
 pub(crate) struct Copier {
@@ -27,19 +27,41 @@ pub(crate) struct Copier {
     failed: BTreeMap<MessageId, Steady>,
     /// The notes that have been asked for, each with when.
     asked: BTreeMap<NoteName, Steady>,
-    /// Whether it holds all that the peer has listed and will hand over.
-    pub(crate) is_done: bool,
+    /// The pools that this replica's own disk refused at their last try.
+    unstored: BTreeSet<Pool>,
+    pub(crate) copied: Copied,
+}
+
+/// How much it holds of what the peer has listed, the best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Copied {
+    All,
+    /// All but what the peer has failed to hand over.
+    AllGiven,
+    /// The rest is on its way.
+    Part,
+    /// Its own disk has refused some.
+    NoRoom,
 }
 
 impl Copier {
     pub(crate) fn new(peer: NodeId) -> Self {
-        let (index, digest, lacked, download, failed, asked) = Default::default();
-        Self { peer, index, digest, lacked, download, failed, asked, is_done: false }
+        let (index, digest, lacked, download, failed, asked, unstored) = Default::default();
+        Self {
+            peer,
+            index,
+            digest,
+            lacked,
+            download,
+            failed,
+            asked,
+            unstored,
+            copied: Copied::Part,
+        }
     }
 
     pub(crate) fn listed(&mut self, index: Index) {
-        (self.digest, self.index, self.lacked.1, self.is_done) =
-            (index.digest(), index, None, false);
+        (self.digest, self.index, self.lacked.1) = (index.digest(), index, None);
     }
 
     pub(crate) fn copying(&self) -> Option<Pool> {
@@ -68,12 +90,17 @@ impl Copier {
             self.lacked.0 = lacked.map(|one| one.pool).collect();
         }
         self.failed.retain(|_, at| now - *at < retry);
-        let mut wanted = self.lacked.0.iter().filter(|pool| {
-            pool.is_plausible(params, round)
-                && !pool.span.has_expired(params, confirmed)
-                && !self.failed.contains_key(&pool.name)
+        let lacked = self.lacked.0.iter().filter(|pool| {
+            pool.is_plausible(params, round) && !pool.span.has_expired(params, confirmed)
         });
-        self.is_done = wanted.clone().next().is_none();
+        self.unstored.retain(|pool| lacked.clone().any(|one| one == pool));
+        let mut wanted = lacked.clone().filter(|pool| !self.failed.contains_key(&pool.name));
+        self.copied = match (lacked.count(), wanted.clone().count()) {
+            _ if !self.unstored.is_empty() => Copied::NoRoom,
+            (0, _) => Copied::All,
+            (_, 0) => Copied::AllGiven,
+            _ => Copied::Part,
+        };
         // It is about to make the same pool of a period that has just ended.
         let is_own = |pool: &Pool| pool.span.to <= round && shelf.loose.holds_some_of(pool.span);
         if self.download.is_none()
@@ -94,7 +121,12 @@ impl Copier {
                 io.send(self.peer, Talk::WantNote(*name).encode(params, 0));
                 now
             });
-            self.is_done &= now - asked > params.rounds(RETRY_ROUNDS);
+            let note = match now - asked > params.rounds(RETRY_ROUNDS) {
+                _ if shelf.notes.has_failed => Copied::NoRoom,
+                true => Copied::AllGiven,
+                false => Copied::Part,
+            };
+            self.copied = self.copied.max(note);
         }
     }
 
@@ -118,7 +150,12 @@ impl Copier {
                 shelf.pools.add(io.disk, download.wanted);
                 self.download = None;
             }
-            Took::Page | Took::Last | Took::Failure => self.fail(io),
+            Took::Page | Took::Last => {
+                let pool = download.wanted;
+                self.fail(io);
+                self.unstored.insert(pool);
+            }
+            Took::Failure => self.fail(io),
         }
     }
 
@@ -126,6 +163,7 @@ impl Copier {
         if let Some((download, draft)) = self.download.take() {
             draft.abandon(io.disk);
             self.failed.insert(download.wanted.name, io.now.steady);
+            self.unstored.remove(&download.wanted);
         }
     }
 }

@@ -37,6 +37,7 @@ mod status;
 mod table_copier;
 mod tables;
 mod whereabouts;
+mod wholeness;
 
 use std::collections::BTreeSet;
 
@@ -124,7 +125,10 @@ struct Replica {
     receipts: Receipts,
     commits: Commits,
     peers: Vec<CatchUp>,
+    /// Whether it has had all that its peers would hand over, since its start or its last loss.
     caught_up: bool,
+    /// Whether it has had all that they hold, and has missed nothing since.
+    is_whole: bool,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
     backlog: Backlog,
@@ -170,6 +174,8 @@ struct DiskHealth {
     /// The round in which cells last failed to become a pool, until they do.
     pooling_failed: Option<Round>,
     papers_unsaved: bool,
+    /// Whether it lacks a peer's pool or note because that could not be written.
+    copy_failed: bool,
 }
 
 impl Mailbox {
@@ -274,8 +280,8 @@ impl Machine for Mailbox {
             let pause = self.follower.network().rounds(CHECKPOINT_ROUNDS);
             self.unopened = Some((error, io.now.steady + pause));
         }
-        let is_caught_up = self.replica.as_ref().is_some_and(|one| one.caught_up);
-        self.follower.set_caught_up(is_caught_up && self.is_where_listed(), io);
+        let is_whole = self.replica.as_ref().is_some_and(|one| one.is_whole);
+        self.follower.set_caught_up(is_whole && self.is_where_listed(), io);
         let Some(replica) = &mut self.replica else {
             if self.unopened.is_none()
                 && let Err(error) = self.retired.tidy(&self.follower, io)
@@ -350,6 +356,7 @@ impl Replica {
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
             caught_up: false,
+            is_whole: false,
             behind: Some(io.now.steady),
             backlog: Backlog::new(params),
             write: Write::default(),
@@ -423,13 +430,11 @@ impl Replica {
         }
         let is_merging = self.tend_pools(io);
         self.tend_tables(io);
-        self.caught_up |= self.behind.is_none()
-            && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
-            && self.peers.iter().all(|peer| peer.has_copied() || peer.is_silent(&params, now));
         let mut wait = params.round() / 4;
         for peer in &mut self.peers {
             wait = wait.min(peer.poll(&params, self.keys_digest, io) - now);
         }
+        self.take_stock(now);
         self.commits.lapse(&params, now).iter().for_each(|slice| self.intake.forget(slice));
         wait = wait.min(self.commits.poll(&params, self.totals.round, io));
         let more = self.open_slices(follower, io);
@@ -546,6 +551,7 @@ impl DiskHealth {
             || self.pooling_failed.is_some()
             || self.checkpoint_failed
             || self.papers_unsaved
+            || self.copy_failed
     }
 }
 

@@ -13,6 +13,8 @@ const PREFIX: &str = "note-";
 pub(crate) struct Notes {
     /// None covers another.
     held: Vec<Heading>,
+    /// Whether the last save failed.
+    pub(crate) has_failed: bool,
     /// Rises with every change.
     pub(crate) version: u64,
 }
@@ -43,11 +45,11 @@ impl Notes {
     pub(crate) fn keep(&mut self, disk: &mut dyn Disk, note: &Signed<Note>) -> bool {
         let heading = &note.body.heading;
         let others = self.held.iter().filter(|held| !heading.covers(held.name)).count();
-        if !self.covers(heading.name)
-            && others < Note::MOST
-            && snapshot::save(disk, &file_of(heading.name), 1, note).is_ok()
-        {
-            self.enter(disk, heading.clone());
+        if !self.covers(heading.name) && others < Note::MOST {
+            self.has_failed = snapshot::save(disk, &file_of(heading.name), 1, note).is_err();
+            if !self.has_failed {
+                self.enter(disk, heading.clone());
+            }
         }
         self.covers(heading.name)
     }

@@ -16,6 +16,7 @@ pub struct Status {
     pub epoch: Epoch,
     /// Whether it has caught up and holds a key and a card for the present.
     pub ready: bool,
+    /// Whether it holds all that the peers which answer it do.
     pub caught_up: bool,
     /// Whether most witnesses have told it the time since it started.
     pub clock_locked: bool,
@@ -105,10 +106,7 @@ impl Replica {
                 "It is offered more mail than it has room for, most likely junk, so tips may be \
                  slow to get in. Tell the newsroom.",
             ),
-            (
-                !self.is_current() || !self.caught_up,
-                "It is copying from the other replicas, or can't reach them.",
-            ),
+            (!self.is_whole, "It is copying from the other replicas, or can't reach them."),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
             (
                 keyed && !is_readable,
@@ -119,8 +117,8 @@ impl Replica {
         Status {
             mailbox: Some(self.mailbox),
             round: totals.round,
-            ready: keyed && is_readable && self.may_answer() && self.caught_up,
-            caught_up: self.caught_up,
+            ready: keyed && is_readable && self.may_answer() && self.is_whole,
+            caught_up: self.is_whole,
             disk_failing: disk_failing || has_bad_sector,
             flooded,
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),

@@ -69,6 +69,18 @@ impl TableCopier {
         self.coming.iter_mut().for_each(|it| it.fetching.download.ask(params, io));
     }
 
+    /// Whether this server has named one that the replica ought to hold, and doesn't.
+    pub(crate) fn lacks_any_of(
+        &self,
+        from: NodeId,
+        tables: &Tables,
+        params: &Params,
+        confirmed: Round,
+    ) -> bool {
+        let mut offers = self.offers.get(&from).into_iter().flatten();
+        offers.any(|one| tables.lacks(&one.body) && !one.body.has_expired(params, confirmed))
+    }
+
     /// Whether one is coming. A server that failed it last time holds nothing up, and doesn't count.
     pub(crate) fn is_busy(&self) -> bool {
         let source = self.coming.as_ref().map(|it| it.fetching.download.source);

@@ -81,6 +81,10 @@ impl Tables {
         }
     }
 
+    pub(crate) fn are_saved(&self) -> bool {
+        self.unsaved().is_none()
+    }
+
     pub(crate) fn is_failing(&self) -> bool {
         self.failed.is_some()
     }

@@ -4,6 +4,7 @@ mod converging;
 mod inbox;
 mod mailbox;
 mod pools;
+mod readiness;
 mod sizes;
 mod tables;
 

@@ -1,0 +1,75 @@
+//! Nothing is called ready or whole while anything has failed to be copied or pooled.
+
+use lanternwire_post::talk::Talk;
+use lanternwire_rig::newsroom::Rig;
+use lanternwire_world::Fate;
+
+use crate::inbox::talk;
+use crate::{Desk, newsroom_with, quick};
+
+fn with_mail() -> (Rig, Desk) {
+    let (mut rig, desk) = newsroom_with(quick());
+    rig.tip(0, "tip");
+    rig.run(4);
+    rig.world.kill(desk.node);
+    rig.run(4);
+    (rig, desk)
+}
+
+/// Whether replica 2 says, at any time in so many rounds, that it is ready or has caught up.
+fn claims_all(rig: &mut Rig, rounds: u64) -> bool {
+    let replica = rig.replicas[2];
+    rig.world.run_until(rig.params.rounds(rounds), |world| {
+        let status = world.status(replica);
+        status["ready"] == true || status["caught_up"] == true
+    })
+}
+
+fn problems(rig: &Rig) -> String {
+    rig.world.status(rig.replicas[2])["problems"].to_string()
+}
+
+#[test]
+fn a_new_replica_with_no_room_for_a_pool_a_note_or_a_table_is_not_ready_and_says_why() {
+    for files in ["draft-", "note-", "table-"] {
+        let (mut rig, _desk) = with_mail();
+        rig.world.kill(rig.replicas[2]);
+        rig.replace_replica(2);
+        rig.world.disk(rig.replicas[2]).set_full_for(files);
+        assert!(!claims_all(&mut rig, 30), "{files}");
+        assert!(problems(&rig).contains("disk is full"), "{files}");
+        rig.world.disk(rig.replicas[2]).set_full(false);
+        assert!(claims_all(&mut rig, 10), "{files}");
+        assert_eq!(problems(&rig), "[]");
+    }
+}
+
+#[test]
+fn a_replica_whose_peers_fail_to_hand_their_mail_over_is_not_ready() {
+    let (mut rig, _desk) = with_mail();
+    rig.world.watch(|passing| match talk(passing) {
+        Some(Talk::Page { .. }) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.wipe(rig.replicas[2]);
+    assert!(!claims_all(&mut rig, 30));
+    assert!(problems(&rig).contains("copying"));
+    rig.world.watch(|_| Fate::Pass);
+    assert!(claims_all(&mut rig, 12));
+}
+
+#[test]
+fn a_replica_that_was_cut_off_is_not_ready_until_it_has_what_it_missed() {
+    let (mut rig, _desk) = with_mail();
+    rig.world.partition([rig.replicas[2].0]);
+    rig.tip(0, "missed");
+    rig.run(12);
+    rig.world.watch(|passing| match talk(passing) {
+        Some(Talk::Page { .. }) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    rig.world.heal();
+    assert!(!claims_all(&mut rig, 12));
+    rig.world.watch(|_| Fate::Pass);
+    assert!(claims_all(&mut rig, 12));
+}

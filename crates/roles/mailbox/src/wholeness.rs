@@ -1,0 +1,44 @@
+//! Whether a replica holds all that its peers do.
+//!
+//! It serves its desk once it has all that they will hand over, so that a broken peer stops no mail.
+//! But an operator takes "ready" as leave to erase another replica, so that takes every last thing.
+
+use lanternwire_machine::Steady;
+
+use crate::Replica;
+use crate::catch_up::CatchUp;
+use crate::copier::Copied;
+
+impl Replica {
+    pub(crate) fn take_stock(&mut self, now: Steady) {
+        let (params, tables) = (&self.params, &self.shelf.tables);
+        let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
+        self.caught_up |= self.behind.is_none()
+            && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
+            && heard().all(CatchUp::has_copied);
+
+        let any_is = |copied| heard().any(|peer| peer.copier.copied == copied);
+        self.disk.copy_failed = any_is(Copied::NoRoom);
+        let has_failed = any_is(Copied::AllGiven)
+            || self.disk.copy_failed
+            || self.disk.write_failed
+            || self.disk.pooling_failed.is_some()
+            || tables.is_failing();
+        let has_all_of = |peer: &CatchUp| {
+            peer.is_current
+                && peer.copier.copied == Copied::All
+                && !self.table_copier.lacks_any_of(
+                    peer.peer,
+                    tables,
+                    params,
+                    self.confirmed.round(),
+                )
+        };
+        let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
+        // Something new is nearly always on its way, so only a failure or a silence ends it.
+        self.is_whole = self.caught_up
+            && self.is_current()
+            && !has_failed
+            && (self.is_whole || is_saved && heard().all(has_all_of));
+    }
+}

@@ -1,0 +1,8 @@
+# A replica that had failed to copy a pool said that it was ready
+
+- **Found by** a model tester of the operator's tools.
+- **How it showed.** Three replicas were moved in turn to disks that were too small for a day's pool. Each said that it had caught up, every move was allowed, and a stored tip was gone.
+- **Cause.** A failed copy was excused for four rounds, so that a broken peer could hold nothing up. That covered the replica's own failed writes too, and one flag, never cleared, meant both "may serve the desk" and "may be relied on alone". Notes, tables and a long partition had the same hole.
+- **Fix.** The two meanings are two flags. Ready needs everything that the answering peers list, and ends at any failure or silence. A replica's own failed write is never excused, and is reported as a full disk.
+- **Test.** The three tests of `readiness.rs` whose names have `is_not_ready`.
+- **Cost.** While a peer lists something that it won't hand over, the others serve but are not ready. Stopping that peer ends it.
