@@ -14,6 +14,7 @@ pub mod backlog;
 mod catch_up;
 mod commit;
 mod copier;
+pub mod counts;
 pub mod dated;
 mod deliveries;
 mod depot;
@@ -326,11 +327,11 @@ impl Replica {
             return Err(Error::Foreign { file: papers::FILE.into() });
         }
         let keys = DatedKeys::open(follower.network(), mailbox, io)?;
-        let mut origin = Origin::open(io.disk, papers.card.is_some());
         let depot = Depot::open(io.disk, io.rng.random())?;
         // Periods and hours stay as founded, so that desks, phones and stored pools agree on them.
         let params = follower.network().genesis().params;
         let shelf = Shelf::open(io.disk, &params, round)?;
+        let mut origin = Origin::open(io.disk, papers.card.is_some() && !shelf.loose.is_dated());
         if depot.opened_short || shelf.loose.opened_short {
             origin.note_loss(io.disk);
         }
@@ -421,8 +422,11 @@ impl Replica {
         if follower.clock().is_settled(io.now) {
             self.origin.note_time(self.totals.round, io.disk);
         }
+        if follower.clock().is_locked() {
+            self.date_writes();
+        }
         self.flush(io);
-        self.rollback.tell(self.shelf.loose.writes, follower, io);
+        self.rollback.tell(self.shelf.loose.writes, &self.origin, follower, io);
         if self.depot.take_lost() | self.shelf.pools.take_lost() {
             self.origin.note_loss(io.disk);
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
@@ -486,10 +490,19 @@ impl Replica {
         }
     }
 
+    /// A disk's first dated write doesn't wait for a slice, since it also says that `origin` is there.
+    fn date_writes(&mut self) {
+        let round = self.totals.round;
+        self.shelf.loose.keep_time(round);
+        if !self.shelf.loose.is_dated() && !self.disk.write_failed {
+            self.write.lots.push((round, Vec::new()));
+        }
+    }
+
     /// One write and one sync of each journal, for everything that came since the last.
     fn flush(&mut self, io: &mut Io) {
         let Write { records, lots, waiting, .. } = std::mem::take(&mut self.write);
-        if waiting.is_empty() {
+        if waiting.is_empty() && lots.is_empty() {
             return;
         }
         let mut result = self.shelf.loose.write(io.disk, &self.params, lots);

@@ -19,14 +19,20 @@ const MAX_CELLS: usize = 100_000;
 /// How long after its end a period waits for the copies that peers have sent.
 const GRACE_ROUNDS: u64 = 1;
 
+/// The numbers that each round has for its writes.
+const ROUND_NUMBERS: u64 = 1 << 32;
+
 /// Cells, with a round of the period in which they were first stored.
 pub(crate) type Lot = (Round, Vec<Cell>);
 
 pub(crate) struct Loose {
-    /// Each lot is stored with the count of writes so far.
+    /// Each lot is stored with the number of its write.
     journal: Journal<(u64, Lot)>,
-    /// The writes that it has ever synced.
+    /// The number of its last synced write. Those are counted from the present round's first, so that
+    /// a later write has a higher one on whatever disk it was made.
     pub(crate) writes: u64,
+    /// That first number.
+    floor: u64,
     periods: BTreeMap<Span, BTreeSet<Cell>>,
     /// The period in which the journal was last begun afresh, unless it holds cells that are in pools.
     begun: Option<Span>,
@@ -48,9 +54,20 @@ impl Loose {
             opened_short: is_gone || journal.is_damaged(),
             journal,
             writes,
+            floor: 0,
             periods,
             begun: None,
         })
+    }
+
+    /// Takes a round that witnesses have told.
+    pub(crate) fn keep_time(&mut self, now: Round) {
+        self.floor = (now.0 + 1).saturating_mul(ROUND_NUMBERS);
+    }
+
+    /// Whether its last write was numbered by the round, as earlier releases' were not.
+    pub(crate) fn is_dated(&self) -> bool {
+        self.writes >= ROUND_NUMBERS
     }
 
     /// It syncs even if there are no cells, so that a slice without any waits alike.
@@ -60,7 +77,11 @@ impl Loose {
         params: &Params,
         lots: Vec<Lot>,
     ) -> Result<(), Error> {
-        let writes = self.writes + u64::from(!lots.is_empty());
+        let writes = if lots.is_empty() {
+            self.writes
+        } else {
+            self.floor.max(self.writes.saturating_add(1))
+        };
         for entry in lots.into_iter().map(|lot| (writes, lot)) {
             self.journal.append(disk, &entry)?;
             add(&mut self.periods, params, entry.1);

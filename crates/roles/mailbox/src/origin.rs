@@ -12,15 +12,18 @@ const FILE: &str = "origin";
 pub(crate) struct Origin {
     /// `None` until the replica has been told the time.
     pub(crate) round: Option<Round>,
-    is_saved: bool,
+    pub(crate) is_saved: bool,
 }
 
 impl Origin {
-    /// A disk that has been used and has no readable note counts as old.
-    pub(crate) fn open(disk: &mut dyn Disk, is_used: bool) -> Self {
-        let stored = snapshot::load(disk, FILE, 1).ok().flatten();
-        let round = stored.unwrap_or(is_used.then_some(Round(0)));
-        let mut origin = Self { round, is_saved: stored.is_some() || is_used };
+    /// A file that is damaged or missing may have told of a loss, and so counts as one. But a disk
+    /// that `is_inherited` from an earlier release need never have had the file.
+    pub(crate) fn open(disk: &mut dyn Disk, is_inherited: bool) -> Self {
+        let mut origin = match snapshot::load(disk, FILE, 1) {
+            Ok(Some(round)) => Self { round, is_saved: true },
+            Ok(None) => Self { round: is_inherited.then_some(Round(0)), is_saved: false },
+            Err(_) => Self { round: None, is_saved: false },
+        };
         origin.save(disk);
         origin
     }

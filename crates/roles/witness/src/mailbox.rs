@@ -5,10 +5,10 @@
 
 use lanternwire_machine::{Duration, Io, NodeId, Now};
 use lanternwire_mailbox::backlog::{Backlog, Waiting};
+use lanternwire_mailbox::counts::Counts;
 use lanternwire_mailbox::dated::DatedKeys;
 use lanternwire_mailbox::intake::Intake;
 use lanternwire_message::{Answer, Docket, MessageId, Payload};
-use lanternwire_post::writes::Counts;
 use lanternwire_protocol::{BatchId, Bundle, Finding, Identity, Params, Slice};
 
 use crate::charges::Charges;

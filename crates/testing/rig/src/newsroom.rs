@@ -9,12 +9,12 @@ use lanternwire_follower::Follower;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
 use lanternwire_machine::{Bytes, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
+use lanternwire_mailbox::counts::Counts;
 use lanternwire_message::{
     Answer, Cell, Conversation, Era, Learnt, Letter, Payload, Periods, SealedTip, Side,
     period_rounds, take_overs,
 };
 use lanternwire_post::talk::Talk;
-use lanternwire_post::writes::Counts;
 use lanternwire_protocol::packet::{self, Route, Sent};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::*;

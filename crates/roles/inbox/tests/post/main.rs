@@ -2,6 +2,7 @@
 
 mod converging;
 mod inbox;
+mod losses;
 mod mailbox;
 mod pools;
 mod readiness;
@@ -11,7 +12,7 @@ mod tables;
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternwire_inbox::{Config, Event, Inbox, Shown};
+use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Cell, MessageId, Payload, ThreadId};
 use lanternwire_protocol::Params;
@@ -23,12 +24,21 @@ use lanternwire_rig::newsroom::Rig;
 struct Reader {
     inbox: Inbox,
     events: Rc<RefCell<Vec<Event>>>,
+    keys: Rc<RefCell<Keys>>,
 }
 
 #[derive(Clone)]
 struct Desk {
     node: Handle<Reader>,
     events: Rc<RefCell<Vec<Event>>>,
+    keys: Rc<RefCell<Keys>>,
+}
+
+#[derive(Default)]
+struct Keys {
+    stored: Option<DeskKeys>,
+    /// Those for its next start. Without any, it starts as its first backup would.
+    next: Option<DeskKeys>,
 }
 
 impl Machine for Reader {
@@ -38,6 +48,9 @@ impl Machine for Reader {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.inbox.poll(io);
+        if !self.inbox.events().is_empty() {
+            self.keys.borrow_mut().stored = Some(self.inbox.keys().clone());
+        }
         self.inbox.show(|events| {
             self.events.borrow_mut().extend_from_slice(events);
             true
@@ -76,12 +89,20 @@ fn newsroom_with(params: Params) -> (Rig, Desk) {
 fn with_desk(mut rig: Rig) -> (Rig, Desk) {
     let events = Rc::<RefCell<Vec<Event>>>::default();
     let (network, root, log) = (rig.coalition.network.clone(), rig.root(), events.clone());
+    let keys = Rc::<RefCell<Keys>>::default();
+    let held = keys.clone();
     let node = rig.world.add(Place::server(root.id()), move |io| {
-        let config = Config { work_bits: 6, ..Config::new(network.clone(), root.clone()).unwrap() };
-        Inbox::open(config, io).map(|inbox| Reader { inbox, events: log.clone() })
+        let mut config =
+            Config { work_bits: 6, ..Config::new(network.clone(), root.clone()).unwrap() };
+        config.keys = held.borrow_mut().next.take().unwrap_or(config.keys);
+        Inbox::open(config, io).map(|inbox| Reader {
+            inbox,
+            events: log.clone(),
+            keys: held.clone(),
+        })
     });
     rig.run(4);
-    (rig, Desk { node, events })
+    (rig, Desk { node, events, keys })
 }
 
 impl Desk {
@@ -93,6 +114,8 @@ impl Desk {
 
     /// Locks and unlocks it, as each command does.
     fn unlock(&self, rig: &mut Rig, rounds: u64) {
+        let stored = self.keys.borrow().stored.clone();
+        self.keys.borrow_mut().next = stored;
         rig.world.kill(self.node);
         rig.world.start(self.node).unwrap();
         rig.run(rounds);
