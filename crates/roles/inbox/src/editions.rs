@@ -16,7 +16,7 @@ use lanternwire_protocol::{Params, Round, Signed};
 use rand::SeedableRng;
 
 use crate::ancestry::Ancestry;
-use crate::feed::Feed;
+use crate::feed::{self, Feed};
 use crate::letters::Letters;
 use crate::{Config, notes, sealed};
 
@@ -51,7 +51,7 @@ pub(crate) struct Editions {
 struct Out {
     whole: Whole,
     offered: Option<Steady>,
-    /// When it was built, or a replica last asked for a page.
+    /// When it was built, or a page was last on its way.
     moved: Steady,
 }
 
@@ -83,7 +83,12 @@ impl Editions {
     /// Asks for the letters that it hasn't read, the newest first.
     pub(crate) fn fetch(&mut self, feeds: &[Feed], config: &Config, io: &mut Io) {
         let (now, params) = (io.now.steady, &config.network.genesis().params);
-        if self.reading.as_ref().is_some_and(|(_, it)| it.download.has_stalled(params, now)) {
+        let lag = feed::lag(feeds, params);
+        if self
+            .reading
+            .as_ref()
+            .is_some_and(|(_, it)| it.download.has_stalled_beyond(lag, params, now))
+        {
             self.fail(now);
         }
         let listed =
@@ -225,13 +230,12 @@ impl Editions {
     /// Sends the pages that replicas have asked for.
     pub(crate) fn hand_over(&mut self, feeds: &mut [Feed], params: &Params, io: &mut Io) {
         for feed in feeds {
-            for (name, page) in feed.wants.drain(..) {
-                let bytes = self.out.as_ref().and_then(|out| out.whole.page(name, page));
-                if let Some(out) = self.out.as_mut().filter(|_| bytes.is_some()) {
-                    (out.moved, self.pages) = (io.now.steady, self.pages + 1);
-                }
-                let page = Talk::Page { name, page, bytes: bytes.unwrap_or_default() };
-                io.send(feed.replica, page.encode(params, 0));
+            let pages = feed.hand_over(self.out.as_ref().map(|out| &out.whole), params, io);
+            self.pages += pages as u64;
+            if let Some(out) =
+                self.out.as_mut().filter(|_| feed.is_being_sent_pages(params, io.now.steady))
+            {
+                out.moved = io.now.steady;
             }
         }
     }

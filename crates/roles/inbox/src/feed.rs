@@ -1,21 +1,28 @@
 //! The desk's exchange with one replica: list what it holds, fetch any records, rest, and again.
+//!
+//! A link keeps its order. So an answer to a listing shows that all which was sent before that has
+//! arrived or been lost, and nothing long is sent again until then.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_machine::{Duration, Io, NodeId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_post::download::WINDOW;
+use lanternwire_post::edition::Whole;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Key;
-use lanternwire_post::talk::{Cursor, Index, Listing, MAX_WANTED, Talk};
+use lanternwire_post::talk::{Cursor, Index, Listing, MAX_WANTED, Talk, copies};
 use lanternwire_protocol::{Digest, Params, Round};
 use rand::Rng as _;
 
 /// The tips that one replica may have listed and not delivered. A replica holds no more.
 const MAX_LISTED: usize = 8_000_000;
 
-/// A replica counts as up for this many rounds after its last listing.
+/// A replica counts as up for this many rounds after it last spoke.
 pub(crate) const UP_ROUNDS: u64 = 4;
+
+/// Enough for notes and pages to three replicas on a line of 0.2 Mbit/s.
+const MAX_LAG_ROUNDS: u64 = 64;
 
 pub(crate) struct Feed {
     pub(crate) replica: NodeId,
@@ -33,6 +40,13 @@ pub(crate) struct Feed {
     pub(crate) pooled: Round,
     /// When the listing that is out was first asked for.
     began: Steady,
+    /// The same of the last that was answered, and how long that took.
+    answered: Option<Steady>,
+    pub(crate) delay: Duration,
+    /// How much longer than usual the desk's own line makes any answer take.
+    pub(crate) lag: Duration,
+    /// When it last said anything.
+    pub(crate) spoke: Option<Steady>,
     /// When the replica last said that it has more to list.
     hurried: Steady,
     /// The same of the last listing, if that left nothing to list.
@@ -49,7 +63,9 @@ pub(crate) struct Feed {
     /// Whether `periods` and `papers` have been reported since they were last acted on.
     pub(crate) reported: bool,
     /// The pages of a table that it has asked for. They wait for the beat.
-    pub(crate) wants: Vec<(MessageId, u32)>,
+    wants: Vec<(MessageId, u32)>,
+    /// Those that may be on their way, each with when it left.
+    sent: BTreeMap<(MessageId, u32), Steady>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,6 +93,10 @@ impl Feed {
             index_digest: Digest::default(),
             pooled: Round(0),
             began: now,
+            answered: None,
+            delay: Duration::ZERO,
+            lag: Duration::ZERO,
+            spoke: None,
             hurried: now,
             whole_as_of: None,
             heard: None,
@@ -87,6 +107,7 @@ impl Feed {
             papers: Papers::default(),
             reported: false,
             wants: Vec::new(),
+            sent: BTreeMap::new(),
         }
     }
 
@@ -111,7 +132,7 @@ impl Feed {
                     let at_once = self.whole_as_of < Some(asked);
                     (
                         Talk::List { id, after: self.cursor, keys, index, at_once },
-                        params.round() / 4,
+                        (self.lag / 4).clamp(params.round() / 4, params.round()),
                     )
                 }
                 Step::Resting | Step::Ready => unreachable!("it has just begun to list"),
@@ -132,9 +153,35 @@ impl Feed {
     }
 
     pub(crate) fn want_page(&mut self, name: MessageId, page: u32) {
-        if self.wants.len() < 2 * WINDOW as usize {
+        if self.wants.len() < 2 * WINDOW as usize && !self.sent.contains_key(&(name, page)) {
             self.wants.push((name, page));
         }
+    }
+
+    /// Sends the pages that it has asked for, and returns how many of them the table had.
+    pub(crate) fn hand_over(
+        &mut self,
+        table: Option<&Whole>,
+        params: &Params,
+        io: &mut Io,
+    ) -> usize {
+        let before = self.sent.len();
+        for (name, page) in self.wants.drain(..) {
+            let bytes = table.and_then(|table| table.page(name, page));
+            self.sent.extend(bytes.as_ref().map(|_| ((name, page), io.now.steady)));
+            let page = Talk::Page { name, page, bytes: bytes.unwrap_or_default() };
+            io.send(self.replica, page.encode(params, 0));
+        }
+        self.sent.len() - before
+    }
+
+    pub(crate) fn is_being_sent_pages(&self, params: &Params, now: Steady) -> bool {
+        !self.sent.is_empty() && self.is_up(params, now)
+    }
+
+    /// Whether what was sent to it at that time has arrived or been lost.
+    pub(crate) fn has_passed(&self, sent: Steady) -> bool {
+        self.answered > Some(sent)
     }
 
     /// Cuts its rest short.
@@ -151,6 +198,8 @@ impl Feed {
         now: Steady,
     ) {
         self.listed &= !self.starts_over(&listing);
+        (self.answered, self.delay) = (Some(self.began), now - self.began);
+        self.sent.retain(|_, sent| *sent >= self.began);
         (self.cursor, self.heard) = (listing.next, Some((listing.now, now)));
         (self.confirmed, self.is_flooded) = (listing.confirmed, listing.is_flooded);
         (self.periods, self.origin, self.reported) = (listing.periods, listing.origin, true);
@@ -184,7 +233,7 @@ impl Feed {
     }
 
     pub(crate) fn is_up(&self, params: &Params, now: Steady) -> bool {
-        self.heard.is_some_and(|(_, at)| now - at < params.rounds(UP_ROUNDS))
+        self.heard.and(self.spoke).is_some_and(|at| now - at < params.rounds(UP_ROUNDS) + self.lag)
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -224,4 +273,12 @@ impl Feed {
         }
         true
     }
+}
+
+/// Twice what listings have lately taken at two replicas, so that a broken one can't stretch it.
+pub(crate) fn lag(feeds: &[Feed], params: &Params) -> Duration {
+    let mut delays = Vec::from_iter(feeds.iter().map(|feed| feed.delay));
+    delays.sort_unstable();
+    let delay = delays.get(feeds.len() - copies(feeds.len())).copied().unwrap_or_default();
+    (2 * delay).min(params.rounds(MAX_LAG_ROUNDS))
 }

@@ -42,6 +42,8 @@ pub(crate) struct Notes {
     pub(crate) is_due: bool,
     written: Steady,
     out: Option<Out>,
+    /// The last note that each replica was sent, and when, until it answers.
+    unanswered: BTreeMap<NodeId, (NoteName, Steady)>,
     /// The last replica that was asked for each note, and when.
     asked: BTreeMap<NoteName, (NodeId, Steady)>,
 }
@@ -49,7 +51,6 @@ pub(crate) struct Notes {
 struct Out {
     bytes: Bytes,
     synced: BTreeSet<NodeId>,
-    sent: Steady,
 }
 
 impl Notes {
@@ -63,6 +64,7 @@ impl Notes {
             is_due: true,
             written: now,
             out: None,
+            unanswered: BTreeMap::new(),
             asked,
         }
     }
@@ -120,9 +122,14 @@ impl Notes {
         self.needed > self.ancestry.name().serial
     }
 
-    /// How long the note that is out has waited for two replicas.
-    pub(crate) fn unsynced_for(&self, now: Steady) -> Option<Duration> {
-        self.out.as_ref().map(|_| now - self.written)
+    /// How long the note that is out has waited for two replicas, unless it is still on its way to them.
+    pub(crate) fn unsynced_for(&self, feeds: &[Feed], now: Steady) -> Option<Duration> {
+        let out = self.out.as_ref()?;
+        let may_sync = |feed: &&Feed| {
+            out.synced.contains(&feed.replica)
+                || feed.is_up(&self.params, now) && !feed.has_passed(self.written)
+        };
+        (feeds.iter().filter(may_sync).count() < copies(feeds.len())).then(|| now - self.written)
     }
 
     /// Sends a note if one is due, or the last again to the replicas that are silent. While
@@ -136,23 +143,25 @@ impl Notes {
     ) {
         let (now, params) = (io.now.steady, self.params);
         let period = params.rounds(period_rounds(&params));
-        let replicas = feeds.iter().map(|feed| feed.replica);
-        if let Some(out) = &mut self.out {
-            // The wait doubles, so that a slow line isn't buried in copies.
-            let wait = (out.sent - self.written).clamp(params.round(), params.rounds(4));
-            if now - out.sent >= wait {
-                out.sent = now;
-                let silent = replicas.filter(|replica| !out.synced.contains(replica));
-                silent.for_each(|replica| io.send(replica, out.bytes.clone()));
-            }
-        } else if (self.is_due || self.is_owed() && now - self.written > 2 * period)
+        if self.out.is_none()
+            && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
-            self.is_due = false;
             let bytes = self.write((config, feeds), marks, least_len(period), io.rng);
-            replicas.for_each(|replica| io.send(replica, bytes.clone()));
-            (self.written, self.out) =
-                (now, Some(Out { bytes, synced: BTreeSet::new(), sent: now }));
+            (self.is_due, self.written) = (false, now);
+            self.out = Some(Out { bytes, synced: BTreeSet::new() });
+        }
+        let (Some(out), name) = (&self.out, self.ancestry.name()) else { return };
+        for feed in feeds.iter().filter(|feed| !out.synced.contains(&feed.replica)) {
+            let is_due = |&(last, sent): &(NoteName, Steady)| {
+                // The wait doubles, so that a replica which can't store it isn't buried in copies.
+                let wait = || (sent - self.written).clamp(params.round(), params.rounds(4));
+                feed.has_passed(sent) && (last != name || now - sent >= wait())
+            };
+            if self.unanswered.get(&feed.replica).is_none_or(is_due) {
+                self.unanswered.insert(feed.replica, (name, now));
+                io.send(feed.replica, out.bytes.clone());
+            }
         }
     }
 
@@ -178,6 +187,7 @@ impl Notes {
     }
 
     pub(crate) fn synced(&mut self, name: NoteName, replica: NodeId, replicas: usize) {
+        self.unanswered.retain(|to, (last, _)| (*to, *last) != (replica, name));
         let Some(out) = self.out.as_mut().filter(|_| name == self.ancestry.name()) else { return };
         out.synced.insert(replica);
         if out.synced.len() >= copies(replicas) {
@@ -189,8 +199,8 @@ impl Notes {
     pub(crate) fn relist(&mut self, replica: NodeId) {
         if let Some(out) = &mut self.out {
             out.synced.remove(&replica);
-            out.sent = self.written;
         }
+        self.unanswered.remove(&replica);
         self.is_due = true;
     }
 }

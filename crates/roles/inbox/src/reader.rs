@@ -16,7 +16,7 @@ use lanternwire_protocol::{Params, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
 
-use crate::feed::Feed;
+use crate::feed::{self, Feed};
 use crate::opening::{Opened, Opening};
 use crate::progress::Progress;
 use crate::spool::{self, MEMORY_CELLS, Spool};
@@ -165,7 +165,7 @@ impl Reader {
         if let Some((download, _)) = &mut self.download {
             if download.is_whole() || !self.opening.has_room() {
                 download.excuse(now);
-            } else if download.has_stalled(&params, now) {
+            } else if download.has_stalled_beyond(feed::lag(feeds, &params), &params, now) {
                 self.failed.insert((download.source, download.wanted.name), now);
             }
         }

@@ -7,7 +7,7 @@ use lanternwire_post::record::{Body, Key, Record};
 use lanternwire_post::talk::{Listing, Talk, copies};
 use lanternwire_protocol::Round;
 
-use crate::feed::{Feed, UP_ROUNDS};
+use crate::feed::{self, Feed, UP_ROUNDS};
 use crate::keys::Mark;
 use crate::posting::Posting;
 use crate::register::Register;
@@ -17,6 +17,7 @@ use crate::{Event, Inbox};
 impl Inbox {
     pub(crate) fn hear(&mut self, feed: usize, talk: Talk, io: &mut Io) {
         let (now, rest) = (io.now.steady, self.config.network.round());
+        self.feeds[feed].spoke = Some(now);
         match talk {
             Talk::Listing(listing) if self.feeds[feed].expects_listing(&listing) => {
                 self.take_listing(feed, *listing, now)
@@ -66,6 +67,8 @@ impl Inbox {
         }
         let papers = listing.papers.clone();
         self.feeds[feed].take_listing(listing, self.caught_up, &self.params, now);
+        let lag = feed::lag(&self.feeds, &self.params);
+        self.feeds.iter_mut().for_each(|feed| feed.lag = lag);
         if papers.is_some_and(|papers| self.publisher.hear(papers, &mut self.config)) {
             self.try_new_keys(now);
         }
@@ -221,7 +224,7 @@ impl Inbox {
         let (params, unsynced) =
             (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
         self.status.stalled = unsynced
-            .max(self.notes.unsynced_for(now))
+            .max(self.notes.unsynced_for(&self.feeds, now))
             .is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
     }
 

@@ -1,4 +1,4 @@
-//! Fetching the editions that the desk offers or a peer lists, one at a time.
+//! Fetching the editions that the desk offers or a peer lists, one at a time unless that stalls.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ pub(crate) struct TableCopier {
     offers: BTreeMap<NodeId, Vec<Signed<Edition>>>,
     /// When each last failed to hand one over, until it does.
     failed: BTreeMap<NodeId, Steady>,
-    coming: Option<Coming>,
+    coming: BTreeMap<NodeId, Coming>,
 }
 
 struct Coming {
@@ -27,6 +27,8 @@ struct Coming {
     /// They come first, and the rows after them.
     letters: Option<Vec<u8>>,
     fetching: Fetching,
+    /// It goes on, since its line may only be slow, but others no longer wait for it.
+    has_stalled: bool,
 }
 
 impl TableCopier {
@@ -45,13 +47,23 @@ impl TableCopier {
         io: &mut Io,
     ) {
         let now = io.now.steady;
-        if self.coming.as_ref().is_some_and(|it| it.fetching.download.has_stalled(params, now)) {
-            self.fail(now);
+        for (from, Coming { fetching, has_stalled, .. }) in &mut self.coming {
+            if fetching.download.has_stalled(params, now) {
+                fetching.download.turn_to(*from, now);
+                self.failed.insert(*from, now);
+                *has_stalled = true;
+            }
         }
-        if self.coming.is_none() {
+        self.coming.retain(|from, it| {
+            tables.lacks(&it.signed.body)
+                && (!it.has_stalled || self.offers[from].contains(&it.signed))
+        });
+        if self.coming.values().all(|it| it.has_stalled) {
             let is_rested = |at: &Steady| now - *at >= params.rounds(RETRY_ROUNDS);
-            let offers =
-                self.offers.iter().filter(|it| self.failed.get(it.0).is_none_or(is_rested));
+            let is_free = |from| {
+                !self.coming.contains_key(from) && self.failed.get(from).is_none_or(is_rested)
+            };
+            let offers = self.offers.iter().filter(|it| is_free(it.0));
             let offers = offers.flat_map(|(from, all)| all.iter().map(move |one| (from, one)));
             let wanted = offers.filter(|(_, Signed { body, .. })| {
                 tables.lacks(body)
@@ -61,12 +73,14 @@ impl TableCopier {
             let best = wanted.max_by_key(|(from, Signed { body, .. })| {
                 (body.rank(), std::cmp::Reverse(self.failed.get(from)))
             });
-            self.coming = best.map(|(from, signed)| {
-                let fetching = Fetching::new(signed.body.letters, *from, now);
-                Coming { signed: signed.clone(), letters: None, fetching }
-            });
+            if let Some((from, signed)) = best {
+                let (fetching, signed) =
+                    (Fetching::new(signed.body.letters, *from, now), signed.clone());
+                self.coming
+                    .insert(*from, Coming { signed, letters: None, fetching, has_stalled: false });
+            }
         }
-        self.coming.iter_mut().for_each(|it| it.fetching.download.ask(params, io));
+        self.coming.values_mut().for_each(|it| it.fetching.download.ask(params, io));
     }
 
     /// Whether this server has named one that the replica ought to hold, and doesn't.
@@ -83,37 +97,37 @@ impl TableCopier {
 
     /// Whether one is coming. A server that failed it last time holds nothing up, and doesn't count.
     pub(crate) fn is_busy(&self) -> bool {
-        let source = self.coming.as_ref().map(|it| it.fetching.download.source);
-        source.is_some_and(|source| !self.failed.contains_key(&source))
+        self.coming.keys().any(|source| !self.failed.contains_key(source))
     }
 
     pub(crate) fn take(
         &mut self,
-        page: (NodeId, MessageId, u32),
+        page @ (from, ..): (NodeId, MessageId, u32),
         bytes: &[u8],
         tables: &mut Tables,
         now: Steady,
     ) {
-        let Some(Coming { signed, letters, fetching }) = &mut self.coming else { return };
+        let Some(Coming { signed, letters, fetching, .. }) = self.coming.get_mut(&from) else {
+            return;
+        };
         match fetching.take(page, bytes, now) {
             Fetched::NotYet => {}
-            Fetched::Failure => self.fail(now),
+            Fetched::Failure => {
+                self.failed.insert(from, now);
+                self.coming.remove(&from);
+            }
             Fetched::Whole(bytes) => match letters.take() {
                 None => {
                     (*letters, *fetching) =
-                        (Some(bytes), Fetching::new(signed.body.rows, page.0, now))
+                        (Some(bytes), Fetching::new(signed.body.rows, from, now))
                 }
                 Some(letters) => {
                     let table = Table { salt: signed.body.salt, rows: bytes };
                     tables.keep(Arc::new(Whole { signed: signed.clone(), table, letters }));
-                    self.failed.remove(&page.0);
-                    self.coming = None;
+                    self.failed.remove(&from);
+                    self.coming.remove(&from);
                 }
             },
         }
-    }
-
-    fn fail(&mut self, now: Steady) {
-        self.failed.extend(self.coming.take().map(|it| (it.fetching.download.source, now)));
     }
 }

@@ -1,6 +1,6 @@
 //! Fetching a pool or a table, page by page, for a desk and a replica alike.
 
-use lanternwire_machine::{Io, NodeId, Steady};
+use lanternwire_machine::{Duration, Io, NodeId, Steady};
 use lanternwire_message::MessageId;
 use lanternwire_protocol::{Digest, Params};
 
@@ -85,8 +85,13 @@ impl<T: Paged> Download<T> {
 
     /// A long page is given time for a line a hundredth as fast as a relay's.
     pub fn has_stalled(&self, params: &Params, now: Steady) -> bool {
+        self.has_stalled_beyond(Duration::ZERO, params, now)
+    }
+
+    /// The same, for one whose own line holds its requests up by `lag`.
+    pub fn has_stalled_beyond(&self, lag: Duration, params: &Params, now: Steady) -> bool {
         let transit = params.schedule().transit(100 * self.wanted.page_len(self.pages()));
-        now - self.heard > params.rounds(PATIENCE_ROUNDS) + transit
+        now - self.heard > params.rounds(PATIENCE_ROUNDS) + transit + lag
     }
 
     /// Goes on with another replica, or the same one afresh.

@@ -7,6 +7,7 @@ mod mailbox;
 mod pools;
 mod readiness;
 mod sizes;
+mod slow_line;
 mod tables;
 
 use std::cell::RefCell;
@@ -14,7 +15,7 @@ use std::rc::Rc;
 
 use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_message::{Cell, MessageId, Payload, ThreadId};
+use lanternwire_message::{Cell, MessageId, Payload};
 use lanternwire_protocol::Params;
 use lanternwire_world::{Handle, Place, World};
 
@@ -146,12 +147,6 @@ impl Desk {
                 .inbox
                 .reply(&thread, lanternwire_message::Reply::new(MessageId([id; 16]), text))
                 .unwrap()
-        });
-    }
-
-    fn erase(&self, rig: &mut Rig, thread: ThreadId) {
-        rig.world.with(self.node, |Reader { inbox, .. }, _| {
-            inbox.letters_to(thread).into_iter().for_each(|id| inbox.mark_deleted(id))
         });
     }
 

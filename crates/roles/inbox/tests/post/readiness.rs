@@ -5,7 +5,7 @@ use lanternwire_rig::newsroom::Rig;
 use lanternwire_world::Fate;
 
 use crate::inbox::talk;
-use crate::{Desk, newsroom_with, quick};
+use crate::{Desk, newsroom, newsroom_with, quick, send};
 
 fn with_mail() -> (Rig, Desk) {
     let (mut rig, desk) = newsroom_with(quick());
@@ -71,5 +71,38 @@ fn a_replica_that_was_cut_off_is_not_ready_until_it_has_what_it_missed() {
     rig.world.heal();
     assert!(!claims_all(&mut rig, 12));
     rig.world.watch(|_| Fate::Pass);
+    assert!(claims_all(&mut rig, 12));
+}
+
+#[test]
+fn a_replica_that_missed_a_tip_on_a_full_disk_is_not_ready_until_it_has_that() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    rig.world.disk(rig.replicas[2]).set_full(true);
+    let cell = send(&mut rig, 0, "missed").remove(0);
+    rig.run(2);
+    assert!(!claims_all(&mut rig, 4));
+    rig.world.disk(rig.replicas[2]).set_full(false);
+    assert!(claims_all(&mut rig, 4) && rig.disk_holds(rig.replicas[2], &cell.0[..]));
+}
+
+#[test]
+fn a_replica_that_lost_its_disk_is_not_ready_until_it_has_copied_both_peers() {
+    let (mut rig, _desk) = with_mail();
+    let [_, away, replica] = rig.replicas[..] else { panic!() };
+    let restart = |rig: &mut Rig| {
+        rig.world.kill(replica);
+        rig.world.start(replica).unwrap();
+    };
+    rig.world.kill(away);
+    rig.wipe(replica);
+    assert!(!claims_all(&mut rig, 12));
+    restart(&mut rig);
+    assert!(!claims_all(&mut rig, 12) && problems(&rig).contains("can't reach"));
+    rig.tip(2, "it serves meanwhile");
+    rig.world.start(away).unwrap();
+    assert!(claims_all(&mut rig, 12));
+    rig.world.kill(away);
+    restart(&mut rig);
     assert!(claims_all(&mut rig, 12));
 }

@@ -48,7 +48,7 @@ fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
     let served = Vec::from_iter(sources.extract_if(.., |it| rig.replies(0, it).len() == 1));
     assert!(served.len() == stored && (100..130).contains(&stored), "{stored}");
     for source in served {
-        desk.erase(&mut rig, source.thread());
+        rig.world.with(desk.node, |reader, _| reader.inbox.withdraw(source.thread()));
     }
     rig.run(period_rounds(&rig.params) + 4);
     assert_eq!(desk.replies_stored(), 130);

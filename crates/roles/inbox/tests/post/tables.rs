@@ -199,7 +199,7 @@ fn an_erased_reply_does_not_come_back_from_a_replica_that_was_away() {
     desk.reply(&mut rig, 1, "erased");
     rig.run(4);
     rig.world.kill(rig.replicas[2]);
-    desk.erase(&mut rig, source.thread());
+    rig.world.with(desk.node, |reader, _| reader.inbox.withdraw(source.thread()));
     rig.run(10);
     let (away, node) = (rig.replicas[2].0, desk.node.0);
     rig.world.watch(move |passing| match talk(passing) {
