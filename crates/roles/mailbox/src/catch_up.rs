@@ -27,6 +27,10 @@ pub(crate) struct CatchUp {
     pub(crate) is_whole: bool,
     /// Whether a pass has been made since this replica may last have missed a record.
     pub(crate) is_current: bool,
+    /// Whether the peer has since listed even the cells whose period is not over, and whether the
+    /// request that is out asks for that.
+    pub(crate) has_listed_all: bool,
+    asks_for_all: bool,
     pub(crate) copier: Copier,
     copied: Cursor,
     /// The request that is out.
@@ -52,6 +56,8 @@ impl CatchUp {
             done: false,
             is_whole: false,
             is_current: false,
+            has_listed_all: false,
+            asks_for_all: false,
             copier: Copier::new(peer),
             copied: Cursor::default(),
             asked: 0,
@@ -77,18 +83,27 @@ impl CatchUp {
         } else if self.is_current {
             self.due = now;
         }
-        self.is_current = false;
+        (self.is_current, self.has_listed_all, self.asks_for_all) = (false, false, false);
     }
 
     /// Sends the next request, or the last one again, and returns when to be called next.
-    pub(crate) fn poll(&mut self, params: &Params, keys: Digest, io: &mut Io) -> Steady {
+    /// A replica that can't store them doesn't have its peers make pools early.
+    pub(crate) fn poll(
+        &mut self,
+        params: &Params,
+        keys: Digest,
+        can_store: bool,
+        io: &mut Io,
+    ) -> Steady {
         if self.is_silent(params, io.now.steady) {
             self.doubt(io.now.steady);
         }
-        if io.now.steady >= self.due {
+        let wants_all = !self.done || can_store && !self.has_listed_all;
+        if io.now.steady >= self.due || wants_all && self.is_current && self.asked == 0 {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             if self.asked == 0 {
                 self.asked = io.rng.random_range(1..=u64::MAX);
+                self.asks_for_all = wants_all;
             }
             let id = self.asked;
             let request = match &self.page {
@@ -96,13 +111,13 @@ impl CatchUp {
                     id,
                     wanted: page.missing.iter().take(MAX_WANTED).copied().collect(),
                 },
-                // Until its first pass is done, it may lack cells of the present period.
+
                 None => Talk::List {
                     id,
                     after: self.copied,
                     keys: Some(keys),
                     index: self.copier.digest,
-                    at_once: !self.done,
+                    at_once: self.asks_for_all || !self.done,
                 },
             };
             io.send(self.peer, request.encode(params, 1));
@@ -113,6 +128,7 @@ impl CatchUp {
 
     pub(crate) fn listed(&mut self, listing: Listing, depot: &Depot, now: Steady) {
         if listing.id == self.asked && self.page.is_none() {
+            self.has_listed_all |= self.asks_for_all;
             listing.index.into_iter().for_each(|index| self.copier.listed(index));
             let missing =
                 listing.rows.into_iter().map(|(key, _)| key).filter(|key| !depot.holds(key));

@@ -434,11 +434,11 @@ impl Replica {
         }
         let is_merging = self.tend_pools(io);
         self.tend_tables(io);
-        let mut wait = params.round() / 4;
+        let (mut wait, can_store) = (params.round() / 4, self.can_store());
         for peer in &mut self.peers {
-            wait = wait.min(peer.poll(&params, self.keys_digest, io) - now);
+            wait = wait.min(peer.poll(&params, self.keys_digest, can_store, io) - now);
         }
-        self.take_stock(now);
+        self.take_stock(io);
         self.commits.lapse(&params, now).iter().for_each(|slice| self.intake.forget(slice));
         wait = wait.min(self.commits.poll(&params, self.totals.round, io));
         let more = self.open_slices(follower, io);

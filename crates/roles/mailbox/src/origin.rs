@@ -9,40 +9,52 @@ use lanternwire_store::snapshot;
 
 const FILE: &str = "origin";
 
+/// It is there from a loss until both peers have been copied.
+const REFILLING: &str = "refilling";
+
 pub(crate) struct Origin {
     /// `None` until the replica has been told the time.
     pub(crate) round: Option<Round>,
     pub(crate) is_saved: bool,
+    pub(crate) is_refilled: bool,
 }
 
 impl Origin {
     /// A file that is damaged or missing may have told of a loss, and so counts as one. But a disk
     /// that `is_inherited` from an earlier release need never have had the file.
     pub(crate) fn open(disk: &mut dyn Disk, is_inherited: bool) -> Self {
-        let mut origin = match snapshot::load(disk, FILE, 1) {
-            Ok(Some(round)) => Self { round, is_saved: true },
-            Ok(None) => Self { round: is_inherited.then_some(Round(0)), is_saved: false },
-            Err(_) => Self { round: None, is_saved: false },
+        let (round, is_saved) = match snapshot::load(disk, FILE, 1) {
+            Ok(Some(round)) => (round, true),
+            Ok(None) => (is_inherited.then_some(Round(0)), false),
+            Err(_) => (None, false),
         };
+        let is_refilled = round.is_some() && matches!(disk.size(REFILLING), Ok(None));
+        let mut origin = Self { round, is_saved, is_refilled };
         origin.save(disk);
         origin
     }
 
     /// Call it when a record may have been lost.
     pub(crate) fn note_loss(&mut self, disk: &mut dyn Disk) {
-        *self = Self { round: None, is_saved: false };
+        *self = Self { round: None, is_saved: false, is_refilled: false };
         self.save(disk);
+    }
+
+    pub(crate) fn note_refilled(&mut self, disk: &mut dyn Disk) {
+        self.is_refilled = self.is_refilled || disk.remove(REFILLING).is_ok();
     }
 
     pub(crate) fn note_time(&mut self, now: Round, disk: &mut dyn Disk) {
         if self.round.is_none() {
-            *self = Self { round: Some(now), is_saved: false };
+            (self.round, self.is_saved) = (Some(now), false);
             self.save(disk);
         }
     }
 
     /// Call it now and then, in case the disk has refused it.
     pub(crate) fn save(&mut self, disk: &mut dyn Disk) {
-        self.is_saved = self.is_saved || snapshot::save(disk, FILE, 1, &self.round).is_ok();
+        self.is_saved = self.is_saved
+            || (self.is_refilled || snapshot::save(disk, REFILLING, 1, &()).is_ok())
+                && snapshot::save(disk, FILE, 1, &self.round).is_ok();
     }
 }

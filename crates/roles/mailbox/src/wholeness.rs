@@ -3,15 +3,20 @@
 //! It serves its desk once it has all that they will hand over, so that a broken peer stops no mail.
 //! But an operator takes "ready" as leave to erase another replica, so that takes every last thing.
 
-use lanternwire_machine::Steady;
+use lanternwire_machine::Io;
 
-use crate::Replica;
 use crate::catch_up::CatchUp;
 use crate::copier::Copied;
+use crate::{DiskHealth, Replica};
 
 impl Replica {
-    pub(crate) fn take_stock(&mut self, now: Steady) {
-        let (params, tables) = (&self.params, &self.shelf.tables);
+    pub(crate) fn can_store(&self) -> bool {
+        let DiskHealth { write_failed, copy_failed, pooling_failed, .. } = self.disk;
+        !(write_failed || copy_failed || pooling_failed.is_some() || self.shelf.tables.is_failing())
+    }
+
+    pub(crate) fn take_stock(&mut self, io: &mut Io) {
+        let (params, tables, now) = (&self.params, &self.shelf.tables, io.now.steady);
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
         self.caught_up |= self.behind.is_none()
             && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
@@ -19,13 +24,10 @@ impl Replica {
 
         let any_is = |copied| heard().any(|peer| peer.copier.copied == copied);
         self.disk.copy_failed = any_is(Copied::NoRoom);
-        let has_failed = any_is(Copied::AllGiven)
-            || self.disk.copy_failed
-            || self.disk.write_failed
-            || self.disk.pooling_failed.is_some()
-            || tables.is_failing();
+        let has_failed = any_is(Copied::AllGiven) || !self.can_store();
         let has_all_of = |peer: &CatchUp| {
             peer.is_current
+                && peer.has_listed_all
                 && peer.copier.copied == Copied::All
                 && !self.table_copier.lacks_any_of(
                     peer.peer,
@@ -35,10 +37,16 @@ impl Replica {
                 )
         };
         let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
+        // What it confirmed before a loss may be on the silent peer alone.
+        let has_all = heard().all(has_all_of)
+            && (self.origin.is_refilled || heard().count() == self.peers.len());
         // Something new is nearly always on its way, so only a failure or a silence ends it.
         self.is_whole = self.caught_up
             && self.is_current()
             && !has_failed
-            && (self.is_whole || is_saved && heard().all(has_all_of));
+            && (self.is_whole || is_saved && has_all);
+        if self.is_whole {
+            self.origin.note_refilled(io.disk);
+        }
     }
 }
