@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
-use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, Roster, codec};
+use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, MailboxId, Roster, codec};
 use rand::seq::IteratorRandom;
 
 use crate::clock::micros;
+use crate::keys::KEYS_A_MAILBOX;
 use crate::{Follower, Heard};
 
 /// What one peer may cost between two pings, in each kind. The rest is dropped, and an honest peer
@@ -127,24 +128,35 @@ impl Follower {
         }
     }
 
-    /// A witness may send any keys, and a replica those of its own mailbox. Nobody else has any to send.
+    /// A witness may send any keys, and a replica those of its own mailbox. A relay may hand a witness
+    /// a few that it has lost.
     fn take_keys(&mut self, from: NodeId, mut bundle: Bundle, io: &mut Io) {
         let roster = self.shelf.newest();
-        if !self.allowance.take((from, Spending::Keys), 1) {
+        let is_relay = |id| !roster.is_witness(id) && mailboxes_of(id, roster).is_empty();
+        if is_relay(from) && !roster.is_witness(self.me)
+            || !self
+                .allowance
+                .take((from, Spending::Keys), if is_relay(from) { ALLOWANCE } else { 1 })
+        {
             return;
         }
         if !roster.is_witness(from) {
-            let newsrooms = roster.newsroom_mailboxes();
-            let own = newsrooms.filter(|(_, one)| one.replicas.iter().any(|one| one.id == from));
-            let own = BTreeSet::from_iter(own.map(|(mailbox, _)| mailbox));
-            bundle.keys.retain(|key| own.contains(&key.body.mailbox));
-            bundle.cards.retain(|card| own.contains(&card.body.mailbox));
-            bundle.keys.truncate(3 * own.len());
-            bundle.cards.truncate(own.len());
+            let own = mailboxes_of(from, roster);
+            bundle.keys.retain(|key| own.is_empty() || own.contains(&key.body.mailbox));
+            bundle.cards.retain(|card| own.is_empty() || own.contains(&card.body.mailbox));
+            bundle.keys.truncate(KEYS_A_MAILBOX * own.len().max(1));
+            bundle.cards.truncate(own.len().max(1));
         }
+        let cards = bundle.cards.iter().map(|card| card.signature);
+        let theirs = bundle.keys.iter().map(|key| key.signature).chain(cards).collect();
         self.keys.merge(bundle, roster, self.clock.round(io.now));
+        // Phones seal to what relays hold. Only by way of a witness can its owner learn that it has lost that.
+        let lost = is_relay(self.me).then(|| self.keys.some_besides(&theirs, io.rng)).flatten();
         if let Some(heard) = self.heard.get_mut(&from) {
-            heard.fetched = Some(heard.pong.keys);
+            heard.fetched = lost.is_none().then_some((heard.pong.keys, self.keys.digest));
+        }
+        if let Some(lost) = lost {
+            io.send(from, codec::encode(&Message::Keys(lost)));
         }
     }
 
@@ -248,7 +260,8 @@ impl Follower {
             return;
         }
         let differing = self.pongs(io.now).filter(|(id, pong)| {
-            pong.keys != self.keys.digest && self.heard[id].fetched != Some(pong.keys)
+            pong.keys != self.keys.digest
+                && self.heard[id].fetched != Some((pong.keys, self.keys.digest))
         });
         if let Some(witness) = differing.map(|(id, _)| id).choose(io.rng) {
             io.send(witness, codec::encode(&Message::WantKeys));
@@ -278,6 +291,13 @@ impl Follower {
         }
         neighbours
     }
+}
+
+/// Those of which a server is a replica.
+fn mailboxes_of(server: NodeId, roster: &Roster) -> BTreeSet<MailboxId> {
+    let newsrooms = roster.newsroom_mailboxes();
+    let own = newsrooms.filter(|(_, one)| one.replicas.iter().any(|one| one.id == server));
+    own.map(|(mailbox, _)| mailbox).collect()
 }
 
 fn send_directory(roster: &Roster, to: impl IntoIterator<Item = NodeId>, io: &mut Io) {

@@ -84,8 +84,8 @@ struct Heard {
     at: Steady,
     /// Whether its epoch was older than the newest one held, when it came.
     is_behind: bool,
-    /// What its ring's digest was when that ring was last fetched.
-    fetched: Option<Digest>,
+    /// The digests of its ring and this server's, when a fetch last left nothing to pass between them.
+    fetched: Option<(Digest, Digest)>,
 }
 
 impl Follower {

@@ -97,7 +97,7 @@ fn a_relay_gets_one_key_ring_a_round_from_a_witness_and_little_from_another_rela
 }
 
 #[test]
-fn keys_are_checked_only_if_a_witness_or_their_own_replica_sends_them() {
+fn a_witness_takes_keys_from_anyone_but_another_newsrooms_replica() {
     let rng = &mut Rng::seed_from_u64(1);
     let Coalition { network, relays, newsrooms, authorities, .. } =
         Coalition::generate(Spec::named(Params::default(), 4, 5, 2), rng).unwrap();
@@ -114,7 +114,33 @@ fn keys_are_checked_only_if_a_witness_or_their_own_replica_sends_them() {
         follower.handle(sender.id(), Message::Keys(bundle.clone()), io);
         follower.keys().key(MailboxId(4), 0).is_some()
     });
-    assert_eq!(taken, [false, false, true, true]);
+    assert_eq!(taken, [true, false, true, true]);
+}
+
+#[test]
+fn a_relay_has_three_keys_checked_in_a_round_and_only_by_a_witness() {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, relays, authorities, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 2), rng).unwrap();
+    let key = |(seat, one): (u16, &lanternwire_founding::AuthorityKeys)| {
+        let (mailbox, key) = (MailboxId(seat), HybridSecret::from_seed([1; 32]).public());
+        Signed::new(
+            MailboxKey { network: network.id(), mailbox, period: 0, serial: 0, key },
+            &one.witness,
+        )
+    };
+    let keys = Vec::from_iter((0..).zip(&authorities).map(key));
+    let taken = [&authorities[0].witness, &relays[0]].map(|hearer| {
+        let (now, disk) = (Now::default(), &mut MemoryDisk::new());
+        let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+        let mut follower = Follower::open(network.clone(), hearer.id(), io);
+        for keys in [&keys[..], &keys[3..]] {
+            let bundle = Bundle { keys: keys.to_vec(), cards: Vec::new() };
+            follower.handle(relays[1].id(), Message::Keys(bundle), io);
+        }
+        follower.keys().signatures().count()
+    });
+    assert_eq!(taken, [3, 0]);
 }
 
 #[test]

@@ -112,3 +112,38 @@ fn replicas_that_were_put_back_hear_of_it_though_the_witnesses_restart_with_them
         assert_eq!(recalls(&mut rig, &desk), is_put_back);
     }
 }
+
+#[test]
+fn a_restored_desk_learns_of_a_card_that_only_the_relays_still_hold() {
+    let (mut rig, desk) = newsroom();
+    let others = [rig.witness.0, desk.node.0];
+    let old = copy(&mut rig, &others);
+    rig.world.with(desk.node, |reader, _| reader.inbox.rotate());
+    rig.run(8);
+    put_back(&mut rig, old);
+    rig.run(4);
+    assert_eq!(rig.world.status(desk.node)["displaced"], true);
+
+    rig.world.with(desk.node, |reader, _| reader.inbox.keys_mut().take_over());
+    rig.run(8);
+    let relay = rig.world.get(rig.exit).unwrap().follower.keys();
+    assert_eq!(relay.digest(), rig.keys().digest());
+    rig.tip(0, "tip");
+    rig.run(4);
+    assert_eq!(desk.shown(), ["tip"]);
+}
+
+#[test]
+fn restored_replicas_outrank_a_mailbox_key_that_only_the_relays_still_hold() {
+    let (mut rig, desk) = newsroom();
+    let witness = rig.witness.0;
+    let old = copy(&mut rig, &[witness]);
+    empty(&mut rig);
+    rig.run(6);
+    rig.world.kill(desk.node);
+    put_back(&mut rig, old);
+    rig.run(6);
+    let relay = rig.world.get(rig.exit).unwrap().follower.keys();
+    assert!(relay.key(MAILBOX, 0) == rig.keys().key(MAILBOX, 0), "phones get a lost key");
+    assert!(rig.confirms(0, &[Payload::Loop]));
+}
