@@ -15,10 +15,13 @@ import pytest
 from lanternwire_client import cli
 from lanternwire_client.codec import VERSION, Invalid, encode
 from lanternwire_client.files import ThreadFile
-from lanternwire_client.phone import Phone, Thread
+from lanternwire_client.letters import PERIOD_SLOTS
+from lanternwire_client.messages import Cell, Found, Stored
+from lanternwire_client.phone import Phone, Thread, find_mailbox
+from lanternwire_client.slots import Slots
 
 from support import AWKWARD, PROGRAM, until
-from terminal import answer
+from terminal import answer, at_desk, found
 
 
 def load(path: Path) -> Thread:
@@ -180,3 +183,79 @@ def test_a_refused_text_is_not_counted_as_a_message(demo, client, tmp_path):
     send = ("send", tmp_path / "thread", "--to", demo["newsroom"])
     assert "bytes long" in client(*send, text=b"x" * 70_000, fails=True)
     assert load(tmp_path / "thread").arranged() == []
+
+
+def test_a_read_that_ends_leaves_the_reply_that_another_saved_meanwhile(
+    demo, client, tmp_path, monkeypatch
+):
+    file = tmp_path / "thread"
+    client("send", file, "--to", demo["newsroom"], text=b"About the sloe")
+    answer(demo, "sloe", "Go on")
+
+    async def fetch(phone, wait, claim):
+        assert client("read", file, "--wait") == ["Go on"]
+
+    monkeypatch.setattr(Phone, "fetch", fetch)
+    network = cli.open_network(Path(demo["genesis"]))
+    asyncio.run(cli.read(network, Namespace(thread=file, wait=False, all=False)))
+    assert [reply.text for reply in load(file).replies] == ["Go on"]
+
+
+def test_reads_end_though_a_locked_desks_table_has_no_unspent_date(demo, tmp_path, monkeypatch):
+    save(file := tmp_path / "thread", Thread(0))
+    network = cli.open_network(Path(demo["genesis"]))
+    period, built = PERIOD_SLOTS * network.params.slot_rounds, 10 * network.params.key_rounds
+    rounds = iter(range(built, built + 200 * period, period))
+
+    async def wait(slots):
+        slots.round = next(rounds)
+
+    async def old_table(phone, mailbox, payload):
+        return Found(built=built, random=7, rows=b"")
+
+    async def poll():
+        for _ in range(30):
+            assert await cli.read(network, Namespace(thread=file, wait=False, all=False)) == []
+
+    monkeypatch.setattr(Slots, "wait", wait)
+    monkeypatch.setattr(Phone, "_usable", lambda phone: [0])
+    monkeypatch.setattr(Phone, "_fill", old_table)
+    asyncio.run(poll())
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_tip_goes_again_after_a_new_card_and_is_shown_once(demo, tmp_path, monkeypatch, is_lost):
+    card, fill, word = Phone._card, Phone._fill, "bullace" if is_lost else "greengage"
+    network, has_begun = cli.open_network(Path(demo["genesis"])), list[bool]()
+
+    def raised(phone, mailbox):
+        real = card(phone, mailbox)
+        return real and replace(real, serial=real.serial + len(has_begun))
+
+    async def losing_the_opener(phone, mailbox, payload, again=()):
+        if isinstance(payload, Cell) and not has_begun:
+            has_begun.append(True)
+            if is_lost:
+                return Stored()
+        return await fill(phone, mailbox, payload, again)
+
+    async def send():
+        await network.refresh()
+        phone = Phone(network, Thread(find_mailbox(network, demo["newsroom"])))
+        for text in (word, f"after{word}"):
+            await phone.send(text)
+
+    monkeypatch.setattr(Phone, "_card", raised)
+    monkeypatch.setattr(Phone, "_fill", losing_the_opener)
+    asyncio.run(send())
+    until(lambda: found(demo, f"after{word}"))
+    thread = json.loads(at_desk(demo, "read", "--json", found(demo, f"after{word}")[0]["id"]))
+    assert [message["text"] for message in thread["messages"]] == [word, f"after{word}"]
+
+
+def test_a_conversation_does_not_go_on_under_another_root(demo, client, tmp_path):
+    send = ("send", file := tmp_path / "thread", "--to", demo["newsroom"])
+    client(*send, text=b"About the rowan")
+    assert any(load(file).root)
+    save(file, replace(load(file), root=bytes([1] * 32)))
+    assert "new root key" in client(*send, text=b"For a thief", fails=True)

@@ -60,6 +60,8 @@ async def send(network: Network, arguments: Namespace) -> object:
         # The key and the tip's number must be safe before any packet leaves.
         with file.changing(Thread(mailbox)) as stored:
             require(stored.mailbox == mailbox, "that conversation is with another newsroom")
+            if not any(stored.root):
+                stored.root = network.newest.newsroom_at[mailbox].root
             thread, number = replace(stored), stored.tips
             stored.tips += 1
         try:
@@ -91,19 +93,18 @@ async def read(network: Network, arguments: Namespace) -> object:
                 thread.spent = stored.spent = stored.spent + [tag] * is_new
             return is_new
 
+        phone = Phone(network, thread)
         try:
-            await Phone(network, thread).fetch(arguments.wait, claim)
+            await phone.fetch(arguments.wait, claim)
         finally:
             with file.changing() as stored:
-                stored.letters, stored.replies = thread.letters, thread.replies
-                stored.awaited = thread.awaited
-                stored.times, stored.places = thread.times, thread.places
+                stored.take(phone)
     arranged = stored.arranged()
     if arguments.all:
         return [each if isinstance(each, int) else each.text for each in arranged]
-    if thread.replies and isinstance(last := arranged[-1], int):
+    if stored.replies and isinstance(last := arranged[-1], int):
         print(f"No reply answers your message {last} yet. See --all.", file=sys.stderr)
-    return [reply.text for reply in thread.replies]
+    return [reply.text for reply in stored.replies]
 
 
 async def verify(network: Network, arguments: Namespace) -> object:

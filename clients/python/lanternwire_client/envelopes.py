@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from random import SystemRandom
 
 from . import hpke
-from .codec import digest, encode, require
+from .codec import U64, digest, encode, require
 from .messages import MAX_TEXT, Cell, Tip
 
 PIECE, MARKER, MOST_PIECES = 1152, 16, 64
@@ -58,11 +58,11 @@ def seal(plain: bytes, reading_key: bytes, newsroom: bytes) -> list[bytes]:
     return [opener, *(marker(secret, at) + chunk for at, chunk in enumerate(chunks, 1))]
 
 
-def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes) -> list[bytes]:
+def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes, stamp: int = 0) -> list[bytes]:
     size = len(tip.text.encode())
     require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
-    # It is sealed only once, so it has no stamp, former name or rank.
-    return seal(encode(tip) + bytes(17), reading_key, newsroom)
+    # It has no former name or rank.
+    return seal(encode(tip) + encode(stamp, U64) + bytes(9), reading_key, newsroom)
 
 
 def cell(piece: bytes, is_opener: bool, reading_key: bytes, newsroom: bytes) -> Cell:

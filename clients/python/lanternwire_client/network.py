@@ -126,8 +126,8 @@ class Network:
     def doubt_clock(self) -> None:
         self._wants_time = True
 
-    async def refresh(self) -> None:
-        """Fetches whatever is missing. It returns only with the time and a directory."""
+    async def refresh(self, keys: bool = False) -> None:
+        """Fetches whatever is missing, or `keys` too. It waits for the time and a directory."""
         while self._offset is None:
             # Anyone can claim another release, so that counts only if no survey succeeds.
             if self._mismatch and self._failures > 2:
@@ -144,7 +144,8 @@ class Network:
             await self._fetch_directory()
         self._epoch_heard = 0
         await self._fetch_rivals()
-        if not self._has_keys() or self._other_keys >= OTHER_KEYS << min(self._vain_fetches, 10):
+        are_others = self._other_keys >= OTHER_KEYS << min(self._vain_fetches, 10)
+        if keys or are_others or not self._has_keys():
             await self._fetch_keys()
 
     def _witnesses(self) -> list[Endpoint]:

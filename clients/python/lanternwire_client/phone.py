@@ -36,6 +36,10 @@ from .verdicts import ReceiptExhibit
 PACE = 40 / 49
 # How often a chain is begun again, if it changes or a replica lags while it is read.
 WALKS = 3
+# How often a tip is sent, if the newsroom's card changes each time before it is stored.
+SEALINGS = 3
+# How many tables a conversation remembers having read. Each replica may have two of its own.
+CHECKED = 6
 
 # Syncs a tag as spent, unless it is already. It says whether the tag may leave.
 Claim = Callable[[bytes], bool]
@@ -67,10 +71,11 @@ class Thread:
     phase: U32 = field(default_factory=lambda: random.getrandbits(32))
     nonce: U64 = 0
     tips: U32 = 0
-    # Only earlier releases used this and `root`.
+    # Only earlier releases used this.
     niches: list[tuple[U64, U32]] = field(default_factory=list)
     replies: list[Reply] = field(default_factory=list)
     awaited: list[Awaited] = field(default_factory=list)
+    # The newsroom's root key, or zeros if an earlier release did not note it.
     root: Bytes32 = bytes(32)
     # When each of the last replies was posted, or 0.
     times: list[U64] = field(default_factory=list)
@@ -78,6 +83,19 @@ class Thread:
     # The letters that have been read, with all before them, and every tag that may have left.
     letters: list[LetterName] = field(default_factory=list)
     spent: list[Bytes16] = field(default_factory=list)
+    # The salts of the last tables whose letters have all been read.
+    checked: list[tuple[U64, U64]] = field(default_factory=list)
+
+    def take(self, phone: "Phone") -> None:
+        """Adds what a phone has read, to whatever other commands have saved meanwhile."""
+        for letter in phone.fetched:
+            self.add_letter(letter)
+        self.letters += [name for name in phone.thread.letters if name not in self.letters]
+        self.checked = list(dict.fromkeys(self.checked + phone.thread.checked))[-CHECKED:]
+
+    def add_letter(self, letter: Letter) -> None:
+        if posted := letter.posted:
+            self.add(posted.reply, posted.earlier, posted.round, posted.answers)
 
     def arranged(self) -> list[Reply | int]:
         """The replies, among the numbers from 1 of the source's messages."""
@@ -125,29 +143,45 @@ class Phone:
         self._failed: list[int] = []
         self._avoided: set[int] = set()
         self._outbox: list[Envelope] = []
-        # When the table that last answered was built, for each desk that can be asked.
-        self._built: dict[int | None, int] = {}
+        self.fetched: list[Letter] = []
+        # The salt of the table that last answered, for each desk that can be asked.
+        self._salts: dict[int | None, tuple[int, int]] = {}
 
     async def send(self, text: str) -> ReceiptExhibit:
         """Sends a tip until it is stored, and gives the entry's receipt for its last packet."""
         network, thread = self.network, self.thread
         await network.refresh()
+        newsroom, number = self._name(thread.mailbox), thread.tips
+        era_length = era_rounds(network.params.keep_rounds)
+        era, stamp = int(network.now()) // era_length, random.randrange(1, 1 << 64)
+        seen = [reply.id[:4] for reply in thread.replies[-MAX_SEEN:]]
+        for _ in range(SEALINGS):
+            card = self._own_card()
+            thread.nonce = find_nonce(thread.key, newsroom, card.work_bits, thread.nonce)
+            tip = Tip(thread.key, thread.nonce, era, number, seen, text)
+            pieces = envelopes.seal_tip(tip, card.reading_key, newsroom, stamp)
+            envelope = Envelope(thread.mailbox, pieces)
+            self._outbox, thread.tips = [envelope], number + 1
+            while len(envelope.pieces) > envelope.padding:
+                require(network.now() < (era + ERAS) * era_length, "the tip expired on its way")
+                await self._pass_slot()
+            # A new card may mean that the replicas have lost the pieces that came before it.
+            await network.refresh(keys=True)
+            if self._own_card().serial == card.serial:
+                assert self.receipt
+                return self.receipt
+        raise Invalid("the newsroom's card keeps changing, so it may not have the tip")
+
+    def _own_card(self) -> NewsroomCard:
+        """Whoever took the desk of an earlier root has this conversation's key."""
+        thread, root = self.thread, self.network.newest.newsroom_at[self.thread.mailbox].root
+        require(
+            thread.root in (bytes(32), root),
+            "the newsroom has a new root key, so send this in a new conversation",
+        )
         if not (card := self._card(thread.mailbox)):
             raise Invalid("the newsroom has no current card; try again later")
-        newsroom = self._name(thread.mailbox)
-        thread.nonce = find_nonce(thread.key, newsroom, card.work_bits, thread.nonce)
-        era_length = era_rounds(network.params.keep_rounds)
-        seen = [reply.id[:4] for reply in thread.replies[-MAX_SEEN:]]
-        tip = Tip(
-            thread.key, thread.nonce, int(network.now()) // era_length, thread.tips, seen, text
-        )
-        envelope = Envelope(thread.mailbox, envelopes.seal_tip(tip, card.reading_key, newsroom))
-        self._outbox, thread.tips = [envelope], thread.tips + 1
-        while len(envelope.pieces) > envelope.padding:
-            require(network.now() < (tip.era + ERAS) * era_length, "the tip expired on its way")
-            await self._pass_slot()
-        assert self.receipt
-        return self.receipt
+        return card
 
     async def fetch(self, wait: bool, claim: Claim) -> None:
         """Reads every letter that is new, and with `wait` goes on until there is a new reply."""
@@ -168,9 +202,9 @@ class Phone:
     async def _walk(self, side: int | None, claim: Claim) -> bool:
         """Reads from the newest letter back to a known one. False if a slip was not there."""
         thread, under, letters = self.thread, NEWEST, dict[bytes, Letter]()
-        while (
-            first := await self._read(under, 0, side, claim)
-        ) and first.name not in thread.letters:
+        first = await self._read(under, 0, side, claim)
+        salt = self._salts.get(side)
+        while first and first.name not in thread.letters:
             data = first.data
             for index in range(1, first.count):
                 slip = await self._read(under, index, side, claim)
@@ -180,21 +214,25 @@ class Phone:
             letters[first.name], under = decode_padded(data, Letter), first.previous
             if under in (NEWEST, *thread.letters, *letters):
                 break
+            first = await self._read(under, 0, side, claim)
         for letter in reversed(letters.values()):
-            if posted := letter.posted:
-                thread.add(posted.reply, posted.earlier, posted.round, posted.answers)
+            thread.add_letter(letter)
+            self.fetched.append(letter)
         is_whole = bool(first) or under == NEWEST
         thread.letters += letters if is_whole else []
+        if is_whole and salt and salt not in thread.checked:
+            thread.checked = [*thread.checked, salt][-CHECKED:]
         return is_whole
 
     async def _read(self, under: bytes, index: int, side: int | None, claim: Claim) -> Slip | None:
-        """Tries date after date, until a table that has one answers."""
+        """Tries date after date, until a table answers that has one, or has been read already."""
         key = ReplyKey(self.thread.key)
         while True:
             await self.slots.wait()
             params, now = self.network.genesis.params, self.slots.round
             calendar = Calendar(params.key_rounds, params.slot_rounds)
-            dates = [*calendar.filed(self._built.get(side, now), now), calendar.period(now)]
+            built, _ = self._salts.get(side, (now, 0))
+            dates = [*calendar.filed(built, now), calendar.period(now)]
             unspent = (date for date in dates if claim(key.tag(under, index, date)))
             may_leave = random.random() < PACE and self.thread.mailbox in self._usable()
             if not may_leave or not (date := next(unspent, None)):
@@ -204,11 +242,14 @@ class Phone:
             sided = tag if side is None else tag[:15] + bytes([tag[15] & ~1 | side])
             answer = await self._fill(self.thread.mailbox, Read(sided))
             if answer == Stored():
+                self._salts.pop(side, None)
                 return None
             if isinstance(answer, Found):
-                self._built[side] = answer.built
+                self._salts[side] = salt = answer.built, answer.random
                 if date in calendar.filed(answer.built, now):
                     return key.open(tag, answer)
+                if (under, index) == (NEWEST, 0) and salt in self.thread.checked:
+                    return None
 
     async def _pass_slot(self) -> None:
         """Waits for a slot, and fills it with the outbox's front piece if that wins the lot."""
