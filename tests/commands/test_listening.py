@@ -12,16 +12,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import pytest
-
 from support import PROGRAM, ROOT, until
 
 ALONE = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
-
-pytestmark = pytest.mark.skipif(
-    subprocess.run([*ALONE, "true"], check=False).returncode != 0,
-    reason="this user can't make a network namespace",
-)
 
 
 def make_relay(demo: dict[str, str], home: Path, address: str, *options: str) -> None:

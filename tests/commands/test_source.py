@@ -168,8 +168,6 @@ def test_a_text_is_kept_though_the_network_is_down(demo, phone, monkeypatch):
 
 def test_a_device_with_no_network_is_told_that_it_is_offline(phone):
     alone = ["unshare", "--map-root-user", "--net"]
-    if subprocess.run([*alone, "true"], check=False).returncode != 0:
-        pytest.skip("this system allows no network namespace")
     assert "is offline" in phone.run("newsrooms", "--timeout", "4", under=alone).stderr
 
 

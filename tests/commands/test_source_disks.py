@@ -44,8 +44,6 @@ class Ailing:
 
 @pytest.fixture(params=SPOILS)
 def ailing(request: pytest.FixtureRequest, demo: Demo, tmp_path: Path) -> Ailing:
-    if subprocess.run([*ALONE, "true"], check=False).returncode != 0:
-        pytest.skip("this system allows no mount namespace")
     return Ailing(demo, tmp_path / "phone", request.param)
 
 
