@@ -1,5 +1,7 @@
 """What a source does on a phone of its own."""
 
+from pathlib import Path
+
 from playwright.sync_api import Page, expect
 
 from terminal import Demo, Phone
@@ -38,3 +40,14 @@ def expect_draft(page: Page, text: str) -> None:
     page.click("a.draft")
     expect(page.locator("#text")).to_have_value(text)
     page.wait_for_load_state()
+
+
+def choose(page: Page, file: Path) -> None:
+    page.set_input_files("#file", file)
+    press(page, "Show what would be sent")
+
+
+def attach(page: Page, file: Path) -> None:
+    press(page, "Add a picture")
+    choose(page, file)
+    expect(page.locator("#picture img")).to_be_visible()

@@ -11,7 +11,7 @@ from photos import check_is_the_page, memo, photograph, scene
 from support import until
 from terminal import Demo, Phone, found
 
-from .source_steps import address, begin_conversation, second_tab, unlock
+from .source_steps import address, attach, begin_conversation, choose, second_tab, unlock
 from .steps import press, shoot, write
 
 
@@ -24,17 +24,6 @@ def page(locked: Page, owner: Phone) -> Page:
 def small(tmp_path: Path) -> Path:
     Image.new("RGB", (60, 40), "blue").save(tmp_path / "small.png")
     return tmp_path / "small.png"
-
-
-def choose(page: Page, file: Path) -> None:
-    page.set_input_files("#file", file)
-    press(page, "Show what would be sent")
-
-
-def attach(page: Page, file: Path) -> None:
-    press(page, "Add a picture")
-    choose(page, file)
-    expect(page.locator("#picture img")).to_be_visible()
 
 
 def file_of(picture: Locator) -> bytes:

@@ -3,7 +3,8 @@
 //
 // A field with `data-draft="./route"` has its form posted there, and 204 means that it is kept. The
 // same form at `./kept` only asks, and 409 means that another tab has replaced its text. A button
-// with `data-lock="./route"` ends the session there. None of these requests counts as use.
+// with `data-lock="./route"` ends the session there. None of these requests counts as use. If that
+// button has a `formaction`, its form can be posted there to be acted on and to end the session at once.
 // The browser's own storage is never used, since it is not encrypted.
 "use strict";
 
@@ -27,7 +28,8 @@ const session = (() => {
 
   const onPage = (fields) => [...fields].filter((field) => field.isConnected);
   const atRisk = () => onPage(new Set([...unsaved, ...replaced]));
-  const posting = (field) => ({ method: "POST", body: new URLSearchParams(new FormData(field.form)) });
+  const contents = (form, button) => new URLSearchParams([...new FormData(form, button), ["edit", edits]]);
+  const posting = (field) => ({ method: "POST", body: contents(field.form) });
   const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
   function warning() {
@@ -135,14 +137,23 @@ const session = (() => {
 
   function submission({ target: form, submitter }) {
     const address = submitter?.getAttribute("formaction") ?? form.getAttribute("action") ?? location.href;
-    const body = new URLSearchParams(new FormData(form, submitter));
-    return [address, { method: form.method, body, redirect: "manual" }];
+    return [address, { method: form.method, body: contents(form, submitter), redirect: "manual" }];
+  }
+
+  // A long text takes a minute to reach the disk, and the lock must not wait for that. So it goes in
+  // one request with its form's text, and with any press that was waiting. Says whether it was answered.
+  async function lockWithForm(button) {
+    const address = button?.getAttribute("formaction");
+    if (!address || !reachable) return false;
+    const [, request] = submission(pressed ?? { target: button.form, submitter: button });
+    return fetch(address, request).then(({ type }) => type === "opaqueredirect", () => false);
   }
 
   // Takes everything off the screen at once, whether or not the program answers. Text that is not
   // saved waits out of sight for one more idle limit, unless its writer was warned that it wouldn't.
-  async function end(lockAt = null) {
+  async function end(button = null) {
     if (ended) return;
+    const lockAt = button?.dataset.lock ?? null;
     [ended, finishing, toLock] = [true, true, lockAt];
     const [wasWarned, since] = [!reachable && (lockAt || hasLapsed()), Date.now()];
     showCover(say(lockAt ? "locking" : "locked"), "");
@@ -151,10 +162,14 @@ const session = (() => {
     const fields = [...document.querySelectorAll("[data-draft]")];
     const all = new Map(fields.map((field) => [field, { route: field.dataset.draft, request: posting(field) }]));
     const [risked, last] = [atRisk(), pressed && submission(pressed)];
+    const locking = lockWithForm(button);
     document.body.replaceChildren(cover);
     await saving;
-    if (last && reachable) await fetch(...last).catch(() => null);
-    parting = [...all].filter(([field]) => risked.includes(field) || unsaved.has(field)).map(([, draft]) => draft);
+    if (await locking) toLock = null;
+    else {
+      if (last && reachable) await fetch(...last).catch(() => null);
+      parting = [...all].filter(([field]) => risked.includes(field) || unsaved.has(field)).map(([, draft]) => draft);
+    }
     finishing = false;
     [all, unsaved, replaced].forEach((held) => held.clear());
     fields.forEach((field) => (field.value = field.defaultValue = ""));
@@ -217,11 +232,10 @@ const session = (() => {
   }
 
   addEventListener("submit", (event) => {
-    const route = event.submitter?.dataset.lock;
-    if (!route) return;
+    if (!event.submitter?.dataset.lock) return;
     event.preventDefault();
     event.stopImmediatePropagation();
-    end(route);
+    end(event.submitter);
   }, { capture: true });
 
   // For a page that follows its own links and forms. `form` is the one that it is about to send.

@@ -66,7 +66,10 @@ pub async fn home(State(page): Shared, t: Words, headers: HeaderMap) -> Screen {
             let notice = page.take_notice().or(void_words(&page));
             Ok(views::locked(t, &page.source.status()?, &page.take_mistyped(""), notice))
         }
-        Some(list) => Ok(views::home(t, list?, page.take_notice())),
+        Some(list) => {
+            page.take_word_of_sending();
+            Ok(views::home(t, list?, page.take_notice()))
+        }
     }
 }
 
@@ -81,6 +84,7 @@ pub async fn thread(
     Query(which): Query<Which>,
 ) -> Screen {
     let (page, thread) = (&visit.page, visit.thread(id)?);
+    page.take_word_of_sending();
     views::thread(t, &page.source, &thread, &page.sheet(Some(id), which)?, page.take_notice())
 }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use axum::extract::{Form, Query, State};
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use lanternwire_client::Refused;
 use lanternwire_crypto::Digest;
 use lanternwire_protocol::codec;
@@ -17,7 +17,7 @@ use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
-use super::pictures::{Attached, Attachments};
+use super::pictures::{Attached, Attachments, Owner};
 use super::returned::{Returned, is_blank};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
 use crate::drafts::MAX_DRAFTS;
@@ -33,6 +33,8 @@ pub struct Editors {
     all: VecDeque<Editor>,
     pub returned: Returned,
     pub attached: Attachments,
+    /// A message has been sent, and no screen has shown it yet.
+    has_unshown: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,6 +43,10 @@ struct Editor {
     thread: Option<u32>,
     /// The draft that it showed or last saved.
     draft: Option<u64>,
+    /// The newsroom that it had chosen when it asked for a picture.
+    chosen: Option<u16>,
+    /// The highest [`Written::edit`] that it has handed in.
+    edit: u64,
     /// The [`mark`] of that draft, until another editor replaces it.
     mark: Option<Digest>,
     /// The mark that it had then.
@@ -90,6 +96,8 @@ pub struct Written {
     salt: String,
     newsroom: Option<u16>,
     text: String,
+    /// How many edits its script had counted. A lock's request may overtake a draft's.
+    edit: Option<u64>,
     /// The picture that its screen showed.
     picture: Option<u64>,
     #[serde(default)]
@@ -129,12 +137,20 @@ impl Page {
         let (ticket, salt) = (rand::random(), format!("{:x}", rand::random::<u128>()));
         let returned = editors.returned.hand_to(ticket, thread, which.draft);
         let place_of = |id| others.iter().position(|draft| Some(draft.id) == id);
-        let place = match &returned {
-            Some((_, began_from)) => place_of(*began_from),
-            None => place_of(which.draft).or(others.len().checked_sub(1)),
+        let pictures = || editors.attached.iter().filter(|one| one.owner.thread == thread);
+        let picture_of = |id| pictures().find(|one| Some(one.owner.draft) == id);
+        let existing =
+            |id: Option<u64>| id.filter(|_| place_of(id).is_some() || picture_of(id).is_some());
+        let newest_picture = pictures().next_back().map(|one| one.owner.draft);
+        let id = match &returned {
+            Some((_, began_from)) => existing(*began_from),
+            None => existing(which.draft).or(others.last().map(|one| one.id)).or(newest_picture),
         };
-        let shown = place.map(|place| others.remove(place));
-        let (id, saved) = (shown.as_ref().map(|draft| draft.id), shown.unwrap_or_default());
+        let attached = picture_of(id).cloned();
+        let shown = place_of(id).map(|place| others.remove(place));
+        let is_one_too_many = has_most && shown.is_none();
+        let newsroom = attached.as_ref().and_then(|one| one.owner.newsroom);
+        let saved = shown.unwrap_or(Draft { newsroom, ..Draft::default() });
         let mark = Some(mark(&salt, saved.newsroom, &saved.text));
         let draft = returned.map_or(saved, |(draft, _)| draft);
         let threads = self.source.threads()?;
@@ -142,9 +158,14 @@ impl Page {
         let own = threads.into_iter().filter(|one| Some(one.id) == thread);
         let before = (newest, own.flat_map(sent_texts).count());
         editors.put(Editor { ticket, thread, draft: id, mark, before, ..Editor::default() });
-        let (room, is_one_too_many) = (self.source.room_to_send(id)?, has_most && id.is_none());
-        let (vault, attached) = (editors.vault, editors.attached.get(&thread).cloned());
+        let (room, vault) = (self.source.room_to_send(id)?, editors.vault);
         Ok(Sheet { ticket, vault, salt, draft, others, room, is_one_too_many, attached })
+    }
+
+    /// For a browser that was reloaded during a Send, and so never got its answer.
+    pub(super) fn take_word_of_sending(&self) -> Option<Notice> {
+        let has_unshown = block_in_place(|| std::mem::take(&mut held(&self.editors).has_unshown));
+        has_unshown.then(|| Notice::done("sent"))
     }
 
     /// The longest text that an editor could send now.
@@ -158,6 +179,8 @@ impl Page {
     pub(super) fn close_vault(&self, editors: &mut Editors) -> Result<(), SourceError> {
         let locked = self.source.lock();
         editors.attached.clear();
+        editors.has_unshown = false;
+        editors.all.iter_mut().for_each(|editor| editor.chosen = None);
         for (draft, replaces) in editors.returned.take_all() {
             let is_text = !is_blank(&draft.text);
             let kept = self.source.keep_draft(draft, replaces).map_err(not_kept);
@@ -175,8 +198,17 @@ impl Page {
         editor: &mut Editor,
         written: &Written,
     ) -> Result<(), SourceError> {
+        if written.edit.is_some_and(|edit| edit < editor.edit) {
+            return Ok(());
+        }
+        editor.edit = written.edit.unwrap_or(editor.edit);
+        editors.put(*editor);
         if !self.is_kept(editor, written) {
             let id = self.source.keep_draft(written.draft(editor), editor.draft)?;
+            if let Some(shown) = editors.attached.iter_mut().find(|one| written.shows(one)) {
+                shown.owner =
+                    Owner { draft: id, thread: editor.thread, newsroom: written.newsroom };
+            }
             editors.showing(editor.draft).for_each(|other| {
                 other.replaced = other.mark.take().or(other.replaced);
             });
@@ -255,19 +287,18 @@ impl Page {
             (false, false, _) => {}
         }
         let draft = written.draft(editor);
-        let place = editor.thread;
-        let body = match (written.picture, editors.attached.get(&place)) {
-            (None, _) => text.into(),
-            (Some(shown), Some(one)) if one.id == shown => one.picture.with_text(text),
-            (Some(_), _) => return Err(Notice::refused("unsent-picture")),
+        let body = match editors.attached.iter().find(|one| written.shows(one)) {
+            Some(one) => one.picture.with_text(text),
+            None if written.picture.is_none() => text.into(),
+            None => return Err(Notice::refused("unsent-picture")),
         };
         let sent = match (editor.thread, written.newsroom) {
-            (Some(thread), _) => self.source.reply_body(thread, body),
-            (None, Some(to)) => self.source.send_body(to, body).map(|id| editor.thread = Some(id)),
+            (Some(thread), _) => self.source.queue_reply(thread, body),
+            (None, Some(to)) => self.source.queue_tip(to, body).map(|id| editor.thread = Some(id)),
             (None, None) => Err(Refused::UnknownNewsroom.into()),
         };
-        // One that the disk has refused is on its way all the same.
-        if let Ok(()) | Err(SourceError::SentNotKept(_)) = sent {
+        if sent.is_ok() {
+            editors.has_unshown = true;
             let spend = |one: &mut Editor| (one.spent, one.went_to) = (true, written.newsroom);
             editors.showing(editor.draft).for_each(spend);
             spend(editor);
@@ -283,27 +314,29 @@ impl Page {
 impl Default for Editors {
     fn default() -> Self {
         let (all, returned, attached) = Default::default();
-        Self { vault: rand::random(), all, returned, attached }
+        Self { vault: rand::random(), all, returned, attached, has_unshown: false }
     }
 }
 
 impl Editors {
     /// A conversation has been deleted with its drafts. Whatever is typed there now is a new tip.
     pub fn end(&mut self, thread: u32) {
-        self.attached.remove(&Some(thread));
+        self.attached.retain(|one| one.owner.thread != Some(thread));
         for editor in self.all.iter_mut().filter(|editor| editor.thread == Some(thread)) {
             (editor.thread, editor.spent, editor.went_to) = (None, true, None);
             editor.mark = editor.replaced.take().or(editor.mark);
         }
     }
 
-    /// An editor's conversation and its screen.
-    pub fn place_of(&self, ticket: u64) -> Option<(Option<u32>, String)> {
-        self.all.iter().find(|one| one.ticket == ticket).map(|one| (one.thread, one.place()))
+    /// The draft that an editor's picture would belong to, and that draft's screen.
+    pub fn place_of(&self, ticket: u64) -> Option<(Owner, String)> {
+        let editor = self.all.iter().find(|one| one.ticket == ticket)?;
+        let (draft, thread) = (editor.draft.unwrap_or(ticket), editor.thread);
+        Some((Owner { draft, thread, newsroom: editor.chosen }, screen_of(thread, Some(draft))))
     }
 
     fn detach(&mut self, written: &Written) {
-        self.attached.retain(|_, one| Some(one.id) != written.picture);
+        self.attached.retain(|one| !written.shows(one));
     }
 
     fn find(&self, written: &Written, signed_in: bool) -> Option<Editor> {
@@ -342,15 +375,28 @@ fn mark(salt: &str, newsroom: Option<u16>, text: &str) -> Digest {
 impl Editor {
     /// Its screen, with its own draft, which may not be the newest there.
     fn place(&self) -> String {
-        let screen = self.thread.map_or("write".to_owned(), |id| format!("thread-{id}"));
-        match self.draft.filter(|_| !self.spent) {
-            Some(id) => format!("{screen}?draft={id}"),
-            None => screen,
-        }
+        screen_of(self.thread, self.draft.filter(|_| !self.spent))
     }
 }
 
+fn screen_of(thread: Option<u32>, draft: Option<u64>) -> String {
+    let screen = thread.map_or("write".to_owned(), |id| format!("thread-{id}"));
+    match draft {
+        Some(id) => format!("{screen}?draft={id}"),
+        None => screen,
+    }
+}
+
+/// Whether a form's address asks for a lock, after whatever its button does.
+pub fn locks(uri: &Uri) -> bool {
+    uri.query() == Some("lock")
+}
+
 impl Written {
+    fn shows(&self, attached: &Attached) -> bool {
+        self.picture == Some(attached.id)
+    }
+
     /// A form sends each line break as CR LF, whatever was typed.
     fn text(&self) -> String {
         self.text.replace("\r\n", "\n")
@@ -371,7 +417,8 @@ pub async fn compose(
     Query(which): Query<Which>,
 ) -> Result<Markup, SourceError> {
     let page = &visit.page;
-    views::compose(t, &page.source, &page.sheet(None, which)?, page.take_notice())
+    let notice = page.take_notice().or(page.take_word_of_sending());
+    views::compose(t, &page.source, &page.sheet(None, which)?, notice)
 }
 
 pub async fn live_compose(
@@ -425,19 +472,24 @@ pub async fn kept(
 pub async fn submit(
     State(page): Shared,
     headers: HeaderMap,
+    uri: Uri,
     Form(written): Form<Written>,
 ) -> Reply {
+    let _sending = (written.then == Then::Send).then(|| page.sends.begin());
     let outcome = block_in_place(|| act(&page, &written, &headers));
-    // A lock doesn't wait for the draft to reach the disk.
-    if written.then == Then::Lock {
+    // A lock doesn't wait for a draft or a message to reach the disk.
+    if written.then == Then::Lock || locks(&uri) {
         page.lock()?;
     }
-    let Outcome { next, notice, draft, seen } = outcome?;
+    let Outcome { next, notice, draft, seen, has_sent } = outcome?;
     let kept = block_in_place(|| {
         if let Some((thread, reply)) = seen {
             page.source.mark_seen_through(thread, reply).ok();
         }
-        page.await_draft(draft)
+        match has_sent {
+            true => page.source.await_message().map_err(Notice::refused),
+            false => page.await_draft(draft),
+        }
     });
     Ok(match (notice, kept) {
         (None, Ok(())) => go(&next),
@@ -455,6 +507,7 @@ struct Outcome {
     next: String,
     notice: Option<Notice>,
     draft: Option<u64>,
+    has_sent: bool,
     /// A conversation, and the last of its replies that has been shown.
     seen: Option<(u32, u32)>,
 }
@@ -472,7 +525,12 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         let is_send = signed_in && written.then == Then::Send;
         let said = is_send.then(|| page.send(&mut editors, &mut editor, written).err());
         if let Some(notice) = said.filter(|_| editor.sent == Some(written.mark())) {
-            return Ok(Outcome { next: editor.place(), notice, ..Outcome::default() });
+            return Ok(Outcome {
+                next: editor.place(),
+                notice,
+                has_sent: true,
+                ..Outcome::default()
+            });
         }
         let refusal = Outcome {
             notice: Some(Notice::refused("unsent-unkept").because(why)),
@@ -501,6 +559,10 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         Then::Send => page.send(&mut editors, &mut editor, written).err(),
         _ => None,
     };
+    if written.then == Then::Attach {
+        (editor.chosen, editor.draft) = (written.newsroom, editor.draft.or(Some(editor.ticket)));
+        editors.put(editor);
+    }
     if written.then == Then::Detach {
         editors.detach(written);
     }
@@ -526,5 +588,6 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         Then::Delete => about("delete"),
     };
     let seen = if written.then == Then::Seen { written.last_reply } else { written.opened_at };
-    Ok(Outcome { next, notice, draft: editor.draft, seen: editor.thread.zip(seen) })
+    let has_sent = written.then == Then::Send && editor.sent == Some(written.mark());
+    Ok(Outcome { next, notice, draft: editor.draft, has_sent, seen: editor.thread.zip(seen) })
 }

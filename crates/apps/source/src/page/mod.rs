@@ -10,6 +10,7 @@ mod entry;
 mod oversized;
 mod pictures;
 mod returned;
+mod sending;
 mod views;
 mod words;
 
@@ -20,7 +21,7 @@ use std::time::{Duration, Instant};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Request, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::middleware::{from_fn_with_state, map_request, map_response_with_state};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
@@ -29,6 +30,7 @@ use tokio::task::block_in_place;
 use zeroize::Zeroizing;
 
 use self::editor::Editors;
+use self::sending::Sends;
 use self::words::{Say, Words};
 use crate::drafts::MAX_DRAFT;
 use crate::{Source, SourceError, Trace};
@@ -47,6 +49,7 @@ struct Page {
     /// Held while the vault and the sessions are changed together.
     door: Mutex<()>,
     editors: Mutex<Editors>,
+    sends: Sends,
     /// For the next screen. It never quotes a text.
     notice: Mutex<Option<Notice>>,
     mistyped: Mutex<Option<Mistyped>>,
@@ -113,6 +116,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         sessions,
         door,
         editors,
+        sends: Sends::default(),
         notice,
         mistyped,
         oversized_at: Mutex::default(),
@@ -121,15 +125,16 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
     });
     let watched = Arc::downgrade(&page);
     std::thread::spawn(move || lock_when_idle(&watched));
+    let unless_sending = || from_fn_with_state(page.clone(), sending::guard);
     Router::new()
-        .route("/", get(conversation::home))
+        .route("/", get(conversation::home).layer(unless_sending()))
         .route("/begin", post(entry::begin))
         .route("/start", get(entry::show_words).post(entry::start))
         .route("/unlock", post(entry::unlock))
         .route("/lock", post(entry::lock))
         .route("/wipe", get(entry::ask_wipe).post(entry::wipe))
         .route("/language", post(words::choose))
-        .route("/write", get(editor::compose))
+        .route("/write", get(editor::compose).layer(unless_sending()))
         .route(
             "/editor",
             post(editor::submit).layer(from_fn_with_state(page.clone(), oversized::guard)),
@@ -138,7 +143,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/picture-{id}", get(pictures::show))
         .route("/files-{id}", get(conversation::hand_over))
         .route("/restore", get(conversation::ask_restore).post(conversation::restore))
-        .route("/thread-{id}", get(conversation::thread))
+        .route("/thread-{id}", get(conversation::thread).layer(unless_sending()))
         .route("/phrase-{id}", get(conversation::show_phrase).post(conversation::phrase))
         .route("/receipts-{id}", get(conversation::show_receipts).post(conversation::receipts))
         .route("/fetch-{id}", get(conversation::ask_fetch).post(conversation::fetch))
@@ -154,10 +159,10 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/draft", post(editor::autosave))
         .route("/refusal", get(oversized::frame))
         .route("/kept", post(editor::kept))
-        .route("/live", get(conversation::live_home))
-        .route("/live-write", get(editor::live_compose))
+        .route("/live", get(conversation::live_home).layer(unless_sending()))
+        .route("/live-write", get(editor::live_compose).layer(unless_sending()))
         .route("/seen-{id}", post(conversation::seen))
-        .route("/live-{id}", get(conversation::live_thread))
+        .route("/live-{id}", get(conversation::live_thread).layer(unless_sending()))
         .route("/source.css", asset("text/css", include_str!("source.css")))
         .route("/source.js", asset("text/javascript", include_str!("source.js")))
         .layer(DefaultBodyLimit::max(MAX_FORM))
@@ -246,6 +251,11 @@ impl Page {
     }
 }
 
+/// Whether it is a part of a screen, which a script fetches by itself.
+fn is_live(uri: &Uri) -> bool {
+    uri.path().starts_with("/live")
+}
+
 fn go(to: &str) -> Response {
     Redirect::to(&format!("./{to}")).into_response()
 }
@@ -267,7 +277,7 @@ impl FromRequestParts<Arc<Page>> for SignedIn {
     type Rejection = SourceError;
 
     async fn from_request_parts(parts: &mut Parts, page: &Arc<Page>) -> Result<Self, SourceError> {
-        let session = if parts.uri.path().starts_with("/live") {
+        let session = if is_live(&parts.uri) {
             page.sessions.peek(&parts.headers)
         } else {
             page.sessions.get(&parts.headers)

@@ -34,7 +34,7 @@ pub async fn guard(State(page): Shared, request: Request, next: Next) -> Reply {
         return Ok(next.run(Request::from_parts(parts, Body::from(form))).await);
     }
     // Nothing may keep a text on the screen against a lock.
-    if parts.uri.query() == Some("lock") {
+    if super::editor::locks(&parts.uri) {
         page.lock()?;
         return Ok(page.refuse("unsent-huge", ""));
     }

@@ -2,9 +2,7 @@
 //!
 //! The source's file is dropped as soon as a picture has been made from it. That is held in memory
 //! until it is sent or removed, or the page locks. A form names the picture that its screen showed,
-//! so none is ever sent unseen.
-
-use std::collections::BTreeMap;
+//! so none is ever sent unseen. A picture belongs to one draft, and no other draft's screen shows it.
 
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -14,18 +12,31 @@ use maud::Markup;
 use tokio::task::block_in_place;
 
 use super::{Reply, Shared, SignedIn, Words, go, held, oversized, views};
+use crate::drafts::MAX_DRAFTS;
 use crate::{BadPicture, MAX_FILE, Picture, SourceError};
 
 /// What a form adds to its file.
 const WRAPPING: usize = 16 << 10;
 
-/// One for each conversation, and one for a new tip.
-pub type Attachments = BTreeMap<Option<u32>, Attached>;
+/// Past this many the oldest is dropped, and a form that names it is refused.
+const MAX_ATTACHED: usize = 2 * MAX_DRAFTS;
+
+/// The oldest first, and at most one for a draft.
+pub type Attachments = Vec<Attached>;
 
 #[derive(Clone)]
 pub struct Attached {
     pub id: u64,
     pub picture: Picture,
+    pub owner: Owner,
+}
+
+/// The draft that a picture belongs to. One with no text has an id too, but is not in the vault.
+#[derive(Clone, Copy)]
+pub struct Owner {
+    pub draft: u64,
+    pub thread: Option<u32>,
+    pub newsroom: Option<u16>,
 }
 
 /// The editor that a picture is for.
@@ -35,8 +46,8 @@ pub struct For {
 }
 
 impl For {
-    /// Its conversation and its screen.
-    fn place(self, visit: &SignedIn) -> Result<(Option<u32>, String), SourceError> {
+    /// Its draft and its screen.
+    fn place(self, visit: &SignedIn) -> Result<(Owner, String), SourceError> {
         block_in_place(|| held(&visit.page.editors).place_of(self.ticket))
             .ok_or(SourceError::Locked)
     }
@@ -58,7 +69,7 @@ pub async fn attach(
 ) -> Reply {
     let form = oversized::read(body, MAX_FILE + WRAPPING).await.map_err(SourceError::system)?;
     let signed_in = || page.signed_in(&headers).ok_or(SourceError::Locked);
-    let (thread, screen) = editor.place(&signed_in()?)?;
+    let (owner, screen) = editor.place(&signed_in()?)?;
     let file = match form {
         Some(form) => file_in(form, &headers).await.ok_or(BadPicture::Unknown),
         None => Err(BadPicture::LargeFile(MAX_FILE >> 20)),
@@ -68,7 +79,10 @@ pub async fn attach(
             let mut editors = held(&page.editors);
             // A lock or a wipe may have come meanwhile.
             signed_in()?;
-            editors.attached.insert(thread, Attached { id: rand::random(), picture });
+            let all = &mut editors.attached;
+            all.retain(|one| one.owner.draft != owner.draft);
+            all.drain(..all.len().saturating_sub(MAX_ATTACHED - 1));
+            all.push(Attached { id: rand::random(), picture, owner });
             Ok(go(&screen))
         }
         Err(why) => Ok(page.refuse(why, &format!("picture?ticket={}", editor.ticket))),
@@ -84,7 +98,7 @@ async fn file_in(form: Vec<u8>, headers: &HeaderMap) -> Option<Vec<u8>> {
 
 pub async fn show(visit: SignedIn, Path(id): Path<u64>) -> Response {
     let editors = block_in_place(|| held(&visit.page.editors));
-    match editors.attached.values().find(|one| one.id == id) {
+    match editors.attached.iter().find(|one| one.id == id) {
         Some(one) => ([(header::CONTENT_TYPE, "image/jpeg")], one.picture.jpeg()).into_response(),
         None => StatusCode::NOT_FOUND.into_response(),
     }

@@ -2,7 +2,7 @@
 "use strict";
 
 const REFRESH_MS = 700;
-const LONGEST_PRESS_MS = 20_000;
+const REFUSAL_MS = 20_000;
 
 function duration(ms) {
   const seconds = Math.ceil(ms / 1000);
@@ -67,8 +67,8 @@ async function refresh(part, last) {
   const address = part.dataset.live + (field ? `?ticket=${field.form.ticket.value}` : "");
   const response = document.hidden ? null : await session.ask(address).catch(() => null);
   if (response?.redirected) return session.end();
-  if (response?.ok) shown = await response.text().catch(() => last);
-  else if (response) shown = `<p class="notice bad">${say("deleted")}</p>`;
+  if (response?.status === 200) shown = await response.text().catch(() => last);
+  else if (response && !response.ok) shown = `<p class="notice bad">${say("deleted")}</p>`;
   if (shown !== last) {
     const replies = () => part.querySelectorAll(".theirs");
     const before = replies().length;
@@ -97,14 +97,24 @@ for (const field of document.querySelectorAll("[data-enter-submits]")) {
 }
 for (const part of document.querySelectorAll("[data-live]")) setTimeout(refresh, REFRESH_MS, part, null);
 
-// A press is answered once it is on disk. Until then the text must stay as it was when pressed.
+// A press is answered once it is on disk. Until then the form must stay as it was when pressed.
 addEventListener("click", async ({ target }) => {
   const [button, field] = [target.closest("button"), document.getElementById("text")];
   if (!field || button?.form !== field.form || button.dataset.lock) return;
   if (!button.formNoValidate && !field.form.checkValidity()) return;
-  field.readOnly = true;
+  const [sign, choice, send] = ["saving", "newsroom", "send"].map((id) => document.getElementById(id));
+  function hold(isHeld) {
+    [field.readOnly, sign.hidden] = [isHeld, !isHeld];
+    if (choice) choice.inert = isHeld;
+  }
+  hold(true);
   await session.save();
-  setTimeout(() => (field.readOnly = false), session.reachable ? LONGEST_PRESS_MS : 0);
+  // Any other press ends on a new screen, but a form that is too large to read stays where it is.
+  if (!session.reachable) hold(false);
+  else if (send.disabled) {
+    sign.hidden = true;
+    setTimeout(hold, REFUSAL_MS, false);
+  }
 });
 addEventListener("scroll", reportSeen, { passive: true });
 // By the second frame the screen has opened at its `autofocus`.

@@ -22,7 +22,11 @@ pub fn ask_picture(t: Words, ticket: u64, back: &str, notice: Option<Notice>) ->
 }
 
 /// The result, the wait and the risk. A click enlarges the picture.
-pub(super) fn attachment(t: Words, status: &Status, Attached { id, picture }: &Attached) -> Markup {
+pub(super) fn attachment(
+    t: Words,
+    status: &Status,
+    Attached { id, picture, .. }: &Attached,
+) -> Markup {
     let bytes = picture.jpeg().len();
     let minutes = outlook(bytes as u32, status.slot_ms).seconds.div_ceil(60) as usize;
     html! {

@@ -86,7 +86,13 @@ pub(super) fn editor(t: Words, status: &Status, label: &str, sheet: &Sheet, rows
             (then("attach", &t.say("picture-add"), "link"))
         }
         button #send .primary.wide name="then" value="send" { (t.say("send")) }
+        p #saving .notice.warn aria-live="polite" hidden { (t.say("saving")) }
     }
+}
+
+pub fn saving(t: Words) -> Markup {
+    let body = html! { p.notice.warn role="status" { (t.say("saving")) } };
+    screen(t, "Lanternwire", Frame::Open(None), body)
 }
 
 /// What follows an editor, to the end of its screen.
