@@ -114,8 +114,12 @@ impl Clerk {
 
     /// The peer, if it has been heard lately.
     pub fn contact(&self, peer: NodeId, now: Now) -> Option<&Contact> {
-        let patience = self.params().rounds(2).max(Duration::from_secs(1));
-        self.contacts.get(&peer).filter(|contact| now.steady - contact.heard <= patience)
+        self.contacts.get(&peer).filter(|contact| now.steady - contact.heard <= self.patience())
+    }
+
+    /// The silence after which a peer is out of touch.
+    pub fn patience(&self) -> Duration {
+        self.params().rounds(2).max(Duration::from_secs(1))
     }
 
     /// The seats of the authorities in touch. An authority is in touch with itself.

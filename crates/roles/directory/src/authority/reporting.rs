@@ -104,6 +104,10 @@ impl Reporting {
     }
 
     pub fn hear(&mut self, clerk: &Clerk, [live, gone]: &[Bits; 2], now: Now) {
+        // One of the two may have stood still, and what it reads first on waking is old.
+        if self.watched.is_some_and(|(_, last)| now.steady - last > clerk.patience()) {
+            self.quorum_since = None;
+        }
         self.watched = Some((self.watched_for(clerk, now), now.steady));
         let members = clerk.ledger.record().members.iter().enumerate();
         self.gone =
