@@ -212,13 +212,11 @@ impl Placement {
 
     /// Says again what others may have missed: messages to a peer out of reach are dropped.
     fn repeat(&mut self, cx: &mut Cx) {
-        if !self.admission.runs(cx.round.max(self.place.roster.starts)) {
-            return;
-        }
-        if let Some(drain) = self.admission.drain() {
+        let is_running = self.admission.runs(cx.round.max(self.place.roster.starts));
+        if let Some(drain) = self.admission.drain().filter(|_| is_running) {
             self.place.announce(&Message::Drain(Box::new(drain.clone())), cx);
         }
-        self.proofs.repeat(&self.place, cx);
+        self.proofs.repeat(&self.place, is_running, cx);
     }
 }
 

@@ -13,13 +13,14 @@ use crate::node::{Cx, Place};
 pub struct Proofs {
     /// Each relay that has been accused, and whether of a lie. So each is passed on once.
     seen: BTreeSet<(NodeId, bool)>,
-    lie: Option<(NodeId, Evidence)>,
+    /// In the order in which they came.
+    lies: Vec<(NodeId, Evidence)>,
 }
 
 impl Proofs {
     /// Whom the first proof convicts. While a relay holds one it grants nothing.
     pub fn liar(&self) -> Option<NodeId> {
-        Some(self.lie.as_ref()?.0)
+        Some(self.lies.first()?.0)
     }
 
     /// Takes evidence that a mate or a witness has shown, or that this relay has found for itself.
@@ -43,7 +44,7 @@ impl Proofs {
             true => place.tell_mates(&message, cx),
             false => place.announce(&message, cx),
         }
-        if key.1 && self.lie.is_none() {
+        if key.1 {
             let (epoch, cascade) = (place.roster.epoch.0, place.cascade);
             tracing::info!(
                 epoch,
@@ -51,17 +52,22 @@ impl Proofs {
                 "the cascade is closed: relay {} signed a lie",
                 key.0.short()
             );
-            self.lie = Some((key.0, evidence));
+            self.lies.push((key.0, evidence));
         }
     }
 
     /// Once a round. A mate that has missed or forgotten the proof would hold the closed rounds
-    /// against its neighbour, and a witness that lists the cascade may have missed it too.
-    pub fn repeat(&self, place: &Place, cx: &mut Cx) {
-        let Some(proof) = self.lie.clone().map(|lie| Message::Evidence(lie.1)) else { return };
+    /// against its neighbour, and a witness that lists the cascade may have missed it too. So
+    /// may all of them, if the cascade was cut off from them until it had ended.
+    pub fn repeat(&self, place: &Place, is_running: bool, cx: &mut Cx) {
         let seats = &place.roster.seats;
         let turn = (cx.round.0 as usize + place.hop.index()) % seats.len();
-        cx.send(seats[turn].body.witness, &proof);
-        place.tell_mates(&proof, cx);
+        for (_, proof) in &self.lies {
+            let proof = Message::Evidence(proof.clone());
+            cx.send(seats[turn].body.witness, &proof);
+            if is_running {
+                place.tell_mates(&proof, cx);
+            }
+        }
     }
 }

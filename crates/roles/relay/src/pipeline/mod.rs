@@ -262,7 +262,10 @@ impl Pipeline {
     }
 
     pub fn verdict(&self, batch: &BatchId) -> Option<Verdict> {
-        self.tracker.get(batch)?.verdict(self.place.hop)
+        let tracked = self.tracker.get(batch)?;
+        // A failed slice's phones are owed their verdict before the way back reaches its limits.
+        let early = || tracked.chain.verdict_with(None).filter(|one| !one.failed().is_empty());
+        tracked.verdict(self.place.hop).or_else(early)
     }
 
     /// Why the newest batch that is lost or late has stopped, unless a later one is back.
