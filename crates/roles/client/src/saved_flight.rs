@@ -62,9 +62,9 @@ impl SavedFlight {
         self.found.is_some()
     }
 
-    /// The packet that was found, once, unless relays keep its lists no longer.
+    /// The packet that was found, once, unless relays keep its steps no longer.
     pub fn begin(&mut self, view: &View) -> Option<&(Slot, Accepted)> {
-        let forgotten = view.confirmed.ago(view.params().list_rounds);
+        let forgotten = view.confirmed.ago(view.params().keep_rounds);
         self.found.take_if(|(slot, _)| !self.is_asking && slot.round < forgotten);
         self.found.as_ref().filter(|_| !std::mem::replace(&mut self.is_asking, true))
     }

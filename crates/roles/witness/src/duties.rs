@@ -104,7 +104,7 @@ impl Witness {
         let thrifty =
             (usual.saturating_mul(4) / self.strain.thrift() as u16).max(usual.div_ceil(2));
         let most = if self.is_behind(io) { 1 } else { thrifty };
-        let (wait, signs) = self.loops.poll(&self.station.follower, &self.listings, most, io);
+        let (wait, signs) = self.loops.poll(&self.station, &self.listings, most, io);
         for sign in signs {
             self.read_sign(sign, io);
         }

@@ -23,6 +23,7 @@ use crate::freight::transit_rounds;
 use crate::listings::Listings;
 use crate::outstanding::Outstanding;
 use crate::service::{Service, Stage};
+use crate::station::Station;
 use crate::troubles::{Aim, Troubles};
 
 /// The network is crowded once this percentage of cascades have turned loops away. A third of the
@@ -86,8 +87,8 @@ pub enum Sign {
     Damaged(Box<Sent>, Box<Answered>),
     /// The entry took it, and no answer has come.
     Missing(Box<Sent>, Box<Signed<Receipt>>),
-    /// It was out when the witness last stopped.
-    Inherited(Box<Sent>),
+    /// It was out when the witness last stopped, or its call ended before any receipt came.
+    Stray(Box<Sent>),
 }
 
 impl Loops {
@@ -119,17 +120,18 @@ impl Loops {
     /// gets more than `most`.
     pub fn poll(
         &mut self,
-        follower: &Follower,
+        station: &Station,
         listings: &Listings,
         most: u16,
         io: &mut Io,
     ) -> (Duration, Vec<Sign>) {
+        let follower = &station.follower;
         let (time, round) = (follower.clock().time(io.now), follower.round(io.now));
         let roster = follower.running(round);
         let mut signs = Vec::new();
         if round != self.round && follower.clock().is_settled(io.now) {
             self.begin_round(round, roster, io);
-            signs = self.review(io);
+            signs = self.review(station, io);
         }
         for _ in 0..CASCADES_A_POLL {
             let Some(Planned { cascade, lanes, .. }) = self.plan.pop_if(|one| one.time <= time)
@@ -243,9 +245,10 @@ impl Loops {
     }
 
     /// Once a round: names what is overdue, and gives up on what is past hope.
-    fn review(&mut self, io: &mut Io) -> Vec<Sign> {
-        let inherited = self.outstanding.review(self.round, io).into_iter();
-        let mut signs = Vec::from_iter(inherited.map(Box::new).map(Sign::Inherited));
+    fn review(&mut self, station: &Station, io: &mut Io) -> Vec<Sign> {
+        let can_be_asked_about = |batch: &BatchId| !station.awaits_relays_of(batch);
+        let strays = self.outstanding.review(self.round, can_be_asked_about, io).into_iter();
+        let mut signs = Vec::from_iter(strays.map(Box::new).map(Sign::Stray));
         for (id, one) in &mut self.flying {
             let BatchId { round, epoch, cascade, .. } = one.sent.batch;
             if round + 1 < self.round {
@@ -277,9 +280,10 @@ impl Loops {
             if let Report::Stopped | Report::Over(End::Lost | End::Full | End::Crowded) = report {
                 self.troubles.note_trouble(aim, id);
             }
-            if let Report::Over(_) = report {
+            if let Report::Over(end) = &report {
                 self.invited.retain(|(invited, ..)| *invited != id);
-                self.outstanding.end(id);
+                let has_strayed = !matches!(end, End::Full) && !self.flying.contains_key(&id);
+                self.outstanding.end(id, has_strayed);
             }
             match report {
                 Report::Invited(batch, roster, _) => self.invited.push((id, batch, roster)),

@@ -31,6 +31,7 @@ impl Witness {
                 station.answer_ping(from, &ping, self.bulletins.last.clone(), &self.loops, io);
                 station.liaison.heard(from, *ping, io);
             }
+            Message::Ping(_) => _ = station.note_heard(from),
             Message::Private(private)
                 if self.mailbox.counts.hear(from, &private, station.follower.newest(), io) => {}
             Message::Private(private) => {

@@ -9,7 +9,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, Io, Now, Peer};
 use lanternwire_protocol::wire::{Message, Ping, Pong};
 use lanternwire_protocol::{
-    Account, BatchId, Bulletin, Epoch, Evidence, Identity, Lists, MailboxId, Network, NodeId,
+    Account, BatchId, Bulletin, Epoch, Evidence, HOPS, Identity, Lists, MailboxId, Network, NodeId,
     Params, Round, Schedule, Seen, Signed, Slice, Standing, Trail, codec,
 };
 
@@ -168,6 +168,11 @@ impl Station {
         self.pinged.keys().copied().filter(|id| self.standing(*id) != Standing::Unknown)
     }
 
+    /// Notes a ping, even one that goes unanswered. Returns for how long its sender had been missed.
+    pub fn note_heard(&mut self, from: NodeId) -> Duration {
+        self.listened - self.last_pings.insert(from, self.listened).unwrap_or_default()
+    }
+
     pub fn answer_ping(
         &mut self,
         from: NodeId,
@@ -176,17 +181,17 @@ impl Station {
         loops: &Loops,
         io: &mut Io,
     ) {
+        let missed = self.note_heard(from);
         let roster = self.follower.running(self.round);
         let entry = roster.cascades.iter().find(|one| one[1].id == from).map(|one| one[0].id);
         let settled = self.liaison.latest().record.rests.settled(from);
-        let last = self.last_pings.insert(from, self.listened).unwrap_or_default();
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
         let pong = Pong {
             served: entry.map(|entry| (entry, loops.service.of(entry))),
             bulletin,
             standing: self.standing(from),
             prompt_ms: millis(self.stalls.since()),
-            missed_ms: millis(self.listened - last),
+            missed_ms: millis(missed),
             answered: settled.map(|one| one.answered).unwrap_or_default(),
             ..self.follower.pong(from, ping, io.now)
         };
@@ -219,6 +224,15 @@ impl Station {
 
     pub fn hears(&self, server: NodeId) -> bool {
         server == self.identity.id() || self.pinged.contains_key(&server)
+    }
+
+    /// Whether most of a batch's relays are out of its hearing, and may yet come back with its lists.
+    pub fn awaits_relays_of(&self, batch: &BatchId) -> bool {
+        self.follower.roster_of(batch).is_some_and(|roster| {
+            let unheard =
+                roster.cascade(batch).into_iter().flatten().filter(|one| !self.hears(one.id));
+            2 * unheard.count() > HOPS && self.round < batch.round + roster.params.list_rounds
+        })
     }
 
     /// Whether it has run for long enough to have heard every server that is running.

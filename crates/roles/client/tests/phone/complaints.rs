@@ -103,11 +103,11 @@ fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
     assert!(is_heard);
 }
 
-#[test]
-fn an_entry_that_drops_a_piece_and_keeps_its_answer_until_the_phone_is_killed_is_convicted() {
+/// A phone is killed while a piece of its is late, and stays off for 60 rounds.
+fn killed_with_a_late_piece(rig: fn() -> Rig) -> (Rig, Handle<Phone>) {
     // The phone takes one slot after the offence's round. Half of them go to the outbox.
     let with_a_piece = (0..10).find_map(|later| {
-        let mut rig = harmed_once(0, Behaviour::AckThenDrop);
+        let mut rig = rig();
         let (phone, round) = (rig.phones(1), OFFENCE + later);
         rig.world.with(phone, |one, _| one.phones.set_awake(move |slot, _| slot.round == round));
         rig.world.watch(|passing| match codec::decode(passing.bytes) {
@@ -124,6 +124,23 @@ fn an_entry_that_drops_a_piece_and_keeps_its_answer_until_the_phone_is_killed_is
     rig.world.crash(phone);
     rig.world.watch(|_| Fate::Pass);
     rig.run(60);
+    (rig, phone)
+}
+
+#[test]
+fn a_phone_asks_about_its_late_packet_after_the_lists_have_expired() {
+    let (mut rig, phone) = killed_with_a_late_piece(|| {
+        Rig::new(Params { list_rounds: 30, epoch_rounds: 40, ..params() }, 5)
+    });
+    rig.run(60);
+    rig.world.start(phone).unwrap();
+    let is_verdict = |event: &Event| matches!(event, Event::Ended { ending: Ending::Batch(_), .. });
+    rig.until(30, "it has the verdict", |rig| rig.phone(phone).count(is_verdict) == 1);
+}
+
+#[test]
+fn an_entry_that_drops_a_piece_and_keeps_its_answer_until_the_phone_is_killed_is_convicted() {
+    let (mut rig, phone) = killed_with_a_late_piece(|| harmed_once(0, Behaviour::AckThenDrop));
     assert_eq!(provers(&rig), 0);
     rig.world.start(phone).unwrap();
     rig.until(60, "the entry is convicted", |rig| provers(rig) > 0);

@@ -112,9 +112,10 @@ impl Dossier {
         receipts.len() == HOPS && receipts.iter().zip(&self.returns).all(is_returned)
     }
 
-    /// Whether the entry has signed that the batch came back.
-    pub fn has_last_return(&self) -> bool {
-        self.returns[Hop::ENTRY.index()].is_some()
+    /// The later of a hop's two steps that is held, whether or not it follows from the others.
+    pub fn last_step_of(&self, hop: Hop) -> Option<Step> {
+        let returned = self.returns[hop.index()].as_ref().map(|_| Step::return_of(hop));
+        returned.or(self.receipt(hop).map(|_| Step::receipt_of(hop)))
     }
 
     fn lacks(&self, evidence: &Evidence) -> bool {

@@ -78,8 +78,11 @@ impl Case {
                 self.ask_for_statements(Hop::all(), io);
                 true
             }
-            // The relays may have forgotten the steps of a batch that came back.
-            Turn::Done if self.dossier.has_last_return() && !self.is_answerable(outlook) => false,
+            Turn::Done
+                if !self.is_answerable(outlook) && self.may_be_forgotten(missing, outlook) =>
+            {
+                false
+            }
             // Only the entry keeps the last return for long, and may have died since.
             Turn::Done if missing == Step::LAST && !self.is_prompt(outlook.round) => false,
             Turn::Done => {
@@ -94,6 +97,18 @@ impl Case {
                 false
             }
         }
+    }
+
+    /// Whether an old batch's step may have been signed after all. By then each relay keeps only its
+    /// own, and some have gone. So those that show the batch went further must be outnumbered by those
+    /// that answer and show no such step. An entry's word alone would hide any batch.
+    fn may_be_forgotten(&self, missing: Step, outlook: &Outlook) -> bool {
+        let (further, others): (Vec<_>, Vec<_>) =
+            Hop::all().partition(|hop| self.dossier.last_step_of(*hop) >= Some(missing));
+        let against = others.iter().filter(|hop| self.standstill.heard[hop.index()]).count();
+        further.contains(&missing.signer())
+            || further.len() >= against
+            || outlook.round >= self.dossier.batch.round + self.roster.params.keep_rounds
     }
 
     /// Whether both ends of the link that lost the batch say that it came too late for them. A cut

@@ -4,6 +4,7 @@ use lanternwire_evidence::batch_of;
 use lanternwire_machine::{Io, NodeId, Now};
 use lanternwire_protocol::{Account, BatchId, Evidence, Step, Trail, Verdict, codec};
 
+use super::recall::Asker;
 use super::{Cases, Grounds};
 use crate::case::reply;
 use crate::event::{Event, Events};
@@ -72,6 +73,7 @@ impl Cases {
         io: &mut Io,
     ) {
         let (batch, follower) = (account.trail.batch, &station.follower);
+        self.recall.fetch(&batch, Asker::Witness(from), station, io);
         let Some(case) = self.admit(batch, (Grounds::Signed, None), follower, io.now) else {
             return;
         };
@@ -103,7 +105,7 @@ impl Cases {
             Sign::Damaged(sent, answer) => {
                 events.push_back(Event::Wanted(sent.batch, Job::Loop(sent, answer)));
             }
-            Sign::Inherited(sent) => {
+            Sign::Stray(sent) => {
                 events.push_back(Event::Wanted(sent.batch, Job::Missing(sent)));
             }
             Sign::Missing(sent, receipt) => {

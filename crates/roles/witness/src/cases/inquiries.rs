@@ -5,6 +5,7 @@ use lanternwire_machine::{Io, Now, Origin};
 use lanternwire_protocol::wire::Decline;
 use lanternwire_protocol::{BatchId, Evidence, Receipt, Signed, Verdict};
 
+use super::recall::Asker;
 use super::{Cases, Grounds};
 use crate::event::{Event, Events};
 use crate::station::Station;
@@ -45,7 +46,10 @@ impl Cases {
         Station { follower, round, .. }: &Station,
         now: Now,
     ) -> Result<Verdict, Decline> {
-        follower.roster_of(&batch).filter(|_| batch.round <= *round + 1).ok_or(Decline::Unknown)?;
+        self.recall
+            .roster_of(&batch, follower)
+            .filter(|_| batch.round <= *round + 1)
+            .ok_or(Decline::Unknown)?;
         if !self.open.contains_key(&batch) && *round <= batch.round + UNDER_WAY_ROUNDS {
             return Err(Decline::Pending);
         }
@@ -70,7 +74,8 @@ impl Cases {
         if shown.is_some_and(|shown| shown.body == receipt.body) {
             return self.verdict(batch, (Grounds::Signed, asker), station, events, io);
         }
-        let Some(roster) = station.follower.roster_of(&batch) else {
+        self.recall.fetch(&batch, Asker::Public(asker), station, io);
+        let Some(roster) = self.recall.roster_of(&batch, &station.follower) else {
             return stored.ok_or(Decline::Unknown);
         };
         roster.check(&receipt).map_err(|_| Decline::Invalid)?;

@@ -7,6 +7,7 @@
 mod courier;
 mod hearing;
 mod inquiries;
+mod recall;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ use crate::examiner::Job;
 use crate::freight::Freight;
 use crate::station::Station;
 pub use hearing::Heard;
+use recall::Recall;
 use verdicts::Verdicts;
 
 /// Cases for older batches that one cascade may open in a round, on each kind of grounds.
@@ -46,6 +48,7 @@ pub struct Cases {
     /// Questions about old batches. A relay reads only so many from each server, and must never
     /// miss one that could get it reported.
     questions: Allowance<NodeId>,
+    recall: Recall,
     pub verdicts: Verdicts,
     pub opened: u64,
     pub carried: u64,
@@ -62,6 +65,7 @@ impl Cases {
             served: BTreeSet::new(),
             reserves: Allowance::new(BUDGET),
             questions: Allowance::new(Schedule::OLD_QUESTIONS),
+            recall: Recall::default(),
             verdicts: Verdicts::open(params, disk)?,
             opened: 0,
             carried: 0,
@@ -80,7 +84,8 @@ impl Cases {
         now: Now,
     ) -> Option<&mut Case> {
         if !self.open.contains_key(&batch) {
-            let (roster, round) = (follower.roster_of(&batch)?, follower.round(now));
+            let (roster, round) =
+                (self.recall.roster_of(&batch, follower)?.clone(), follower.round(now));
             let lately = follower
                 .roster(batch.epoch + 1)
                 .is_some_and(|next| next.starts + Schedule::PROMPT_ROUNDS >= round);
@@ -89,7 +94,7 @@ impl Cases {
             if is_future(&batch, round) || !recent && !self.spend(batch.cascade, grounds, asker) {
                 return None;
             }
-            self.open.insert(batch, Case::new(batch, roster.clone())?);
+            self.open.insert(batch, Case::new(batch, roster)?);
             self.due.insert((now.awake, batch));
             self.opened += 1;
         }
@@ -110,6 +115,7 @@ impl Cases {
         self.served.clear();
         self.reserves.renew();
         self.questions.renew();
+        self.recall.renew();
     }
 
     /// The case, if its relays may be asked about it now.

@@ -1,9 +1,11 @@
 //! Verdicts that are asked for late, or that a second fault could misdirect.
 
 use lanternwire_evidence::{Blame, Outcome, batch_of};
-use lanternwire_machine::Duration;
+use lanternwire_machine::{Duration, Input, Machine as _};
 use lanternwire_protocol::wire::{Message, Request, Response};
-use lanternwire_protocol::{BatchId, Receipt, Schedule, Signed, Trail, Verdict};
+use lanternwire_protocol::{
+    BatchId, Evidence, Hop, Proof, Receipt, Schedule, Signed, Trail, Verdict, codec,
+};
 use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
 use lanternwire_trial::Role;
@@ -79,6 +81,68 @@ fn a_hidden_batch_gets_its_verdict_three_epochs_later() {
     hide(&mut net, batch);
     net.run(125);
     assert_eq!(net.outcome(&inquiry, 16), naming_the_first_link(&net, batch));
+}
+
+/// Lists are kept for 60 rounds, and an epoch lasts 15.
+fn forgetful() -> Net {
+    let text = scenario(1, 400, "[params]\nlist_rounds = 60\nwitness_loops = 1\nrelay_loops = 0");
+    let text = text.replace("authorities = 9", "authorities = 4").replace("rate = 60", "rate = 10");
+    Net::of(&text.replace("epoch_rounds = 40", "epoch_rounds = 15"))
+}
+
+#[test]
+fn a_hidden_batch_gets_its_verdict_once_its_directory_is_only_in_the_archive() {
+    let mut net = forgetful();
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    net.run(18 * 15);
+    assert_eq!(net.outcome(&inquiry, 16), naming_the_first_link(&net, batch));
+}
+
+#[test]
+fn two_liars_of_one_cascade_are_both_expelled_though_no_witness_heard_of_them_at_first() {
+    let mut net = Net::start("");
+    let batch = net.batch();
+    net.run(3);
+    let Response::Verdict(Verdict::Returned(real)) =
+        net.ask(Role::Witness.node(0), &Request::Verdict(batch))
+    else {
+        panic!("the batch came back");
+    };
+    let witnesses = net.all(Role::Witness);
+    net.lose(move |_, to, message| {
+        matches!(message, Message::Evidence(_)) && witnesses.contains(&to)
+    });
+    for hop in Hop::all().skip(3) {
+        let fork = [1, 2].map(|count| {
+            let mut receipt = Receipt { hop, ..real.0.body.clone() };
+            receipt.output.count = count;
+            Signed::new(receipt, &net.identity(hop.index()))
+        });
+        let proof = Message::Evidence(Evidence::Proof(Proof::ReceiptFork(Box::new(fork))));
+        let input = Input::Peer { from: net.id(1), bytes: codec::encode(&proof) };
+        let entry = net.sim.node(net.sim.cast().node(net.id(0)).unwrap());
+        net.sim.world.with(entry, |relay, io| relay.handle(input, io));
+        net.run(1);
+    }
+    net.mend();
+    net.run_to_next_epoch();
+    assert_eq!(net.sanctioned(), [net.id(3), net.id(4)].into());
+}
+
+#[test]
+fn an_old_batch_that_came_back_names_no_link_though_its_entry_has_gone() {
+    let mut net = forgetful();
+    let batch = net.batch();
+    net.run(3);
+    let Response::Verdict(Verdict::Returned(pair)) =
+        net.ask(Role::Witness.node(0), &Request::Verdict(batch))
+    else {
+        panic!("the batch came back");
+    };
+    net.run(120);
+    net.sim.world.kill(net.relay(0));
+    assert_eq!(net.outcome(&Request::Inquire(Box::new(pair.0)), 20), None);
 }
 
 #[test]

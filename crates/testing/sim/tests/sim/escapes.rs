@@ -67,6 +67,25 @@ fault = [{ at_s = 23.6, kind = "restart", role = "authority", count = 4 }]
     assert_eq!((report.sanctions.expelled.len(), report.broken), (4, vec![]));
 }
 
+/// They are cut off when their loops of the round have left, and before any receipt is signed.
+#[test]
+fn a_drop_of_a_loop_is_convicted_though_its_witness_was_cut_off_before_the_receipt_came() {
+    let report = Simulation::of(
+        r#"
+name = "cut off"
+seed = 1
+duration_s = 100
+network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 30 }
+traffic = { phones = 2, rate = 0.1 }
+params = { relay_loops = 0, witness_loops = 8 }
+adversary = [{ role = "relay", behaviour = "ack_then_drop", count = 4, from_s = 20, once = true }]
+fault = [{ at_s = 23.9, kind = "partition", role = "authority", count = 4, for_s = 48 }]
+"#,
+    )
+    .finish();
+    assert_eq!((report.sanctions.expelled.len(), report.broken), (4, vec![]));
+}
+
 #[test]
 fn a_phones_search_convicts_a_drop_in_a_stalled_batch() {
     assert!(is_expelled(0, |_, _| false));
@@ -278,6 +297,37 @@ fault = [{ at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 16
     let report = simulation.finish();
     report.assert_passed();
     assert!(matches!(report.timing.rounds_to_verdict, Some(8 | 9)), "{:?}", report.timing);
+}
+
+#[test]
+fn a_phone_learns_in_time_that_its_slice_failed_though_the_answers_stop_and_no_witness_runs() {
+    let mut simulation = Simulation::of(
+        r#"
+name = "no witness"
+seed = 1
+duration_s = 80
+network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 40 }
+traffic = { phones = 24, rate = 6 }
+params = { witness_loops = 0 }
+fault = [
+    { at_s = 0, kind = "partition", role = "mailbox", count = 3, for_s = 60 },
+    { at_s = 0, kind = "kill", role = "authority", count = 4, for_s = 72 },
+]
+"#,
+    );
+    simulation.run_to(Duration::from_secs(1));
+    let round = simulation.cast().round_at(simulation.now_ms()) + 1;
+    simulation.watch(move |passing| match message(passing) {
+        Some(Message::Answers(one))
+            if one.back.returns.len() == 3 && one.back.returns[0].body.batch.round == round =>
+        {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    simulation.run_to(Duration::from_secs(4 * 13));
+    simulation
+        .read(|run| assert!(run.record.verdicts.keys().any(|(batch, _)| batch.round == round)));
 }
 
 #[test]

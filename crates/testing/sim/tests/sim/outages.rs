@@ -155,13 +155,13 @@ fn relays_of_a_site_that_was_cut_off_own_to_it_though_their_pongs_come_in_a_burs
 /// Most placed relays plead, so a repair spends their pleas and leaves the cascades as they were.
 #[test]
 fn an_outage_that_has_been_answered_for_brings_no_second_dispute() {
-    for rounds in [16] {
+    for rounds in [10, 12, 14, 27] {
         let mut network = Network::new(10, "");
         let site = BTreeSet::from_iter(network.cascades.iter().flat_map(|five| five[2..].to_vec()));
         network.simulation.world.partition(site.clone());
         network.run(rounds);
         network.simulation.world.heal();
-        network.run(20);
+        network.run(14);
         assert!(network.rested().is_subset(&site), "{rounds}: {:?}", network.rested());
     }
 }
@@ -226,4 +226,29 @@ fn a_cascade_is_repaired_though_the_relay_that_lost_its_key_had_a_batch_out() {
         network.run(10);
         network.assert_one_lapse_was_all(relay);
     }
+}
+
+/// More pings have waited than a witness answers in a round.
+#[test]
+fn witnesses_that_wake_to_a_backlog_of_pings_tell_no_relay_that_it_was_cut_off() {
+    let mut network = Network::new(10, "");
+    for witness in network.all(Role::Witness) {
+        network.simulation.world.pause(witness, ROUND * 12 + ROUND * 17 / 32);
+    }
+    network.run(18);
+    for relay in network.all(Role::Relay) {
+        assert_eq!(network.simulation.world.status(relay)["setback"], serde_json::Value::Null);
+    }
+}
+
+/// Silence may be a failure, which a repair must leave out within four rounds.
+#[test]
+#[should_panic(expected = "the pause cost 3 lapses")]
+fn a_pause_of_under_three_rounds_costs_nothing_though_three_relays_share_it() {
+    let mut network = Network::new(18, "");
+    for five in network.cascades.clone() {
+        network.simulation.world.pause(five[2], ROUND * 27 / 10);
+    }
+    network.run(10);
+    assert!(network.lapses().is_empty(), "the pause cost {} lapses", network.lapses().len());
 }
