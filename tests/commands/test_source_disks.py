@@ -75,3 +75,16 @@ def test_an_erasure_is_reported_just_if_it_has_happened(
     done = ailing.run(*command)
     is_erased = ailing.word[:20] not in ailing.phone.run("list").stdout
     assert is_erased == (report in done.stdout + done.stderr) == (ailing.fault == "full")
+
+
+def test_a_new_phone_writes_over_no_file_that_has_the_name_of_one_of_its_own(
+    demo: Demo, tmp_path: Path
+) -> None:
+    phone = Phone(demo, tmp_path / "phone")
+    phone.json("newsrooms")
+    for name in {file.name for file in phone.home.iterdir() if file.stat().st_size}:
+        phone.home = tmp_path / f"with-{name}"
+        phone.home.mkdir()
+        (phone.home / name).write_text("mine")
+        assert "another --home" in phone.error("init", "--genesis", demo["genesis"])
+        assert (phone.home / name).read_text() == "mine"

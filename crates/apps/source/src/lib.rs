@@ -39,7 +39,7 @@ pub use phrase::new_passphrase;
 pub use proxy::{Route, forget_proxy, proxy_of};
 pub use source::{HandOver, Picture, Source};
 pub use trace::{HopReceipt, Trace};
-pub use wipe::wipe_folder;
+pub use wipe::{file_names, wipe_folder};
 
 /// A Rust program installs this itself, or a lock leaves texts in freed memory.
 #[cfg(feature = "bindings")]

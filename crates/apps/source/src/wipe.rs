@@ -86,7 +86,17 @@ pub(crate) fn erase(disk: &mut dyn Disk, rng: &mut Rng) -> io::Result<()> {
     disk.remove(REQUEST)
 }
 
-/// A crash may have left a whole copy under the name that a file is first written to.
+/// The name of each file that a phone may write over or remove, but for its proxy's.
+pub fn file_names() -> impl Iterator<Item = String> {
+    let caches = ["directory", "keys", "first-roots"];
+    with_drafts(OWN.into_iter().chain(caches)).chain([REQUEST.to_owned()])
+}
+
 fn names() -> impl Iterator<Item = String> {
-    OWN.into_iter().flat_map(|name| [name.to_owned(), format!("{name}.new")])
+    with_drafts(OWN.into_iter())
+}
+
+/// A crash may have left a whole copy under the name that a file is first written to.
+fn with_drafts(names: impl Iterator<Item = &'static str>) -> impl Iterator<Item = String> {
+    names.flat_map(|name| [name.to_owned(), format!("{name}.new")])
 }

@@ -13,7 +13,8 @@ use lanternwire_machine::Disk;
 use lanternwire_node::{Proxy, files};
 use lanternwire_protocol::codec;
 use lanternwire_source::{
-    Route, Source, SourceError, forget_proxy, new_passphrase, page, proxy_of, wipe_folder,
+    Route, Source, SourceError, file_names, forget_proxy, new_passphrase, page, proxy_of,
+    wipe_folder,
 };
 use lanternwire_store::FileDisk;
 use lanternwire_web::Private;
@@ -261,6 +262,10 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
     let ensure_new = || {
         let advice = "a new passphrase would erase its messages, so choose another --home";
         ensure!(!is_phone(home), "{} is already a phone; {advice}", home.display());
+        for file in file_names().map(|name| home.join(name)) {
+            let advice = "choose another --home";
+            ensure!(!file.exists(), "a phone would write over {}; {advice}", file.display());
+        }
         Ok(())
     };
     ensure_new()?;
@@ -277,7 +282,8 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
         anyhow::Ok(source.create(passphrase.clone()).and_then(|()| source.save())?)
     };
     // Or a second try would take the half-made folder for a phone.
-    make().inspect_err(|_| [VAULT, GENESIS].into_iter().for_each(|name| drop(own.remove(name))))?;
+    let made = file_names().chain([GENESIS.to_owned()]);
+    make().inspect_err(|_| made.for_each(|name| drop(own.remove(&name))))?;
     eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
     output.print(&json!({ "passphrase": passphrase }), &passphrase)
 }
