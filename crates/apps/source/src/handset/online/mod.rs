@@ -1,6 +1,7 @@
 //! A phone with its vault, on a simulated network with one newsroom.
 
 mod disks;
+mod lives;
 mod locked;
 mod rationing;
 mod reading;
