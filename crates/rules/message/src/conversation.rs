@@ -214,12 +214,25 @@ impl Conversation {
         &self,
         params: &Params,
         card: &NewsroomCard,
+        heading: Heading,
+        text: impl Into<crate::Body>,
+        rng: &mut Rng,
+    ) -> SealedTip {
+        self.seal_after(self.seen(|_| true), params, card, heading, text, rng)
+    }
+
+    /// The same, for a text whose writer had `seen` only these replies.
+    pub fn seal_after(
+        &self,
+        seen: Seen,
+        params: &Params,
+        card: &NewsroomCard,
         Heading { rank, written, number, stamp, former }: Heading,
         text: impl Into<crate::Body>,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
-        let (thread, nonce, seen) = (self.key(), self.nonce, self.seen());
+        let (thread, nonce) = (self.key(), self.nonce);
         Tip { thread, nonce, written, number, seen, text: text.into(), stamp, former, rank }
             .seal(params, card, rng)
     }
@@ -270,8 +283,9 @@ impl Conversation {
         letter
     }
 
-    fn seen(&self) -> Seen {
-        let mut shown = Vec::from_iter(self.recent());
+    /// Names those of the replies handed out that the source has had before them.
+    pub fn seen(&self, is_seen: impl Fn(MessageId) -> bool) -> Seen {
+        let mut shown = Vec::from_iter(self.recent().filter(|(id, _)| is_seen(*id)));
         shown.sort_by_key(|(id, era)| Reverse((Some(*id) == self.last_reply, *era)));
         Seen::of(shown.into_iter().map(|(id, _)| id))
     }

@@ -96,6 +96,11 @@ impl Order {
         self.times.retain(|number, _| *number > replies);
     }
 
+    /// Whether a reply is known to have none of these numbers.
+    pub fn is_none_of(&self, id: MessageId, mut numbers: impl Iterator<Item = u32>) -> bool {
+        numbers.all(|number| self.times.get(&number).is_some_and(|(name, _)| *name != id.start()))
+    }
+
     pub fn is_late(&self, number: u32) -> bool {
         self.late.contains_key(&number)
     }

@@ -5,7 +5,7 @@ mod released;
 use std::io::{Read, repeat};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_client::Mail;
+use lanternwire_client::{Mail, Tenure};
 use lanternwire_crypto::Digest;
 
 pub use self::released::Released;
@@ -15,7 +15,9 @@ use crate::vault::CAPACITY;
 
 /// Versions 0.1.0 to 0.4.0 began with their number of conversations, which was never this.
 const MAGIC: [u8; 4] = *b"LWVC";
-const VERSION: u16 = 5;
+
+/// Version 5 ended before [`Papers::tenure`], and the zeros after it read as nothing.
+const VERSIONS: std::ops::RangeInclusive<u16> = 5..=6;
 
 /// Zeros follow it in the vault, and are left out of a change to it.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -33,6 +35,8 @@ pub struct Papers {
     pub notes: Notes,
     pub orders: Orders,
     pub crossings: Crossings,
+    /// The outbox's, when the vault was last opened.
+    pub tenure: Option<Tenure>,
 }
 
 pub enum Decoded {
@@ -42,7 +46,8 @@ pub enum Decoded {
 
 impl Contents<&Mail, &Papers> {
     pub fn encoding(self) -> impl BorshSerialize {
-        (MAGIC, VERSION, self)
+        let seen = self.mail.seen();
+        (MAGIC, *VERSIONS.end(), self, seen)
     }
 }
 
@@ -51,8 +56,12 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
     let Some(rest) = plain.strip_prefix(&MAGIC) else {
         return read(plain).map(Decoded::Released).ok_or_else(newer);
     };
-    let rest = rest.strip_prefix(&VERSION.to_le_bytes()).ok_or_else(newer)?;
-    read(rest).map(Decoded::Current).ok_or_else(newer)
+    let (_, mut contents, seen) = read::<(u16, Contents, Vec<_>)>(rest)
+        .filter(|(version, ..)| VERSIONS.contains(version))
+        .ok_or_else(newer)?;
+    seen.into_iter()
+        .for_each(|(thread, number, seen)| contents.mail.note_seen(thread, number, seen));
+    Ok(Decoded::Current(contents))
 }
 
 fn read<T: BorshDeserialize>(plain: &[u8]) -> Option<T> {

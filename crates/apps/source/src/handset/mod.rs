@@ -59,6 +59,8 @@ pub struct Handset {
     vault: Vault,
     /// The vault's file is, and is not written over until the source asks for that.
     damaged: bool,
+    /// The vault's file is still that of an earlier passphrase.
+    is_replacing: bool,
     unlocked: Option<Unlocked>,
     /// The locks and wipes since the program started.
     closings: u64,
@@ -157,6 +159,7 @@ impl Handset {
             recent: Recent::read(vault.nonce, io.disk, io.rng)?,
             vault,
             damaged,
+            is_replacing: false,
             unlocked: None,
             closings: 0,
             waiting: None,
@@ -194,7 +197,9 @@ impl Handset {
         self.withdraw_traces(io);
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
-        self.unlocked = Some(Unlocked { key, papers: Papers::default(), noted: Plain::default() });
+        let papers = Papers { tenure: self.phones.tenure().copied(), ..Papers::default() };
+        self.unlocked = Some(Unlocked { key, papers, noted: Plain::default() });
+        self.is_replacing = true;
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
             self.write_vault(true, io).ok();
@@ -226,8 +231,13 @@ impl Handset {
         if network != self.network.id() {
             return Err(SourceError::OtherNetwork);
         }
+        let tenure = self.phones.tenure().copied();
+        if tenure.zip(papers.tenure).is_some_and(|(now, then)| now.has_replaced(then)) {
+            return Err(SourceError::WrongPassphrase);
+        }
+        self.is_replacing |= self.vault.open(&key).is_none();
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
-        self.unlocked = Some(Unlocked { key, papers, noted });
+        self.unlocked = Some(Unlocked { key, papers: Papers { tenure, ..papers }, noted });
         *self.phones.mail(ME) = mail;
         self.catch_up(io);
         self.phones.resume(ME, io);
@@ -322,7 +332,7 @@ impl Handset {
     }
 
     pub(crate) fn threads(&self) -> Result<Vec<Thread>, SourceError> {
-        let Papers { history, notes, orders, crossings } =
+        let Papers { history, notes, orders, crossings, .. } =
             &self.unlocked.as_ref().ok_or(SourceError::Locked)?.papers;
         let mail = self.phones.mail_of(ME);
         let shown = |id: ThreadId, record: &Record| {

@@ -479,3 +479,27 @@ fn a_bad_sector_in_recent_costs_no_change_that_lies_elsewhere() {
     disk.disk.set_bad_sectors("recent", 100_000..100_512).unwrap();
     assert_eq!(disk.after_power_cut(0).threads().unwrap().len(), 1);
 }
+
+#[test]
+fn a_replaced_passphrase_opens_nothing_after_a_kill_unless_a_copy_of_its_vault_is_put_back() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    let old_key = |phone: &Handset| Key::quick(phone.salt());
+    disk.lend(|io| phone.create(old_key(&phone), io));
+    disk.lend(|io| phone.lock(io).and_then(|()| phone.save(io))).unwrap();
+    let copy = disk.lend(|io| Vault::read(io.disk, io.rng)).unwrap();
+
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    let mut phone = disk.start();
+    let opened = disk.lend(|io| phone.unlock(old_key(&phone), io));
+    assert!(matches!(opened, Err(SourceError::WrongPassphrase)));
+    disk.lend(|io| phone.save(io)).unwrap();
+    let mut phone = disk.after_power_cut(0);
+    assert_eq!(phone.threads().unwrap().len(), 1);
+
+    disk.lend(|io| phone.save(io)).unwrap();
+    disk.lend(|io| copy.write(io.disk, io.rng)).unwrap();
+    let mut phone = disk.start();
+    disk.lend(|io| phone.unlock(old_key(&phone), io)).unwrap();
+}

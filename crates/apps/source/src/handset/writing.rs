@@ -2,7 +2,7 @@
 
 use lanternwire_client::{Refused, ThreadId};
 use lanternwire_machine::Io;
-use lanternwire_message::{BadText, Body, Conversation, check_text};
+use lanternwire_message::{BadText, Body, Conversation, Order, check_text};
 use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
 
 use super::room::MESSAGE_COST;
@@ -128,7 +128,11 @@ impl Handset {
         text: Body,
         io: &mut Io,
     ) -> Result<(), SourceError> {
-        self.phones.follow_up(ME, id, text.clone(), io)?;
+        let replies = self.record(id)?.replies().count() as u32;
+        let papers = &self.unlocked.as_ref().ok_or(SourceError::Locked)?.papers;
+        let (order, unseen) = (papers.orders.get(&id), papers.notes.seen(id) as u32 + 1..=replies);
+        let is_seen = |reply| order.unwrap_or(&Order::default()).is_none_of(reply, unseen.clone());
+        self.phones.answer(ME, id, text.clone(), is_seen, io)?;
         let draft = self.draft_of(place, &text)?;
         self.record(id)?.messages.push(Message::new(text, Progress::Queued));
         self.discard_drafts(draft);

@@ -115,6 +115,7 @@ impl ReleasedMail {
                     resends: 0,
                     sealed: None,
                     is_due: false,
+                    seen: Default::default(),
                 };
                 (number, unread)
             });

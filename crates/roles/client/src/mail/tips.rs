@@ -6,7 +6,7 @@
 //! new cards out of their desk, so those hurry a tip only [`RESENDS`] times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Tip, take_overs};
+use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Seen, Tip, take_overs};
 use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round};
 
 use super::{Context, Mail};
@@ -47,6 +47,9 @@ pub(super) struct Unread {
     pub expires: Option<Round>,
     #[borsh(skip)]
     pub is_due: bool,
+    /// The replies that its source had been shown on writing it. See [`Mail::seen`].
+    #[borsh(skip)]
+    pub seen: Seen,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -99,6 +102,7 @@ impl Unread {
             sealed: None,
             expires: None,
             is_due: true,
+            seen: Seen::default(),
         }
     }
 
@@ -205,7 +209,7 @@ impl Unread {
         cx: &mut Context,
     ) {
         self.withdraw(outbox);
-        (self.text, self.tip.bytes, self.stub, self.is_due) = Default::default();
+        (self.text, self.tip.bytes, self.stub, self.is_due, self.seen) = Default::default();
         let state = match self.state {
             State::Queued | State::Accepted if !self.is_opened => State::Failed,
             State::Stored if has_expired => State::Expired,
@@ -231,7 +235,8 @@ impl Unread {
                 if is_first {
                     heading.written = Era::of(params, cx.view.confirmed.round());
                 }
-                let sealed = conversation.seal(params, card, *heading, text.clone(), cx.rng);
+                let (seen, text) = (self.seen.clone(), text.clone());
+                let sealed = conversation.seal_after(seen, params, card, *heading, text, cx.rng);
                 // It changes only with the conversation's key.
                 self.tip.id = sealed.id;
                 Some(sealed)
@@ -255,6 +260,21 @@ impl Unread {
 }
 
 impl Mail {
+    /// What each unread message's writer had seen. A host stores it beside the mail.
+    pub fn seen(&self) -> Vec<(ThreadId, u32, Seen)> {
+        let all = self.threads.iter().flat_map(|(id, thread)| {
+            let named = thread.unread.iter().filter(|(_, tip)| tip.seen != Seen::default());
+            named.map(|(number, tip)| (*id, *number, tip.seen.clone()))
+        });
+        all.collect()
+    }
+
+    pub fn note_seen(&mut self, thread: ThreadId, number: u32, seen: Seen) {
+        if let Some(tip) = self.threads.get_mut(&thread).and_then(|it| it.unread.get_mut(&number)) {
+            tip.seen = seen;
+        }
+    }
+
     /// Whether a message has yet to be sealed at all.
     pub fn is_unsealed(&self, thread: ThreadId, number: u32) -> bool {
         self.find(thread, number).is_some_and(Unread::has_no_id)

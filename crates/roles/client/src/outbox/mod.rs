@@ -7,6 +7,7 @@
 mod file;
 mod reads;
 mod state;
+mod tenure;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ pub use self::file::OutboxFile;
 pub use self::reads::Query;
 use self::reads::{Carried, Reads};
 pub use self::state::FILE;
+pub use self::tenure::Tenure;
 use crate::MessageId;
 
 /// The most pieces that it holds: more than all the text that a source can have waiting.
@@ -135,6 +137,7 @@ pub struct Outbox {
     reads: Reads,
     /// Counts the tries at pieces, from a random start. It is the diary's place.
     pub tries: u16,
+    pub tenure: Tenure,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -281,6 +284,7 @@ impl Outbox {
             oldest_lapse: Round(0),
             reads: Reads::default(),
             tries,
+            tenure: Tenure(rng.random()),
         }
     }
 
@@ -404,8 +408,13 @@ impl Outbox {
 
     /// Forgets every envelope, so that no stub is of any use.
     pub fn clear(&mut self, rng: &mut Rng) {
-        *self =
-            Self { is_changed: true, is_withdrawing: true, tries: self.tries, ..Self::new(rng) };
+        *self = Self {
+            is_changed: true,
+            is_withdrawing: true,
+            tries: self.tries,
+            tenure: self.tenure.passed_on(),
+            ..Self::new(rng)
+        };
     }
 
     /// What has become of the envelope of message `id`. If it is still here, it is marked as that.

@@ -11,7 +11,7 @@ use lanternwire_protocol::codec;
 use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
-use super::Header;
+use super::{Header, Tenure};
 
 pub const FILE: &str = "outbox";
 pub(super) const PAGE: usize = 4096;
@@ -45,6 +45,8 @@ pub(super) struct State {
     pub dropped: Vec<([u8; 8], u8)>,
     /// In their order.
     pub envelopes: Vec<(Header, Vec<Entry>)>,
+    /// Version 1 had none.
+    pub tenure: Option<Tenure>,
 }
 
 /// A piece's place, a check on it and whether that place's tag may leave, unless it has been stored.

@@ -9,7 +9,7 @@ use rand::Rng as _;
 
 use super::Phones;
 use crate::mail::{Context, Occasion};
-use crate::outbox::{Outbox, OutboxFile};
+use crate::outbox::{Outbox, OutboxFile, Tenure};
 use crate::{Label, Mail, MessageId, PhoneId, Refused, ThreadId};
 
 /// The only phone of a host that has a disk.
@@ -103,13 +103,25 @@ impl Phones {
         text: impl Into<Body>,
         io: &mut Io,
     ) -> Result<MessageId, Refused> {
-        let text = text.into();
+        self.answer(phone, thread, text.into(), |_| true, io)
+    }
+
+    /// The same, for a host that may have replies which it has yet to show.
+    pub fn answer(
+        &mut self,
+        phone: PhoneId,
+        thread: ThreadId,
+        text: Body,
+        is_seen: impl Fn(lanternwire_message::MessageId) -> bool,
+        io: &mut Io,
+    ) -> Result<MessageId, Refused> {
         self.check_room(phone, &text)?;
         let conversation = self.mail(phone).conversation(thread).ok_or(Refused::UnknownThread)?;
-        let mailbox = conversation.mailbox();
+        let (mailbox, seen) = (conversation.mailbox(), conversation.seen(is_seen));
         self.likely_card(mailbox)?;
         let mail = self.post.mail.entry(phone).or_default();
         let id = mail.write(thread, text, io.now.wall, context!(self, phone, io.rng))?;
+        mail.note_seen(thread, id.number, seen);
         self.seal_next(phone, io);
         Ok(id)
     }
@@ -152,6 +164,11 @@ impl Phones {
     /// start and across restarts.
     pub fn pieces_tried(&self) -> u16 {
         self.post.outboxes.get(&ALONE).map_or(0, |outbox| outbox.tries)
+    }
+
+    /// See [`Tenure`].
+    pub fn tenure(&mut self) -> Option<&mut Tenure> {
+        Some(&mut self.post.outboxes.get_mut(&ALONE)?.tenure)
     }
 
     /// The oldest root key of a newsroom that the directories held show.

@@ -241,6 +241,7 @@ fn a_tip_names_each_of_seventy_replies() {
     (0..70).for_each(|after| rig.post(reply(after, &after.to_string())));
     rig.unlock();
     assert!(rig.look().into_iter().eq((0..70).map(|number| number.to_string())));
+    rig.with(|phone, _| phone.mark_seen(ThreadId(0), 70)).unwrap();
     rig.follow_up("thank you");
     assert!((0..70).all(|after| rig.shown.borrow()[1].seen.has(reply(after, "").id)));
 }
@@ -313,4 +314,39 @@ fn a_new_tip_may_take_all_the_room_offered_and_no_more() {
     let (room, place) = (rig.phone().room_for(None), crate::drafts::Place::Tip { newsroom: 1 });
     rig.with(|phone, _| phone.check_room(place, &"b".repeat(room + 1).into())).unwrap_err();
     rig.send(&"b".repeat(room));
+}
+
+#[test]
+fn a_tip_names_no_reply_that_was_fetched_and_never_shown() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    let replies = [reply(0, "may we quote you?"), reply(1, "may we name you?")];
+    replies.iter().for_each(|reply| rig.post(reply.clone()));
+    assert_eq!(rig.look().len(), 2);
+    rig.with(|phone, _| phone.mark_shown(ThreadId(0), 1)).unwrap();
+    rig.follow_up("yes");
+    assert_eq!(replies.map(|reply| rig.shown.borrow()[1].seen.has(reply.id)), [true, false]);
+}
+
+#[test]
+fn a_tip_that_is_sealed_again_names_the_replies_that_it_was_written_after() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    let replies = [reply(0, "may we quote you?"), reply(1, "may we name you?")];
+    for (shown, reply) in (1..).zip(&replies) {
+        rig.post(reply.clone());
+        rig.look();
+        if shown == 2 {
+            rig.set_offline(true);
+            let place = crate::drafts::Place::Thread(1);
+            rig.with(|phone, io| phone.write(ThreadId(0), place, "yes".into(), io)).unwrap();
+        }
+        rig.with(|phone, _| phone.mark_seen(ThreadId(0), shown)).unwrap();
+    }
+    rig.stop();
+    rig.world.disk(rig.phone).remove("outbox").unwrap();
+    rig.set_offline(false);
+    rig.start();
+    rig.until(60, "it arrives", |rig| rig.tips().len() == 2);
+    assert_eq!(replies.map(|reply| rig.shown.borrow()[1].seen.has(reply.id)), [true, false]);
 }
