@@ -78,12 +78,16 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     Ok(std::io::Write::write_all(&mut std::io::stdout(), &script)?)
 }
 
-/// `println!` panics once its reader has gone, as in `lanternwire status | head -1`. The usual
-/// cure, letting SIGPIPE kill the process, would also let any closed socket kill a server.
-fn exit_quietly_on_broken_pipe() {
+/// `println!` panics on a full disk, and once its reader has gone, as in `lanternwire status | head -1`.
+/// The usual cure, letting SIGPIPE kill the process, would also let any closed socket kill a server.
+fn exit_if_printing_fails() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload_as_str() {
         Some(text) if text.starts_with("failed printing to stdout: Broken pipe") => {
+            std::process::exit(1)
+        }
+        Some(text) if text.starts_with("failed printing to stdout") => {
+            writeln!(std::io::stderr(), "lanternwire: {text}").ok();
             std::process::exit(1)
         }
         _ => report(panic),
@@ -91,7 +95,7 @@ fn exit_quietly_on_broken_pipe() {
 }
 
 fn main() -> ExitCode {
-    exit_quietly_on_broken_pipe();
+    exit_if_printing_fails();
     let Cli { command, exit_with_stdin } = Cli::parse();
     if exit_with_stdin {
         std::thread::spawn(|| {

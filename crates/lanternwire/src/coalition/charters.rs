@@ -11,6 +11,7 @@ use lanternwire_protocol::{
 };
 
 use super::keys::Keys;
+use super::petitions::Consent;
 use super::witnesses::Witnesses;
 use super::{Genesis, now_ms, petitions, quoted, rng};
 
@@ -247,17 +248,28 @@ pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a motion that lacks signatures, or that would stop a server which is running now.
-pub(super) fn check_ready(network: &Network, motion: &Motion, leave_behind: bool) -> Result<()> {
+/// Refuses a motion that lacks signatures, lists replaced keys, or would stop a server which is running now.
+pub(super) fn check_ready(network: &Network, motion: &Motion, consent: &Consent) -> Result<()> {
+    let Consent { leave_behind, old_keys, .. } = *consent;
     let base = motion.check(network)?;
     if motion.wants(base.charter()) != Wants::Nothing {
         bail!("it is not ready: {}", describe(network, motion)?);
     }
     let version = motion.charter().version;
-    if version == base.charter().version {
-        return Ok(());
-    }
     let witnesses = Witnesses::find(network)?;
+    let is_next = witnesses.newest.charter() == base.charter();
+    let is_replaced = |seat: &&Signed<Seat>| {
+        motion.charter().has_root(seat.signer) && !witnesses.newest.seats.contains(seat)
+    };
+    if let Some(Signed { body: old, .. }) = base.seats.iter().find(is_replaced) {
+        ensure!(
+            old_keys || !is_next,
+            "it lists keys number {} of {}, which have been replaced since. It would renew them, and \
+             they could open any share that it deals. Propose it again or, if they are safe, give --old-keys",
+            old.serial,
+            quoted(&old.name)
+        );
+    }
     if witnesses.newest.version() >= version {
         return Ok(());
     }

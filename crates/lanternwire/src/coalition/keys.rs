@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::Secret;
-use lanternwire_directory::Authority;
+use lanternwire_directory::{Authority, Ledger};
 use lanternwire_founding::{BeaconShare, Petition};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{Address, Endpoint, Identity, Network, Roster, Seat, Signed, codec};
 
-use super::{Genesis, name, read_value, rng};
+use super::{Genesis, name, quoted, read_value, rng};
 
 /// The file in which an authority that came after the genesis finds its witness's public port.
 pub const OWN_WITNESS: &str = "witness.address";
@@ -277,8 +277,10 @@ impl Rekey {
         let seat = keys.seat(old.serial + 1, old.name, authority, witness)?;
         keys.write_homes(&self.out, Some(&network), &seat)?;
         let petition = self.out.join("seat.petition");
+        let at = whereabouts(&seat);
         files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
         println!("Wrote new folders for both servers in {}.", self.out.display());
+        println!("They are for {at}.");
         println!("Next: `lanternwire coalition submit --wait {}`,", petition.display());
         println!(
             "then stop the old servers and run the new ones. Back up {} again.",
@@ -286,6 +288,32 @@ impl Rekey {
         );
         Ok(())
     }
+}
+
+pub(super) fn whereabouts(
+    Seat { authority_address, witness_address: witness, .. }: &Seat,
+) -> String {
+    let [authority, peers] = [authority_address, &witness.peers].map(|at| quoted(&at.to_string()));
+    format!("{authority} and {peers}, with the public port {}", witness.public_port)
+}
+
+/// `rekey` runs offline, and keeps the addresses of the last one, whether or not that took effect.
+pub(super) fn check_move(ledger: &Ledger, new: &Signed<Seat>, is_meant: bool) -> Result<()> {
+    let listed = ledger.roster().seats.iter().find(|seat| seat.signer == new.signer);
+    let Some(Signed { body: old, .. }) = listed.filter(|old| old.body.serial < new.body.serial)
+    else {
+        return Ok(());
+    };
+    let [from, to] = [old, &new.body].map(whereabouts);
+    if from != to {
+        ensure!(
+            is_meant || new.body.serial == old.serial + 1,
+            "it would move the seat from {from} to {to}, and follows a `rekey` that never took effect. \
+             Give --move if you mean that, or run `rekey` again with the present addresses"
+        );
+        println!("It MOVES the seat from {from} to {to}.");
+    }
+    Ok(())
 }
 
 pub fn write_share(folder: &Path, share: &BeaconShare) -> Result<()> {

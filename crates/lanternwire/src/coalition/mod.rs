@@ -142,12 +142,8 @@ pub enum Command {
         /// Wait for the document that applies it
         #[arg(long)]
         wait: bool,
-        /// A replica that stays listed and is gone for good, with any mail that only it held
-        #[arg(long, value_name = "HOST:PORT")]
-        lost: Vec<Address>,
-        /// Switch a version on though some servers don't speak it. They stop until they are upgraded
-        #[arg(long)]
-        leave_behind: bool,
+        #[command(flatten)]
+        consent: petitions::Consent,
     },
     /// Describe an invitation or a petition or, without a file, the coalition as it stands
     Show {
@@ -213,11 +209,9 @@ impl Command {
             Self::Retire(retire) => retire.run(),
             Self::Close(close) => close.run(),
             Self::RelaysLost(sponsor) => sponsor.give_up_on_relays(),
-            Self::Submit { files, genesis, wait, lost, leave_behind } => {
+            Self::Submit { files, genesis, wait, consent } => {
                 let network = genesis.read()?;
-                files.iter().try_for_each(|file| {
-                    petitions::submit(&network, file, wait, &lost, leave_behind)
-                })
+                files.iter().try_for_each(|file| petitions::submit(&network, file, wait, &consent))
             }
             Self::Show { file: Some(file), genesis } => petitions::show(&genesis.read()?, &file),
             Self::Show { file: None, genesis } => witnesses::show(&genesis.read()?),

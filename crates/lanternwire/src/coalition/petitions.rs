@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanternwire_directory::Ledger;
+use lanternwire_directory::{BadChange, Ledger, Past};
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{
     Address, Admission, Change, Network, NodeId, Replica, Round, Succession, codec, fold,
 };
 
-use super::keys::Keys;
+use super::keys::{self, Keys};
 use super::replicas::{self, Place};
 use super::witnesses::{TELLING_ROUNDS, Witnesses};
 use super::{
@@ -72,8 +72,13 @@ impl Newsroom {
         let mut places = replicas::deal(&listed, &self.replicas, &held)?;
         // A move or a change of name back with the same keys would look like a replay of the older petition.
         let as_held = replicas::as_held(&places, &held);
+        let past = match listed.is_empty() {
+            true => Past::default(),
+            false => Witnesses::find(&network)?.past_of(&ledger, root),
+        };
         let is_return = as_held.map(admit).is_some_and(|one| {
             ledger.has_applied(&one) && !ledger.roster().newsrooms.contains(&one.newsroom)
+                || past.returns_in(&one.newsroom)
         });
         if is_return {
             replicas::renew_one(&mut places);
@@ -231,17 +236,30 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn submit(
-    network: &Network,
-    path: &Path,
-    wait: bool,
-    lost: &[Address],
-    leave_behind: bool,
-) -> Result<()> {
+/// What `submit` does only if it is told to.
+#[derive(clap::Args)]
+pub struct Consent {
+    /// A replica that stays listed and is gone for good, with any mail that only it held
+    #[arg(long, value_name = "HOST:PORT")]
+    lost: Vec<Address>,
+    /// Switch a version on though some servers don't speak it. They stop until they are upgraded
+    #[arg(long)]
+    pub(super) leave_behind: bool,
+    /// Bring in a charter though a seat has replaced the keys that it lists
+    #[arg(long)]
+    pub(super) old_keys: bool,
+    /// Move a seat though the addresses may be those of a `rekey` that was never submitted
+    #[arg(long = "move")]
+    moves: bool,
+}
+
+pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> Result<()> {
     let petition = read(path)?;
     describe(network, &petition)?;
-    if let Petition::Charter(motion) = &petition {
-        charters::check_ready(network, motion, leave_behind)?;
+    match &petition {
+        Petition::Charter(motion) => charters::check_ready(network, motion, consent)?,
+        Petition::Seat(seat) => keys::check_move(&newest(network)?, seat, consent.moves)?,
+        _ => {}
     }
     let hand_in = |is_first: bool| {
         let change = match &petition {
@@ -249,7 +267,7 @@ pub fn submit(
                 bail!("this is an invitation; its volunteer runs `lanternwire init`")
             }
             Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
-                check_move(network, newsroom, lost, is_first)?;
+                check_move(network, newsroom, &consent.lost, is_first)?;
                 Change::Newsroom(sponsors.clone())
             }
             Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
@@ -304,12 +322,18 @@ fn check_move(
     is_first: bool,
 ) -> Result<()> {
     let witnesses = witnesses::Witnesses::find(network)?;
-    let listed = listed_replicas(&witnesses.ledger(network)?, new.root);
+    let ledger = witnesses.ledger(network)?;
+    let listed = listed_replicas(&ledger, new.root);
     replicas::check_move(&listed, &new.replicas, lost, |_| true)?;
-    let deadline = Instant::now() + network.rounds(TELLING_ROUNDS);
     if !is_first {
         return Ok(());
     }
+    ensure!(!witnesses.past_of(&ledger, new.root).returns_in(new), BadChange::Replaced);
+    let roster = ledger.roster();
+    let is_closed =
+        roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();
+    ensure!(!is_closed || !roster.newsrooms.contains(new), BadChange::Closed);
+    let deadline = Instant::now() + network.rounds(TELLING_ROUNDS);
     loop {
         let caught_up = witnesses.caught_up(network, new.root);
         let checked =
@@ -395,12 +419,12 @@ pub(super) fn describe(network: &Network, petition: &Petition) -> Result<String>
         Petition::Charter(motion) => return charters::describe(network, motion),
         Petition::Seat(seat) => {
             let (name, serial) = (quoted(&seat.body.name), seat.body.serial);
-            let root = seat.signer;
+            let (root, at) = (seat.signer, keys::whereabouts(&seat.body));
             // It names no network, and only the newest charter says whose root that is.
             (
                 true,
                 format!(
-                    "keys number {serial} for the authority {name},\nwith the root key {root}."
+                    "keys number {serial} for the authority {name}, at {at},\nwith the root key {root}."
                 ),
             )
         }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use lanternwire_directory::{BadChange, Document, Ledger, Obstacle};
+use lanternwire_directory::{BadChange, Document, Ledger, Obstacle, Past};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
@@ -129,6 +129,20 @@ impl Witnesses {
             answers.iter().filter(names).count()
         };
         replicas.filter(|id| votes(id) >= self.newest.thresholds().some_honest).collect()
+    }
+
+    pub fn past_of(&self, ledger: &Ledger, root: NodeId) -> Past {
+        ledger.past_of(root, |epoch| {
+            Some(self.certified(ledger.network(), epoch).ok()?.certified.directory)
+        })
+    }
+
+    /// An epoch's document, on the strength of its certificate.
+    pub fn certified(&self, network: &Network, epoch: Epoch) -> Result<Document> {
+        self.document(network, epoch, move |network, document| {
+            ensure!(document.verify(network)?.epoch == epoch, "it is of another epoch");
+            Ok(document)
+        })
     }
 
     /// Whether any has a card that this root signed. None if too few answer to say that there is none.

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Error, Result, ensure};
@@ -167,8 +168,13 @@ fn clock(home: &Home, found: &Witnesses) -> Found {
     graded(close, fact, "turn on time synchronisation: `timedatectl set-ntp true`")
 }
 
+/// The data may have a volume of its own.
+fn storage(home: &Home) -> PathBuf {
+    Some(home.path.join(Home::DATA)).filter(|data| data.exists()).unwrap_or(home.path.clone())
+}
+
 fn disk(home: &Home) -> Found {
-    let space = nix::sys::statvfs::statvfs(&home.path)?;
+    let space = nix::sys::statvfs::statvfs(&storage(home))?;
     let free = space.blocks_available() as f64 * space.fragment_size() as f64 / 1e9;
     let fact = format!("{free:.1} GB free");
     ensure!(free > 0.2, "{fact}; make room, since a server signs nothing that it can't store");
@@ -183,7 +189,8 @@ fn bandwidth(cap_mbit: u32, least_line: u64) -> Found {
 
 /// A batch waits for two syncs at each of five hops, so one must take a small part of a round.
 fn sync(home: &Home) -> Found {
-    let mut file = tempfile::tempfile_in(&home.path).context("can't write in the home folder")?;
+    let mut file =
+        tempfile::tempfile_in(storage(home)).context("can't write in its data folder")?;
     let mut slowest = Duration::ZERO;
     for _ in 0..5 {
         let start = Instant::now();

@@ -19,7 +19,8 @@ pub fn check(
 ) -> Found {
     let settings = &home.settings;
     let ours = [settings.listen].into_iter().chain(settings.listen_public);
-    let listening = ours.clone().filter(|_| !running).map(lanternwire_node::listen);
+    let all = ours.clone().chain(settings.metrics).chain(settings.page);
+    let listening = all.filter(|_| !running).map(lanternwire_node::listen);
     let _listening = match listening.collect::<Result<Vec<_>, _>>() {
         Err(Error::Listen { address, cause }) if cause.kind() == ErrorKind::PermissionDenied => {
             let fact = format!("this user may not listen on {address}");

@@ -74,13 +74,7 @@ impl Listing {
     fn of(home: &Home) -> Option<Self> {
         let (id, network) = (home.identity.id(), &home.network);
         let witnesses = Witnesses::find(network).ok()?;
-        let document = |epoch| {
-            let holds = move |network: &Network, one: Document| {
-                ensure!(one.verify(network)?.epoch == epoch, "it is of another epoch");
-                Ok(one)
-            };
-            witnesses.document(network, epoch, holds).ok()
-        };
+        let document = |epoch| witnesses.certified(network, epoch).ok();
         let newest = document(witnesses.newest.epoch)?;
         let (standing, why) = match newest.standing(id) {
             Standing::Good => ("good", lapses(&newest, id, network)),

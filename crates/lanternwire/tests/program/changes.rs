@@ -1,9 +1,10 @@
 //! `docs/reference/changes.md` on real processes, in coalitions that have no relays to help them.
 
 use std::fs;
+use std::net::TcpListener;
 
 use crate::coalition::{Coalition, FOUNDERS, found};
-use crate::support::{eventually, passes};
+use crate::support::{eventually, lanternwire, passes};
 
 const GENESIS: &str = "--genesis genesis.bin";
 
@@ -77,4 +78,69 @@ fn submit_and_status_name_the_seat_that_new_keys_wait_for() {
     eventually("submit names it", || said().contains("\"dev\" doesn't answer"));
     let problems = || it.own_status("ben/authority")["problems"].to_string();
     eventually("status says so", || problems().contains("the change of keys for ada waits"));
+}
+
+#[test]
+fn what_was_prepared_before_a_change_of_keys_takes_no_effect_unasked() {
+    let mut it = found(0);
+    sign(&it, "--days 700");
+    let abandoned = it.address();
+    it.step(&format!("rekey --keys keys-ada --out planned --authority {abandoned}"));
+    assert!(it.step("rekey --keys keys-ada --out new-ada").contains(&abandoned));
+    let submit = format!("submit --wait {GENESIS} new-ada/seat.petition");
+    it.refused(&format!("coalition {submit}"), "--move");
+    assert!(it.step(&format!("{submit} --move")).contains("MOVES"));
+
+    let submit = format!("submit --wait {GENESIS} charter.petition");
+    it.refused(&format!("coalition {submit}"), "keys number 0 of \"ada\"");
+    it.step(&format!("{submit} --old-keys"));
+}
+
+#[test]
+fn a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address() {
+    let mut it = found(0);
+    let [first, second, third, other] = [(); 4].map(|()| it.address());
+    let petition = |name: &str, last: &str, options: &str| {
+        let at = format!("--replica {first} --replica {second} --replica {last}");
+        it.step(&format!("newsroom {GENESIS} --name {name} {at} --out {options}"));
+        let folder = it.path().join(options.split(' ').next().unwrap());
+        fs::copy(folder.join("newsroom.petition"), it.path().join(name)).unwrap();
+        for seat in ["ada", "ben", "cleo"] {
+            it.step(&format!("endorse --home {seat}/authority {name}"));
+        }
+        format!("coalition submit --wait {GENESIS} {name}")
+    };
+    passes(it.path(), &petition("Post", &third, "old"));
+    let late = petition("Gazette", &third, "old");
+    passes(it.path(), &petition("Post", &other, "old"));
+    it.refused(&late, "a later change has replaced it");
+    // The same, made afresh, has a new key.
+    passes(it.path(), &petition("Courier", &third, "old"));
+    let late = petition("Herald", &third, "old");
+    passes(it.path(), &petition("Courier", &third, "new --replace-root"));
+    it.refused(&late, "a later change has replaced it");
+}
+
+#[test]
+fn doctor_looks_at_the_data_folder_and_at_every_port() {
+    let mut it = found(0);
+    it.stop("dev/");
+    let (home, taken) = (it.path().join("dev/witness"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let results =
+        || ["ports", "sync"].map(|name| it.doctor("dev/witness", name)["result"] == "fail");
+    assert_eq!(results(), [false; 2]);
+    let settings = fs::read_to_string(home.join("node.toml")).unwrap();
+    let metrics = format!("metrics = \"{}\"\n", taken.local_addr().unwrap());
+    fs::write(home.join("node.toml"), metrics + &settings).unwrap();
+    fs::remove_dir_all(home.join("data")).ok();
+    fs::write(home.join("data"), "no folder").unwrap();
+    assert_eq!(results(), [true; 2]);
+}
+
+#[test]
+fn output_that_can_not_be_written_is_a_plain_failure() {
+    let mut size = lanternwire(std::path::Path::new("."), "coalition size");
+    let output = size.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().starts_with("lanternwire: failed printing"));
 }

@@ -23,6 +23,7 @@ mod liaison;
 mod liveness;
 mod obstacle;
 mod old_formats;
+mod past;
 mod pool;
 mod rest;
 mod rulebook;
@@ -43,6 +44,7 @@ pub use ledger::Ledger;
 pub use liaison::Liaison;
 pub use obstacle::Obstacle;
 pub use old_formats::Late;
+pub use past::Past;
 pub use rest::{Rest, Rests, Settled};
 pub use term::Term;
 

@@ -3,12 +3,12 @@
 //! Its signature leaves only once the draft is on its disk, so whatever is certified is on the disks
 //! of a quorum, and a restart can lead to no other document.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use lanternwire_crypto::Signature;
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{Certified, Digest};
+use lanternwire_protocol::{Certified, Digest, Rules};
 use lanternwire_store::{self as store, snapshot};
 
 use crate::authority::Keys;
@@ -29,6 +29,14 @@ pub struct Seal {
     pub signatures: BTreeMap<u8, Signature>,
     draft: Option<(Document, Digest)>,
     is_saved: bool,
+    rebuilt: Option<Rebuilt>,
+}
+
+/// What today's rules make of a decision whose draft is an earlier release's. Seats that were upgraded
+/// before they had saved theirs sign this one.
+struct Rebuilt {
+    draft: (Document, Digest),
+    signatures: BTreeMap<u8, Signature>,
 }
 
 impl Seal {
@@ -40,7 +48,18 @@ impl Seal {
             other => other?,
         };
         let stored = stored.filter(|one| one.directory().previous == ledger.roster().digest());
-        Ok(Self { is_saved: stored.is_some(), draft: stored.map(with_digest), ..Self::default() })
+        let old = stored.as_ref().filter(|one| is_old(one));
+        let rebuilt = old.and_then(|Document { record, .. }| {
+            let quorum = ledger.roster().thresholds().quorum;
+            let checked = record.basis.clone().check(ledger, quorum, &mut HashSet::new()).ok()?;
+            Some(Rebuilt::new(build(ledger, &checked, record.beacon)))
+        });
+        Ok(Self {
+            is_saved: stored.is_some(),
+            draft: stored.map(with_digest),
+            rebuilt,
+            ..Self::default()
+        })
     }
 
     pub fn has_draft(&self) -> bool {
@@ -81,6 +100,12 @@ impl Seal {
     /// Takes one step. Its own part is left to go out before the costly steps begin.
     pub fn advance(&mut self, ledger: &Ledger, keys: &Keys, decided: Option<&Checked>) {
         let epoch = ledger.next_epoch();
+        // Today's rules may refuse the old draft's reports, and the seats then decide afresh.
+        if let (Some((draft, _)), Some(decided), None) = (&self.draft, decided, &self.rebuilt)
+            && is_old(draft)
+        {
+            self.rebuilt = Some(Rebuilt::new(build(ledger, decided, draft.record.beacon)));
+        }
         if self.own_part.is_none()
             && (decided.is_some() || self.has_draft())
             && let Some(share) = &keys.share
@@ -109,9 +134,23 @@ impl Seal {
             let key = draft.directory().signers().nth(seat.into())?.body.authority;
             if !self.signatures.contains_key(&seat) && key.signed(digest, &signature) {
                 self.signatures.insert(seat, signature);
+            } else if let Some(Rebuilt { draft: (_, digest), signatures }) = &mut self.rebuilt
+                && key.signed(digest, &signature)
+            {
+                signatures.insert(seat, signature);
             }
         }
-        let quorum = ledger.roster().thresholds().quorum;
+        let (seats, quorum) = (ledger.roster().seats.len(), ledger.roster().thresholds().quorum);
+        // The old draft is given up only once too few seats are left to certify it.
+        let is_hopeless = |rival: &mut Rebuilt| {
+            let others = rival.signatures.keys().filter(|seat| !self.signatures.contains_key(seat));
+            seats - others.count() < quorum
+        };
+        if let Some(Rebuilt { draft, signatures }) = self.rebuilt.take_if(is_hopeless) {
+            (self.draft, self.signatures) = (Some(draft), signatures);
+            (self.is_saved, self.own_signature) = (false, None);
+            return None;
+        }
         (self.signatures.len() >= quorum).then(|| {
             let mut document = draft.clone();
             document.certified.signatures =
@@ -119,6 +158,16 @@ impl Seal {
             document
         })
     }
+}
+
+impl Rebuilt {
+    fn new(draft: Document) -> Self {
+        Self { draft: with_digest(draft), signatures: BTreeMap::new() }
+    }
+}
+
+fn is_old(draft: &Document) -> bool {
+    draft.directory().params.rules < Rules::CURRENT
 }
 
 fn with_digest(draft: Document) -> (Document, Digest) {

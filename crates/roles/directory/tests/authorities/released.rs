@@ -8,7 +8,7 @@ use lanternwire_founding::{Coalition, Proposal};
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
 use lanternwire_rig::{found, ratify};
-use lanternwire_store::MemoryDisk;
+use lanternwire_store::{MemoryDisk, snapshot};
 use rand::SeedableRng;
 
 use crate::changes::admission;
@@ -128,6 +128,42 @@ fn a_renewal_that_is_proposed_before_the_first_document_with_noise_keeps_the_noi
     let mut documents = std::iter::repeat_with(|| rig.next_within(14)).take(4);
     let renewed = documents.find(|one| !one.directory().charters.is_empty()).unwrap();
     assert_eq!(renewed.directory().params.relay_loops, Params::WITH_NOISE);
+}
+
+/// The document that the fourth release's seats certify, if they start after `last` with these drafts.
+fn agreed_from(last: &Ledger, drafts: [Option<&Document>; 4]) -> Directory {
+    let ((network, mut archive), mut disk) =
+        (stored("archives/4/genesis.bin", "archives/4"), MemoryDisk::new());
+    for epoch in (1..=last.epoch().0).map(Epoch) {
+        Archive::save(&mut disk, &Archive::load(&mut archive, epoch).unwrap().unwrap()).unwrap();
+    }
+    let keys = Coalition { network, ..found(spec(4, 27), 14).1 };
+    let mut rig = Rig::resume(keys, &disk, last.roster().due());
+    rig.crash(0..4);
+    for (authority, draft) in rig.authorities.iter().zip(drafts) {
+        draft.inspect(|draft| {
+            snapshot::save(rig.world.disk(*authority), "draft", 1, *draft).unwrap()
+        });
+    }
+    rig.start(0..4);
+    rig.next_within(7).directory().clone()
+}
+
+#[test]
+fn seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document() {
+    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
+    let steps = audit_all(&network, &mut archive);
+    let rebuilt = |(ledger, old): &(Ledger, Arc<Document>)| {
+        let checked = old.record.basis.clone().check(ledger, 3, &mut Default::default()).ok()?;
+        Some(lanternwire_directory::build(ledger, &checked, old.record.beacon))
+    };
+    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
+    assert_eq!(agreed_from(last, [old, old, new, new].map(Some)), *new.directory());
+    // Three may have certified the old one already.
+    assert_eq!(agreed_from(last, [old, old, old, new].map(Some)), *old.directory());
+
+    let (last, old) = steps.iter().find(|step| rebuilt(step).is_none()).unwrap();
+    assert_eq!(agreed_from(last, [Some(old), Some(old), None, None]).params.rules, Rules::CURRENT);
 }
 
 #[test]

@@ -1,0 +1,56 @@
+//! A newsroom's earlier listings, which no petition may bring back.
+//!
+//! An admission names no listing that it follows, so only the archive can show that one which is
+//! handed in late would undo a later change.
+
+use lanternwire_protocol::{Directory, Epoch, Newsroom, NodeId, Replica, Roster};
+
+use crate::Ledger;
+
+#[derive(Default)]
+pub struct Past {
+    present: Option<Newsroom>,
+    earlier: Vec<Newsroom>,
+}
+
+impl Ledger {
+    /// For a root key that isn't listed, it is the past of every newsroom that has replaced one.
+    /// No listing comes twice, so halving the archive finds each with a few calls to `fetch`.
+    pub fn past_of(&self, root: NodeId, mut fetch: impl FnMut(Epoch) -> Option<Directory>) -> Past {
+        let (now, own) = (self.roster(), self.roster().mailbox_of_newsroom(root));
+        let is_relevant = |id: &_| own.map_or(now.successor_root(*id).is_some(), |own| own == *id);
+        let mailboxes = Vec::from_iter(now.mailbox_ids().filter(is_relevant));
+        let listings = |directory: &Directory| {
+            let listed = mailboxes.iter().filter_map(|id| directory.newsroom(*id).cloned());
+            (directory.epoch, Vec::from_iter(listed))
+        };
+        let first = listings(&Roster::founding(self.network()));
+        let (mut spans, mut earlier) = (vec![(first, listings(now))], Vec::new());
+        while let Some((from, to)) = spans.pop() {
+            let middle = Epoch(from.0.0.midpoint(to.0.0));
+            match (from.1 != to.1 && middle > from.0).then(|| fetch(middle)).flatten() {
+                Some(found) => spans.extend([(from, listings(&found)), (listings(&found), to)]),
+                None => earlier.extend(from.1),
+            }
+        }
+        Past { present: own.and_then(|id| now.newsroom(id)).cloned(), earlier }
+    }
+}
+
+impl Past {
+    /// Whether this brings back a key that has been replaced or, with no new key, an address or a name.
+    pub fn returns_in(&self, new: &Newsroom) -> bool {
+        let Some(present) = &self.present else {
+            return self.earlier.iter().any(|old| old.root == new.root);
+        };
+        let earlier = || self.earlier.iter().flat_map(|old| &old.replicas);
+        let is_listed = |one: &Replica| present.replicas.iter().any(|other| other.id == one.id);
+        let is_back = |one: &Replica| match is_listed(one) {
+            true => !present.replicas.contains(one) && earlier().any(|old| old == one),
+            false => earlier().any(|old| old.id == one.id),
+        };
+        let had_name =
+            new.name != present.name && self.earlier.iter().any(|old| old.name == new.name);
+        new.replicas.iter().any(is_back) || had_name && new.replicas.iter().all(is_listed)
+    }
+}
