@@ -50,11 +50,30 @@ fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
 #[test]
 fn a_network_without_noise_says_so_and_so_does_a_server_that_it_has_left_behind() {
     let mut it = found(0);
+    let [first, second, third, relay] = [(); 4].map(|()| it.address());
+    let (replicas, public) =
+        (format!("--replica {first} --replica {second} --replica {third}"), it.port());
+    it.step(&format!("newsroom {GENESIS} --name Post --out post {replicas}"));
+    it.step("invite --home ada/authority --operator Volunteer --out ticket");
+    for seat in ["ada", "ben"] {
+        it.step(&format!("endorse --home {seat}/authority ticket post/newsroom.petition"));
+    }
+    passes(
+        it.path(),
+        &format!("init ticket --address {relay} --public-port {public} --home relay"),
+    );
+    it.step(&format!("submit --wait {GENESIS} post/newsroom.petition"));
     it.stop("dev/witness");
-    let settings = it.path().join("dev/witness/node.toml");
-    fs::write(&settings, format!("max_protocol = 1\n{}", fs::read_to_string(&settings).unwrap()))
+    let behind = ["dev/witness", "post/mailbox-1", "relay"];
+    for home in behind {
+        let settings = it.path().join(home).join("node.toml");
+        fs::write(
+            &settings,
+            format!("max_protocol = 1\n{}", fs::read_to_string(&settings).unwrap()),
+        )
         .unwrap();
-    it.start("dev/witness");
+        it.start(home);
+    }
     assert!(!it.shows("noise"));
 
     assert!(sign(&it, "--set relay_loops=4 --protocol 2").contains("TURNS OFF the relays' noise"));
@@ -63,9 +82,10 @@ fn a_network_without_noise_says_so_and_so_does_a_server_that_it_has_left_behind(
     assert!(passes(it.path(), &format!("audit {GENESIS}")).contains("--set relay_loops=256"));
     assert_eq!(it.doctor("ada/witness", "noise")["result"], "warn");
 
-    let problems = || it.own_status("dev/witness")["problems"].to_string();
-    eventually("it asks to be upgraded", || problems().contains("upgrade this program"));
-    assert_eq!(it.doctor("dev/witness", "version")["result"], "fail");
+    for home in behind {
+        eventually(home, || it.own_status(home).to_string().contains("upgrade this program"));
+        assert_eq!(it.doctor(home, "version")["result"], "fail");
+    }
 }
 
 #[test]

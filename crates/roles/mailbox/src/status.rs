@@ -46,6 +46,10 @@ impl Mailbox {
             ..self.replica.as_ref().map(Replica::report).unwrap_or_default()
         };
         status.ready &= self.is_where_listed();
+        if let Some(outdated) = self.follower.outdated() {
+            status.ready = false;
+            status.problems.push(outdated);
+        }
         if let Whereabouts::Elsewhere(why) = &self.whereabouts {
             status.problems.push(why.clone());
         }

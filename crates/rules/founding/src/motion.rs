@@ -334,6 +334,22 @@ mod tests {
     }
 
     #[test]
+    fn a_renewal_that_copied_an_earlier_releases_lack_of_noise_is_refused() {
+        let spec = Spec::named(Params::default(), 1, 0, 0);
+        let Coalition { network, authorities, .. } =
+            Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let mut first = Roster::founding(&network).certified().clone();
+        first.directory.epoch.0 = 1;
+        first.signatures = vec![(0, authorities[0].authority.sign(&first.directory.digest()))];
+        let base = first.verify(&network).unwrap();
+        let check = |params| {
+            Motion::new(&base, Proposal { params, ..Proposal::unchanged(&base) })?.check(&network)
+        };
+        assert!(matches!(check(base.settings()), Err(BadMotion::Early)));
+        assert!(check(base.next_settings()).is_ok());
+    }
+
+    #[test]
     fn a_dealer_that_gives_a_false_share_or_copies_another_is_named_and_nothing_is_signed() {
         assert!(after(|_, _| {}).unwrap());
         for outcome in [

@@ -1,6 +1,7 @@
 //! Isolation and silence on a whole simulated network. Each cheat has an honest twin.
 
 mod carrying;
+mod charters;
 mod complaints;
 mod late_verdicts;
 mod limits;
