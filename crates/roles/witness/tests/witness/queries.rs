@@ -7,6 +7,7 @@ use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{BatchId, Evidence, Lists, Round, codec};
 use lanternwire_trial::{Node, Role};
+use lanternwire_world::{Fate, Via};
 
 use crate::network::{Net, ROUND, adversary, scenario};
 
@@ -165,13 +166,31 @@ fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_
 
 /// A known issue. Nothing tells a phone's request from these.
 #[test]
-#[should_panic(expected = "a verdict is late")]
+#[should_panic(expected = "traces were held up")]
 fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
     let mut net = Net::of(&scenario(1, 20, &adversary("relay", "ack_then_drop", 1, "")));
     let old = net.round() - 2;
     let cascades = (0..).zip(&net.roster.cascades);
     let relays = cascades.flat_map(|(number, five)| five.iter().map(move |one| (one.id, number)));
     let servers = Vec::from_iter(relays.chain(net.roster.witnesses().map(|id| (id, 0))));
+    // Whether that makes a verdict late depends on the deal, and whether a phone is turned away doesn't.
+    let (phones, (turned_away, refusals)) = (net.all(Role::Phones), std::sync::mpsc::channel());
+    let mut asked = Vec::new();
+    net.sim.watch(move |passing| {
+        match passing.via {
+            Via::Request(id) if phones.contains(&passing.from) => {
+                let is_trace = matches!(codec::decode(passing.bytes), Ok(Request::Trail(_)));
+                asked.extend(is_trace.then_some(id));
+            }
+            Via::Response(id) if asked.contains(&id) => {
+                if let Ok(Response::Declined(Decline::Busy, _)) = codec::decode(passing.bytes) {
+                    turned_away.send(id).unwrap();
+                }
+            }
+            _ => {}
+        }
+        Fate::Pass
+    });
     let mut numbers = 1..;
     for _ in 0..500 * 16 {
         for (id, cascade) in &servers {
@@ -186,5 +205,9 @@ fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
     }
     let broken = net.sim.finish().broken;
     assert!(broken.iter().all(|one| one.starts_with("late verdicts")), "{broken:#?}");
-    assert!(broken.is_empty(), "a verdict is late: {broken:#?}");
+    let refusals = refusals.try_iter().count();
+    assert!(
+        refusals == 0 && broken.is_empty(),
+        "traces were held up {refusals} times: {broken:#?}"
+    );
 }
