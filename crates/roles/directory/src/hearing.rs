@@ -32,6 +32,11 @@ impl Hearings {
         self.0.insert(dispute.signer, Hearing { dispute, awaited });
     }
 
+    /// The disputes on which a relay has yet to be heard.
+    pub fn awaiting(&self, relay: NodeId) -> impl Iterator<Item = &Signed<Dispute>> {
+        self.0.values().filter(move |one| one.awaited.contains_key(&relay)).map(|one| &one.dispute)
+    }
+
     /// Notes a ping, and gives the disputes that were waiting only for that.
     pub fn hear(&mut self, relay: NodeId, round: Round, is_steady: bool) -> Vec<Signed<Dispute>> {
         let heard = self.0.extract_if(.., |_, Hearing { awaited, .. }| {

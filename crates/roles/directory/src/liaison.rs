@@ -10,8 +10,8 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
-    Account, Certified, Change, Dispute, Epoch, Evidence, Identity, MailboxId, Network, NodeId,
-    Roster, Round, Signed, Silence, Version, codec,
+    Account, Certified, Change, Dispute, Epoch, Evidence, Identity, MailboxId, Mishap, Network,
+    NodeId, Roster, Round, Signed, Silence, Version, codec,
 };
 use lanternwire_store as store;
 
@@ -225,9 +225,17 @@ impl Liaison {
             self.offer(Item::Lapse(lapse));
         }
         let Some(round) = round else { return };
+        let setback = pleas.setback.as_ref().map(|one| &one.body);
+        let has_restarted =
+            setback.is_some_and(|one| matches!(one.cause, Mishap::Restarted | Mishap::Disk));
         pleas.setback.into_iter().for_each(|setback| self.offer(Item::Setback(setback)));
         pleas.dispute.into_iter().for_each(|dispute| self.note_dispute(dispute));
+        // It answers with a lapse, which needs a few rounds to fall due.
+        for dispute in self.hearings.awaiting(relay).filter(|_| has_restarted) {
+            io.send(relay, codec::encode(&Message::Dispute(Box::new(dispute.clone()))));
+        }
         let is_steady = time.is_some()
+            && !has_restarted
             && !pleas.is_unsure
             && since.is_some_and(|at| at + NEWCOMER_ROUNDS < round);
         if self.liveness.since(relay, io.now).is_some() {

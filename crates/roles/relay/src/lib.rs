@@ -234,6 +234,7 @@ impl Relay {
             {
                 queries::recall_return(*own, cx);
             }
+            Message::Dispute(shown) if cx.is_witness(from) => blame::answer_for_stop(&shown, cx),
             // A liar closes every cascade that it sits in, whichever epoch it lied in.
             Message::Evidence(Evidence::Proof(proof)) => {
                 let (liar, &batch, _) = accused(&proof);

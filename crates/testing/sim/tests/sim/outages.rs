@@ -203,6 +203,24 @@ fn a_first_crash_is_a_free_lapse_though_there_is_no_spare() {
     }
 }
 
+/// No repair can come so late, and a draw charges no absence.
+#[test]
+fn a_first_crash_is_a_free_lapse_though_it_comes_just_before_a_draw() {
+    for kind in ["kill", "wipe_disk"] {
+        let mut simulation = Simulation::of(&format!(
+            "name = 'before a draw'
+            seed = 1
+            duration_s = 160
+            network = {{ relays = 20, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }}
+            traffic = {{ phones = 24, rate = 3 }}
+            params = {{ relay_loops = 0, witness_loops = 1 }}
+            fault = [{{ at_s = 50, kind = '{kind}', role = 'relay', count = 8, for_s = 48 }}]"
+        ));
+        let rested = simulation.finish().sanctions.rested;
+        assert!(rested.is_empty(), "{kind}: {rested:?}");
+    }
+}
+
 #[test]
 fn a_relay_that_has_just_paused_does_not_rest_for_its_neighbours_crash() {
     let mut network = Network::new(10, "");
