@@ -11,6 +11,10 @@ use rand::{Rng as _, SeedableRng as _};
 const ROUNDS: u64 = 40;
 /// Long enough for four seats to change their keys, one in each epoch of 15 rounds.
 const REKEYING_ROUNDS: u64 = 80;
+/// Long enough for a tally to fill after the last fault.
+const SITE_ROUNDS: u64 = 60;
+/// The seeds before this one keep the scenarios that they have always drawn.
+pub const FIRST_WITH_SITES: u64 = 200_000_000;
 const PACKETS_A_ROUND: f64 = 12.0;
 /// One seed in so many has obstructors, and one in so many a heavy load too. Each with its remainder.
 const OBSTRUCTED: (u64, u64) = (8, 2);
@@ -32,7 +36,27 @@ pub fn draw(seed: u64) -> Scenario {
         load(&mut scenario, rng);
     }
     add_comebacks(&mut scenario, rng);
+    if seed >= FIRST_WITH_SITES && !is_heavy {
+        add_site(&mut scenario, rng);
+    }
     scenario
+}
+
+/// Adds a fault that all the relays of one site share. In half of these seeds it is the only
+/// trouble, in a long term that may have no spare, so that nothing else excuses what follows.
+fn add_site(scenario: &mut Scenario, rng: &mut Rng) {
+    use FaultKind::{Blackout, Freeze, Kill, Pause, WipeDisk};
+    let round_s = scenario.network.round_ms as f64 / 1000.0;
+    if rng.random() {
+        (scenario.faults, scenario.adversaries) = Default::default();
+        scenario.network.relays = pick(rng, &[10, 10, 13, 15]);
+        scenario.network.epoch_rounds = pick(rng, &[20, 30, 70]);
+        scenario.duration_s = SITE_ROUNDS as f64 * round_s;
+    }
+    let kind = pick(rng, &[Blackout, Blackout, Freeze, Freeze, Kill, Pause, WipeDisk]);
+    let rounds = [rng.random_range(0.0..30.0), pick(rng, &[0.45, 1.0, 1.8, 2.7, 6.0, 14.0])];
+    let count = pick(rng, &[1, 1, 3, 6]);
+    scenario.faults.push(once(kind, FaultRole::Relay, count, rounds, round_s));
 }
 
 /// Adds nodes that come back to a network which has moved on.

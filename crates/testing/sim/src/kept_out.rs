@@ -61,7 +61,7 @@ impl Simulation {
             let is_there = |node| {
                 let mut faults = plan.faults_of(node).filter(|fault| fault.covers(time));
                 self.world.is_up(self.nodes[&node])
-                    && !faults.any(|one| one.kind.pauses() || one.kind == FaultKind::Partition)
+                    && !faults.any(|one| one.kind.pauses() || one.kind.parts())
             };
             // Liars may speak again in the round in which the load ends.
             let is_silence = time + plan.params.round() < plan.duration();

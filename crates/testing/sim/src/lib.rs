@@ -23,7 +23,7 @@ use lanternwire_trial::{
 use lanternwire_world::{Fate, Handle, Limits, Line, Passing, Place, World};
 use rand::Rng as _;
 
-pub use draw::draw;
+pub use draw::{FIRST_WITH_SITES, draw};
 pub use seeds::{Failure, run_seeds, threads};
 
 use faults::Faults;

@@ -24,11 +24,14 @@ const FLAKINESS: f64 = 0.05;
 pub struct Afflicted<M> {
     inner: M,
     afflictions: Afflictions,
+    /// What has come during a blackout's last round.
+    unread: Vec<Input>,
 }
 
 /// One node's faults, since one of its starts.
 pub struct Afflictions {
     cue: Cue,
+    round: Duration,
     /// Each with the ids of the nodes that it falls on.
     faults: Vec<(Fault, BTreeSet<NodeId>)>,
     /// The drift from before this start, which a monotonic clock doesn't remember.
@@ -37,6 +40,8 @@ pub struct Afflictions {
     frozen_at_start: Duration,
     cache: Arc<Mutex<Cache>>,
     is_replica: bool,
+    /// What it has sent during a blackout's last round.
+    unsent: Mutex<Vec<Action>>,
 }
 
 impl Afflictions {
@@ -51,10 +56,12 @@ impl Afflictions {
         let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall)));
         let mut new = Self {
             cue,
+            round: cast.plan.params.round(),
             faults,
             drift_at_start: 0.0,
             frozen_at_start: Duration::ZERO,
             cache: Arc::new(cache.into()),
+            unsent: Mutex::default(),
             is_replica: node.role == Role::Mailbox,
         };
         (new.drift_at_start, new.frozen_at_start) = (new.drift(now), new.frozen(now));
@@ -66,7 +73,7 @@ impl Afflictions {
     }
 
     pub fn on<M>(self, inner: M) -> Afflicted<M> {
-        Afflicted { inner, afflictions: self }
+        Afflicted { inner, afflictions: self, unread: Vec::new() }
     }
 
     /// Makes a call with the clocks, disk and links as the faults leave them.
@@ -76,11 +83,18 @@ impl Afflictions {
         let other_calls = if suffers(FaultKind::FlakyDisk) { FLAKINESS } else { 0.0 };
         let sync = if suffers(FaultKind::SyncFails) { 1.0 } else { other_calls };
         lock(&self.cache).odds = Odds { sync, other_calls };
-        let mut actions = Vec::new();
+        let is_waiting = self.is_blackout_ending(io.now);
+        let mut actions =
+            if is_waiting { Vec::new() } else { std::mem::take(&mut *lock(&self.unsent)) };
         let now = self.clocks(io.now);
         let result = on_faulty_disk(io.disk, self.cache.clone(), full, |disk| {
             call(&mut Io { now, disk, rng: io.rng, actions: &mut actions })
         });
+        let waits = |action: &mut Action| {
+            is_waiting
+                && matches!(action, Action::Send { to, .. } if !self.reaches(Some(*to), io.now))
+        };
+        lock(&self.unsent).extend(actions.extract_if(.., waits));
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
@@ -119,8 +133,15 @@ impl Afflictions {
 
     /// Whether a server, or else the public, is on this side of every partition.
     fn reaches(&self, other: Option<NodeId>, now: Now) -> bool {
-        self.active(FaultKind::Partition, now)
+        (self.active(FaultKind::Partition, now).chain(self.active(FaultKind::Blackout, now)))
             .all(|(_, group)| other.is_some_and(|id| group.contains(&id)))
+    }
+
+    /// A driver keeps a message for a round, while its connection is down.
+    fn is_blackout_ending(&self, now: Now) -> bool {
+        self.active(FaultKind::Blackout, now).any(|(fault, _)| {
+            self.cue.time(now.wall).is_some_and(|time| !fault.covers(time + self.round))
+        })
     }
 
     /// A replica gets no slices while it runs on a disk that will be thrown away, since no tip
@@ -191,8 +212,17 @@ fn shifted(reading: Duration, seconds: f64) -> Duration {
     if seconds < 0.0 { reading.saturating_sub(by) } else { reading + by }
 }
 
+impl<M: Machine> Afflicted<M> {
+    fn read_burst(&mut self, io: &mut Io) {
+        if !self.unread.is_empty() && !self.afflictions.is_blackout_ending(io.now) {
+            std::mem::take(&mut self.unread).into_iter().for_each(|one| self.handle(one, io));
+        }
+    }
+}
+
 impl<M: Machine> Machine for Afflicted<M> {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        self.read_burst(io);
         let arrives = match &input {
             Input::Peer { bytes, .. } if self.afflictions.withholds(bytes, io.now) => false,
             Input::Peer { from: peer, .. }
@@ -206,10 +236,14 @@ impl<M: Machine> Machine for Afflicted<M> {
         };
         if arrives {
             self.afflictions.during(io, |io| self.inner.handle(input, io));
+        } else if matches!(input, Input::Peer { .. }) && self.afflictions.is_blackout_ending(io.now)
+        {
+            self.unread.push(input);
         }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        self.read_burst(io);
         let wait = self.afflictions.during(io, |io| self.inner.poll(io));
         let drifts = self.afflictions.active(FaultKind::ClockDrift, io.now);
         let speed = 1.0 + drifts.map(|one| one.0.ppm.max(0.0) / 1e6).sum::<f64>();

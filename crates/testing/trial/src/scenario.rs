@@ -214,6 +214,8 @@ words! {
         Rekey,
         /// A pause in which every clock stands still, as in a virtual machine.
         Freeze,
+        /// A partition whose last round of messages arrives in one burst when it ends, as over TCP.
+        Blackout,
     }
 }
 

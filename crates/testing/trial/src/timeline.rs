@@ -58,6 +58,11 @@ impl Fault {
 }
 
 impl FaultKind {
+    /// Whether its nodes are cut off from the rest, as one group.
+    pub fn parts(self) -> bool {
+        matches!(self, Self::Partition | Self::Blackout)
+    }
+
     pub fn pauses(self) -> bool {
         matches!(self, Self::Pause | Self::Freeze)
     }
@@ -140,7 +145,7 @@ fn end(block: &FaultBlock, start: Duration, duration: Duration) -> Option<Durati
         FaultKind::Kill | FaultKind::ClockSkew | FaultKind::ClockDrift => given?,
         FaultKind::BlockPublicPort => given?,
         FaultKind::OldDiskAfterEmpty => given.unwrap_or(duration),
-        kind if kind.fails_disk() || kind.pauses() || kind == FaultKind::Partition => {
+        kind if kind.fails_disk() || kind.pauses() || kind.parts() => {
             let in_ms = block.ms.map(|ms| Duration::from_secs_f64(ms.abs() / 1000.0));
             given.or(in_ms).unwrap_or(duration)
         }

@@ -1,11 +1,19 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
-use lanternwire_sim::{Simulation, draw, run_seeds, threads};
+use lanternwire_sim::{FIRST_WITH_SITES, Simulation, draw, run_seeds, threads};
 use lanternwire_trial::{FaultKind, Report, Scenario};
 
 #[test]
 fn drawn_scenarios_keep_every_promise() {
-    let seeds = 0..(10 * threads() as u64).min(300);
+    run_drawn(0..(10 * threads() as u64).min(300));
+}
+
+#[test]
+fn so_do_those_in_which_a_whole_site_fails() {
+    run_drawn(FIRST_WITH_SITES..FIRST_WITH_SITES + 24);
+}
+
+fn run_drawn(seeds: std::ops::Range<u64>) {
     let run = |seed| Simulation::new(draw(seed)).unwrap().finish().broken;
     let failures: Vec<_> = run_seeds(seeds, threads(), run).iter().map(|f| f.to_string()).collect();
     let replay = "replay one with `lanternwire-lab simulate --seed SEED`";

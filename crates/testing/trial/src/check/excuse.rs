@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use lanternwire_protocol::{Cascade, Round, Schedule};
+use lanternwire_protocol::{Cascade, HOPS, Round, Schedule};
 
 use super::Run;
 use crate::{BatchKey, Charge, Fault, FaultKind, Node, Role};
@@ -49,6 +49,7 @@ impl Run<'_> {
                         FaultKind::Freeze,
                         FaultKind::Kill,
                         FaultKind::Partition,
+                        FaultKind::Blackout,
                     ];
                     self.witnesses_back(&away, span.end)[0]
                 }
@@ -95,7 +96,9 @@ impl Run<'_> {
         let until = match kind {
             FaultKind::ClockSkew | FaultKind::ClockDrift | FaultKind::Drain => return None,
             _ if kind.pauses() && end.saturating_sub(start) <= round_ms / 2 => return None,
-            FaultKind::Pause | FaultKind::Partition | FaultKind::FullDisk => end,
+            FaultKind::Pause | FaultKind::Partition | FaultKind::Blackout | FaultKind::FullDisk => {
+                end
+            }
             // It learns the time from its next ping.
             FaultKind::Freeze => end.saturating_add(round_ms),
             FaultKind::SyncFails | FaultKind::FlakyDisk | FaultKind::BlockPublicPort => end,
@@ -117,6 +120,33 @@ impl Run<'_> {
     /// Whether a node was honest, and had no outage in these rounds.
     pub(super) fn is_sound(&self, node: Node, rounds: Range<Round>) -> bool {
         !self.is_fair_game(node, &self.span(rounds))
+    }
+
+    /// Whether a relay was sound in these rounds, and was not draining.
+    pub(super) fn is_ready(&self, relay: Node, rounds: Range<Round>) -> bool {
+        self.is_sound(relay, rounds.clone()) && !self.was_draining(relay, &self.span(rounds))
+    }
+
+    /// A drain lasts until the relay has stopped and started again.
+    fn was_draining(&self, relay: Node, span: &Range<u64>) -> bool {
+        let mut drains = self.cast.plan.faults_of(relay).filter(|one| one.kind == FaultKind::Drain);
+        drains.any(|drain| {
+            let began = self.zero_ms + drain.start.as_millis() as u64;
+            let stops =
+                self.record.outages.iter().filter(|((node, kind, from), _)| {
+                    *node == relay && kind.stops() && *from >= began
+                });
+            overlap(&(began..stops.map(|(_, back)| *back).min().unwrap_or(u64::MAX)), span)
+        })
+    }
+
+    /// Whether a quorum of seats were sound in these rounds, and enough relays ready for a cascade.
+    pub(super) fn can_agree(&self, rounds: Range<Round>) -> bool {
+        let (plan, is_sound) = (&self.cast.plan, |node| self.is_sound(node, rounds.clone()));
+        let seats = plan.nodes_of(Role::Authority);
+        let seats = seats.filter(|one| is_sound(*one) && is_sound(Role::Witness.node(one.index)));
+        let relays = plan.nodes_of(Role::Relay).filter(|one| self.is_ready(*one, rounds.clone()));
+        seats.count() >= self.cast.network().genesis().thresholds().quorum && relays.count() >= HOPS
     }
 
     /// How many nodes of a role were sound in these rounds.

@@ -9,6 +9,7 @@ mod cost;
 mod excuse;
 mod messages;
 mod packets;
+mod repairs;
 mod rests;
 mod sanctions;
 mod slow;
@@ -124,6 +125,7 @@ impl<'a> Run<'a> {
             untimely: Vec::new(),
         };
         self.crashes(&mut findings);
+        self.repairs(&mut findings);
         if !self.is_overloaded() {
             findings.broken.append(&mut findings.untimely);
         }

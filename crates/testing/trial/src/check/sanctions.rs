@@ -11,7 +11,7 @@ use super::cheats::AWAITS_A_DRAW;
 use super::excuse::overlap;
 use super::packets::names;
 use super::{Caught, Findings, Run, list};
-use crate::{Charge, ChargeKind, Document, Fault, FaultKind, Node};
+use crate::{Charge, ChargeKind, Document, Fault, FaultKind, Node, Role};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -221,13 +221,25 @@ impl Run<'_> {
         let had_fault = self.faults().any(|(node, kind, span)| {
             one.nodes == [node] && !kind.is_of_clock() && overlap(&span, &lately)
         });
-        had_fault
+        had_fault && !self.had_only_a_free_fault(one)
             || self.record.usage.iter().any(|((node, second), used)| {
                 one.nodes == [*node]
                     && lately.contains(&(second * 1000))
                     && *second >= self.zero_ms / 1000
                     && used.starved_us.max(used.stalled_us) > self.starved_us()
             })
+    }
+
+    /// One stop, or one short pause, brings no rest, unless a hostile relay disputes it.
+    fn had_only_a_free_fault(&self, one: &Sanction) -> bool {
+        let (plan, by_ms) = (&self.cast.plan, self.cast.start_of(one.starts));
+        let faults = one.nodes.iter().flat_map(|node| plan.faults_of(*node)).filter(|fault| {
+            !fault.kind.is_of_clock() && self.zero_ms + (fault.start.as_millis() as u64) < by_ms
+        });
+        let is_short =
+            |fault: &Fault| fault.end.is_some_and(|end| end - fault.start <= plan.params.rounds(3));
+        plan.hostile.keys().all(|node| node.role != Role::Relay)
+            && matches!(Vec::from_iter(faults)[..], [only] if only.kind.stops() || only.kind.pauses() && is_short(only))
     }
 
     /// Whether an outage of one end could have stopped a batch that the cut is for.

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use lanternwire_directory::notice_rounds;
-use lanternwire_protocol::{Directory, HOPS, Round, Schedule, Step, Verdict};
+use lanternwire_protocol::{Directory, Round, Schedule, Step, Verdict};
 use serde::Serialize;
 
 use super::{Findings, Run};
@@ -183,18 +183,11 @@ impl Run<'_> {
 
     /// The epochs that went on though they were due, and enough nodes were sound to end them.
     fn overruns(&self) -> Vec<String> {
-        let quorum = self.cast.network().genesis().thresholds().quorum;
-        let can_agree = |spell: Range<Round>| {
-            let is_sound = |node| self.is_sound(node, spell.clone());
-            let seats = self.cast.plan.nodes_of(Role::Authority);
-            let seats =
-                seats.filter(|one| is_sound(*one) && is_sound(Role::Witness.node(one.index)));
-            seats.count() >= quorum && self.sound(Role::Relay, spell.clone()) >= HOPS
-        };
         let directories = self.epochs.values().map(|one| &one.certified.directory);
         let ends = directories.clone().skip(1).map(|next| next.starts).chain([self.end()]);
         let overrun = |(one, end): (&Directory, Round)| {
-            let due = self.after_spell(one.due(), AGREEING_ROUNDS, can_agree)?;
+            let due =
+                self.after_spell(one.due(), AGREEING_ROUNDS, |spell| self.can_agree(spell))?;
             let (epoch, over) = (one.epoch, (end - one.due().0).0);
             (end > due).then(|| format!("epoch {epoch}, by {over} rounds"))
         };
