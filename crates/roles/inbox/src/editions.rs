@@ -11,11 +11,13 @@ use lanternwire_message::{MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, Whole};
 use lanternwire_post::note::NoteName;
+use lanternwire_post::record::Key;
 use lanternwire_post::talk::{Talk, copies};
 use lanternwire_protocol::{Params, Round, Signed};
 use rand::SeedableRng;
 
 use crate::ancestry::Ancestry;
+use crate::bequest::Bequest;
 use crate::feed::{self, Feed};
 use crate::letters::Letters;
 use crate::{Config, notes, sealed};
@@ -34,7 +36,11 @@ pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
 pub(crate) struct Editions {
     ancestry: Ancestry,
     /// Those whose letters none of its keys opens.
-    pub(crate) shut: BTreeSet<NoteName>,
+    shut: BTreeSet<NoteName>,
+    /// Those of them whose rows it has.
+    inherited: BTreeSet<NoteName>,
+    /// Whether it wants those rows, as the desk that has the newsroom does.
+    pub(crate) is_heir: bool,
     reading: Option<(Edition, Fetching)>,
     /// When each replica last failed to hand any over.
     failed: BTreeMap<NodeId, Steady>,
@@ -58,19 +64,38 @@ struct Out {
 impl Editions {
     pub(crate) fn new(writer: u64) -> Self {
         let (shut, reading, failed, serial, building, latest, out, pages) = Default::default();
-        let ancestry = Ancestry::new(writer);
-        Self { ancestry, shut, reading, failed, serial, building, latest, out, pages }
+        let (ancestry, (inherited, is_heir)) = (Ancestry::new(writer), Default::default());
+        Self {
+            ancestry,
+            shut,
+            inherited,
+            is_heir,
+            reading,
+            failed,
+            serial,
+            building,
+            latest,
+            out,
+            pages,
+        }
     }
 
     fn is_read(&self, edition: &Edition) -> bool {
-        self.ancestry.has(edition.heading.name) || self.shut.contains(&edition.heading.name)
+        let others = if self.is_heir { &self.inherited } else { &self.shut };
+        self.ancestry.has(edition.heading.name) || others.contains(&edition.heading.name)
     }
 
-    /// Before the first table, the letters are among an earlier release's records.
+    /// Call it when the desk has gained keys.
+    pub(crate) fn try_again(&mut self) {
+        self.shut.clear();
+        self.inherited.clear();
+    }
+
+    /// An earlier release's letters are among its records.
     pub(crate) fn has_read(&self, feeds: &[Feed]) -> bool {
         let is_read = |feed: &&Feed| {
             feed.listed
-                && (feed.wanted.is_empty() || !feed.index.tables.is_empty())
+                && !feed.wanted.iter().any(|key| matches!(key, Key::Parcel { .. }))
                 && feed.index.tables.iter().all(|it| self.is_read(&it.body))
         };
         feeds.iter().filter(is_read).count() >= copies(feeds.len())
@@ -102,7 +127,12 @@ impl Editions {
             let edition = &signed.body;
             if Edition::is_from(signed, config.signer()) {
                 self.serial = self.serial.max(edition.heading.name.serial);
-                self.reading = Some((edition.clone(), Fetching::new(edition.letters, from, now)));
+                let blob = if self.shut.contains(&edition.heading.name) {
+                    edition.rows
+                } else {
+                    edition.letters
+                };
+                self.reading = Some((edition.clone(), Fetching::new(blob, from, now)));
             } else {
                 self.failed.insert(from, now);
             }
@@ -119,11 +149,12 @@ impl Editions {
         &mut self,
         (page, bytes): ((NodeId, MessageId, u32), &[u8]),
         config: &Config,
-        letters: &mut Letters,
+        (letters, bequest): (&mut Letters, &mut Bequest),
         now: Steady,
     ) -> bool {
         let Some((edition, fetching)) = &mut self.reading else { return false };
-        self.pages += u64::from(page.1 == edition.letters.name);
+        let is_rows = fetching.download.wanted == edition.rows;
+        self.pages += u64::from(page.1 == fetching.download.wanted.name);
         let sealed = match fetching.take(page, bytes, now) {
             Fetched::NotYet => return false,
             Fetched::Failure => {
@@ -134,6 +165,11 @@ impl Editions {
         };
         let edition = edition.clone();
         self.reading = None;
+        if is_rows {
+            bequest.add_table(Table { salt: edition.salt, rows: sealed });
+            self.inherited.insert(edition.heading.name);
+            return false;
+        }
         let mut keys = config.keys.reading_secrets();
         let Some(found) = keys.find_map(|key| sealed::open(key, PURPOSE, &sealed)) else {
             self.shut.insert(edition.heading.name);

@@ -8,6 +8,7 @@
 
 mod ancestry;
 mod beat;
+mod bequest;
 mod earlier;
 mod editions;
 mod feed;

@@ -1,11 +1,11 @@
-//! Opening the letters that an earlier release left at the mailbox, for the newsroom's first table.
+//! Opening the letters that an earlier release left at the mailbox.
 //!
 //! A desk that was restored from a backup has no other copy of those that were written since.
 
 use std::collections::BTreeMap;
 
 use lanternwire_crypto::{Digest, aead};
-use lanternwire_message::{Era, MessageId, Reply, ThreadId, ThreadKey, check_text, unpad};
+use lanternwire_message::{Era, MessageId, Reply, ThreadKey, check_text, unpad};
 use lanternwire_protocol::{Params, codec};
 use zeroize::Zeroizing;
 
@@ -18,27 +18,30 @@ const CHECK_LEN: usize = 8;
 /// Enough to stand for the fields that the first releases left off a reply.
 const PADDING: [u8; 13] = [0; 13];
 
+/// By the name of their place in a thread, and then by their own.
 #[derive(Default)]
-pub(crate) struct Parcels {
-    /// By the name of their place in a thread, and then by their own.
-    pub(crate) fetched: BTreeMap<MessageId, BTreeMap<MessageId, Vec<u8>>>,
-    pub(crate) threads: BTreeMap<ThreadId, ThreadKey>,
-}
+pub(crate) struct Parcels(BTreeMap<MessageId, BTreeMap<MessageId, Vec<u8>>>);
 
 impl Parcels {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn add(&mut self, niche: MessageId, name: MessageId, sealed: Vec<u8>) {
+        self.0.entry(niche).or_default().insert(name, sealed);
+    }
+
     /// A thread's parcels were numbered from 0 in each era.
-    pub(crate) fn open(mut self, params: &Params, now: Era) -> Vec<(ThreadKey, Era, Item)> {
+    pub(crate) fn open(&self, params: &Params, key: &ThreadKey, now: Era) -> Vec<(Era, Item)> {
         let mut items = Vec::new();
         let eras = (now.0.saturating_sub(Era::LIFE - 1)..=now.0 + 1).map(Era);
-        let threads =
-            self.threads.values().take(if self.fetched.is_empty() { 0 } else { usize::MAX });
-        for (key, era) in threads.flat_map(|key| eras.clone().map(move |era| (key, era))) {
+        for era in eras.take_while(|_| !self.is_empty()) {
             for place in (0u32..).map(|number| codec::bare(&(era, number))) {
                 let name = Digest::of("lanternwire/1/slot-name", &[&key.0.0, &place]);
                 let name = MessageId(*name.0.first_chunk().expect("16 of 32"));
-                let Some(parcels) = self.fetched.remove(&name) else { break };
+                let Some(parcels) = self.0.get(&name) else { break };
                 let opened = parcels.iter().filter_map(|parcel| open(params, key, &place, parcel));
-                items.extend(opened.flatten().map(|item| (key.clone(), era, item)));
+                items.extend(opened.flatten().map(|item| (era, item)));
             }
         }
         items

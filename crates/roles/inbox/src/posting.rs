@@ -13,18 +13,20 @@ use lanternwire_message::{
 };
 use lanternwire_protocol::Round;
 
+use crate::bequest::Bequest;
 use crate::editions::{CAPACITY, Editions};
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
 use crate::letters::{Item, Letters};
-use crate::parcels::Parcels;
 use crate::register::Name;
 use crate::{Event, Inbox};
 
 pub(crate) struct Posting {
     pub(crate) letters: Letters,
     pub(crate) editions: Editions,
-    pub(crate) parcels: Parcels,
+    pub(crate) bequest: Bequest,
+    /// Empty tips that are kept until what they inherit is posted. No owner stores their threads' keys.
+    pub(crate) heirs: Vec<MessageId>,
     /// What waits until the mailbox's letters have been read, each with its era unless it is new.
     pending: Vec<(ThreadKey, Option<Era>, Item)>,
     /// The replies for which the last table had no room.
@@ -48,10 +50,21 @@ pub enum Posted {
 
 impl Posting {
     pub(crate) fn new(writer: u64) -> Self {
-        let (letters, parcels, pending, left, unconfirmed, series, expired, answered) =
+        let (letters, bequest, heirs, pending, left, unconfirmed, series, expired, answered) =
             Default::default();
         let editions = Editions::new(writer);
-        Self { letters, editions, parcels, pending, left, unconfirmed, series, expired, answered }
+        Self {
+            letters,
+            editions,
+            bequest,
+            heirs,
+            pending,
+            left,
+            unconfirmed,
+            series,
+            expired,
+            answered,
+        }
     }
 }
 
@@ -83,6 +96,7 @@ impl Inbox {
     /// Takes all of [`Inbox::letters_to`] a source out of later tables.
     pub fn withdraw(&mut self, source: ThreadId) {
         self.erased.extend(self.letters_to(source));
+        self.posting.bequest.forget(source);
     }
 
     /// The replies and receipts that wait for a source, whichever copy of the desk wrote them.
@@ -158,6 +172,7 @@ impl Inbox {
     }
 
     pub(crate) fn post(&mut self, round: Round, io: &mut Io) {
+        self.posting.editions.is_heir = self.author().is_some();
         self.posting.editions.fetch(&self.feeds, &self.config, io);
         self.posting.editions.offer(&self.feeds, &self.params, io);
         self.posting.editions.hand_over(&mut self.feeds, &self.params, io);
@@ -168,12 +183,7 @@ impl Inbox {
             self.recall_series(thread, series);
         }
         let era = Era::of(&self.params, self.confirmed.round());
-        let parcels = std::mem::take(&mut self.posting.parcels);
-        if !self.posting.editions.has_found_any() {
-            for (thread, posted, item) in parcels.open(&self.params, era) {
-                self.file(&thread, posted, item);
-            }
-        }
+        self.inherit(era);
         for (thread, posted, item) in std::mem::take(&mut self.posting.pending) {
             match posted {
                 None => self.file_new(&thread, item, round),
@@ -188,7 +198,22 @@ impl Inbox {
             let stored = unconfirmed.extract_if(.., |_, version| *version <= *stored);
             self.events.extend(stored.map(|(id, _)| Event::ReplyStored(id)));
         }
+        if !self.has_unposted() {
+            self.posting.heirs.drain(..).for_each(|tip| self.reader.release(&tip));
+        }
         self.build_if_due(round, io);
+    }
+
+    pub(crate) fn may_inherit(&self) -> bool {
+        !self.knows_its_letters() || !self.posting.bequest.is_empty()
+    }
+
+    fn inherit(&mut self, now: Era) {
+        let mut bequest = std::mem::take(&mut self.posting.bequest);
+        for (thread, posted, item) in bequest.search(&self.params, now, |id| self.served(id)) {
+            self.file(&thread, posted, item);
+        }
+        self.posting.bequest = bequest;
     }
 
     fn file_new(&mut self, thread: &ThreadKey, mut item: Item, round: Round) {

@@ -13,7 +13,7 @@ const MOST_SERVED: usize = 4;
 impl Inbox {
     /// After opening, an owner names the series of each thread's tips, oldest first.
     pub fn serve(&mut self, thread: &ThreadKey, series: u16) {
-        self.posting.parcels.threads.insert(thread.id(), thread.clone());
+        self.posting.bequest.learn(thread);
         self.posting.series.extend((series != 0).then(|| (thread.id(), series)));
     }
 

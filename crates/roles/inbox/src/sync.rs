@@ -30,8 +30,8 @@ impl Inbox {
             Talk::Page { name, page, bytes } => {
                 let page = (self.feeds[feed].replica, name, page);
                 self.reader.take_page(page, &bytes, &self.config, io);
-                let Posting { editions, letters, .. } = &mut self.posting;
-                if editions.take_page((page, &bytes), &self.config, letters, now) {
+                let Posting { editions, letters, bequest, .. } = &mut self.posting;
+                if editions.take_page((page, &bytes), &self.config, (letters, bequest), now) {
                     self.take_merged();
                 }
             }
@@ -55,10 +55,8 @@ impl Inbox {
                 Key::Fragment { tip, .. } if !self.has(tip.name) => {
                     self.feeds[feed].wanted.push_back(Key::Fragment { tip, index: 0 })
                 }
-                Key::Parcel { .. } if !self.knows_its_letters() => {
-                    self.feeds[feed].wanted.push_back(key)
-                }
-                Key::Fragment { .. } | Key::Parcel { .. } => {}
+                Key::Parcel { .. } => self.feeds[feed].wanted.push_back(key),
+                Key::Fragment { .. } => {}
                 Key::Mark(mark) => self.register.add_mark(mark, era),
             }
         }
@@ -76,7 +74,7 @@ impl Inbox {
 
     pub(crate) fn try_new_keys(&mut self, now: Steady) {
         self.events.push(Event::KeysChanged);
-        self.posting.editions.shut.clear();
+        self.posting.editions.try_again();
         self.fetch_again(now);
     }
 
@@ -94,7 +92,7 @@ impl Inbox {
         for record in records {
             let Body::Fragment(Fragment { name, piece }) = record.body else {
                 if let Body::Parcel { niche, name, sealed, .. } = record.body {
-                    self.posting.parcels.fetched.entry(niche).or_default().insert(name, sealed);
+                    self.posting.bequest.add_parcel(niche, name, sealed);
                 }
                 continue;
             };
@@ -236,11 +234,8 @@ impl Inbox {
         let ready = self.feeds.iter_mut().filter(|feed| feed.is_ready() && !busy);
         if let Some(feed) = ready.min_by_key(|feed| feed.wanted.len()) {
             let have = |tip| self.register.has_fetched(tip) || self.unshown.0.contains(&tip);
-            let has_table = self.posting.editions.has_found_any() || !feed.index.tables.is_empty();
-            feed.fetch(
-                |key| if let Key::Fragment { tip, .. } = key { have(tip.name) } else { has_table },
-                io,
-            );
+
+            feed.fetch(|key| matches!(key, Key::Fragment { tip, .. } if have(tip.name)), io);
         }
     }
 }

@@ -20,7 +20,9 @@ pub(crate) enum Taken {
     Unshown(MessageId),
     /// At the mailbox, by this intake.
     Left(Intake),
-    /// It is a copy, has expired, was erased, doesn't open, or only names its phone.
+    /// It only names its phone.
+    Empty(MessageId),
+    /// It is a copy, has expired, was erased or doesn't open.
     Dropped,
 }
 
@@ -42,7 +44,11 @@ impl Inbox {
             match taken {
                 Some(Taken::Unshown(tip)) => self.reader.hold(tip, begun),
                 Some(Taken::Left(intake)) => self.reader.leave(begun.from, intake),
-                Some(Taken::Dropped) | None => {}
+                Some(Taken::Empty(tip)) if self.may_inherit() => {
+                    self.posting.heirs.push(tip);
+                    self.reader.hold(tip, begun);
+                }
+                Some(Taken::Empty(_) | Taken::Dropped) | None => {}
             }
         }
         let is_full = self.unshown.1 > MAX_UNSHOWN && self.notes.is_unwritten();
@@ -60,12 +66,14 @@ impl Inbox {
             self.register.add(Name::Shut(name), self.era());
             return Taken::Dropped;
         };
-        self.posting.parcels.threads.insert(tip.thread.id(), tip.thread.clone());
+
         let taken = self.take_tip(tip, name, asked, Era::LIFE);
         match taken {
             Taken::Unshown(id) if id == name => {}
             Taken::Left(_) => {}
-            Taken::Unshown(_) | Taken::Dropped => self.register.add(Name::Taken(name), self.era()),
+            Taken::Unshown(_) | Taken::Empty(_) | Taken::Dropped => {
+                self.register.add(Name::Taken(name), self.era())
+            }
         }
         taken
     }
@@ -102,7 +110,9 @@ impl Inbox {
         let (worked, intake) = (tip.work_bits(&network.id(), *mailbox) >= asked, self.intake.0);
         let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown));
         // Only a new tip makes its phone the latest, since a restored desk reads the old ones again.
-        if worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread) {
+        let is_heard = worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread);
+        if is_heard {
+            self.posting.bequest.learn(&tip.thread);
             match fresh {
                 true => self.note_series(thread, Tip::series(tip.number)),
                 false => self.recall_series(thread, Tip::series(tip.number)),
@@ -113,7 +123,7 @@ impl Inbox {
         }
         self.posting.letters.note_seen(thread, &tip.seen);
         if tip.text.is_empty() {
-            return Taken::Dropped;
+            return if is_heard { Taken::Empty(id) } else { Taken::Dropped };
         } else if !intake.takes(worked, self.intake.1.contains(&thread)) {
             self.register.add(Name::Left(intake), self.era());
             self.register.add(Name::Shut(name), self.era());

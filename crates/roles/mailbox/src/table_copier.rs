@@ -13,6 +13,9 @@ use lanternwire_protocol::{Params, Round, Signed};
 use crate::copier::RETRY_ROUNDS;
 use crate::tables::Tables;
 
+/// The editions that are checked in one list, which is enough for a take-over in every hour of their life.
+const MAX_OFFERS: usize = 1024;
+
 #[derive(Default)]
 pub(crate) struct TableCopier {
     /// The checked editions that each has last named.
@@ -35,7 +38,7 @@ impl TableCopier {
     pub(crate) fn offer(&mut self, from: NodeId, editions: &[Signed<Edition>], by: Newsroom) {
         let known = self.offers.remove(&from).unwrap_or_default();
         let is_sound = |one: &&Signed<Edition>| known.contains(one) || Edition::is_from(one, by);
-        let sound = editions.iter().rev().take(Edition::MOST).filter(is_sound);
+        let sound = editions.iter().rev().take(MAX_OFFERS).filter(is_sound);
         self.offers.insert(from, sound.cloned().collect());
     }
 

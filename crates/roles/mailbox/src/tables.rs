@@ -67,7 +67,8 @@ impl Tables {
 
     pub(crate) fn lacks(&self, edition: &Edition) -> bool {
         let mut others = self.held.iter().map(|held| &held.signed.body);
-        others.clone().filter(|held| held.rank() > edition.rank()).count() < Edition::MOST
+        let is_later = |held: &&Edition| held.desk == edition.desk && held.rank() > edition.rank();
+        others.clone().filter(is_later).count() < Edition::MOST
             && !others.any(|held| held.covers(edition))
     }
 
@@ -77,7 +78,9 @@ impl Tables {
             self.held.retain(|held| !whole.signed.body.covers(&held.signed.body));
             self.held.push(whole);
             self.held.sort_by_key(|held| std::cmp::Reverse(held.signed.body.rank()));
-            self.held.truncate(Edition::MOST);
+            let desks = self.held.chunk_by(is_one_desks);
+            self.held =
+                desks.flat_map(|editions| editions.iter().take(Edition::MOST)).cloned().collect();
         }
     }
 

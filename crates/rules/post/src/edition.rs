@@ -49,7 +49,7 @@ pub struct Whole {
 }
 
 impl Edition {
-    /// The most editions that a replica keeps.
+    /// The most of one desk's editions that a replica keeps.
     pub const MOST: usize = 8;
 
     pub const MAX_LETTERS_LEN: usize = 128 << 20;

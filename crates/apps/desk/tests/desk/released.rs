@@ -4,10 +4,13 @@ use std::path::Path;
 
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_founding::{Coalition, Spec};
+use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::Duration;
 use lanternwire_message::Conversation;
+use lanternwire_message::period_rounds;
 use lanternwire_node::files::{read_genesis, read_identity};
 use lanternwire_protocol::HOPS;
+use lanternwire_rig::{Tips, add_later_desk};
 use rand::SeedableRng;
 
 use super::*;
@@ -189,4 +192,26 @@ fn replies_and_receipts_that_only_the_mailbox_has_come_through_an_upgrade_from_a
         assert_eq!(letters.iter().filter(|one| one.reply.is_some()).count(), 2, "format {format}");
         assert!(letters.iter().any(|one| !one.read.is_empty()), "format {format}");
     }
+}
+
+#[test]
+fn a_former_desks_replies_come_through_the_upgrade_once_their_source_has_reached_the_new_desk() {
+    let mut rig = servers(1);
+    let (root, shown) = (rig.root(), Tips::default());
+    let desk = add_later_desk(
+        &mut rig.world,
+        &rig.coalition.network,
+        (rig.mailbox, rig.roster.newsrooms[0].clone()),
+        &root,
+        &shown,
+    );
+    rig.world.with(desk, |desk, io| {
+        *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng);
+        desk.0.keys_mut().take_over();
+    });
+    rig.run(12);
+    let mut source = source();
+    rig.announce(&source);
+    rig.run(2 * period_rounds(&rig.params));
+    assert_eq!(rig.replies(0, &mut source).len(), 2);
 }

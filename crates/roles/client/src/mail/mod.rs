@@ -49,7 +49,7 @@ struct Thread {
     addressee: Addressee,
     /// Until then, replicas may hold a former desk's table too, and a read must say which it wants.
     two_tables: Option<Era>,
-    /// Since when the desk may have had something to answer. It is 0 once no announcement is out.
+    /// Since when the desk may have had something to answer. It is 0 unless looks wait for an announcement.
     arrived: Option<Round>,
     must_announce: bool,
     was_served: bool,
@@ -189,7 +189,9 @@ impl Mail {
         for (&thread, Thread { conversation, unread, reads, .. }) in &mut self.threads {
             // A look may find the receipt that makes a second sending needless.
             let is_looking = reads.is_looking() && !self.hold_reads;
-            let mut due = unread.iter_mut().filter(|(_, tip)| tip.is_to_be_sealed(is_looking));
+            let mut due = unread.iter_mut().filter(|(number, tip)| {
+                tip.is_to_be_sealed(is_looking && **number != ANNOUNCEMENT)
+            });
             if let Some((&number, tip)) = due.next()
                 && let Some(card) = cx.view.sealing_card(conversation.mailbox(), cx.round)
                 && cx.is_recent(cx.era())
@@ -210,9 +212,9 @@ impl Mail {
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
             if std::mem::take(&mut thread.must_announce) {
                 thread.arrived = None;
-                let heading = thread.conversation.announce(cx.rng);
-                thread.unread.insert(ANNOUNCEMENT, Unread::new(heading, ""));
+                thread.announce(cx.rng);
             }
+            desk.inspect(|desk| thread.note_sealings(*desk));
             for (&number, tip) in &mut thread.unread {
                 let id = MessageId { phone: cx.phone, thread: id, number };
                 tip.follow(id, desk, outbox, cx);
@@ -258,13 +260,35 @@ impl Thread {
         self.unread.values().any(Unread::is_busy) || self.reads.is_looking()
     }
 
+    fn announce(&mut self, rng: &mut Rng) {
+        self.unread.insert(ANNOUNCEMENT, Unread::new(self.conversation.announce(rng), ""));
+    }
+
+    fn has_read_tips(&self) -> bool {
+        self.unread.range(..ANNOUNCEMENT).count() < self.written as usize
+    }
+
+    /// Learns what it can from the tips that were sealed to an earlier card, before they are sealed again.
+    fn note_sealings(&mut self, desk: Addressee) {
+        for (&number, tip) in self.unread.iter().filter(|(_, tip)| tip.addressee.root.is_some()) {
+            // It may have left while the phone was locked, for a desk that the conversation never met.
+            if desk.has_replaced(tip.addressee) {
+                self.addressee.root = self.addressee.root.or(tip.addressee.root);
+            }
+            if number == ANNOUNCEMENT && tip.addressee != desk {
+                self.arrived.take_if(|arrived| *arrived > Round(0));
+            }
+        }
+    }
+
     /// A phone can't tell when a desk was replaced, so it counts from when it learns of that.
     fn meet(&mut self, desk: Addressee, era: Era, now: Round) {
         let old = std::mem::replace(&mut self.addressee, desk);
         if desk.has_replaced(old) {
             self.two_tables = (take_overs(desk.serial) > 0).then(|| era.plus(Era::LIFE + 1));
             self.was_served &= self.conversation.series() != 0;
-            let is_new = old.root.is_none() && self.conversation.series() == 0;
+            let is_first_phone = self.conversation.series() == 0;
+            let is_new = old.root.is_none() && is_first_phone && !self.has_read_tips();
             let reader = &mut self.conversation.reader;
             reader.change_desk();
             reader.look(Side::Present, now);
@@ -272,6 +296,12 @@ impl Thread {
             // A new root key comes with empty replicas.
             if is_new || take_overs(desk.serial) <= take_overs(old.serial) {
                 reader.forget_former_desk();
+            } else {
+                // Its own tags find letters only in a sole former table that served it. Any others must come
+                // by way of the new desk, which can read them once it has the thread's key.
+                self.must_announce |= take_overs(desk.serial) > 1
+                    || !is_first_phone
+                    || reader.former_table().is_none();
             }
         }
         if self.two_tables.take_if(|until| *until <= era).is_some() {
@@ -285,10 +315,12 @@ impl Thread {
             self.must_announce = self.unread[&ANNOUNCEMENT].state != State::Expired;
             self.unread.remove(&ANNOUNCEMENT);
         }
-        let is_read = self.unread.range(..ANNOUNCEMENT).count() < self.written as usize;
+        let is_read = self.has_read_tips();
         let has_left = self.unread.values().any(Unread::has_left);
         self.arrived = match self.unread.get(&ANNOUNCEMENT) {
-            Some(announcement) => self.arrived.or(announcement.has_left().then_some(now)),
+            Some(announcement) => {
+                self.arrived.or((announcement.has_left() && !announcement.is_busy()).then_some(now))
+            }
             None => (self.arrived.is_some() || is_read || has_left).then_some(Round(0)),
         };
     }

@@ -7,6 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{
     Answer, Date, Filed, Learnt, Letter, Periods, Read, Reply, Side, Want, period_rounds,
+    take_overs,
 };
 use lanternwire_protocol::Round;
 
@@ -83,7 +84,9 @@ impl Mail {
     pub fn looking(&self, thread: ThreadId) -> Looking {
         self.threads.get(&thread).map_or_else(Looking::default, |thread| {
             let Look { is_complete, is_rationed, .. } = thread.reads.look;
-            let awaits_desk = !is_complete && thread.unread.contains_key(&ANNOUNCEMENT);
+            let awaits_desk = !is_complete
+                && thread.unread.contains_key(&ANNOUNCEMENT)
+                && thread.arrived != Some(Round(0));
             let long_slips = thread.conversation.reader.long_slips();
             Looking { is_complete, is_rationed, long_slips, awaits_desk }
         })
@@ -200,8 +203,16 @@ impl Thread {
         let may_exceed = look.occasion == Some(Occasion::Asked) || cx.insists;
         let period = Date::period(params, now);
         let (built, is_open) = reader.table().unwrap_or((Round(0), true));
-        let awaits_desk = self.unread.contains_key(&ANNOUNCEMENT)
-            && built < arrived + DESK_PERIODS * period_rounds(params);
+        let is_announced = self.unread.contains_key(&ANNOUNCEMENT) && arrived > Round(0);
+        let awaits_desk = self.must_announce
+            || is_announced && built < arrived + DESK_PERIODS * period_rounds(params);
+        // A tag can't choose between former tables, and the present one now has their letters.
+        if take_overs(self.addressee.serial) > 1
+            && !awaits_desk
+            && (is_announced || reader.is_served())
+        {
+            reader.forget_former_desk();
+        }
         let is_due = match look.occasion {
             Some(_) => awaits_desk,
             None => others < IDLE_PENDING && (cx.insists || !allowance.is_low(params, now)),

@@ -141,6 +141,11 @@ impl Reader {
         self.chains.get(&Side::Present)?.heard.map(|heard| (heard.salt.round, heard.is_fresh))
     }
 
+    /// When the last table that it heard from a former desk was built.
+    pub fn former_table(&self) -> Option<Round> {
+        Some(self.chains.get(&Side::Former)?.heard?.salt.round).filter(|round| *round > Round(0))
+    }
+
     /// A chain's names, newest first. Only the last may be unknown.
     fn walk(&self, chain: &Chain) -> Vec<LetterName> {
         let names = std::iter::successors(chain.newest, |name| self.letters.get(name)?.previous);
