@@ -3,12 +3,20 @@
 //! Adding what is there changes nothing. So the owner's store and every copy at the mailbox can be
 //! merged, in any order, and a letter is lost only with all of them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{
     Era, Filed, Letter, LetterName, MessageId, Reply, ReplyKey, Seen, Slip, ThreadId, ThreadKey,
 };
+
+/// The phones of one thread that get its letters.
+pub(crate) const MOST_SERVED: usize = 4;
+
+/// One part in this many of a table is kept for threads of up to [`SHORT_ROWS`], which is about 4 KB.
+const RESERVED_PART: usize = 64;
+const SHORT_ROWS: usize = 150;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Letters {
@@ -21,7 +29,7 @@ pub(crate) struct Letters {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Thread {
     key: ThreadKey,
-    /// The phones that are served, the latest first.
+    /// Its phones, the latest first.
     series: Vec<u16>,
     /// The name of the last letter to expire. The others keep theirs, or a phone would read them all again.
     expired: LetterName,
@@ -91,7 +99,7 @@ impl Letters {
 
     pub(crate) fn set_series(&mut self, thread: ThreadId, series: Vec<u16>) {
         if let Some(thread) = self.threads.get_mut(&thread) {
-            self.version += u64::from(series.iter().any(|one| !thread.series.contains(one)));
+            self.version += u64::from(series != thread.series);
             thread.series = series;
         }
     }
@@ -139,29 +147,37 @@ impl Letters {
         });
     }
 
-    /// Makes them fit `capacity` rows. It drops seen replies, then receipts, and then hands back
-    /// replies that have never been confirmed.
+    /// Makes them fit `capacity` rows, for one phone each. It drops seen replies, hands back long threads'
+    /// replies that have never been confirmed, drops receipts, and hands back the rest of those replies.
     pub(crate) fn shed(
         &mut self,
         capacity: usize,
         is_unconfirmed: impl Fn(MessageId) -> bool,
     ) -> Vec<(ThreadKey, Item)> {
-        let (mut rows, mut left) =
-            (self.threads.values().map(Thread::rows).sum::<usize>(), Vec::new());
+        let mut threads = Vec::from_iter(self.threads.values_mut().map(|it| (it.rows(), it)));
+        let (mut rows, mut left) = (threads.iter().map(|it| it.0).sum::<usize>(), Vec::new());
         let is_new = |item: &Item| item.is_reply() && is_unconfirmed(item.id());
-        let stages: [&dyn Fn(&Item) -> bool; 3] = [&Item::is_seen, &|it| !it.is_reply(), &is_new];
-        for goes in stages {
-            self.change(|thread| {
-                if rows > capacity {
-                    rows -= thread.rows();
-                    let gone = thread.entries.extract_if(.., |(_, item)| goes(item));
-                    left.extend(
-                        gone.filter(|it| is_new(&it.1)).map(|it| (thread.key.clone(), it.1)),
-                    );
-                    rows += thread.rows();
+        let unreserved = capacity - capacity / RESERVED_PART;
+        let mut shed = |goes: &dyn Fn(&Item) -> bool, limit: usize, spared: usize| {
+            threads.sort_by_key(|(rows, _)| Reverse(*rows));
+            for (own, thread) in &mut threads {
+                while rows > limit
+                    && *own > spared
+                    && let Some(last) = thread.entries.iter().rposition(|(_, item)| goes(item))
+                {
+                    let (_, item) = thread.entries.remove(last);
+                    left.extend(is_new(&item).then(|| (thread.key.clone(), item)));
+                    rows = rows - std::mem::replace(own, thread.rows()) + *own;
+                    self.version += 1;
                 }
-            });
-        }
+            }
+        };
+        shed(&Item::is_seen, unreserved, 0);
+        shed(&is_new, unreserved, SHORT_ROWS);
+        shed(&|item| !item.is_reply(), capacity, 0);
+        shed(&is_new, capacity, 0);
+        self.threads.retain(|_, thread| !thread.entries.is_empty());
+        left.reverse();
         left
     }
 
@@ -174,20 +190,39 @@ impl Letters {
         });
     }
 
-    /// Each phone's slips. If confirmed replies alone exceed `capacity`, as when sources add phones
-    /// to a full table, the latest phone of every thread comes first.
+    /// Each phone's slips, within `capacity`. The latest phone of every thread comes first, and then
+    /// word to the others that they are left out. Any more room serves those whose threads then take least.
     pub(crate) fn slips(&self, mut capacity: usize) -> Vec<(ReplyKey, Vec<(Filed, Slip)>)> {
-        let mut phones = Vec::new();
-        for thread in self.threads.values() {
-            let slips = thread.slips();
-            let phone = |series: &u16| (thread.key.reply_key(*series), slips.clone());
-            phones.extend(thread.series.iter().map(phone).enumerate());
+        let left_out = vec![(Filed { under: LetterName::NEWEST, index: 0 }, Slip::LEFT_OUT)];
+        let threads = Vec::from_iter(self.threads.values().map(|thread| (thread, thread.slips())));
+        let mut claims = Vec::new();
+        for (number, (thread, slips)) in threads.iter().enumerate() {
+            for age in 0..thread.series.len() {
+                if age > 0 {
+                    claims.push(((1, age), (number, age), &left_out));
+                }
+                if age < MOST_SERVED {
+                    claims.push((
+                        (if age == 0 { 0 } else { 2 }, (age + 1) * rows(slips)),
+                        (number, age),
+                        slips,
+                    ));
+                }
+            }
         }
-        phones.sort_by_key(|(age, _)| *age);
-        let fits = |(_, slips): &(ReplyKey, Vec<_>)| {
-            capacity.checked_sub(rows(slips)).map(|rest| capacity = rest).is_some()
+        claims.sort_by_key(|(rank, ..)| *rank);
+        let mut phones = BTreeMap::new();
+        for (_, phone, slips) in claims {
+            if let Some(rest) = capacity.checked_sub(rows(slips)) {
+                capacity = rest;
+                phones.insert(phone, slips);
+            }
+        }
+        let keyed = |((number, age), slips): ((usize, usize), &Vec<_>)| {
+            let (thread, _) = threads[number];
+            (thread.key.reply_key(thread.series[age]), slips.clone())
         };
-        phones.into_iter().map(|(_, phone)| phone).filter(fits).collect()
+        phones.into_iter().map(keyed).collect()
     }
 }
 
@@ -198,7 +233,7 @@ impl Thread {
     }
 
     fn rows(&self) -> usize {
-        self.series.len() * rows(&self.slips())
+        rows(&self.slips())
     }
 }
 
@@ -268,6 +303,24 @@ mod tests {
         );
         erased.remove(|id| id == MessageId([3; 16]));
         assert_ne!(slips(&erased)[1].name, before[2].name);
+    }
+
+    #[test]
+    fn one_sources_phones_and_long_replies_crowd_out_no_short_thread() {
+        let long = |id| Item::Reply {
+            reply: Reply::new(MessageId([id; 16]), &"x".repeat(9000)),
+            is_seen: false,
+        };
+        let mut all = letters([(2, 0, receipt(100)), (2, 0, reply(101, false))]);
+        (0..40).for_each(|id| _ = all.add(&key(1), Era(0), long(id)));
+        all.set_series(key(1).id(), vec![3, 2, 1, 0]);
+        all.set_series(key(2).id(), vec![1, 0]);
+        let left = all.shed(6400, |id| id.0[0] >= 10);
+        assert_eq!(Vec::from_iter(left.iter().map(|it| it.1.id().0[0])), Vec::from_iter(21..40));
+        assert_eq!(all.ids_in(key(2).id()).len(), 2);
+        let phones = all.slips(6400);
+        let left_out = phones.iter().filter(|(_, slips)| slips[0].1 == Slip::LEFT_OUT);
+        assert_eq!((phones.len(), left_out.count()), (6, 3));
     }
 
     #[test]

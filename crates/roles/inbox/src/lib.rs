@@ -167,6 +167,8 @@ pub struct Status {
     pub bytes_waiting: u64,
     /// Rises while a table is on its way.
     pub table_pages: u64,
+    /// Replies that stay queued because the table is full.
+    pub replies_left: usize,
     pub tips_shown: u64,
     /// Tips that had expired, or that no reading key opens.
     pub tips_unreadable: u64,
@@ -366,6 +368,7 @@ impl Inbox {
             tips_waiting: listed + self.unshown.0.len(),
             bytes_waiting: self.reader.bytes_waiting(),
             table_pages: self.posting.editions.pages,
+            replies_left: self.posting.left.len(),
             tips_shut: self.register.shut(),
             intake: self.register.narrowest(),
             flooded: self.feeds.iter().any(|feed| feed.is_flooded),

@@ -30,7 +30,7 @@ pub(crate) struct Posting {
     /// What waits until the mailbox's letters have been read, each with its era unless it is new.
     pending: Vec<(ThreadKey, Option<Era>, Item)>,
     /// The replies for which the last table had no room.
-    left: Vec<(ThreadKey, Item)>,
+    pub(crate) left: Vec<(ThreadKey, Item)>,
     /// The replies whose [`Event::ReplyStored`] is owed, each with a version of the letters that has it.
     unconfirmed: BTreeMap<MessageId, u64>,
     /// The series that its owner knows of, until the notes have been read.
@@ -123,15 +123,12 @@ impl Inbox {
         self.posting.expired.is_some()
     }
 
-    /// Whether it has replies or receipts to post, or to withdraw, and may do so.
+    /// Whether it has replies or receipts to post, or to withdraw, and has the right and the room to.
     pub fn has_unposted(&self) -> bool {
-        let Posting { letters, editions, pending, left, unconfirmed, .. } = &self.posting;
+        let Posting { letters, editions, pending, unconfirmed, .. } = &self.posting;
         let stored = editions.stored(&self.feeds).map_or(0, |(version, _)| *version);
         self.author().is_some()
-            && (stored != letters.version
-                || !pending.is_empty()
-                || !left.is_empty()
-                || !unconfirmed.is_empty())
+            && (stored != letters.version || !pending.is_empty() || !unconfirmed.is_empty())
     }
 
     /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.
@@ -272,7 +269,7 @@ impl Inbox {
         // The desk that was backed up may be keeping the schedule.
         let is_due = is_new_period && (!self.config.keys.is_on_trial() || self.owes_a_table())
             || *answered != Some(self.asked) && self.owes_a_table();
-        if now - self.asked >= params.rounds(UP_ROUNDS) || !self.posting.left.is_empty() {
+        if now - self.asked >= params.rounds(UP_ROUNDS) {
             self.posting.answered = Some(self.asked);
         }
         if is_due {

@@ -114,6 +114,10 @@ impl LetterName {
 impl Slip {
     const HEADING_LEN: usize = 4 + 4 + 1;
 
+    /// Filed in place of a thread's newest letter, for a phone that the table has no room for.
+    pub const LEFT_OUT: Self =
+        Self { name: LetterName::NEWEST, previous: None, count: 0, bytes: Vec::new() };
+
     /// The bytes of a letter that one holds.
     pub const ROOM: usize = Lookup::LEN - aead::TAG_LEN - Self::HEADING_LEN;
 

@@ -15,6 +15,9 @@ use crate::{Filed, Lookup, Salt, Slip, ThreadKey};
 
 const PERIOD_SLOTS: u64 = 4;
 
+/// The associated data of [`Slip::LEFT_OUT`], so that a client which knows only letters sees a miss.
+const LEFT_OUT: &[u8] = b"left-out";
+
 /// What a packet looks up in a newsroom's table.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -117,6 +120,9 @@ impl ReplyKey {
     /// The slip that a read with this tag found, or `None` after a miss or a forgery.
     pub fn open(&self, tag: Tag, lookup: &Lookup) -> Option<Slip> {
         let key = self.slip_key(lookup.salt);
+        if aead::open(&key, tag.nonce(), LEFT_OUT, &lookup.rows[..ROW_LEN]).is_some() {
+            return Some(Slip::LEFT_OUT);
+        }
         let open = |len| aead::open(&key, tag.nonce(), &[], &lookup.rows[..len]);
         Slip::decode(&Zeroizing::new((ROW_LEN..=Lookup::LEN).step_by(ROW_LEN).find_map(open)?))
     }
@@ -131,7 +137,8 @@ impl ReplyKey {
         let (key, mut plain) = (self.slip_key(salt), Zeroizing::new(slip.encode()));
         plain.resize(slip.rows() * ROW_LEN - aead::TAG_LEN, 0);
         let tags = Date::filed(params, salt.round).map(|date| self.tag(*filed, date));
-        tags.map(move |tag| (tag, aead::seal(&key, tag.nonce(), &[], &plain)))
+        let kind = if *slip == Slip::LEFT_OUT { LEFT_OUT } else { &[] };
+        tags.map(move |tag| (tag, aead::seal(&key, tag.nonce(), kind, &plain)))
     }
 
     fn slip_key(&self, salt: Salt) -> Zeroizing<[u8; 32]> {

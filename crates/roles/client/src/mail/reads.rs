@@ -204,8 +204,9 @@ impl Thread {
         let period = Date::period(params, now);
         let (built, is_open) = reader.table().unwrap_or((Round(0), true));
         let is_announced = self.unread.contains_key(&ANNOUNCEMENT) && arrived > Round(0);
-        let awaits_desk = self.must_announce
-            || is_announced && built < arrived + DESK_PERIODS * period_rounds(params);
+        let is_too_soon = is_announced && built < arrived + DESK_PERIODS * period_rounds(params);
+        self.must_announce |= reader.is_left_out() && !is_too_soon && look.occasion.is_some();
+        let awaits_desk = self.must_announce || is_too_soon;
         // A tag can't choose between former tables, and the present one now has their letters.
         if take_overs(self.addressee.serial) > 1
             && !awaits_desk
@@ -229,7 +230,7 @@ impl Thread {
         look.is_complete = match look.is_complete {
             true => wants.iter().all(|want| want.letter.is_none()),
             false => wants.is_empty() && !awaits_desk,
-        };
+        } && !reader.is_left_out();
         let may_pay = |allowance: &Allowance| may_exceed || allowance.left(params, now) > 0;
         let mut goes_on = awaits_desk && is_open && look.tries > 0 && may_pay(allowance);
         let is_done = wants.is_empty() && !goes_on;
@@ -269,9 +270,15 @@ impl Thread {
     }
 
     fn collect(&mut self, id: ThreadId, is_patient: bool, outbox: &mut Outbox, cx: &mut Context) {
-        // Its letters may only have expired. But a desk also drops a series for four later ones.
         let is_served = self.conversation.reader.is_served();
-        self.must_announce |= std::mem::replace(&mut self.was_served, is_served) && !is_served;
+        // Its letters have expired or been erased, unless the desk has lost its memory of this phone.
+        // Only after a take-over is that likely enough for looks to wait.
+        if std::mem::replace(&mut self.was_served, is_served) && !is_served {
+            match self.two_tables {
+                Some(_) => self.must_announce = true,
+                None => self.announce(cx.rng),
+            }
+        }
         if is_served && let Some(mut announcement) = self.unread.remove(&ANNOUNCEMENT) {
             announcement.withdraw(outbox);
         }

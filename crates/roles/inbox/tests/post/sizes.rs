@@ -45,6 +45,8 @@ fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
     }
     rig.run(period_rounds(&rig.params) + 4);
     let stored = desk.replies_stored();
+    let inbox = &rig.world.get(desk.node).unwrap().inbox;
+    assert!(inbox.is_idle() && inbox.summary().replies_left == 130 - stored);
     let served = Vec::from_iter(sources.extract_if(.., |it| rig.replies(0, it).len() == 1));
     assert!(served.len() == stored && (100..130).contains(&stored), "{stored}");
     for source in served {

@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{Params, Round};
 
 use crate::dates::{Heard, Periods, Spent};
-use crate::{Answer, Date, Era, Filed, Letter, LetterName, MessageId, ReplyKey, Side, Slip, Tag};
+use crate::{
+    Answer, Date, Era, Filed, Letter, LetterName, MessageId, ReplyKey, Side, Slip, Tag,
+    period_rounds,
+};
 
 const HEAD: Filed = Filed { under: LetterName::NEWEST, index: 0 };
 
@@ -37,6 +40,9 @@ struct Chain {
     /// Letters that were not where they should be. They are asked for again at the next look.
     #[borsh(skip)]
     missed: BTreeSet<LetterName>,
+    /// The last table said that the thread has letters which are not filed for this phone.
+    #[borsh(skip)]
+    is_left_out: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -136,6 +142,10 @@ impl Reader {
         self.chains.get(&Side::Present).is_some_and(|chain| chain.newest.is_some())
     }
 
+    pub fn is_left_out(&self) -> bool {
+        self.chains.get(&Side::Present).is_some_and(|chain| chain.is_left_out)
+    }
+
     /// When the table that last answered was built, and whether its desk seemed to be open.
     pub fn table(&self) -> Option<(Round, bool)> {
         self.chains.get(&Side::Present)?.heard.map(|heard| (heard.salt.round, heard.is_fresh))
@@ -208,13 +218,17 @@ impl Reader {
         is_shown: impl Fn(MessageId) -> bool,
     ) -> Learnt {
         let Some(chain) = self.chains.get_mut(&read.side) else { return Learnt::Nothing };
-        let (salt, slip) = match answer {
+        let (salt, mut slip) = match answer {
             Answer::Found(lookup) => (lookup.salt, key.open(read.tag, lookup)),
             Answer::Stored => Default::default(),
             _ => return Learnt::Nothing,
         };
+        let is_left_out = slip.take_if(|slip| *slip == Slip::LEFT_OUT).is_some();
         // A replica that lacks the former desk's table answers from a newer one.
-        let is_behind = salt.round < chain.table && read.side == Side::Present;
+        let is_behind = salt.round < chain.table
+            && read.side == Side::Present
+            && chain.table <= round + period_rounds(params)
+            && !Era::of(params, chain.table).has_expired(Era::of(params, round));
         let was_checked = chain.heard.is_some_and(|heard| heard.salt == salt && heard.is_checked);
         let has_date = Date::filed(params, salt.round).any(|date| date == read.date);
         let counts = !is_behind && (has_date || slip.is_some() || *answer == Answer::Stored);
@@ -224,11 +238,13 @@ impl Reader {
             chain.heard = Some(Heard::new(salt, was_checked || names_newest, params, round));
         }
         if names_newest {
+            chain.is_left_out = is_left_out;
             let newest = slip.as_ref().map(|slip| slip.name);
             if std::mem::replace(&mut chain.newest, newest) != newest {
                 chain.missed.clear();
             }
-            chain.table = if slip.is_some() { salt.round } else { chain.table };
+            // A desk goes by its replicas' clocks, which may have been ahead.
+            chain.table = if slip.is_some() { salt.round.min(round) } else { chain.table };
         }
         if names_newest || was_checked {
             chain.doubted.take_if(|since| *since <= round);

@@ -115,3 +115,18 @@ fn no_salt_brings_back_a_date_that_was_spent_and_forgotten() {
     }
     assert!(bench.left.len() > 500 && lanternwire_protocol::codec::bare(&bench.reader).len() < 600);
 }
+
+#[test]
+fn a_table_that_was_dated_ahead_makes_no_later_one_look_stale() {
+    let mut bench = Bench::new(1);
+    for ahead in [40, 0] {
+        bench.write(bench.letters.len(), 10);
+        bench.now = bench.now + ahead;
+        bench.build();
+        bench.now = bench.now - ahead + 5;
+        bench.reader.look(Side::Present, bench.now);
+        let read = bench.reads()[0];
+        bench.answer(&read, 0, false);
+        assert_eq!(bench.reader.collect(true).len(), 1);
+    }
+}

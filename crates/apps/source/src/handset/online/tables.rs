@@ -48,6 +48,12 @@ impl Reads {
 }
 
 impl Rig {
+    fn change_desk(&mut self) {
+        self.world.kill(self.desk);
+        self.take_over();
+        self.run(20);
+    }
+
     /// Wipes the phone, and takes up its first conversation from the phrase.
     fn restore(&mut self) {
         self.with(|phone, io| {
@@ -219,4 +225,108 @@ fn the_first_phone_still_gets_replies_after_four_others_have_restored_its_phrase
     *rig.world.disk(rig.phone) = first;
     rig.start();
     assert_eq!(rig.look(), ["first", "second"]);
+}
+
+#[test]
+fn a_former_desks_reply_reaches_a_tip_that_was_written_offline_and_left_while_locked() {
+    let mut rig = Rig::new(params());
+    rig.stop();
+    rig.set_offline(true);
+    rig.start();
+    rig.send("tip");
+    rig.run(2);
+    rig.lock();
+    rig.set_offline(false);
+    rig.until(100, "it arrives", |rig| rig.tips().len() == 1);
+    rig.answer(0, "reply");
+    rig.change_desk();
+    rig.world.kill(rig.desk);
+    rig.unlock();
+    assert_eq!(rig.look(), ["reply"]);
+}
+
+#[test]
+fn after_several_take_overs_no_look_is_complete_without_the_first_desks_reply() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    for tip in 0..6 {
+        rig.deliver(&tip.to_string());
+    }
+    rig.lock();
+    (0..6).for_each(|tip| rig.answer(tip, "reply"));
+    (0..3).for_each(|_| rig.change_desk());
+    rig.unlock();
+    rig.until(600, "every look is complete", |rig| {
+        let looked = || (0..6).map(|number| rig.thread(number)).filter(|thread| thread.looked);
+        assert!(looked().all(|thread| thread.replies() == 1), "a look missed its reply");
+        looked().count() == 6
+    });
+}
+
+#[test]
+fn a_phone_that_is_restored_after_a_take_over_gets_the_former_desks_replies() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.lock();
+    let old = ["first".to_owned(), "second ".repeat(200)];
+    old.iter().for_each(|text| rig.answer(0, text));
+    rig.change_desk();
+    rig.unlock();
+    rig.restore();
+    assert!(rig.look() == old);
+}
+
+#[test]
+fn a_restored_phone_whose_hidden_tip_was_lost_still_waits_for_the_desk() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.world.kill(rig.desk);
+    rig.restore();
+    rig.look();
+    rig.stop();
+    rig.wipe_replicas();
+    rig.run(10);
+    rig.world.start(rig.desk).unwrap();
+    rig.run(20);
+    rig.answer(0, "reply");
+    rig.world.kill(rig.desk);
+    rig.start();
+    assert!(rig.look().is_empty() && !rig.thread(0).looked && rig.thread(0).awaits_desk);
+}
+
+#[test]
+fn a_look_is_complete_once_the_last_reply_is_erased_or_its_table_has_expired() {
+    for is_erased in [true, false] {
+        let mut rig = Rig::new(params());
+        rig.deliver("tip");
+        rig.answer(0, "reply");
+        assert_eq!(rig.look(), ["reply"]);
+        rig.lock();
+        if is_erased {
+            let thread = rig.shown.borrow()[0].thread.id();
+            rig.world.with(rig.desk, |desk, _| desk.0.withdraw(thread));
+            rig.run(12);
+        }
+        rig.world.kill(rig.desk);
+        rig.run(if is_erased { 0 } else { 8 * ERA });
+        rig.unlock();
+        rig.look();
+        assert!(rig.thread(0).looked && !rig.thread(0).awaits_desk, "erased: {is_erased}");
+    }
+}
+
+#[test]
+fn a_fifth_phone_gets_its_replies_though_it_had_none_before_four_others_took_its_place() {
+    let mut rig = Rig::new(params());
+    rig.deliver("tip");
+    rig.with(Handset::save).unwrap();
+    let first = rig.world.disk(rig.phone).clone();
+    for _ in 0..4 {
+        rig.restore();
+        rig.look();
+    }
+    rig.stop();
+    rig.answer(0, "reply");
+    *rig.world.disk(rig.phone) = first;
+    rig.start();
+    assert_eq!(rig.look(), ["reply"]);
 }
