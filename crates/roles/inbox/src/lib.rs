@@ -172,7 +172,7 @@ pub struct Status {
     pub tips_shown: u64,
     /// Tips that had expired, or that no reading key opens.
     pub tips_unreadable: u64,
-    /// Tips that it has left at the mailbox, and an earlier release's that none of its keys opens.
+    /// Tips that it has left at the mailbox, can't read, or got too late.
     pub tips_shut: usize,
     /// The narrowest by which a tip that still waits was left.
     pub intake: Intake,

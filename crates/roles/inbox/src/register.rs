@@ -46,7 +46,7 @@ pub(crate) enum Name {
     Mark(MessageId),
     Niche(MessageId, u8),
     Filled(MessageId, Content),
-    /// An earlier release's tip that none of this desk's keys opens, or any that it had no room for.
+    /// A tip that it can't read, that came too late, or that it had no room for.
     Shut(MessageId),
     Relisting(u8),
     /// Only in the journal: it cancels every earlier [`Name::Shut`] and [`Name::Left`].

@@ -34,13 +34,16 @@ impl Inbox {
         while self.unshown.1 <= MAX_UNSHOWN
             && let Some(begun) = self.reader.collect(&self.config.keys, io)
         {
-            let Some(Unsealed { content, name, plain }) = begun.envelope.unseal() else { continue };
-            let taken = match content {
-                Content::Tip => {
-                    Tip::decode(&plain).map(|it| self.take_tip(it, name, begun.asked, Tip::LIFE))
-                }
-                Content::Former => unpad(&plain).map(|it: Vec<u8>| self.take_former(&it, now)),
-            };
+            let taken =
+                begun.envelope.unseal().and_then(
+                    |Unsealed { content, name, plain }| match content {
+                        Content::Tip => Tip::decode(&plain)
+                            .map(|it| self.take_tip(it, name, begun.asked, Tip::LIFE)),
+                        Content::Former => {
+                            unpad(&plain).map(|it: Vec<u8>| self.take_former(&it, now))
+                        }
+                    },
+                );
             match taken {
                 Some(Taken::Unshown(tip)) => self.reader.hold(tip, begun),
                 Some(Taken::Left(intake)) => self.reader.leave(begun.from, intake),
@@ -48,7 +51,8 @@ impl Inbox {
                     self.posting.heirs.push(tip);
                     self.reader.hold(tip, begun);
                 }
-                Some(Taken::Empty(_) | Taken::Dropped) | None => {}
+                Some(Taken::Empty(_) | Taken::Dropped) => {}
+                None => self.count_unreadable(MessageId(begun.envelope.id())),
             }
         }
         let is_full = self.unshown.1 > MAX_UNSHOWN && self.notes.is_unwritten();
@@ -62,8 +66,7 @@ impl Inbox {
         }
         let (Config { network, mailbox, keys, .. }, name) = (&self.config, MessageId::of(sealed));
         let Some((tip, asked)) = keys.open(&network.id(), *mailbox, sealed) else {
-            self.status.tips_unreadable += 1;
-            self.register.add(Name::Shut(name), self.era());
+            self.count_unreadable(name);
             return Taken::Dropped;
         };
 
@@ -76,6 +79,11 @@ impl Inbox {
             }
         }
         taken
+    }
+
+    fn count_unreadable(&mut self, name: MessageId) {
+        self.status.tips_unreadable += 1;
+        self.register.add(Name::Shut(name), self.era());
     }
 
     /// A backup of version 1 may be far behind the key that a waiting tip was sealed to.
@@ -102,8 +110,12 @@ impl Inbox {
         }
         let Config { network, mailbox, keys, .. } = &self.config;
         let marked = |mark| ids().any(|id| self.register.has(Name::Mark(keys.mark(mark, id))));
+        let is_known = marked(Mark::Shown) || marked(Mark::Deleted);
         self.status.tips_unreadable += u64::from(expired);
         if expired || marked(Mark::Deleted) {
+            if !is_known {
+                self.register.add(Name::Shut(id), self.era());
+            }
             self.register.add(Name::Taken(id), self.era());
             return Taken::Dropped;
         }

@@ -148,7 +148,9 @@ impl Tip {
 
     /// Reads what an envelope held. The caller checks [`Tip::written`] and [`Tip::work_bits`].
     pub fn decode(padded: &[u8]) -> Option<Self> {
-        unpad(padded).filter(|tip: &Self| tip.text.len() <= MAX_TEXT)
+        // Its sender may have left out more zeros than the padding has put back.
+        let whole = Zeroizing::new([padded, &[0; PIECE_ROOM]].concat());
+        unpad(&whole).filter(|tip: &Self| tip.text.len() <= MAX_TEXT)
     }
 
     /// Opens a tip that a phone of formats 2 to 4 sealed, in no envelope.
@@ -159,8 +161,7 @@ impl Tip {
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
-        // A tip with no stamp may have too little padding to stand for the last three fields.
-        Self::decode(&Zeroizing::new([&plain[..], &[0; 2 * size_of::<u64>() + 1]].concat()))
+        Self::decode(&plain)
     }
 
     /// Opens a tip that a phone of version 1 sealed, to an X25519 key.
@@ -224,5 +225,23 @@ fn info(network: &Digest, mailbox: MailboxId) -> Vec<u8> {
 impl std::fmt::Debug for Tip {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Tip")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::Secret;
+
+    use super::*;
+
+    #[test]
+    fn a_tip_is_read_with_any_number_of_its_last_zeros_left_out() {
+        let (nonce, written, number, seen, stamp, former, rank) = Default::default();
+        let (thread, text) = (ThreadKey(Secret([1; 32])), "text\0".into());
+        let tip = Tip { thread, nonce, written, number, seen, text, stamp, former, rank };
+        let mut bytes = borsh::to_vec(&tip).unwrap();
+        while bytes.pop() == Some(0) {
+            assert!(Tip::decode(&bytes) == Some(tip.clone()), "{} bytes", bytes.len());
+        }
     }
 }

@@ -429,3 +429,15 @@ fn an_open_desk_sends_only_on_its_beat_whether_or_not_a_tip_has_come() {
     }
     assert_eq!((desk.shown().len(), phases.borrow().len()), (2, 1), "{phases:?}");
 }
+
+#[test]
+fn a_whole_envelope_that_cannot_be_read_is_counted() {
+    let (mut rig, desk) = newsroom();
+    let mut conversation = rig.conversation();
+    let mut tip = rig.write(&mut conversation, "tip");
+    *tip.bytes.last_mut().unwrap() ^= 1;
+    assert!(rig.store(0, &tip));
+    rig.run(4);
+    desk.unlock(&mut rig, 4);
+    assert_eq!(rig.world.status(desk.node)["tips_shut"], 1);
+}
