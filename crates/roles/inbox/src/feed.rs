@@ -49,7 +49,10 @@ pub(crate) struct Feed {
     pub(crate) spoke: Option<Steady>,
     /// When the replica last said that it has more to list.
     hurried: Steady,
-    /// The same of the last listing, if that left nothing to list.
+    /// Whether the listing that is out asks for every cell, and whether the last such lacked some.
+    is_at_once: bool,
+    pub(crate) is_full: bool,
+    /// When the last listing was first asked for, if that left nothing to list.
     pub(crate) whole_as_of: Option<Steady>,
     /// Its round, if it has one, and when it last listed.
     pub(crate) heard: Option<(Option<Round>, Steady)>,
@@ -98,6 +101,8 @@ impl Feed {
             lag: Duration::ZERO,
             spoke: None,
             hurried: now,
+            is_at_once: false,
+            is_full: false,
             whole_as_of: None,
             heard: None,
             confirmed: Round(0),
@@ -120,6 +125,8 @@ impl Feed {
             // One that has waited a round for its turn lists again, so that its silence means something.
             if matches!(self.step, Step::Resting | Step::Ready) {
                 (self.step, self.began) = (Step::Listing(io.rng.random()), io.now.steady);
+                // Whoever has asked doesn't wait for the period to end.
+                self.is_at_once = self.whole_as_of < Some(asked);
             }
             let (request, patience) = match self.step {
                 Step::Fetching { id, .. } => {
@@ -128,8 +135,7 @@ impl Feed {
                 }
                 Step::Listing(id) => {
                     let (keys, index) = (Some(self.papers.digest()), self.index_digest);
-                    // Whoever has asked doesn't wait for the period to end.
-                    let at_once = self.whole_as_of < Some(asked);
+                    let at_once = self.is_at_once;
                     (
                         Talk::List { id, after: self.cursor, keys, index, at_once },
                         (self.lag / 4).clamp(params.round() / 4, params.round()),
@@ -214,8 +220,10 @@ impl Feed {
         } else if let Some(index) = listing.index {
             (self.index_digest, self.index.tables) = (Digest::default(), index.tables);
         }
-        self.whole_as_of = (listing.caught_up && !listing.more).then_some(self.began);
-        self.listed |= self.whole_as_of.is_some();
+        let is_listed = listing.caught_up && !listing.more;
+        self.is_full = self.is_at_once && listing.pooled < listing.confirmed;
+        self.whole_as_of = (is_listed && !self.is_full).then_some(self.began);
+        self.listed |= is_listed;
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
             (false, true) if self.wanted.is_empty() && may_fetch => {

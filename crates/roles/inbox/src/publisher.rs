@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Io, Rng};
+use lanternwire_machine::{Io, Rng, Steady};
 use lanternwire_message::{Era, TAKE_OVER};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_post::papers::{Papers, Spares};
@@ -112,7 +112,7 @@ impl Publisher {
         config: &mut Config,
         (feeds, register): (&mut [Feed], &mut Register),
         (now, confirmed): (Round, Confirmed),
-        rng: &mut Rng,
+        io: &mut Io,
     ) -> bool {
         let keep = config.network.genesis().params.keep_rounds;
         // A cell may be sealed as a card lapses. `confirmed` is as far as its pools have been read.
@@ -134,7 +134,9 @@ impl Publisher {
             return changed;
         }
         let (keeps, own) = (self.keeps_the_card(config), self.own_card(config));
-        let outlived = own.filter(|card| is_recall_due(&card.body, config, (feeds, register), now));
+        let outlived = own.filter(|card| {
+            is_recall_due(&card.body, config, (feeds, register), (now, io.now.steady))
+        });
         if let Some(Signed { body, .. }) = outlived {
             let serial = self.next_serial(config);
             register.add(Name::Recall(serial, now), Era::of(&config.network.genesis().params, now));
@@ -155,7 +157,7 @@ impl Publisher {
         }
         let is_new = card.is_none();
         let card =
-            card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, rng));
+            card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, io.rng));
         let waits = is_new && (self.papers.card.is_some() || !config.keys.has_only_its_first());
         // By the round, so that these outrank any that come back on an old disk.
         let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
@@ -164,7 +166,7 @@ impl Publisher {
         // them back in place of these.
         let another = self.papers.card.as_ref().filter(|_| self.is_displaced(config));
         let left = (self.spares(), another.map(Signed::digest));
-        let sealed = config.keys.spares(card.digest(), left, rng);
+        let sealed = config.keys.spares(card.digest(), left, io.rng);
         let spares =
             Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
         let spares = Signed::new(spares, &config.keys.root());
@@ -268,15 +270,20 @@ fn is_recall_due(
     card: &NewsroomCard,
     config: &Config,
     (feeds, register): (&[Feed], &Register),
-    now: Round,
+    (now, steady): (Round, Steady),
 ) -> bool {
     let (params, recalls) = (&config.network.genesis().params, || register.recalls(card.serial));
     let begun = recalls().filter(|(serial, _)| *serial == card.serial).map(|(_, round)| round);
     let issued = begun.fold(card.lapses - 2 * params.keep_rounds, Round::max);
-    let origins = feeds.iter().filter_map(|feed| feed.origin);
+    let origins =
+        feeds.iter().filter(|feed| feed.is_up(params, steady)).filter_map(|feed| feed.origin);
     let later = origins.filter(|origin| issued + MARGIN_ROUNDS < *origin && *origin <= now);
     let recent = recalls().filter(|(_, round)| now < *round + Era(1).start(params).0);
-    later.count() >= copies(feeds.len())
+    // One that is down can't tell of its loss, and may never come back.
+    let (lost, silent) =
+        (later.count(), feeds.iter().filter(|feed| !feed.is_up(params, steady)).count());
+    lost > 0
+        && lost + silent >= copies(feeds.len())
         && BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
 }
 

@@ -117,7 +117,7 @@ impl Inbox {
                 (round, self.pooled_until().unwrap_or_default()),
                 (&mut self.feeds[..], &mut self.register),
             );
-            if self.publisher.renew(&mut self.config, heard, time, io.rng) {
+            if self.publisher.renew(&mut self.config, heard, time, io) {
                 self.events.push(Event::KeysChanged);
             }
             if self.feeds.iter().any(|feed| feed.reported) {
@@ -223,7 +223,8 @@ impl Inbox {
             (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
         self.status.stalled = unsynced
             .max(self.notes.unsynced_for(&self.feeds, now))
-            .is_some_and(|waited| waited > params.rounds(UP_ROUNDS));
+            .is_some_and(|waited| waited > params.rounds(UP_ROUNDS))
+            || self.feeds.iter().filter(|feed| !feed.is_full).count() < copies(self.feeds.len());
     }
 
     /// Replicas take turns, so that each record is fetched once.

@@ -31,6 +31,8 @@ pub(crate) struct CatchUp {
     /// request that is out asks for that.
     pub(crate) has_listed_all: bool,
     asks_for_all: bool,
+    /// The peer has more to list than when it was last asked.
+    is_hurried: bool,
     pub(crate) copier: Copier,
     copied: Cursor,
     /// The request that is out.
@@ -58,6 +60,7 @@ impl CatchUp {
             is_current: false,
             has_listed_all: false,
             asks_for_all: false,
+            is_hurried: false,
             copier: Copier::new(peer),
             copied: Cursor::default(),
             asked: 0,
@@ -86,6 +89,10 @@ impl CatchUp {
         (self.is_current, self.has_listed_all, self.asks_for_all) = (false, false, false);
     }
 
+    pub(crate) fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
     /// Sends the next request, or the last one again, and returns when to be called next.
     /// A replica that can't store them doesn't have its peers make pools early.
     pub(crate) fn poll(
@@ -99,11 +106,14 @@ impl CatchUp {
             self.doubt(io.now.steady);
         }
         let wants_all = !self.done || can_store && !self.has_listed_all;
-        if io.now.steady >= self.due || wants_all && self.is_current && self.asked == 0 {
+        if io.now.steady >= self.due
+            || (wants_all || self.is_hurried) && self.is_current && self.asked == 0
+        {
             // A repeat keeps its id, so that a slow answer to the first still counts.
             if self.asked == 0 {
                 self.asked = io.rng.random_range(1..=u64::MAX);
                 self.asks_for_all = wants_all;
+                self.is_hurried &= self.page.is_some();
             }
             let id = self.asked;
             let request = match &self.page {

@@ -202,13 +202,12 @@ pub(crate) fn erase_if_older_than(roster: &Roster, disk: &mut dyn Disk) -> Resul
     let is_older = |key: &DatedKey| u64::from(key.signed.body.serial) < roster.starts.0;
     let is_due = match load(disk) {
         // It is of no use, and most of its keys can still be read.
-        Err(Error::Damaged { .. }) => true,
+        Err(error) if error.is_damage() => true,
         stored => stored?.iter().flatten().any(is_older),
     };
-    if is_due {
-        disk.remove(FILE).map_err(|cause| Error::Disk { file: FILE.into(), cause })?;
-    }
-    Ok(())
+    // A crash in mid-save leaves a draft, which nothing reads.
+    snapshot::remove(disk, &format!("{FILE}.new"))?;
+    if is_due { snapshot::remove(disk, FILE) } else { Ok(()) }
 }
 
 fn load(disk: &mut dyn Disk) -> Result<Option<Vec<DatedKey>>, Error> {

@@ -41,6 +41,7 @@ mod whereabouts;
 mod wholeness;
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use lanternwire_follower::{Confirmed, Follower};
 use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Peer, Steady};
@@ -132,6 +133,8 @@ struct Replica {
     is_whole: bool,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
+    /// Every peer that it hears has a later table, and so can answer in its place.
+    is_outdated: bool,
     backlog: Backlog,
     write: Write,
     next_checkpoint: Round,
@@ -195,7 +198,10 @@ impl Mailbox {
             wall_error_ms,
             whereabouts: Whereabouts::AsListed,
         };
-        mailbox.find_place(io)?;
+        match mailbox.find_place(io) {
+            Err(error) if is_for_room(&error) => mailbox.open_later(error, io),
+            other => other?,
+        }
         Ok(mailbox)
     }
 
@@ -216,6 +222,12 @@ impl Mailbox {
         let price = if self.follower.newest().is_witness(from) { 1 } else { OTHERS_SHARE };
         allowance.charge(from, price * bytes.len() as u64);
         allowance.has_room(&from)
+    }
+
+    fn open_later(&mut self, error: Error, io: &Io) {
+        tracing::error!(%error, "the mailbox can't open its store");
+        let pause = self.follower.network().rounds(CHECKPOINT_ROUNDS);
+        self.unopened = Some((error, io.now.steady + pause));
     }
 
     fn find_place(&mut self, io: &mut Io) -> Result<(), Error> {
@@ -277,9 +289,7 @@ impl Machine for Mailbox {
         self.hears_witnesses = self.follower.hears_most_witnesses(io.now);
         self.wall_error_ms = self.follower.clock().wall_error_ms(io.now);
         if let Err(error) = self.find_place(io) {
-            tracing::error!(%error, "the mailbox can't open its store");
-            let pause = self.follower.network().rounds(CHECKPOINT_ROUNDS);
-            self.unopened = Some((error, io.now.steady + pause));
+            self.open_later(error, io);
         }
         let is_whole = self.replica.as_ref().is_some_and(|one| one.is_whole);
         self.follower.set_caught_up(is_whole && self.is_where_listed(), io);
@@ -359,6 +369,7 @@ impl Replica {
             caught_up: false,
             is_whole: false,
             behind: Some(io.now.steady),
+            is_outdated: false,
             backlog: Backlog::new(params),
             write: Write::default(),
             next_checkpoint: round + CHECKPOINT_ROUNDS,
@@ -470,10 +481,20 @@ impl Replica {
     fn tend_tables(&mut self, io: &mut Io) {
         let (tables, time) = (&mut self.shelf.tables, (self.totals.round, self.confirmed.round()));
         if tables.save(&self.params, io) {
-            io.send(self.root, Talk::Tabled.encode(&self.params, 0));
+            let (told, tabled) =
+                (self.peers.iter().map(|one| one.peer), Talk::Tabled.encode(&self.params, 0));
+            told.chain([self.root]).for_each(|to| io.send(to, tabled.clone()));
         }
         tables.expire(io.disk, &self.params, self.confirmed);
-        self.table_copier.poll(tables, &self.params, time, io);
+        let mut heard =
+            self.peers.iter().filter(|it| !it.is_silent(&self.params, io.now.steady)).peekable();
+        self.is_outdated = heard.peek().is_some()
+            && heard.all(|it| {
+                self.table_copier
+                    .lacked(it.peer, tables, &self.params, time.1)
+                    .any(|one| tables.would_serve(one))
+            });
+        self.table_copier.poll(tables, (self.root, self.is_outdated), &self.params, time, io);
         let (now, patience) = (io.now.steady, self.params.rounds(BEHIND_ROUNDS));
         let is_copying = |since: &Steady| self.table_copier.is_busy() && now - *since < patience;
         let has_listed = self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current);
@@ -566,6 +587,10 @@ impl DiskHealth {
             || self.papers_unsaved
             || self.copy_failed
     }
+}
+
+fn is_for_room(error: &Error) -> bool {
+    matches!(error, Error::Disk { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
 }
 
 /// Logs a failing disk once, not once a write. Returns whether the step worked.

@@ -71,6 +71,7 @@ impl Replica {
                     io.send(from, Talk::Noted(note.body.heading.name).encode(&params, 0));
                 }
             }
+            (Some(Talk::Tabled), Some(peer)) => self.peers[peer].hurry(),
             (Some(Talk::Synced(id)), Some(_)) => self.commits.synced(id, from, io),
             (Some(Talk::Opened(batches)), Some(_)) => self.backlog.claim(batches),
             (Some(Talk::List { id, after, keys, index, at_once }), _) => {
@@ -85,7 +86,11 @@ impl Replica {
                 let (rows, next, more) = self.depot.list(after, peer.is_none());
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
-                let pooled = self.shelf.loose.oldest().map_or(confirmed, |it| it.min(confirmed));
+                let pooled = self
+                    .shelf
+                    .loose
+                    .oldest()
+                    .map_or(confirmed, |it| it.min(confirmed - u64::from(at_once)));
                 let papers = (peer.is_none() && keys != Some(self.listed_papers.digest()))
                     .then(|| self.listed_papers.clone());
                 let listing = Listing {

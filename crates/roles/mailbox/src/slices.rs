@@ -28,7 +28,10 @@ impl Replica {
         let (mut packets, mut latest) = (0, now);
         let (mut cells, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
         self.backlog.keep_time(self.totals.round, io.now.awake);
-        let able = self.may_answer() && self.backlog.waiting() > 0 && !self.commits.is_full();
+        let able = self.may_answer()
+            && !self.is_outdated
+            && self.backlog.waiting() > 0
+            && !self.commits.is_full();
         let (mut spent, most) = (0, self.backlog.packets_a_turn());
         if !able {
             return false;

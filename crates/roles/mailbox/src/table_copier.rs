@@ -42,9 +42,11 @@ impl TableCopier {
         self.offers.insert(from, sound.cloned().collect());
     }
 
+    /// A replica that `is_outdated` fetches from a peer even while a table is coming from the desk.
     pub(crate) fn poll(
         &mut self,
         tables: &Tables,
+        (desk, is_outdated): (NodeId, bool),
         params: &Params,
         (round, confirmed): (Round, Round),
         io: &mut Io,
@@ -61,16 +63,16 @@ impl TableCopier {
             tables.lacks(&it.signed.body)
                 && (!it.has_stalled || self.offers[from].contains(&it.signed))
         });
-        if self.coming.values().all(|it| it.has_stalled) {
+        if self.coming.iter().all(|(from, it)| it.has_stalled || is_outdated && *from == desk) {
             let is_rested = |at: &Steady| now - *at >= params.rounds(RETRY_ROUNDS);
             let is_free = |from| {
                 !self.coming.contains_key(from) && self.failed.get(from).is_none_or(is_rested)
             };
             let offers = self.offers.iter().filter(|it| is_free(it.0));
             let offers = offers.flat_map(|(from, all)| all.iter().map(move |one| (from, one)));
-            let wanted = offers.filter(|(_, Signed { body, .. })| {
+            let wanted = offers.filter(|(from, Signed { body, .. })| {
                 tables.lacks(body)
-                    && body.salt.round <= round + period_rounds(params)
+                    && (**from != desk || body.salt.round <= round + period_rounds(params))
                     && !body.has_expired(params, confirmed)
             });
             let best = wanted.max_by_key(|(from, Signed { body, .. })| {
@@ -86,16 +88,16 @@ impl TableCopier {
         self.coming.values_mut().for_each(|it| it.fetching.download.ask(params, io));
     }
 
-    /// Whether this server has named one that the replica ought to hold, and doesn't.
-    pub(crate) fn lacks_any_of(
+    /// Those that this server has named, and that the replica ought to hold and doesn't.
+    pub(crate) fn lacked(
         &self,
         from: NodeId,
         tables: &Tables,
         params: &Params,
         confirmed: Round,
-    ) -> bool {
-        let mut offers = self.offers.get(&from).into_iter().flatten();
-        offers.any(|one| tables.lacks(&one.body) && !one.body.has_expired(params, confirmed))
+    ) -> impl Iterator<Item = &Edition> {
+        let offers = self.offers.get(&from).into_iter().flatten().map(|signed| &signed.body);
+        offers.filter(move |one| tables.lacks(one) && !one.has_expired(params, confirmed))
     }
 
     /// Whether one is coming. A server that failed it last time holds nothing up, and doesn't count.

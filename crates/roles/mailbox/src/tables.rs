@@ -72,6 +72,12 @@ impl Tables {
             && !others.any(|held| held.covers(edition))
     }
 
+    /// Whether it would answer its desk's tags, in place of any that is held.
+    pub(crate) fn would_serve(&self, edition: &Edition) -> bool {
+        let mut held = self.held.iter().map(|held| &held.signed.body);
+        held.all(|held| held.desk != edition.desk || held.rank() < edition.rank())
+    }
+
     /// Takes a checked edition.
     pub(crate) fn keep(&mut self, whole: Arc<Whole>) {
         if self.lacks(&whole.signed.body) {

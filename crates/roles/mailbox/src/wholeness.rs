@@ -29,12 +29,11 @@ impl Replica {
             peer.is_current
                 && peer.has_listed_all
                 && peer.copier.copied == Copied::All
-                && !self.table_copier.lacks_any_of(
-                    peer.peer,
-                    tables,
-                    params,
-                    self.confirmed.round(),
-                )
+                && self
+                    .table_copier
+                    .lacked(peer.peer, tables, params, self.confirmed.round())
+                    .next()
+                    .is_none()
         };
         let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
         // What it confirmed before a loss may be on the silent peer alone.

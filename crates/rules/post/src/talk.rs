@@ -80,7 +80,7 @@ pub enum Talk {
     Noted(NoteName),
     /// A desk to a replica: "Fetch this from me."
     Table(Box<Signed<Edition>>),
-    /// A replica to its desk: "I have synced another table, so list again."
+    /// A replica to its desk and its peers: "I have synced another table, so list again."
     Tabled,
     /// A replica to the witnesses, each round.
     Writes(Writes),
@@ -120,7 +120,8 @@ pub struct Listing {
     pub confirmed: Round,
     /// When it last began on an empty or an old disk, or found its mail damaged.
     pub origin: Option<Round>,
-    /// Every cell that it stored before this round is in a pool. It is never after `confirmed`.
+    /// Every cell that it stored before this round is in a pool. It is never after `confirmed`, and is
+    /// before that if cells could not be pooled at once.
     pub pooled: Round,
     /// Unless the asker gave its digest.
     pub index: Option<Index>,

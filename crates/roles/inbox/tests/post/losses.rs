@@ -147,3 +147,17 @@ fn restored_replicas_outrank_a_mailbox_key_that_only_the_relays_still_hold() {
     assert!(relay.key(MAILBOX, 0) == rig.keys().key(MAILBOX, 0), "phones get a lost key");
     assert!(rig.confirms(0, &[Payload::Loop]));
 }
+
+#[test]
+fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_dead() {
+    let (mut rig, desk) = newsroom();
+    let [dead, emptied, away] = rig.replicas[..] else { panic!() };
+    rig.world.kill(desk.node);
+    rig.world.kill(away);
+    send(&mut rig, 0, "tip");
+    rig.world.kill(dead);
+    rig.wipe(emptied);
+    rig.world.start(away).unwrap();
+    rig.run(8);
+    assert!(recalls(&mut rig, &desk) && !recalls(&mut rig, &desk));
+}

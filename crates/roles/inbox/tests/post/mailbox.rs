@@ -696,3 +696,17 @@ fn a_desk_calls_for_unread_tips_again_if_its_replicas_were_put_back_but_not_if_t
         assert_eq!(rig.keys().card(MAILBOX).unwrap().serial, serial + u32::from(is_put_back));
     }
 }
+
+#[test]
+fn a_replica_that_was_replaced_erases_keys_that_it_cannot_read_and_a_crashs_draft_of_them() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let old = rig.replicas[2];
+    rig.world.disk(old).set_bad_sectors("dated-keys", 0..9).unwrap();
+    rig.world.disk(old).write("dated-keys.new", 0, b"keys").unwrap();
+    let peer = Peer { id: rig.coalition.newsrooms[0].replicas[2].id(), address: None };
+    rig.world.with(rig.witness, |one, io| one.follower.admit_also(vec![peer], io));
+    rig.replace_replica(2);
+    rig.run(20);
+    assert!(!rig.world.disk(old).list().unwrap().iter().any(|it| it.starts_with("dated-keys")));
+}

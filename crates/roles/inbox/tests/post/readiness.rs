@@ -106,3 +106,31 @@ fn a_replica_that_lost_its_disk_is_not_ready_until_it_has_copied_both_peers() {
     restart(&mut rig);
     assert!(claims_all(&mut rig, 12));
 }
+
+#[test]
+fn a_desk_has_not_fetched_all_while_its_replicas_have_no_room_to_pool_a_tip() {
+    let (mut rig, desk) = newsroom();
+    send(&mut rig, 0, "tip");
+    rig.run(1);
+    let replicas = rig.replicas.clone();
+    replicas.iter().for_each(|one| rig.world.disk(*one).set_full(true));
+    desk.unlock(&mut rig, 0);
+    assert!(!rig.world.run_until(rig.params.rounds(8), |world| desk.has_fetched_all(world)));
+    assert_eq!(rig.world.status(desk.node)["stalled"], true);
+    replicas.iter().for_each(|one| rig.world.disk(*one).set_full(false));
+    assert!(rig.world.run_until(rig.params.rounds(8), |world| desk.has_fetched_all(world)));
+    assert_eq!(desk.shown(), ["tip"]);
+}
+
+#[test]
+fn a_replica_with_no_room_for_its_first_files_starts_and_is_ready_once_it_has() {
+    let (mut rig, _desk) = with_mail();
+    let replica = rig.replicas[2];
+    rig.world.kill(replica);
+    *rig.world.disk(replica) = Default::default();
+    rig.world.disk(replica).set_full(true);
+    rig.world.start(replica).unwrap();
+    assert!(!claims_all(&mut rig, 4) && problems(&rig).contains("can't open its store"));
+    rig.world.disk(replica).set_full(false);
+    assert!(claims_all(&mut rig, 24));
+}

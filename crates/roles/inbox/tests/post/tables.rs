@@ -239,3 +239,54 @@ fn a_tip_names_each_of_seventy_replies() {
     rig.run(4);
     assert!((0..70).all(|id| desk.tips()[1].seen.has(MessageId([id; 16]))));
 }
+
+#[test]
+fn a_reply_outlasts_more_take_overs_than_a_desk_may_have_editions() {
+    let (mut rig, desk) = newsroom_with(quick());
+    let mut source = rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    (0..=Edition::MOST).for_each(|_| take_over(&mut rig, &desk));
+    rig.announce(&source);
+    rig.run(12);
+    assert_eq!(rig.replies(0, &mut source), ["reply"]);
+}
+
+#[test]
+fn a_replica_that_is_slow_to_get_a_table_never_says_that_a_stored_reply_is_not_there() {
+    let (mut rig, desk) = newsroom();
+    let mut source = rig.tip(0, "tip");
+    rig.run(4);
+    let (slow, delay) = (rig.replicas[0].0, rig.params.round());
+    let from = desk.node.0;
+    rig.world.watch(move |passing| {
+        if (passing.from, passing.to) == (from, slow) { Fate::Delay(delay) } else { Fate::Pass }
+    });
+    desk.reply(&mut rig, 1, "reply");
+    assert!(rig.world.run_until(rig.params.round(), |_| desk.replies_stored() == 1));
+    rig.world.run_for(rig.params.round() / 100);
+    assert!(!rig.denies(0, &source));
+    assert_eq!(rig.replies(0, &mut source), ["reply"]);
+}
+
+#[test]
+fn a_replica_takes_a_table_that_its_peers_stored_while_their_clocks_were_ahead() {
+    let (mut rig, desk) = newsroom_with(quick());
+    let mut source = rig.tip(0, "tip");
+    rig.run(4);
+    rig.world.kill(rig.witness);
+    for replica in [rig.replicas[1], rig.replicas[2]] {
+        rig.world.kill(replica);
+        rig.world.skew(replica, 40_000);
+        rig.world.start(replica).unwrap();
+    }
+    rig.run(20);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(4);
+    assert_eq!(desk.replies_stored(), 1);
+    rig.world.kill(desk.node);
+    rig.world.start(rig.witness).unwrap();
+    rig.run(20);
+    assert_eq!(rig.replies(0, &mut source), ["reply"]);
+}
