@@ -62,6 +62,7 @@ pub struct Follower {
     is_caught_up: bool,
     /// Where the first certified directory since the start lists this replica.
     first_listed: Option<Address>,
+    has_moved: bool,
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
     heard: BTreeMap<NodeId, Heard>,
@@ -110,6 +111,7 @@ impl Follower {
             pleas: Pleas::default(),
             is_caught_up: false,
             first_listed: None,
+            has_moved: false,
             others: Vec::new(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
@@ -239,10 +241,16 @@ impl Follower {
         let has_stayed = listed.is_some_and(|Replica { address, .. }| {
             self.first_listed.get_or_insert_with(|| address.clone()) == address
         });
+        self.has_moved = listed.is_some() && !has_stayed;
         let is_caught_up = is_caught_up && has_stayed;
         if std::mem::replace(&mut self.is_caught_up, is_caught_up) != is_caught_up {
             self.next_ping = io.now.steady;
         }
+    }
+
+    /// Whether this process has seen its replica's address change.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
     }
 
     /// Brings the next ping forward.

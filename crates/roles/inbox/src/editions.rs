@@ -50,6 +50,8 @@ pub(crate) struct Editions {
     /// An edition that has the letters of that version.
     latest: Option<(u64, Edition)>,
     out: Option<Out>,
+    /// It takes the place of one that replicas fetched and failed to store, so its pages are no progress.
+    is_retry: bool,
     /// Rises while a table is on its way, in either direction.
     pub(crate) pages: u64,
 }
@@ -64,12 +66,14 @@ struct Out {
 impl Editions {
     pub(crate) fn new(writer: u64) -> Self {
         let (shut, reading, failed, serial, building, latest, out, pages) = Default::default();
-        let (ancestry, (inherited, is_heir)) = (Ancestry::new(writer), Default::default());
+        let (ancestry, (inherited, is_heir, is_retry)) =
+            (Ancestry::new(writer), Default::default());
         Self {
             ancestry,
             shut,
             inherited,
             is_heir,
+            is_retry,
             reading,
             failed,
             serial,
@@ -219,6 +223,7 @@ impl Editions {
         round: Round,
         io: &mut Io,
     ) {
+        self.is_retry = self.unsynced_for(feeds, io.now.steady).is_some();
         // By the round, so that it outranks any that comes back on an old disk.
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
         let names = |feed: &Feed| feed.index.tables.iter().map(|it| it.body.heading.name).collect();
@@ -267,7 +272,7 @@ impl Editions {
     pub(crate) fn hand_over(&mut self, feeds: &mut [Feed], params: &Params, io: &mut Io) {
         for feed in feeds {
             let pages = feed.hand_over(self.out.as_ref().map(|out| &out.whole), params, io);
-            self.pages += pages as u64;
+            self.pages += if self.is_retry { 0 } else { pages as u64 };
             if let Some(out) =
                 self.out.as_mut().filter(|_| feed.is_being_sent_pages(params, io.now.steady))
             {

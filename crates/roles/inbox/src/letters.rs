@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{
-    Era, Filed, Letter, LetterName, MessageId, Reply, ReplyKey, Seen, Slip, ThreadId, ThreadKey,
+    Answered, Era, Filed, Letter, LetterName, MessageId, Reply, ReplyKey, Seen, Slip, ThreadId,
+    ThreadKey,
 };
 
 /// The phones of one thread that get its letters.
@@ -115,6 +116,15 @@ impl Letters {
     pub(crate) fn ids_in(&self, thread: ThreadId) -> Vec<MessageId> {
         let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
         entries.map(|(_, item)| item.id()).collect()
+    }
+
+    pub(crate) fn answered_in(&self, thread: ThreadId) -> Vec<Answered> {
+        let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
+        entries
+            .filter_map(
+                |(_, item)| if let Item::Reply { reply, .. } = item { reply.answers } else { None },
+            )
+            .collect()
     }
 
     pub(crate) fn replies(&self) -> BTreeSet<MessageId> {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Io, Steady};
 use lanternwire_message::{
-    BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
+    Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
     take_overs,
 };
 use lanternwire_protocol::Round;
@@ -91,6 +91,11 @@ impl Inbox {
             Posted::Seen(reply) => Item::Reply { reply, is_seen: true },
         };
         self.posting.pending.push((thread.clone(), Some(era), item));
+    }
+
+    /// The tips that the replies among them answer.
+    pub fn answered_in(&self, source: ThreadId) -> Vec<Answered> {
+        self.posting.letters.answered_in(source)
     }
 
     /// Takes all of [`Inbox::letters_to`] a source out of later tables.

@@ -120,6 +120,11 @@ impl Reader {
         self.progress.handed.remove(tip);
     }
 
+    /// Has the file written now, since it may still hold the envelope of a tip that has been erased.
+    pub(crate) fn forget_released(&mut self) {
+        self.is_saved = false;
+    }
+
     /// Notes a tip that the owner had no room for.
     pub(crate) fn leave(&mut self, from: Round, intake: Intake) {
         let (first, narrowest) = self.progress.left.unwrap_or((from, intake));

@@ -198,6 +198,7 @@ impl Inbox {
                 self.mark(Mark::Deleted, id, self.era().plus(1));
             }
             self.drop_erased();
+            self.reader.forget_released();
         }
         self.reader.go_back(&self.config.keys, self.intake.0, io.disk);
         self.collect(io);

@@ -131,9 +131,11 @@ struct Replica {
     caught_up: bool,
     /// Whether it has had all that they hold, and has missed nothing since.
     is_whole: bool,
+    /// A peer lists something that it has failed to hand over.
+    is_denied: bool,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
-    /// Every peer that it hears has a later table, and so can answer in its place.
+    /// Every peer that it hears, and that has caught up, has a later table, and so can answer in its place.
     is_outdated: bool,
     backlog: Backlog,
     write: Write,
@@ -368,6 +370,7 @@ impl Replica {
             commits: Commits::new(peers),
             caught_up: false,
             is_whole: false,
+            is_denied: false,
             behind: Some(io.now.steady),
             is_outdated: false,
             backlog: Backlog::new(params),
@@ -486,8 +489,11 @@ impl Replica {
             told.chain([self.root]).for_each(|to| io.send(to, tabled.clone()));
         }
         tables.expire(io.disk, &self.params, self.confirmed);
-        let mut heard =
-            self.peers.iter().filter(|it| !it.is_silent(&self.params, io.now.steady)).peekable();
+        let mut heard = self
+            .peers
+            .iter()
+            .filter(|it| it.is_whole && !it.is_silent(&self.params, io.now.steady))
+            .peekable();
         self.is_outdated = heard.peek().is_some()
             && heard.all(|it| {
                 self.table_copier

@@ -50,6 +50,10 @@ impl Mailbox {
             status.ready = false;
             status.problems.push(outdated);
         }
+        if self.follower.has_moved() {
+            status.problems.push("Its address has changed since it started. If this is the old server, stop it, and keep its \
+ folder until the new one is ready. If this one is at the new address, restart it.".into());
+        }
         if let Whereabouts::Elsewhere(why) = &self.whereabouts {
             status.problems.push(why.clone());
         }
@@ -111,6 +115,10 @@ impl Replica {
                  slow to get in. Tell the newsroom.",
             ),
             (!self.is_whole, "It is copying from the other replicas, or can't reach them."),
+            (
+                self.is_denied,
+                "Another replica fails to hand over some of its mail. See what the others' statuses advise.",
+            ),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
             (
                 keyed && !is_readable,

@@ -100,9 +100,13 @@ impl TableCopier {
         offers.filter(move |one| tables.lacks(one) && !one.has_expired(params, confirmed))
     }
 
-    /// Whether one is coming. A server that failed it last time holds nothing up, and doesn't count.
     pub(crate) fn is_busy(&self) -> bool {
-        self.coming.keys().any(|source| !self.failed.contains_key(source))
+        self.coming.keys().any(|source| self.awaits(*source))
+    }
+
+    /// Whether one is coming from it. A server that failed it last time holds nothing up, and doesn't count.
+    pub(crate) fn awaits(&self, source: NodeId) -> bool {
+        self.coming.contains_key(&source) && !self.failed.contains_key(&source)
     }
 
     pub(crate) fn take(

@@ -34,7 +34,9 @@ impl Mailbox {
     pub(crate) fn is_where_listed(&self) -> bool {
         match &self.whereabouts {
             Whereabouts::AsListed => true,
-            Whereabouts::At(address) => self.listed_at() == Some(address),
+            Whereabouts::At(address) => {
+                self.listed_at() == Some(address) && !self.follower.has_moved()
+            }
             Whereabouts::Unknown | Whereabouts::Elsewhere(_) => false,
         }
     }

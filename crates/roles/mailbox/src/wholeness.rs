@@ -20,11 +20,12 @@ impl Replica {
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
         self.caught_up |= self.behind.is_none()
             && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
-            && heard().all(CatchUp::has_copied);
+            && heard().all(|peer| peer.has_copied() && !self.table_copier.awaits(peer.peer));
 
         let any_is = |copied| heard().any(|peer| peer.copier.copied == copied);
         self.disk.copy_failed = any_is(Copied::NoRoom);
-        let has_failed = any_is(Copied::AllGiven) || !self.can_store();
+        self.is_denied = any_is(Copied::AllGiven);
+        let has_failed = self.is_denied || !self.can_store() || self.shelf.pools.has_bad_sector();
         let has_all_of = |peer: &CatchUp| {
             peer.is_current
                 && peer.has_listed_all

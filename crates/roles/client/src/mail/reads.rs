@@ -207,13 +207,7 @@ impl Thread {
         let is_too_soon = is_announced && built < arrived + DESK_PERIODS * period_rounds(params);
         self.must_announce |= reader.is_left_out() && !is_too_soon && look.occasion.is_some();
         let awaits_desk = self.must_announce || is_too_soon;
-        // A tag can't choose between former tables, and the present one now has their letters.
-        if take_overs(self.addressee.serial) > 1
-            && !awaits_desk
-            && (is_announced || reader.is_served())
-        {
-            reader.forget_former_desk();
-        }
+
         let is_due = match look.occasion {
             Some(_) => awaits_desk,
             None => others < IDLE_PENDING && (cx.insists || !allowance.is_low(params, now)),
@@ -261,6 +255,10 @@ impl Thread {
             let tag = if self.two_tables.is_some() { read.tag.on(read.side) } else { read.tag };
             pending.push((outbox.add_read(mailbox, tag, cx.rng), read));
             look.tries -= u8::from(!want.is_first);
+            // A tag can't choose between former tables, so they get one try. The present one inherits their letters.
+            if want.side == Side::Former && take_overs(self.addressee.serial) > 1 {
+                self.conversation.reader.give_up(want);
+            }
             if !is_free {
                 allowance.spend(params, now);
             }

@@ -441,3 +441,20 @@ fn a_whole_envelope_that_cannot_be_read_is_counted() {
     desk.unlock(&mut rig, 4);
     assert_eq!(rig.world.status(desk.node)["tips_shut"], 1);
 }
+
+#[test]
+fn an_erasure_replaces_the_file_that_held_the_tips_envelope() {
+    let (mut rig, desk) = newsroom();
+    rig.tip(0, "tip");
+    rig.run(4);
+    let file = |rig: &mut Rig| {
+        lanternwire_rig::newsroom::files(rig.world.disk(desk.node))
+            .into_iter()
+            .find(|it| it.0 == "ledger-pools")
+            .unwrap()
+    };
+    let (before, tip) = (file(&mut rig), desk.tips()[0].id);
+    rig.world.with(desk.node, |reader, _| reader.inbox.mark_deleted(tip));
+    rig.run(1);
+    assert!(file(&mut rig) != before);
+}

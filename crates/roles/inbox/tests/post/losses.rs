@@ -154,6 +154,7 @@ fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_
     let [dead, emptied, away] = rig.replicas[..] else { panic!() };
     rig.world.kill(desk.node);
     rig.world.kill(away);
+    rig.run(2);
     send(&mut rig, 0, "tip");
     rig.world.kill(dead);
     rig.wipe(emptied);

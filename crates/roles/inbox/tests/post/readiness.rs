@@ -1,5 +1,7 @@
 //! Nothing is called ready or whole while anything has failed to be copied or pooled.
 
+use lanternwire_machine::Address;
+use lanternwire_mailbox::Whereabouts;
 use lanternwire_post::talk::Talk;
 use lanternwire_rig::newsroom::Rig;
 use lanternwire_world::Fate;
@@ -133,4 +135,19 @@ fn a_replica_with_no_room_for_its_first_files_starts_and_is_ready_once_it_has() 
     assert!(!claims_all(&mut rig, 4) && problems(&rig).contains("can't open its store"));
     rig.world.disk(replica).set_full(false);
     assert!(claims_all(&mut rig, 24));
+}
+
+#[test]
+fn a_replica_that_runs_on_after_its_move_is_not_ready() {
+    let (mut rig, _desk) = with_mail();
+    let mut directory = (*rig.roster).clone();
+    (directory.epoch, directory.starts) = (directory.epoch + 1, rig.round());
+    let address: Address = "elsewhere:1".parse().unwrap();
+    directory.newsrooms[0].replicas[2].address = address.clone();
+    rig.publish(directory);
+    rig.run(4);
+    // Links that were dialled to its old address make its host think so.
+    rig.world.with(rig.replicas[2], |one, _| one.set_whereabouts(Whereabouts::At(address)));
+    let status = rig.world.status(rig.replicas[2]);
+    assert!(status["ready"] == false && problems(&rig).contains("address has changed"));
 }

@@ -290,3 +290,17 @@ fn a_replica_takes_a_table_that_its_peers_stored_while_their_clocks_were_ahead()
     rig.run(20);
     assert_eq!(rig.replies(0, &mut source), ["reply"]);
 }
+
+#[test]
+fn tables_that_replicas_keep_failing_to_store_are_no_progress() {
+    let (mut rig, desk) = newsroom_with(quick());
+    rig.tip(0, "tip");
+    rig.run(2);
+    rig.replicas.clone().into_iter().for_each(|one| rig.world.disk(one).set_full_for("table-"));
+    desk.reply(&mut rig, 1, "reply");
+    let [first, later] = [(); 2].map(|()| {
+        rig.run(20);
+        rig.world.status(desk.node)["table_pages"].clone()
+    });
+    assert_eq!(first, later, "a command would wait for ever");
+}

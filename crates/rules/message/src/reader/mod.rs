@@ -123,6 +123,16 @@ impl Reader {
         (chain.doubted, chain.missed) = (Some(now), BTreeSet::new());
     }
 
+    /// Wants it no more until the next look. An answer that is on its way still counts.
+    pub fn give_up(&mut self, want: Want) {
+        if let Some(chain) = self.chains.get_mut(&want.side) {
+            match want.letter {
+                Some(name) => _ = chain.missed.insert(name),
+                None => chain.doubted = None,
+            }
+        }
+    }
+
     /// Notes that another desk has taken the newsroom over.
     pub fn change_desk(&mut self) {
         let former = self.chains.remove(&Side::Present).unwrap_or_default();

@@ -255,11 +255,15 @@ fn after_several_take_overs_no_look_is_complete_without_the_first_desks_reply() 
     (0..6).for_each(|tip| rig.answer(tip, "reply"));
     (0..3).for_each(|_| rig.change_desk());
     rig.unlock();
-    rig.until(600, "every look is complete", |rig| {
-        let looked = || (0..6).map(|number| rig.thread(number)).filter(|thread| thread.looked);
-        assert!(looked().all(|thread| thread.replies() == 1), "a look missed its reply");
-        looked().count() == 6
-    });
+    let mut looked = Vec::new();
+    for _ in 0..3 {
+        rig.look();
+        rig.run(60);
+        looked = rig.phone().threads().unwrap();
+        looked.retain(|thread| thread.looked);
+        assert!(looked.iter().all(|thread| thread.replies() == 1), "a look missed its reply");
+    }
+    assert_eq!(looked.len(), 6);
 }
 
 #[test]
