@@ -51,8 +51,11 @@ impl Mailbox {
             status.problems.push(outdated);
         }
         if self.follower.has_moved() {
-            status.problems.push("Its address has changed since it started. If this is the old server, stop it, and keep its \
- folder until the new one is ready. If this one is at the new address, restart it.".into());
+            status.problems.push(
+                "Its address has changed since it started. If this is the old server, stop it, and \
+                 keep its folder until the new one is ready. If it is at the new address, restart it."
+                    .into(),
+            );
         }
         if let Whereabouts::Elsewhere(why) = &self.whereabouts {
             status.problems.push(why.clone());

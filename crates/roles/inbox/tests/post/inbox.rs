@@ -7,7 +7,7 @@ use lanternwire_message::{MAX_TEXT, Payload};
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{NewsroomCard, Params, codec};
-use lanternwire_rig::newsroom::MAILBOX;
+use lanternwire_rig::newsroom::{MAILBOX, Rig, files};
 use lanternwire_world::{Fate, Passing};
 
 use crate::{newsroom, newsroom_with, quick};
@@ -448,10 +448,7 @@ fn an_erasure_replaces_the_file_that_held_the_tips_envelope() {
     rig.tip(0, "tip");
     rig.run(4);
     let file = |rig: &mut Rig| {
-        lanternwire_rig::newsroom::files(rig.world.disk(desk.node))
-            .into_iter()
-            .find(|it| it.0 == "ledger-pools")
-            .unwrap()
+        files(rig.world.disk(desk.node)).into_iter().find(|it| it.0 == "ledger-pools").unwrap()
     };
     let (before, tip) = (file(&mut rig), desk.tips()[0].id);
     rig.world.with(desk.node, |reader, _| reader.inbox.mark_deleted(tip));

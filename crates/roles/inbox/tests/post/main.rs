@@ -1,5 +1,6 @@
 //! Mailboxes and inboxes together, under the faults that each must survive.
 
+mod churn;
 mod converging;
 mod inbox;
 mod losses;
