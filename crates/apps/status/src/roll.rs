@@ -53,7 +53,10 @@ impl Roll {
                 replicas: newsroom.replicas.len(),
                 answering,
                 has_key,
-                taking_tips: !closed && has_key && answering >= copies(newsroom.replicas.len()),
+                taking_tips: !closed
+                    && has_key
+                    && witness.reaches(id)
+                    && answering >= copies(newsroom.replicas.len()),
             }
         });
         let seats = roster.seats.iter().map(|seat| Seat {

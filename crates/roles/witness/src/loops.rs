@@ -38,6 +38,8 @@ const SENDS_A_ROUND: u32 = 16;
 const OVERDUE_ROUNDS: u64 = 3;
 /// How long a mailbox that signed for a junk answer gets no loops. Each would cost a trail.
 const SHUN_ROUNDS: u64 = 100;
+/// So many failures in a row are a mailbox's own, and not one exit's.
+const UNREACHED_LOOPS: u8 = 8;
 
 pub struct Loops {
     /// Each try is named by the cascade that it is meant for, and that one's entry.
@@ -60,6 +62,8 @@ pub struct Loops {
     /// The largest batch that was seen to take a loop in this round, and in the last.
     largest: [u32; 2],
     shunned: BTreeMap<MailboxId, Round>,
+    /// How many loops in a row have come back with that mailbox's slice failed.
+    failures: BTreeMap<MailboxId, u8>,
     pub sent: u64,
     pub intact: u64,
     pub damaged: u64,
@@ -110,6 +114,7 @@ impl Loops {
             is_crowded,
             largest,
             shunned,
+            failures: BTreeMap::new(),
             sent,
             intact,
             damaged,
@@ -330,6 +335,8 @@ impl Loops {
 
     fn open(&mut self, sent: Box<Sent>, receipt: Signed<Receipt>, answered: Box<Answered>) -> Sign {
         let failed = answered.returned.body.failed.contains(&sent.mailbox);
+        let failures = self.failures.entry(sent.mailbox).or_default();
+        *failures = if failed { failures.saturating_add(1) } else { 0 };
         match sent.open(&answered.answer, &answered.returned.body.failed) {
             Ok(_) => self.intact += 1,
             Err(Damage { layer: HOPS }) if failed => {}
@@ -343,6 +350,10 @@ impl Loops {
             sent.digest(0),
             failed.then_some(sent),
         )
+    }
+
+    pub fn reach(&self, mailbox: MailboxId) -> bool {
+        self.failures.get(&mailbox).is_none_or(|failures| *failures < UNREACHED_LOOPS)
     }
 
     pub fn shun(&mut self, mailbox: MailboxId) {

@@ -1,6 +1,6 @@
 //! What a witness tells its operator. It holds totals, and nothing about any one packet.
 
-use lanternwire_protocol::{Epoch, NodeId, Round};
+use lanternwire_protocol::{Epoch, MailboxId, NodeId, Round};
 use serde::Serialize;
 
 use crate::{Closed, Witness};
@@ -21,6 +21,8 @@ pub struct Status {
     pub problems: Vec<String>,
     pub cascades: usize,
     pub closed_cascades: usize,
+    /// The newsrooms whose mailbox has failed all of its latest loops.
+    pub unreached_mailboxes: usize,
     /// Those that its bulletin tells phones to pass over. When most are silent, it lists none.
     pub listed_cascades: usize,
     pub crowd: Option<u32>,
@@ -59,6 +61,11 @@ impl Witness {
         self.station.hears(server)
     }
 
+    /// Whether its loops still get to that mailbox. Replicas may ping, and yet take no slice.
+    pub fn reaches(&self, mailbox: MailboxId) -> bool {
+        self.loops.reach(mailbox)
+    }
+
     /// Until then, a server that it doesn't hear may well be running.
     pub fn has_taken_roll(&self) -> bool {
         self.station.has_taken_roll()
@@ -83,6 +90,10 @@ impl Witness {
                 .filter(|cascade| {
                     !self.health(running.epoch, *cascade).carries(running, station.round)
                 })
+                .count(),
+            unreached_mailboxes: running
+                .newsroom_mailboxes()
+                .filter(|(id, _)| !self.reaches(*id))
                 .count(),
             listed_cascades: (self.listings.current(station).iter())
                 .find(|one| one.round == station.round)

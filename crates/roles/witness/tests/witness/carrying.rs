@@ -130,3 +130,15 @@ fn an_exit_that_keeps_a_failed_slice_from_the_witnesses_is_suspended() {
     net.run_to_next_epoch();
     assert_eq!(net.sanctioned(), [net.id(4)].into());
 }
+
+#[test]
+fn a_mailbox_whose_replicas_ping_and_get_no_slice_is_unreached_until_they_do() {
+    let mut net = Net::start("");
+    let mailbox = net.sim.cast().mailbox(0);
+    net.lose(move |_, _, message| matches!(message, Message::Slice(one) if one.mailbox == mailbox));
+    net.run(20);
+    assert_eq!(net.total("unreached_mailboxes"), 9);
+    net.mend();
+    net.run(12);
+    assert_eq!(net.total("unreached_mailboxes"), 0);
+}
