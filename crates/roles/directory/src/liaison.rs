@@ -3,6 +3,7 @@
 //! It is the only way in from the public: whatever it passes up has been checked and is on a subject
 //! of its own, so a flood at a witness never reaches an authority.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +11,12 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
-    Account, Certified, Change, Dispute, Epoch, Evidence, Identity, MailboxId, Mishap, Network,
-    NodeId, Roster, Round, Signed, Silence, Version, codec,
+    Account, Certified, Change, Digest, Dispute, Epoch, Evidence, Identity, MailboxId, Mishap,
+    Network, NodeId, Roster, Round, Signed, Silence, Version, codec,
 };
 use lanternwire_store as store;
 
-use crate::change::asks_the_same;
+use crate::change::{admission_digest, asks_the_same};
 use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
@@ -32,6 +33,8 @@ pub struct Liaison {
     full_disks: BTreeMap<NodeId, (Lapse, Awake)>,
     hearings: Hearings,
     pinged: BTreeMap<NodeId, Pinged>,
+    /// Endorsed admissions that the archive has shown to be out of date, so that it is read once for each.
+    overtaken: BTreeSet<Digest>,
     /// The last epoch on which its own authority may have begun. It must never be stored.
     begun: Option<Epoch>,
     /// Whether it may also have prevoted in the first view of the epoch after that.
@@ -60,6 +63,7 @@ impl Liaison {
             full_disks: BTreeMap::new(),
             hearings: Hearings::default(),
             pinged: BTreeMap::new(),
+            overtaken: BTreeSet::new(),
             begun: None,
             is_passing: false,
             next_tick: io.now.steady,
@@ -304,8 +308,8 @@ impl Liaison {
 
     /// Passes on a change to the coalition, if the next document could apply it beside those
     /// that wait. A charter that is held up stands in no other's way.
-    pub fn change(&mut self, change: Change, now: Now) -> Result<(), BadChange> {
-        let clerk @ Clerk { pool, ledger, .. } = &self.clerk;
+    pub fn change(&mut self, change: Change, io: &mut Io) -> Result<(), BadChange> {
+        let (clerk @ Clerk { pool, ledger, .. }, now) = (&self.clerk, io.now);
         ledger.check_change(&change)?;
         let network = ledger.network();
         let by_wall = (now.wall.0.as_millis() as u64).saturating_sub(network.start_ms());
@@ -327,9 +331,23 @@ impl Liaison {
                 let charter = pool.charters().filter(is_expected).last();
                 let charter = charter.map(|one| (Subject::Charter, one.item));
                 ledger.check_beside(&change, &Vec::from_iter(pool.changes().chain(charter)))?;
+                self.check_not_overtaken(&change, io)?;
             }
         }
         self.offer(Item::Change(change));
+        Ok(())
+    }
+
+    fn check_not_overtaken(&mut self, change: &Change, io: &mut Io) -> Result<(), BadChange> {
+        let Change::Newsroom(sponsors) = change else { return Ok(()) };
+        let (digest, new) = (admission_digest(&sponsors[0].body), &sponsors[0].body.newsroom);
+        let fetch = |epoch| Some(self.clerk.document(epoch, io)?.directory().clone());
+        if self.overtaken.contains(&digest)
+            || self.ledger().past_of(new.root, fetch).returns_in(new)
+        {
+            self.overtaken.insert(digest);
+            return Err(BadChange::Replaced);
+        }
         Ok(())
     }
 

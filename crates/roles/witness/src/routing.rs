@@ -152,7 +152,7 @@ impl Witness {
                 Response::Done
             }
             Request::Change(change) => {
-                station.liaison.change(*change, io.now).map_err(|refused| match refused {
+                station.liaison.change(*change, io).map_err(|refused| match refused {
                     BadChange::Taken | BadChange::Waiting => Decline::Taken,
                     BadChange::Expired => Decline::WrongRound,
                     _ => Decline::Invalid,

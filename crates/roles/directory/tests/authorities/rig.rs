@@ -199,7 +199,7 @@ impl Rig {
     }
 
     pub fn hand_in(&mut self, seat: usize, change: Change) -> Result<(), BadChange> {
-        self.world.with(self.witnesses[seat], |one, io| one.liaison.change(change, io.now)).unwrap()
+        self.world.with(self.witnesses[seat], |one, io| one.liaison.change(change, io)).unwrap()
     }
 
     /// Has a relay ping one witness now, out of its turn.

@@ -149,3 +149,18 @@ fn new_keys_are_refused_where_the_other_seats_can_never_make_a_quorum() {
     let keys = rekeyed(&mut rig, 1);
     assert!(rig.hand_in(0, keys).unwrap_err().to_string().contains("--add-seat"));
 }
+
+#[test]
+fn a_witness_refuses_an_old_petition_by_a_root_key_that_has_been_replaced() {
+    let mut rig = started(4);
+    let [stolen, new] = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
+    for root in [stolen, new] {
+        let change = succession(&rig, root, 3);
+        enact(&mut rig, 0, change);
+        rig.next();
+    }
+    let rename = admission(&rig, "Gazette", stolen, 1);
+    assert_eq!(rig.hand_in(0, rename), Err(BadChange::Replaced));
+    let unrelated = newsroom(&mut rig, "Gazette");
+    enact(&mut rig, 0, unrelated);
+}
