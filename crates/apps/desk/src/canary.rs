@@ -5,7 +5,7 @@ use lanternwire_client::{Config, Event, PhoneId, Phones};
 use lanternwire_crypto::{Digest, Identity, Secret};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Conversation, ThreadId};
-use lanternwire_protocol::{MailboxId, Network, Params, Roster, Round, Schedule};
+use lanternwire_protocol::{MailboxId, Network, NodeId, Params, Roster, Round, Schedule};
 use serde::Serialize;
 
 /// The hashes of work done in one step, so that the desk stays responsive.
@@ -21,6 +21,7 @@ const PHONE: PhoneId = PhoneId(0);
 
 pub(crate) struct Canary {
     params: Params,
+    root: NodeId,
     conversation: Conversation,
     /// Its conversation's names, whether or not the newsroom is a successor.
     pub(crate) threads: [ThreadId; 2],
@@ -57,7 +58,17 @@ impl Canary {
         let conversation = Conversation::new(&secret, mailbox, 0);
         let (phone, awaited, flying, arrived, answered) = Default::default();
         let threads = [None, Some(root.id())].map(|successor| conversation.thread_at(successor));
-        Self { params, conversation, threads, phone, awaited, flying, arrived, answered }
+        Self {
+            params,
+            root: root.id(),
+            conversation,
+            threads,
+            phone,
+            awaited,
+            flying,
+            arrived,
+            answered,
+        }
     }
 
     pub(crate) fn start(
@@ -88,6 +99,12 @@ impl Canary {
         self.phone.as_ref()?.roster()
     }
 
+    /// Only the desks of one root key know its test tips from a source's.
+    fn would_reach_another(&self) -> bool {
+        let listed = self.roster().and_then(|roster| roster.newsroom(self.conversation.mailbox()));
+        listed.is_some_and(|newsroom| newsroom.root != self.root)
+    }
+
     pub(crate) fn handle(&mut self, input: Input, io: &mut Io) {
         if let Some(phone) = &mut self.phone {
             phone.handle(input, io);
@@ -97,8 +114,15 @@ impl Canary {
     /// Sends one each epoch's worth of rounds, and another whenever one is missing or cover goes unanswered.
     pub(crate) fn poll(&mut self, now: Option<Round>, io: &mut Io) -> Duration {
         self.params = self.roster().map_or(self.params, Roster::settings);
-        let patience = self.patience();
+        let (patience, is_anothers) = (self.patience(), self.would_reach_another());
         let Some(phone) = &mut self.phone else { return Duration::MAX };
+        if is_anothers {
+            phone.forget(PHONE, io);
+            (self.awaited, self.flying, self.arrived) = (None, None, None);
+            let wait = phone.poll(io);
+            phone.events().for_each(drop);
+            return wait;
+        }
         let wait = phone.poll(io);
         if phone.events().filter(|event| matches!(event, Event::Confirmed { .. })).count() > 0 {
             self.answered = now;
@@ -137,6 +161,7 @@ impl Canary {
         let minutes = |since: Round| self.params.rounds((now - since.0).0).as_secs() / 60;
         match (self.awaited.filter(|since| now > *since + self.patience()), self.arrived) {
             _ if self.phone.is_none() => CanaryReport::Off,
+            _ if self.would_reach_another() => CanaryReport::Grounded,
             (Some(since), _) => CanaryReport::Missing { minutes: minutes(since) },
             (None, Some(at)) => CanaryReport::Arrived { minutes_ago: minutes(at) },
             (None, None) => CanaryReport::OnItsWay,
