@@ -1,7 +1,8 @@
 //! The words of a search, as people type them or paste them from a document, and where a text has them.
 //!
 //! Punctuation and symbols only part a search's words. Each word may then be anywhere in a text, even
-//! inside a longer one, which is what finds it in scripts that are written without spaces.
+//! inside a longer one, which is what finds it in scripts that are written without spaces. The text
+//! may have signs inside it that the search lacks, and the other way round.
 
 use icu_properties::CodePointMapData;
 use icu_properties::props::{GeneralCategory, GeneralCategoryGroup, LineBreak};
@@ -29,10 +30,10 @@ impl Words {
         if words.is_empty() {
             words.extend(search.split_whitespace().map(plain).filter(|word| !word.is_empty()));
         }
-        let literal = |word: &String| {
-            RegexBuilder::new(&regex::escape(word)).case_insensitive(true).build().map(Word)
+        let compile = |word: &String| {
+            RegexBuilder::new(&pattern(word)).case_insensitive(true).build().map(Word)
         };
-        words.iter().map(literal).collect::<Result<_, _>>().map(Self).map_err(|_| Error::LongSearch)
+        words.iter().map(compile).collect::<Result<_, _>>().map(Self).map_err(|_| Error::LongSearch)
     }
 
     pub(crate) fn all(&self) -> &[Word] {
@@ -53,6 +54,38 @@ impl Word {
     }
 }
 
+/// What matches a folded word, whatever signs stand inside it.
+fn pattern(word: &str) -> String {
+    const FOR_A_SIGN: &str = r"[[:punct:][:space:]\xa0\u2009\u202f]*";
+    const IN_A_NUMBER: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
+    const IN_A_WORD: &str = r"(?:[[:punct:]]|-[[:space:]]+)?";
+    let literal = regex::escape(word);
+    let (Some(first), Some(end)) = (word.chars().next(), word.chars().last()) else {
+        return literal;
+    };
+    if !is_letter(first) || !is_letter(end) {
+        return literal;
+    }
+    let (mut loose, mut last) = (String::from(first), first);
+    for letter in word.chars().skip(1) {
+        if is_letter(letter) {
+            loose += match last {
+                _ if !is_letter(last) => FOR_A_SIGN,
+                '0'..='9' if letter.is_ascii_digit() => IN_A_NUMBER,
+                _ => IN_A_WORD,
+            };
+            loose.push(letter);
+        }
+        last = letter;
+    }
+    if word.chars().all(is_letter) {
+        return loose;
+    }
+    // With other signs or none it has to stand alone, or R&D would find "third".
+    let unlike = |edge: char| if edge.is_ascii_digit() { "[^0-9]" } else { "[^a-z]" };
+    format!("{literal}|(?:^|{}){loose}(?:$|{})", unlike(first), unlike(end))
+}
+
 /// Whether a search finds a text, or `None` if it is too long.
 pub fn finds(search: &str, text: &str) -> Option<bool> {
     let (words, odd) = (Words::of(search).ok()?, folded([text].into_iter()));
@@ -62,12 +95,16 @@ pub fn finds(search: &str, text: &str) -> Option<bool> {
 /// The folded words of a search, or of a thread's name.
 pub(crate) fn split(search: &str) -> Vec<String> {
     let letters = Vec::from_iter(search.chars());
+    // As in U.S.A. and Ph.D. By itself it would find nearly every text.
+    let is_initial = |at: usize| {
+        letters[at].is_alphabetic() && !letters.get(at + 1).copied().is_some_and(is_letter)
+    };
     let is_kept = |at: usize| {
         let sides = (at.checked_sub(1).map(|at| letters[at]), letters.get(at + 1).copied());
         match sides {
             _ if is_letter(letters[at]) => true,
             (Some(last), Some(next)) if is_letter(last) && is_letter(next) => {
-                joins(last, letters[at], next)
+                joins(last, letters[at], next) || (letters[at] == '.' && is_initial(at + 1))
             }
             _ => false,
         }

@@ -157,3 +157,26 @@ fn a_passphrase_that_is_easy_to_guess_is_refused() {
     }
     assert!(refusal("тихий луг медный фонарь").or(refusal("quiet meadow copper river")).is_none());
 }
+
+#[test]
+fn search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side() {
+    for alike in [
+        &["USA", "U.S.A.", "u.s.a"][..],
+        &["PhD", "Ph.D."],
+        &["50000", "50,000", "50.000", "50’000", "٥٠٬٠٠٠"],
+        &["02079460018", "020-7946-0018", "020 7946 0018", "(020) 7946\u{a0}0018"],
+        &["12/03/2024", "12.03.2024", "12-03-2024"],
+        &["AB-1234", "AB1234", "AB-\r\n1234"],
+    ] {
+        for (search, text) in alike.iter().flat_map(|one| alike.iter().map(move |it| (one, it))) {
+            assert_eq!(
+                finds(search, &format!("See:{text} 14:00")),
+                Some(true),
+                "{search} in {text}"
+            );
+        }
+    }
+    for search in ["U.S.A.", "Ph.D.", "R&D", "1.5"] {
+        assert_eq!(finds(search, "A third of a thousand photos, in 2015"), Some(false), "{search}");
+    }
+}

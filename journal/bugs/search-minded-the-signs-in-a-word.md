@@ -1,0 +1,14 @@
+# Search minded the signs inside a word
+
+**Found by** a model reviewer, and a model tester of the clients. `USA` and `50000` didn't find "U.S.A." and "50,000", a
+telephone number or a date was found only as it was written, and `U.S.A.` found everything.
+
+**Cause.** A word had to stand in the text letter for letter, and full stops cut an abbreviation into single letters.
+
+**Fix.** A word's pattern allows a sign between any two letters, and a space between digits. A single letter after a
+full stop stays with its word. A word that is typed with signs matches other spellings only where those stand alone, or
+`R&D` would find "third". Stripping the signs from the texts would have lost those edges, as in "12.03.2024 14:00".
+
+**Test.** `search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side`.
+
+**Cost.** `15` also finds "1.5". The patterns are no longer plain literals.
