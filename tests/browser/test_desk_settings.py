@@ -2,11 +2,13 @@
 
 import re
 
+import pytest
 from playwright.sync_api import Page, expect
 
-from newsroom import Newsroom
+from newsroom import COLLEAGUE, Newsroom
 
-from .desk_steps import click, either_way
+from .desk_steps import click, either_way, enter
+from .steps import Visit
 
 NEW = "five words that are new"
 
@@ -50,3 +52,67 @@ def test_a_wrong_passphrase_leaves_its_form_filled_in(
     add(**again, current=newsroom.demo["desk_passphrase"])
     expect(editor.locator("#flash")).to_have_text("Added.")
     assert [name, True] in newsroom.run("status")["staff"]
+
+
+def withdraw(page: Page, newsroom: Newsroom, right: str) -> None:
+    """Fills in the colleague's form."""
+    click(page, "#to-settings")
+    page.locator("#staff summary", has_text=COLLEAGUE).click()
+    page.check(f"details[open] [name=no-{right}]")
+    page.fill("details[open] [name=current]", newsroom.demo["desk_passphrase"])
+
+
+def test_saving_one_right_does_not_give_back_another(
+    editor: Page, served: str, visit: Visit, newsroom: Newsroom
+) -> None:
+    other = enter(visit(served), newsroom)
+    withdraw(editor, newsroom, "export")
+    withdraw(other, newsroom, "erase")
+    for page in (other, editor):
+        click(page, "details[open] [value=permit]")
+    assert "no export no erasure" in editor.inner_text("#staff")
+
+
+def test_open_settings_follow_the_desk_though_a_colleague_has_a_restriction(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    theirs = ["--their-passphrase-file", str(newsroom.passphrase)]
+    newsroom.run("add-staff", "Intern", "--no-export", *theirs)
+    click(editor, "#to-settings")
+    newsroom.run("add-staff", "Later Still", *theirs)
+    expect(editor.locator("#staff")).to_contain_text("Later Still")
+
+
+@either_way
+def test_a_colleagues_hand_over_words_are_replaced_only_once_they_have_been_shown(
+    editor: Page, newsroom: Newsroom, scripts: bool
+) -> None:
+    mine, theirs = f"Box 12 {scripts}", f"Box 12 is watched {scripts}"
+    click(editor, "#to-settings")
+    editor.fill("#hand-over", mine)
+    newsroom.run("set", "--hand-over", theirs)
+    editor.click("#publish")
+    assert "not published yet" in editor.inner_text("#flash")
+    assert theirs in editor.inner_text("#larger") and editor.input_value("#hand-over") == mine
+    assert newsroom.run("status")["hand_over"] == theirs
+    editor.mouse.move(0, 0)
+    click(editor, "#publish")
+    assert newsroom.run("status")["hand_over"] == mine
+
+
+ONE_FORM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without scripts, a browser sends only one card"
+)
+
+
+@pytest.mark.parametrize("scripts", [True, pytest.param(False, marks=ONE_FORM)])
+def test_saving_one_card_leaves_what_is_typed_in_the_others(editor: Page) -> None:
+    typed = {"#hand-over": "Half an addr", "#add [name=name]": "Half a na"}
+    click(editor, "#to-settings")
+    for field, text in typed.items():
+        editor.fill(field, text)
+    editor.check("#add [name=no-export]")
+    editor.fill("#days", "120")
+    click(editor, "#rules")
+    assert {field: editor.input_value(field) for field in typed} == typed
+    assert editor.is_checked("#add [name=no-export]")

@@ -50,6 +50,7 @@ def test_a_second_factor_is_set_up_ends_other_sessions_and_is_asked_for(
     editor.click("#to-factor")
     expect(editor.locator("#factor")).to_contain_text("7 recovery codes")
     editor.fill("#factor [name=current]", newsroom.demo["desk_passphrase"])
+    editor.fill("#factor [name=code]", spares[1])
     editor.click("#off")
     expect(editor.locator("#access")).to_contain_text("Off.")
 

@@ -95,9 +95,11 @@ impl Desk {
         Ok(Typed { began: typed.mark(), ..typed })
     }
 
-    /// A draft that the disk refuses is still shown until the desk is locked.
+    /// A draft that the disk refuses is still shown until the desk is locked. It takes one from a
+    /// member who has yet to set up a second factor, since that shows them nothing.
     pub(crate) fn keep(&mut self, login: &Login, typed: &Typed, io: &mut Io) -> Result<(), Error> {
-        let by = self.member(login)?.name.clone();
+        self.signed_in(login)?;
+        let by = self.listed(login)?.name.clone();
         let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
         // A page that only shows another's draft makes no copy, which could outlast the original.
         if typed.is_untouched(thread) {

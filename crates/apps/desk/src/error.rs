@@ -98,6 +98,12 @@ pub enum Error {
     Answered(String),
     #[error("no thread was selected")]
     NoneChosen,
+    #[error(
+        "that group has more threads than when it was selected, so nothing was done; select it again"
+    )]
+    GroupGrew,
+    #[error("a colleague has changed those words meanwhile, so yours are not published yet")]
+    HandOverChanged,
     #[error("the notes changed while you were writing, so yours are not saved yet")]
     NotesChanged,
     #[error(

@@ -3,6 +3,7 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,7 @@ pub struct Service {
     /// Passphrases are tried one at a time, which bounds both guessing and memory. It counts those
     /// who have signed in.
     signing_in: Mutex<u64>,
+    left_a_reply: AtomicBool,
 }
 
 /// Makes a desk in `home`, with `name` as its administrator.
@@ -75,7 +77,13 @@ impl Service {
             let is_damaged = files.iter().any(|name| is_a_desks(name));
             return Err(if is_damaged { Error::Damaged(staff::FILE.into()) } else { missing() });
         }
-        Ok(Self { home, serving, running: Mutex::default(), signing_in: Mutex::default() })
+        Ok(Self {
+            home,
+            serving,
+            running: Mutex::default(),
+            signing_in: Mutex::default(),
+            left_a_reply: false.into(),
+        })
     }
 
     pub fn home(&self) -> &Folder {
@@ -135,6 +143,7 @@ impl Service {
         };
         let checked = self.with(move |desk, io| {
             desk.listed(&login).map_err(|_| Error::Login)?;
+            let login = Login { resets: desk.settings.team().resets(login.name()), ..login };
             code.iter().try_fold(login, |login, code| desk.check_code(login, code, io))
         });
         if checked.is_err() && unlocked {
@@ -169,6 +178,7 @@ impl Service {
         // The canary's phone writes its complaints at every slot.
         let disk = disk.with_blanks(|name| name.starts_with("complaints"));
         *self.running() = Some(Node::spawn(options, disk, open)?);
+        self.left_a_reply.store(false, Ordering::Relaxed);
         Ok(login)
     }
 
@@ -183,6 +193,13 @@ impl Service {
                 std::thread::sleep(Duration::from_millis(20));
             }
         }
+        let is_queued = handle.with(|desk, _| !desk.queued.is_empty()).unwrap_or(false);
+        self.left_a_reply.store(is_queued, Ordering::Relaxed);
+    }
+
+    /// Whether it is locked, and a reply was still queued at the lock.
+    pub(crate) fn has_left_a_reply(&self) -> bool {
+        self.left_a_reply.load(Ordering::Relaxed)
     }
 
     /// Runs `work` on the desk's own thread, and waits for it.

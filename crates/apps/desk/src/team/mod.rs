@@ -31,6 +31,9 @@ struct Account {
     /// It counts only once a code has shown that an app has it.
     offered: Option<Factor>,
     rights: Rights,
+    /// How many factors have been removed since the unlock. No session outlasts a lock.
+    #[borsh(skip)]
+    resets: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
@@ -77,11 +80,15 @@ impl Standing {
 }
 
 impl Team {
-    /// Whether a login has shown its member's present factor, if they have one.
+    /// Whether a login has shown its member's present factor, if they have one. One that a factor
+    /// has ended stays so when that is removed.
     pub(crate) fn check_shown(&self, login: &Login) -> Result<(), Error> {
-        (self.factor(login.name()).map(Factor::mark) == login.factor)
-            .then_some(())
-            .ok_or(Error::Locked)
+        let has_shown = self.factor(login.name()).map(Factor::mark) == login.factor;
+        (has_shown && login.resets >= self.resets(login.name())).then_some(()).ok_or(Error::Locked)
+    }
+
+    pub(crate) fn resets(&self, name: &str) -> u64 {
+        self.accounts.get(name).map_or(0, |one| one.resets)
     }
 
     pub(crate) fn check_enrolled(&self, login: &Login) -> Result<(), Error> {
@@ -218,8 +225,12 @@ impl Desk {
             self.check_admin(login)?;
         }
         login.check_no_ticket()?;
-        self.change_settings(io, |new| new.team_mut().account(&name).factor = None)?;
-        Ok(Login { factor: login.factor.filter(|_| name != login.name()), ..login.clone() })
+        self.change_settings(io, |new| {
+            let account = new.team_mut().account(&name);
+            account.resets += u64::from(account.factor.take().is_some());
+        })?;
+        let resets = self.settings.team().resets(login.name());
+        Ok(Login { resets, factor: login.factor.filter(|_| name != login.name()), ..login.clone() })
     }
 
     /// While it is required, a member without one can do nothing but set one up.

@@ -12,7 +12,8 @@ use lanternwire_message::MessageId;
 use lanternwire_protocol::codec;
 
 use super::confirm::{Question, Then};
-use super::mail::{GROUP, Place};
+use super::group::Group;
+use super::mail::Place;
 use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{App, Shared, blocking, parts};
 use crate::crossing::Sight;
@@ -29,7 +30,10 @@ pub(super) async fn act(
     blocking(move || {
         let visit = Visit::of(&app, &headers);
         let answer = visit.and_then(|visit| match form.parse("verb") {
-            Some(format) => export(&visit, chosen(&visit, place, &form)?, format),
+            Some(format) => chosen(&visit, place, &form)
+                .and_then(|(threads, changed)| export(&visit, threads, changed, format))
+                // Without scripts, a refusal takes the place of the page.
+                .inspect_err(|_| drop(keep(&visit, &form))),
             None => {
                 let act = || perform(&visit, place, &form);
                 visit.once(&form, place.link("./"), act).map(IntoResponse::into_response)
@@ -68,8 +72,11 @@ pub(super) async fn kept(
     blocking(move || {
         let (visit, (typed, _)) =
             (Visit::unattended(&app, &headers)?, typed(&form).ok_or(Error::Stale)?);
-        let kept = visit.with(move |desk, login, _| desk.is_kept(login, &typed))?;
-        Ok(if kept { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT })
+        match visit.with(move |desk, login, _| desk.is_kept(login, &typed)) {
+            // The page would follow a redirect, which counts as use and takes the next notice.
+            Err(Error::MustEnrol) => Ok(StatusCode::FORBIDDEN),
+            kept => Ok(if kept? { StatusCode::NO_CONTENT } else { StatusCode::CONFLICT }),
+        }
     })
     .await
 }
@@ -78,7 +85,7 @@ fn typed(form: &Fields) -> Option<(Typed, MixKey)> {
     let key = borsh::from_slice(&hex::decode(form.get("key")).ok()?).ok()?;
     let message = |field| hex::FromHex::from_hex(form.get(field)).ok().map(MessageId);
     let typed = Typed {
-        thread: *threads(form, "").first()?,
+        thread: *threads(form).first()?,
         page: form.parse("page")?,
         shown: form.all("shown").filter_map(|mark| mark.parse().ok()).collect(),
         began: form.parse("began")?,
@@ -119,31 +126,28 @@ fn named(form: &Fields) -> impl Iterator<Item = &str> {
     form.all("thread").chain(form.all("all").flat_map(str::split_whitespace))
 }
 
-fn threads(form: &Fields, prefix: &str) -> Vec<ThreadId> {
+fn threads(form: &Fields) -> Vec<ThreadId> {
     let ids = named(form);
-    let mut ids: Vec<_> = ids
-        .filter_map(|id| hex::FromHex::from_hex(id.strip_prefix(prefix)?).ok().map(ThreadId))
-        .collect();
+    let mut ids: Vec<_> =
+        ids.filter_map(|id| hex::FromHex::from_hex(id).ok().map(ThreadId)).collect();
     ids.sort_unstable();
     ids.dedup();
     ids
 }
 
-/// The threads that a form names, with all that its groups held when it was made.
-fn chosen(visit: &Visit, place: Place, form: &Fields) -> Result<Vec<ThreadId>, Error> {
-    let (single, groups) = (threads(form, ""), threads(form, GROUP));
-    if groups.is_empty() {
-        return Ok(single);
+/// The threads that a form names, with those of its groups, and how many have left a group since.
+fn chosen(visit: &Visit, place: Place, form: &Fields) -> Result<(Vec<ThreadId>, usize), Error> {
+    let (mut all, mut changed) = (BTreeSet::from_iter(threads(form)), 0);
+    for group in BTreeSet::from_iter(named(form).filter_map(Group::parse)) {
+        let copies = visit.with(move |desk, login, _| group.threads(desk, login, place.folder))?;
+        changed += group.size - copies.len();
+        all.extend(copies);
     }
-    let as_of = form.parse("as_of").ok_or(Error::Stale)?;
-    let copies =
-        visit.with(move |desk, _, _| Ok(desk.with_copies(&groups, place.folder, as_of)))?;
-    Ok(BTreeSet::from_iter(single.into_iter().chain(copies)).into_iter().collect())
+    Ok((all.into_iter().collect(), changed))
 }
 
 fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error> {
-    let (verb, threads, typed) =
-        (form.get("verb"), chosen(visit, place, form)?, typed(form).map(|both| both.0));
+    let (verb, typed) = (form.get("verb"), typed(form).map(|both| both.0));
     let (here, closed) = (Outcome::to(place.link("./")), Place { thread: None, ..place });
     match (keep(visit, form), &typed) {
         (Err(Error::NoThread | Error::LongDraft), Some(typed)) if !typed.unsaved().is_empty() => {
@@ -153,6 +157,16 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         (Err(Error::Unsaved(_)), _) if matches!(verb, "delete" | "erase") => {}
         (kept, _) => kept?,
     }
+    if typed.as_ref().is_some_and(|typed| !typed.unsaved().is_empty())
+        && let Err(Error::MustEnrol) = visit.with(|desk, login, _| desk.member(login).map(drop))
+    {
+        let news = "Nothing was sent or saved. What you typed is kept as a draft in its thread.";
+        return Ok(here.with(Flash::Bad(news.into())));
+    }
+    let (threads, changed) = chosen(visit, place, form)?;
+    let left_out = |count: usize, why: &str| {
+        (count > 0).then(|| format!("That left out {}, {why}.", parts::threads(count)))
+    };
     let save = match verb {
         "notes" => typed.as_ref().map(|typed| Save::Over(typed.base)),
         "my-notes" => form.parse("theirs").map(Save::Over),
@@ -206,13 +220,11 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
                 visit.memory().ticks = named(form).map(str::to_owned).collect();
             }
             let next = if verb == "unread" { Outcome::to(closed.link("./")) } else { here };
-            match passed_over {
-                0 => next,
-                _ => next.with(Flash::Bad(format!(
-                    "That left out {}, deleted meanwhile. Look in Deleted.",
-                    parts::threads(passed_over)
-                ))),
-            }
+            let news = left_out(passed_over, "deleted meanwhile. Look in Deleted")
+                .into_iter()
+                .chain(left_out(changed, "no longer in the group that you selected"))
+                .reduce(|first, second| format!("{first} {second}"));
+            Outcome { flash: news.map(Flash::Bad), ..next }
         }
     })
 }
@@ -248,15 +260,21 @@ fn bring_back(
 }
 
 /// The page stays as it is, with whatever is typed in it. The file's name says if threads are missing.
-fn export(visit: &Visit, threads: Vec<ThreadId>, format: Format) -> Result<Response, Error> {
-    let asked = threads.len();
+fn export(
+    visit: &Visit,
+    threads: Vec<ThreadId>,
+    changed: usize,
+    format: Format,
+) -> Result<Response, Error> {
+    let asked = threads.len() + changed;
     let (views, today) = visit.with(move |desk, login, io| {
         Ok((desk.export_as(login, &threads, format, io)?, desk.today))
     })?;
     let mut file = download(&format.file_name(&views, asked, today), format.file(&views)?);
     if views.len() < asked {
+        let why = if changed > 0 { "changed or erased" } else { "erased" };
         let notice =
-            format!("The export lacks {}, erased meanwhile.", parts::threads(asked - views.len()));
+            format!("The export lacks {}, {why} meanwhile.", parts::threads(asked - views.len()));
         file.headers_mut().insert("x-notice", notice.parse().expect("it is plain ASCII"));
     }
     Ok(file)

@@ -24,8 +24,8 @@ pub(super) struct Question {
 pub(super) enum Then {
     Delete,
     Erase,
-    /// Delete them, and save these days of retention and bits of work.
-    Configure(u32, u8),
+    /// Delete them, and save these days of retention and any new bits of work.
+    Configure(u32, Option<u8>),
 }
 
 #[derive(Deserialize)]
@@ -52,6 +52,14 @@ impl Question {
     fn card(&self, number: u64, today: Day) -> Markup {
         let (Self { deletion, then, from }, erase) = (self, self.then == Then::Erase);
         let (total, verb) = (deletion.total(), if erase { "Erase" } else { "Delete" });
+        let fate = |for_good: bool| {
+            html! {
+                span.(if for_good { "final" } else { "undoable" }) {
+                    @if for_good { "This can't be undone." } @else { "You can undo this from Deleted for up to " (GRACE_DAYS) " days." }
+                    @if let Some(fate) = deletion.fate_of_replies(for_good) { " " b { (fate) } }
+                }
+            }
+        };
         html! {
             form #question.card method="post" action="./confirm" {
                 input type="hidden" name="question" value=(number);
@@ -59,8 +67,9 @@ impl Question {
                 p.muted {
                     @if let Then::Configure(days, _) = then { "With a limit of " (days) " days, that is what would be too old. " }
                     @if deletion.unread > 0 { b { (parts::number(deletion.unread)) " unread. " } }
-                    @if erase { "This can't be undone." } @else { "You can undo this from Deleted for up to " (GRACE_DAYS) " days." }
-                    @if let Some(fate) = deletion.fate_of_replies(erase) { " " b { (fate) } }
+                    (fate(erase))
+                    // The style sheet shows the one that suits the tick box.
+                    @if *then == Then::Delete { (fate(true)) }
                     @if deletion.spared > 0 {
                         " " (parts::threads(deletion.spared)) " on hold, worked on or just arrived will stay."
                     }
@@ -130,8 +139,7 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
         });
         let count = match asked.then {
             Then::Configure(days, bits) => {
-                let rules =
-                    Rules { retention_days: Some(days), work_bits: Some(bits), hand_over: None };
+                let rules = Rules { retention_days: Some(days), work_bits: bits, hand_over: None };
                 desk.set_rules_taking(login, rules, &threads, erase, io)?
             }
             _ if erase => desk.erase(login, &threads, io)?,

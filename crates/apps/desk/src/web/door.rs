@@ -1,18 +1,30 @@
 //! Signing in and out, and locking.
 
+use std::sync::{Arc, Weak};
+
 use axum::Form;
 use axum::extract::{Query, Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, HeaderName};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
+use lanternwire_protocol::codec;
 use maud::{Markup, html};
 use serde::Deserialize;
 
-use super::visit::{Fields, Outcome, Session, Visit};
-use super::{App, blocking, late, parts};
+use super::visit::{Fields, Session, Visit};
+use super::{App, Shared, blocking, late, parts};
+use crate::draft::mark_of;
 use crate::service::hold;
 use crate::staff::MAX_NAME;
 use crate::{Code, Error};
+
+type Cookie = [(HeaderName, String); 1];
+
+/// A sign-in that succeeded. After a second click, the browser has not heard of it.
+pub(super) struct Entry {
+    cookie: Cookie,
+    session: Weak<Session>,
+}
 
 #[derive(Deserialize)]
 pub(super) struct After {
@@ -32,12 +44,18 @@ pub(super) async fn page(
     let body = html! {
         form #login.card method="post" action="./login" {
             .brand { img src="./icon.svg" alt=""; "Lanternwire" }
-            h1 { "Unlock the desk" }
+            h1 { "Unlock the desk" } (parts::fresh())
             @if !problem.is_empty() { p.notice.bad role="alert" { (problem) } }
             @if !hold(&app.late).is_empty() {
                 p.notice.warn role="status" {
                     "Text that came after the lock is sealed, and not sent. Whoever wrote it gets it "
                     "back by signing in before this program stops."
+                }
+            }
+            @if app.service.has_left_a_reply() {
+                p #unsent.notice.warn role="status" {
+                    "A reply had not reached the mailbox when the desk was locked. It stays queued, "
+                    "and can go only while the desk is unlocked."
                 }
             }
             label { "Name" input name="name" value=(name) autofocus[is_asked_for && name.is_empty()] autocomplete="username"; }
@@ -51,24 +69,36 @@ pub(super) async fn page(
 
 pub(super) async fn login(State(app): State<App>, Form(form): Form<Fields>) -> Response {
     let (shared, name) = (app.clone(), form.get("name").chars().take(MAX_NAME).collect());
-    let signed_in = blocking(move || {
-        let login = shared.service.sign_in_with(
-            form.get("name"),
-            form.get("passphrase"),
-            Code::Once(form.text("code")),
-        )?;
-        Ok((late::hand_back(&shared, &login), login))
-    });
-    match signed_in.await {
-        Ok((Outcome { next, flash }, login)) => {
-            (app.sessions.open(Session::new(login, flash)), Redirect::to(&next)).into_response()
-        }
+    match blocking(move || enter(&shared, &form)).await {
+        Ok(welcome) => welcome.into_response(),
         Err(error) => {
             let error = if matches!(error, Error::WhoAreYou) { Error::Login } else { error };
             let refusal = hold(&app.refusals).add((parts::sentence(&error), name));
             Redirect::to(&format!("./login?refusal={refusal}")).into_response()
         }
     }
+}
+
+/// The same form gets the same session again, while that lasts, since its code is spent.
+fn enter(app: &Shared, form: &Fields) -> Result<(Cookie, Redirect), Error> {
+    let (name, passphrase, code) = (form.get("name"), form.get("passphrase"), form.text("code"));
+    // Without the passphrase, of which no quick digest may be kept.
+    let number = form.parse("page").map(|page: u64| mark_of(&codec::bare(&(page, name, &code))));
+    let mut entries = hold(&app.entries);
+    if let Some(Entry { cookie, session }) = number.and_then(|number| entries.get(number))
+        && let Some(session) = session.upgrade()
+        && app.service.check(name, passphrase).is_ok()
+    {
+        return Ok((cookie.clone(), session.greet()));
+    }
+    let login = app.service.sign_in_with(name, passphrase, Code::Once(code))?;
+    let arrival = late::hand_back(app, &login);
+    let session = Session::new(login, arrival);
+    let cookie = app.sessions.open(session.clone());
+    if let Some(number) = number {
+        entries.put(number, Entry { cookie: cookie.clone(), session: Arc::downgrade(&session) });
+    }
+    Ok((cookie, session.greet()))
 }
 
 pub(super) async fn logout(State(app): State<App>, headers: HeaderMap) -> Redirect {

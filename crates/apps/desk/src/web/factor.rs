@@ -4,31 +4,24 @@ use axum::Form;
 use axum::response::Redirect;
 use maud::{Markup, PreEscaped, html};
 
-use super::settings::your_passphrase;
-use super::visit::{Fields, Outcome, Visit};
+use super::settings::{your_code, your_passphrase};
+use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{blocking, parts};
 use crate::{Enrolment, Error};
 
 pub(super) const HERE: &str = "./factor";
 
-/// How far one session has come. No other is shown its secrets.
-#[derive(Default)]
-pub(super) enum Stage {
-    #[default]
-    Idle,
-    Offered(Enrolment),
-    /// With the recovery codes.
-    Confirmed(Vec<String>),
-}
-
 pub(super) async fn page(visit: Visit) -> Result<Markup, Error> {
     blocking(move || {
         let left = visit.with(|desk, login, _| desk.recovery_codes_left(login))?;
-        let step = match (&visit.memory().stage, left) {
-            (Stage::Offered(enrolment), _) => scan(enrolment),
-            (Stage::Confirmed(codes), _) => recovery_codes(codes),
-            (Stage::Idle, left) => begin(left),
+        let mut memory = visit.memory();
+        let codes = memory.flash.take_if(|it| matches!(it, Flash::Codes(_)) && !visit.background);
+        let step = match (codes, &memory.offered) {
+            (Some(Flash::Codes(codes)), _) => recovery_codes(&codes),
+            (_, Some(enrolment)) => scan(enrolment),
+            _ => begin(left),
         };
+        drop(memory);
         let card = html! { #settings { section #factor.card { h1 { "Your second factor" } (step) } } };
         match parts::wide_page(&visit, |_| card.clone()) {
             Err(Error::MustEnrol) => Ok(parts::bare_page(&visit, html! {
@@ -46,28 +39,28 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Red
 
 fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
     let (here, settings) = (Outcome::to(HERE.into()), Outcome::to("./settings".into()));
-    let (stage, outcome) = match form.get("verb") {
+    let (offered, outcome) = match form.get("verb") {
         "begin" => {
-            visit.check(form.get("current"))?;
-            (Stage::Offered(visit.with(|desk, login, io| desk.offer_factor(login, io))?), here)
+            visit.check_with_code(form)?;
+            (Some(visit.with(|desk, login, io| desk.offer_factor(login, io))?), here)
         }
         "confirm" => {
             let code = form.text("code");
             let (codes, login) =
                 visit.with(move |desk, login, io| desk.confirm_factor(login, &code, io))?;
             visit.memory().login = login;
-            (Stage::Confirmed(codes), here)
+            (None, here.with(Flash::Codes(codes)))
         }
         "off" => {
-            visit.check(form.get("current"))?;
+            visit.check_with_code(form)?;
             let login =
                 visit.with(|desk, login, io| desk.remove_factor(login, login.name(), io))?;
             visit.memory().login = login;
-            (Stage::Idle, settings.saying("Your second factor is off."))
+            (None, settings.saying("Your second factor is off."))
         }
-        _ => (Stage::Idle, settings),
+        _ => (None, settings),
     };
-    visit.memory().stage = stage;
+    visit.memory().offered = offered;
     Ok(outcome)
 }
 
@@ -80,6 +73,7 @@ fn begin(recovery_codes: Option<usize>) -> Markup {
                 Some(left) => p { "It is on, with " (left) " recovery codes left. Setting up another replaces it and them." },
             }
             (your_passphrase())
+            @if recovery_codes.is_some() { (your_code("A new code from the app, or a recovery code")) }
             .row {
                 button #begin.primary name="verb" value="begin" { @if recovery_codes.is_some() { "Set up another" } @else { "Set it up" } }
                 @if recovery_codes.is_some() { button #off.danger.grave name="verb" value="off" { "Turn it off" } }
@@ -104,7 +98,7 @@ fn scan(enrolment: &Enrolment) -> Markup {
     }
 }
 
-fn recovery_codes(codes: &[String]) -> Markup {
+pub(super) fn recovery_codes(codes: &[String]) -> Markup {
     html! {
         form method="post" action=(HERE) {
             (parts::fresh())

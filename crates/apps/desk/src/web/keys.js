@@ -19,8 +19,11 @@ function press(key) {
   if (boxes().some((box) => box.checked && isShown(box)) && (bulk.length || control?.closest("#tools"))) {
     bulk.find(isShown)?.click();
   } else if (bulk[0]?.popoverTargetElement && row) {
-    one("input", row).click();
+    const box = one("input", row);
+    box.checked = true;
     bulk[0].click();
+    // The tick is for this menu alone. If it stayed, later keys would act on this row from any other.
+    bulk[0].popoverTargetElement.addEventListener("beforetoggle", () => (box.checked = false), { once: true });
   } else if (bulk.length && row) {
     const form = one("#one");
     form.elements.thread.value = one("input", row).value;

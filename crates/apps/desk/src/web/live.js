@@ -8,7 +8,6 @@ async function fetchPage(address) {
   return parse(response);
 }
 
-const isEdited = (field) => isField(field) && field.value !== field.defaultValue;
 // A click is lost if its button is replaced before it comes up.
 const isInUse = (part) => one(":popover-open, details[open], :active", part) ||
   all("input, textarea", part).some((field) => isEdited(field) || field.isTypedIn);
@@ -20,9 +19,10 @@ function replace(id, page) {
   const focus = old.contains(document.activeElement) && document.activeElement.id;
   const atEnd = old.scrollHeight - old.scrollTop - old.clientHeight < 40;
   const [top, rowsTop] = [old.scrollTop, one("ul", old)?.scrollTop];
-  for (const box of all(":checked", old)) {
+  for (const box of all("[id]:checked", old)) {
     const again = page.getElementById(box.id);
-    again ? (again.checked = true) : one("ul", fresh).append(box.parentElement);
+    if (again) carryTick(box, again);
+    else if (box.matches("li input")) one("ul", fresh).append(box.parentElement);
   }
   turns.notePlace();
   unsettling(() => old.replaceWith(fresh));

@@ -6,6 +6,7 @@ use maud::{Markup, html};
 use serde::Deserialize;
 
 use super::blocking;
+use super::group::Group;
 use super::parts::{self, icon};
 use super::reader::{self, Open};
 use super::visit::{Fields, Flash, Visit};
@@ -14,9 +15,6 @@ use crate::{Day, Error, Folder, Grouping, Listing, Query, Report, Row, ThreadId}
 
 const PAGE: usize = 50;
 const DELETED_SHOWN: usize = 3;
-
-/// Goes before the id of the thread that stands for a group.
-pub(super) const GROUP: &str = "all-";
 
 /// Where someone is. It is all that an address holds.
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -140,7 +138,8 @@ pub(super) async fn search(visit: Visit, Form(form): Form<Fields>) -> Redirect {
 fn list(place: Place, listing: &Listing, report: &Report, ticks: &[String]) -> Markup {
     let (end, deleted) = (place.offset + listing.threads.len(), place.folder == Folder::Deleted);
     let at = |offset| Place { offset, thread: None, ..place }.link("./");
-    let ids: Vec<String> = listing.threads.iter().map(tick_value).collect();
+    let ids: Vec<String> =
+        listing.threads.iter().map(|row| tick_value(row, listing.as_of)).collect();
     let tool = |verb: &str, key: &str, picture: &str, label: &str| {
         html! {
             button.tool name="verb" value=(verb) title={ (label) " (" (key) ")" } aria-label=(label) data-bulk=(key) { (icon(picture)) }
@@ -181,7 +180,7 @@ fn list(place: Place, listing: &Listing, report: &Report, ticks: &[String]) -> M
                     }
                 }
             }
-            ul { @for thread in &listing.threads { (row(place, thread, report.today, ticks)) } }
+            ul { @for thread in &listing.threads { (row(place, thread, listing.as_of, report.today, ticks)) } }
             @if listing.threads.is_empty() {
                 p.none.muted {
                     @if listing.total_deleted > 0 { "Only deleted threads have all of those words." }
@@ -208,12 +207,20 @@ fn also_deleted(place: Place, listing: &Listing) -> Markup {
     }
 }
 
-/// A group's tick stands for all of its threads.
-fn tick_value(row: &Row) -> String {
-    format!("{}{}", if row.copies > 1 { GROUP } else { "" }, row.id)
+fn tick_value(row: &Row, as_of: u64) -> String {
+    Group::of(row, as_of).map_or_else(|| row.id.to_string(), |group| group.to_string())
 }
 
-fn row(place: Place, row: &Row, today: Day, ticks: &[String]) -> Markup {
+fn row(place: Place, row: &Row, as_of: u64, today: Day, ticks: &[String]) -> Markup {
+    // A group that is still ticked stays the one that was chosen.
+    let group = Group::of(row, as_of).map(|now| {
+        let mut ticked = ticks.iter().filter_map(|tick| Group::parse(tick));
+        ticked.find(|then| then.print == now.print).unwrap_or(now)
+    });
+    let (id, tick) = match group {
+        Some(group) => (format!("group-{}", group.print), group.to_string()),
+        None => (row.id.to_string(), row.id.to_string()),
+    };
     let open = place.thread == Some(row.id);
     // A group opens out, and no source is told of that.
     let target = match row.copies {
@@ -222,10 +229,10 @@ fn row(place: Place, row: &Row, today: Day, ticks: &[String]) -> Markup {
     };
     html! {
         li.unread[row.unread > 0 && !open].open[open].is-star[row.starred].is-hold[row.held].is-mute[row.muted] {
-            input id={ "tick-" (row.id) } type="checkbox" name="thread" value=(tick_value(row)) checked[ticks.contains(&tick_value(row))] aria-label={ "Select " (row.name) };
-            a id={ "row-" (row.id) } href=(target.link("./")) aria-current=[open.then_some("true")] {
+            input id={ "tick-" (id) } type="checkbox" name="thread" value=(tick) checked[ticks.contains(&tick)] aria-label={ "Select " (row.name) };
+            a id={ "row-" (id) } href=(target.link("./")) aria-current=[open.then_some("true")] {
                 span.top {
-                    @if row.copies > 1 { span.name { (parts::number(row.copies)) " identical tips" } } @else { span.name { (row.name) } }
+                    @if let Some(group) = group { span.name { (parts::number(group.size)) " identical tips" } } @else { span.name { (row.name) } }
                     @if row.messages > 1 { span.muted { (row.messages) } }
                     @if row.follow_up { span.badge.warn { "Follow-up" } }
                     span.when.muted {

@@ -8,6 +8,7 @@ mod actions;
 mod confirm;
 mod door;
 mod factor;
+mod group;
 mod late;
 mod log;
 mod mail;
@@ -39,6 +40,7 @@ pub const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 const MAX_FORM: usize = 8 * MAX_DRAFT;
 
 const SCRIPT: &str = concat!(
+    include_str!("carried.js"),
     include_str!("turns.js"),
     include_str!("settling.js"),
     include_str!("keys.js"),
@@ -53,12 +55,14 @@ struct Shared {
     late: Mutex<late::Late>,
     /// Why a sign-in failed, and the name that it gave.
     refusals: Mutex<Recent<(String, String)>>,
+    /// By the form that signed in. It is held while one does.
+    entries: Mutex<Recent<door::Entry>>,
 }
 
 pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
     let sessions = Sessions::new(idle_limit);
     let (shared, late, refusals) = (sessions.routes(), Mutex::default(), Mutex::default());
-    let app = Arc::new(Shared { service, sessions, late, refusals });
+    let app = Arc::new(Shared { service, sessions, late, refusals, entries: Mutex::default() });
     Router::new()
         .route("/", get(mail::page))
         .route("/pulse", get(mail::pulse))

@@ -208,6 +208,7 @@ fn flash_notice(flash: Option<Flash>, place: Place) -> Markup {
                 (news) " " (fresh()) input type="hidden" name="deletion" value=(deletion);
                 button #undo name="verb" value="undo" data-key="z" title="Undo (z)" { "Undo" }
             },
+            Some(Flash::Codes(codes)) => #flash.notice.good role="status" { (super::factor::recovery_codes(&codes)) },
             Some(Flash::Orphan(text)) => #flash.notice.bad role="alert" {
                 b { "Nothing was sent or saved: the thread is gone, or the text is too long to keep. Copy it now if you need it." }
                 (lanternwire_web::text(&text))

@@ -30,7 +30,7 @@ pub(super) fn figure(thread: ThreadId, message: MessageId, picture: &PictureView
     html! {
         @if let Some((width, height)) = picture.size {
             label.picture {
-                input type="checkbox" aria-label="Show the picture at full size" form="none";
+                input id={ "enlarge-" (hex::encode(message.0)) } type="checkbox" aria-label="Show the picture at full size" form="none";
                 img src={ "./picture?thread=" (thread) "&message=" (hex::encode(message.0)) }
                     width=(width) height=(height) loading="lazy"
                     alt="A picture from the source. If it doesn't show, it is damaged.";

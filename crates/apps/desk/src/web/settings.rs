@@ -12,10 +12,11 @@ use super::confirm::{Question, Then};
 use super::mail::Place;
 use super::visit::{Fields, Outcome, Visit};
 use super::{blocking, parts};
+use crate::draft::mark;
 use crate::manage::check_settings;
 use crate::service::hold;
 use crate::staff::{MIN_PASSPHRASE, same_passphrase};
-use crate::{Day, Error, Member, Report, Rights, Standing};
+use crate::{Day, Error, Member, Report, Rights, Rules, Standing};
 
 const HERE: &str = "./settings";
 
@@ -27,6 +28,8 @@ pub(super) struct Refused {
     admin: bool,
     rights: Rights,
     hand_over: String,
+    /// The mark of the words that those were to replace.
+    shown_words: Option<u64>,
 }
 
 pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Error> {
@@ -36,9 +39,10 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
     let bookmark = host.and_then(|host| visit.app.service.bookmark_at(&format!("http://{host}")));
     let content = move |report: &Report| {
+        let has_factor = report.members.iter().any(|one| one.name == me && one.second_factor);
         html! { #settings {
             h1 { "Settings" }
-            .cards { (line(report)) (keys(report)) (rules(report)) (hand_over(report, &refused)) (backup(report)) (staff(report, &refused)) .stack { (access(report, &me, bookmark)) (passphrase()) } }
+            .cards { (line(report)) (keys(report)) (rules(report)) (hand_over(report, &refused)) (backup(report)) (staff(report, &refused, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
         } }
     };
     blocking(move || parts::wide_page(&visit, content)).await
@@ -60,6 +64,7 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
                         admin: form.has("admin"),
                         rights: rights_in(&form),
                         hand_over: form.text("hand_over"),
+                        shown_words: form.parse("shown_words"),
                     });
                 })
             }),
@@ -91,8 +96,14 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
             "A new reading key is being published."
         }
         "hand-over" => {
-            let words = form.text("hand_over");
-            visit.with(move |desk, login, io| desk.set_hand_over(login, &words, io))?;
+            let (words, shown) = (form.text("hand_over"), form.parse("shown_words"));
+            visit.with(move |desk, login, io| {
+                let now = mark(&desk.report(login)?.hand_over);
+                if shown.is_some_and(|shown| ![shown, mark(words.trim())].contains(&now)) {
+                    return Err(Error::HandOverChanged);
+                }
+                desk.set_hand_over(login, &words, io)
+            })?;
             "Saved. Phones get those words with the newsroom's next key, which is being published."
         }
         "remove" => {
@@ -102,12 +113,15 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
         "permit" => {
             visit.check(form.get("current"))?;
-            let rights = (Some(rights.export), Some(rights.erase));
+            let rights = (
+                changed(form, "shown_export", rights.export),
+                changed(form, "shown_erase", rights.erase),
+            );
             visit.with(move |desk, login, io| desk.permit(login, &name, rights, io))?;
             "Saved."
         }
         "reset" => {
-            visit.check(form.get("current"))?;
+            visit.check_with_code(form)?;
             let login = visit.with(move |desk, login, io| desk.remove_factor(login, &name, io))?;
             visit.memory().login = login;
             "Their passphrase alone now signs them in, until they set up another."
@@ -134,19 +148,24 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
         _ => {
             let now = visit.with(|desk, login, _| desk.report(login))?;
-            let days = setting(form, "retention_days", "shown_days", now.retention_days)?;
-            let bits = setting(form, "work_bits", "shown_bits", now.work_bits)?;
+            let typed = form.parse("retention_days").zip(form.parse("work_bits"));
+            let (days, bits) = typed.ok_or(Error::BadSetting)?;
             check_settings(days, bits)?;
+            let (retention_days, work_bits) =
+                (changed(form, "shown_days", days), changed(form, "shown_bits", bits));
+            let days = retention_days.unwrap_or(now.retention_days);
             let past = visit.with(move |desk, login, _| desk.plan_retention(login, days))?;
             if past.total() > 0 {
                 return Ok(Question::ask(
                     visit,
                     past,
-                    Then::Configure(days, bits),
+                    Then::Configure(days, work_bits),
                     Place::default(),
                 ));
             }
-            visit.with(move |desk, login, io| desk.configure(login, days, bits, io))?;
+            let rules = Rules { retention_days, work_bits, hand_over: None };
+            visit
+                .with(move |desk, login, io| desk.set_rules_taking(login, rules, &[], false, io))?;
             "Saved."
         }
     };
@@ -158,18 +177,16 @@ fn rights_in(form: &Fields) -> Rights {
 }
 
 /// A field that was left as it was shown doesn't undo what a colleague has set since.
-fn setting<T: FromStr + PartialEq>(
-    form: &Fields,
-    field: &'static str,
-    shown: &'static str,
-    now: T,
-) -> Result<T, Error> {
-    let typed = form.parse(field).ok_or(Error::BadSetting)?;
-    Ok(if form.parse(shown).is_some_and(|shown: T| shown == typed) { now } else { typed })
+fn changed<T: FromStr + PartialEq>(form: &Fields, shown: &'static str, given: T) -> Option<T> {
+    Some(given).filter(|given| form.parse(shown).as_ref() != Some(given))
 }
 
 pub(super) fn your_passphrase() -> Markup {
     html! { label { "Your passphrase" input type="password" name="current" required autocomplete="current-password"; } }
+}
+
+pub(super) fn your_code(label: &str) -> Markup {
+    html! { label { (label) input name="code" autocomplete="one-time-code"; } }
 }
 
 fn new_passphrase(label: &str) -> Markup {
@@ -230,8 +247,17 @@ fn rules(report: &Report) -> Markup {
 fn hand_over(report: &Report, refused: &Refused) -> Markup {
     let words = if refused.verb == "hand-over" { &refused.hand_over } else { &report.hand_over };
     html! {
-        form #larger.card method="post" action=(HERE) {
+        form #larger.card data-live method="post" action=(HERE) {
             h2 { "Larger files" } (parts::fresh())
+            #published {
+                input type="hidden" name="shown_words" value=(mark(&report.hand_over));
+                @if refused.shown_words.is_some_and(|shown| shown != mark(&report.hand_over)) {
+                    .notice.warn {
+                        b { "Publishing again replaces these:" }
+                        (lanternwire_web::text(&report.hand_over))
+                    }
+                }
+            }
             label { "How a source can send them, such as your SecureDrop or postal address. These words are public, and are shown beside each source's hand-over code"
                 textarea #hand-over name="hand_over" rows="4" dir="auto" { "\n" (words) } }
             button #publish name="verb" value="hand-over" disabled[!report.admin] { "Publish" }
@@ -254,7 +280,7 @@ fn backup(report: &Report) -> Markup {
     }
 }
 
-fn staff(report: &Report, refused: &Refused) -> Markup {
+fn staff(report: &Report, refused: &Refused, has_factor: bool) -> Markup {
     let again = Some(refused).filter(|form| form.verb == "add");
     html! {
         section.card {
@@ -263,7 +289,7 @@ fn staff(report: &Report, refused: &Refused) -> Markup {
                 @if report.admin {
                     details open[refused.verb != "add" && refused.name == member.name] {
                         summary { (standing(member)) span.button { "Change…" } }
-                        (change_member(member))
+                        (change_member(member, has_factor))
                     }
                 } @else {
                     p { (standing(member)) }
@@ -306,12 +332,15 @@ fn rights(may: Rights) -> Markup {
 }
 
 /// Enter presses the first button, even one that is disabled, and so never removes anyone.
-fn change_member(member: &Standing) -> Markup {
+fn change_member(member: &Standing, has_factor: bool) -> Markup {
     html! {
-        form method="post" action=(HERE) {
+        form id={ "member-" (mark(&member.name)) } method="post" action=(HERE) {
             (parts::fresh()) input type="hidden" name="name" value=(member.name);
+            input type="hidden" name="shown_export" value=(member.may.export);
+            input type="hidden" name="shown_erase" value=(member.may.erase);
             @if !member.admin { (rights(member.may)) }
             (your_passphrase())
+            @if member.second_factor && has_factor { (your_code("To reset their second factor, a new code of your own")) }
             .row {
                 button name="verb" value="permit" hidden[member.admin] disabled[member.admin] { "Save" }
                 @if member.second_factor { button name="verb" value="reset" { "Reset second factor" } }
@@ -321,8 +350,7 @@ fn change_member(member: &Standing) -> Markup {
     }
 }
 
-fn access(report: &Report, me: &str, bookmark: Option<String>) -> Markup {
-    let is_on = report.members.iter().any(|one| one.name == me && one.second_factor);
+fn access(report: &Report, is_on: bool, bookmark: Option<String>) -> Markup {
     html! {
         section.card {
             h2 { "Access" }

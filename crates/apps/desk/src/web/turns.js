@@ -2,7 +2,6 @@
 //
 // A browser drops the keys that are typed between two documents, and the rest of the sentence would
 // then run as shortcuts. Here they are held, and do on the new page what they would have done later.
-"use strict";
 
 const one = (selector, root = document) => root.querySelector(selector);
 const all = (selector, root = document) => [...root.querySelectorAll(selector)];
@@ -37,9 +36,9 @@ const turns = (() => {
     const focus = document.activeElement;
     const id = focus.closest(".menu")?.id.replace("-menu", "") ?? focus.id;
     const row = currentRow()?.querySelector("a").id;
-    const ticks = all("#threads :checked").map((box) => box.id);
+    const [ticks, cards] = [all("#threads :checked, #messages :checked"), editedCards()];
     notePlace();
-    return { id: id === "words" ? "" : id, row, below, ticks, thread: openThread() };
+    return { id: id === "words" ? "" : id, row, below, ticks, cards, thread: openThread() };
   }
 
   function notePlace() {
@@ -68,16 +67,22 @@ const turns = (() => {
 
   // A row that has left the list leaves a gap, so that the next shortcut can't reach its neighbour.
   // Only a deletion, which has been confirmed, passes the focus on.
-  function show(page, sameList, cancelled) {
+  function show(page, sent, cancelled) {
     if (!one("#desk")) return;
+    const sameList = Boolean(sent) && sent.id !== "search";
     const [mark, thread, reply] = [beforeQuestion ?? bookmark(), openThread(), one("#reply-text")?.value];
     const [before, answer, shown] = [document.activeElement, lastAnswer(), shownMessages()];
     const tops = ["#messages", "#threads ul", "#settings"].map((part) => [part, one(part)?.scrollTop]);
     unsettling(() => one("#desk").replaceWith(one("#desk", page)));
+    mark.cards = mark.cards.filter((form) => form !== sent);
+    mark.cards.forEach(carryCard);
     const draft = one("#reply-text")?.value;
     unseenDraft = Boolean(draft) && (unseenDraft || thread !== openThread() || draft !== reply || answer !== lastAnswer());
     if (cancelled || (sameList && !beforeQuestion)) {
-      all("#threads input").forEach((box) => (box.checked = mark.ticks.includes(box.id)));
+      for (const box of all("#threads [type=checkbox], #messages [type=checkbox]")) {
+        const old = mark.ticks.find(({ id }) => id === box.id);
+        old ? carryTick(old, box) : (box.checked = false);
+      }
       all("#all:checked").forEach((box) => (box.checked = boxes().length && boxes().every(({ checked }) => checked)));
     }
     if (sameList) tops.forEach(([part, top]) => one(part)?.scrollTo({ top }));
@@ -134,10 +139,11 @@ const turns = (() => {
     if (form?.closest("#settings") && one("#flash.bad", page)) {
       // No page holds a passphrase, so only this form has the new ones that were typed in it.
       say(one("#flash", page));
+      if (one("#published", form)) replace("published", page);
       return void one("[name=current]", form)?.select();
     }
     address = response.url;
-    show(page, Boolean(form) && form.id !== "search", cause.id === "cancel");
+    show(page, form, cause.id === "cancel");
   }
 
   // Keys and clicks from now on are for the thread that is coming, so the one that is going fades out.
@@ -193,12 +199,22 @@ const turns = (() => {
     });
   }
 
-  // Held keys go to whatever has the focus, so a press moves that only in its turn. One on a box's
+  const TOOLS = "#reader button, #flash button, .picture";
+  const isWriting = () => document.activeElement.matches("#boxes textarea");
+
+  // A click on a label would give its tick box the focus.
+  document.addEventListener("click", (event) => {
+    if (!isWriting() || !event.target.matches(".picture, .picture img")) return;
+    event.preventDefault();
+    event.target.closest(".picture").control.click();
+  });
+
+  // Held keys go to whatever has the focus, so a press moves that only in its turn. One on a
   // button or on a scroll bar leaves it where it is, or the rest of a sentence would run as shortcuts.
   addEventListener("mousedown", (event) => {
     const { target, offsetX } = event;
-    const [isBox, isBeside] = [isField(target), target.closest("#reply, #notes")];
-    if (!held.length && (!turning || isBox || !isBeside)) return;
+    const [isBox, isBeside] = [isField(target), target.closest(`#reply, #notes, ${TOOLS}`)];
+    if (!held.length && !(isWriting() && target.closest(TOOLS)) && (!turning || isBox || !isBeside)) return;
     event.preventDefault();
     const isOnBar = target.scrollHeight > target.clientHeight && target.clientWidth && offsetX >= target.clientWidth;
     if (isBox) useLater(target, focusOn);
@@ -209,7 +225,10 @@ const turns = (() => {
     const control = event.target.closest("[type=checkbox], [popovertarget]");
     if (!turning || !control) return;
     event.preventDefault();
-    useLater(control, (again) => (again.focus(), again.click()));
+    useLater(control, (again) => {
+      if (!isWriting() || !again.closest(TOOLS)) again.focus();
+      again.click();
+    });
   });
 
   // The browser would judge a form that still lacks the held keys, and move the focus out of turn.

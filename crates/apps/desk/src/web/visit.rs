@@ -13,13 +13,12 @@ use lanternwire_protocol::codec;
 use serde::Deserialize;
 
 use super::confirm::Question;
-use super::factor::Stage;
 use super::settings::Refused;
 use super::{App, parts};
 use crate::deletion::Undo;
 use crate::draft::{Writer, mark_of};
 use crate::service::hold;
-use crate::{Desk, Error, Login};
+use crate::{Code, Desk, Enrolment, Error, Login};
 
 /// A request from someone who is signed in.
 pub(super) struct Visit {
@@ -34,6 +33,8 @@ pub(super) struct Session {
     memory: Mutex<Memory>,
     /// How each form went. It is held while one acts.
     acted: Mutex<Recent<Outcome>>,
+    /// How signing in went.
+    arrival: Outcome,
 }
 
 pub(super) struct Memory {
@@ -44,7 +45,8 @@ pub(super) struct Memory {
     pub(super) flash: Option<Flash>,
     /// Shown once, with the refusal.
     pub(super) refused: Option<Refused>,
-    pub(super) stage: Stage,
+    /// The second factor that is being set up. No other session is shown it.
+    pub(super) offered: Option<Enrolment>,
     /// The ticks of the list that was last acted on, for a next page that has no script to keep them.
     pub(super) ticks: Vec<String>,
 }
@@ -65,6 +67,8 @@ pub(super) enum Flash {
     Deleted(String, u64),
     /// Text whose thread has been erased.
     Orphan(String),
+    /// A new second factor's recovery codes.
+    Codes(Vec<String>),
 }
 
 /// The last few of something, each under a number.
@@ -75,19 +79,25 @@ pub(super) struct Recent<T>(VecDeque<(u64, T)>);
 pub(super) struct Fields(Vec<(String, String)>);
 
 impl Session {
-    pub(super) fn new(login: Login, flash: Option<Flash>) -> Arc<Self> {
-        let (searches, questions, deletions, acted, stage, ticks) = Default::default();
+    pub(super) fn new(login: Login, arrival: Outcome) -> Arc<Self> {
+        let (searches, questions, deletions, acted, offered, ticks) = Default::default();
         let memory = Mutex::new(Memory {
             login,
             searches,
             questions,
             deletions,
-            flash,
+            flash: None,
             refused: None,
-            stage,
+            offered,
             ticks,
         });
-        Arc::new(Self { memory, acted })
+        Arc::new(Self { memory, acted, arrival })
+    }
+
+    /// Answers the form that signed in.
+    pub(super) fn greet(&self) -> Redirect {
+        hold(&self.memory).flash = self.arrival.flash.clone();
+        Redirect::to(&self.arrival.next)
     }
 }
 
@@ -164,6 +174,16 @@ impl Visit {
         self.app.service.check(&me, passphrase).map(drop).map_err(|error| match error {
             Error::Login => Error::WrongPassphrase,
             error => error,
+        })
+    }
+
+    /// For changing a second factor, which takes a new code from a member who has one.
+    pub(super) fn check_with_code(&self, form: &Fields) -> Result<(), Error> {
+        self.check(form.get("current"))?;
+        let code = Code::Once(form.text("code"));
+        self.with(move |desk, login, io| {
+            desk.signed_in(login)?;
+            desk.check_code(login.clone(), &code, io).map(drop)
         })
     }
 }

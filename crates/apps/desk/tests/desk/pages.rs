@@ -10,7 +10,12 @@ fn nothing_shows_or_changes_without_a_login_and_a_wrong_name_looks_like_a_wrong_
     let site = site();
     let (mut ada, _) = site.sign_in("Ada", PASSPHRASE);
     let (mut stranger, wrong_passphrase) = site.sign_in("Ada", "not the passphrase");
-    assert_eq!(site.sign_in("Eve", PASSPHRASE).1.replace("Eve", "Ada"), wrong_passphrase);
+    let unnumbered = |page: &str| {
+        let (before, number) = page.split_once("name=\"page\" value=\"").unwrap();
+        [before, number.trim_start_matches(char::is_numeric)].concat()
+    };
+    let wrong_name = site.sign_in("Eve", PASSPHRASE).1.replace("Eve", "Ada");
+    assert_eq!(unnumbered(&wrong_name), unnumbered(&wrong_passphrase));
     for path in ["/", "/pulse", "/settings", &format!("/?thread={}", site.thread)] {
         assert!(is_login(&stranger.get(path)), "{path}");
     }
@@ -408,4 +413,16 @@ fn a_hold_that_passes_over_a_thread_which_a_colleague_has_deleted_says_so() {
     let page =
         ada.submit(&list, "threads", &[("verb", "hold"), ("thread", &first), ("thread", &other)]);
     assert!(page.contains("left out 1 thread, deleted meanwhile"));
+}
+
+#[test]
+fn a_sign_in_that_comes_again_gets_its_session_only_with_the_passphrase() {
+    let site = site();
+    let form = |passphrase| [("page", "7"), ("name", "Ada"), ("passphrase", passphrase)];
+    let [mut first, mut second] = [(); 2].map(|()| site.sign_in("Ada", "a slip").0);
+    assert!(!is_login(&first.post("/login", &form(PASSPHRASE))));
+    assert!(is_login(&second.post("/login", &form("a guess"))));
+    assert!(!is_login(&second.post("/login", &form(PASSPHRASE))));
+    second.post("/logout", &[]);
+    assert!(is_login(&first.get("/")));
 }
