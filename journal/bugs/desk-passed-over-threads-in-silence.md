@@ -6,7 +6,7 @@
 
 **Cause.** A change returned no count. The page's answer saved the limit by a call that planned its deletion afresh. Copies were sought only outside Deleted.
 
-**Fix.** The page says how many threads it left out. The confirmed list and the limit are one act, and a thread that is left alone gets its week. A deleted thread's copies are sought in Deleted.
+**Fix.** The page says how many threads it left out. The confirmed list and the limit are one act, and a thread that is left alone gets its week. A deleted thread's copies are sought in Deleted. `delete` exits 1 if it keeps a held thread, as another tester saw that it didn't.
 
 **Cost.** None.
 

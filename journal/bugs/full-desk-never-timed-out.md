@@ -6,7 +6,7 @@
 
 **Cause.** The desk is never idle while it can't save a tip, and each period's routine table counted as progress.
 
-**Fix.** A table's pages count only while the mailbox lacks something that is in it.
+**Fix.** A table's pages count only while the mailbox lacks something that is in it. That passed the tester's case, but not a test on a network with cover traffic, where each period's pool counted too. So fetching is no progress while the disk fails.
 
 **Cost.** None.
 

@@ -67,6 +67,9 @@ def test_a_deleted_thread_comes_back_and_an_erased_one_does_not(
     assert "no thread" in refusal(newsroom.command("undelete", threads[2]))
     newsroom.run("undelete", *threads[:2])
     assert newsroom.find(word) == threads[:2]
+    newsroom.run("mark", "hold", threads[0])
+    assert "on hold was kept" in refusal(newsroom.command("delete", "--for-good", threads[0]))
+    newsroom.run("mark", "hold", "--undo", threads[0])
 
 
 def test_a_colleagues_notes_are_replaced_only_when_asked(newsroom: Newsroom, word: str) -> None:
@@ -103,6 +106,8 @@ def test_a_reply_waits_until_its_writer_has_been_shown_a_colleagues(newsroom: Ne
 def test_a_command_at_a_desk_that_cannot_store_a_tip_gives_up_after_its_timeout(
     newsroom: Newsroom, tmp_path: Path
 ) -> None:
+    # A backup that is only tried posts no tables.
+    newsroom.run("rotate")
     # Its page is then too long to be written again.
     newsroom.run("note", *newsroom.find(newsroom.tips(1)), "Long " * 8000)
     Phone(newsroom.demo, tmp_path / "phone").json("send", "--to", newsroom.demo["newsroom"], "Tip")

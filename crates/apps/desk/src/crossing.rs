@@ -28,10 +28,6 @@ pub(crate) struct Crossings {
 }
 
 impl Crossings {
-    pub(crate) fn is_blind(&self, tip: MessageId) -> bool {
-        self.blind.contains(&tip)
-    }
-
     pub(crate) fn show(&mut self, member: &str, sight: Sight) {
         self.sights.insert(member.to_owned(), sight);
     }
@@ -44,12 +40,16 @@ impl Crossings {
         self.sights.remove(member);
     }
 
-    pub(crate) fn absorb(&mut self, older: Self) {
+    /// Each member keeps the later of their two sights, by the order of the `joined` messages.
+    pub(crate) fn absorb(&mut self, older: Self, joined: &[Message]) {
         self.blind.extend(older.blind);
-        older
-            .sights
-            .into_iter()
-            .for_each(|(name, sight)| _ = self.sights.entry(name).or_insert(sight));
+        let later = |both: [Option<MessageId>; 2]| {
+            joined.iter().map(|one| one.id).rfind(|id| both.contains(&Some(*id)))
+        };
+        for (name, old) in older.sights {
+            let own = self.sights.entry(name).or_default();
+            *own = Sight { tip: later([own.tip, old.tip]), reply: later([own.reply, old.reply]) };
+        }
     }
 }
 
@@ -59,9 +59,11 @@ impl Thread {
         Sight { tip: self.last_id(Message::is_tip), reply: self.last_id(|one| !one.is_tip()) }
     }
 
-    /// Whether showing it to a member would change their [`Thread::sight_of`].
+    /// Whether showing it to a member would change their [`Thread::sight_of`], now or once it is
+    /// joined to an earlier thread.
     pub(crate) fn is_news_to(&self, member: &str) -> bool {
-        self.messages.len() > 1 && self.crossings.sights.get(member) != Some(&self.sight())
+        (self.messages.len() > 1 || !self.turns.is_empty())
+            && self.crossings.sights.get(member) != Some(&self.sight())
     }
 
     /// The first tip is always known, since a list shows it. Where nobody's sight is on record, as in
@@ -81,6 +83,15 @@ impl Thread {
         &self.messages[self.messages.iter().rposition(is_known).map_or(0, |last| last + 1)..]
     }
 
+    /// The places of all that a member has yet to be shown, and that their reply would stand below.
+    pub(crate) fn unseen_above_a_reply(&self, member: &str) -> Vec<usize> {
+        let (sight, all) = (self.sight_of(member), &self.messages);
+        let replies = all.len() - self.unseen_replies(member, sight).len();
+        let tips = all.iter().position(|one| Some(one.id) == sight.tip).map_or(0, |seen| seen + 1);
+        let end = (replies..all.len()).rfind(|at| !all[*at].is_tip()).map_or(0, |last| last + 1);
+        (0..end).filter(|at| *at >= if all[*at].is_tip() { tips } else { replies }).collect()
+    }
+
     /// The colleague who wrote the last of those.
     pub(crate) fn unseen_answerer(&self, member: &str, sight: Sight) -> Option<&str> {
         self.unseen_replies(member, sight).iter().rev().find_map(Message::by)
@@ -95,13 +106,27 @@ impl Thread {
         self.replied_last = true;
     }
 
-    /// Marks a tip that has just come, unless it names the reply above it as received.
-    pub(crate) fn mark_if_blind(&mut self, tip: MessageId, has_seen: impl Fn(&Message) -> bool) {
-        let above =
-            self.messages.iter().take_while(|one| one.id != tip).filter(|one| !one.is_tip());
-        if above.last().is_some_and(|reply| !has_seen(reply)) {
+    /// Marks a tip that has just come, unless it names the reply above it as received. That reply
+    /// may be `elsewhere`, in another of its source's threads.
+    pub(crate) fn mark_if_blind(
+        &mut self,
+        tip: MessageId,
+        elsewhere: Option<&Message>,
+        has_seen: impl Fn(&Message) -> bool,
+    ) {
+        if elsewhere.or(self.reply_above(tip)).is_some_and(|reply| !has_seen(reply)) {
             self.crossings.blind.insert(tip);
         }
+    }
+
+    /// A mark for a deleted thread's reply shows once that is back.
+    pub(crate) fn is_crossed(&self, tip: MessageId) -> bool {
+        self.crossings.blind.contains(&tip)
+            && (self.is_answered_elsewhere || self.reply_above(tip).is_some())
+    }
+
+    fn reply_above(&self, tip: MessageId) -> Option<&Message> {
+        self.messages.iter().take_while(|one| one.id != tip).filter(|one| !one.is_tip()).last()
     }
 
     /// What a reply tells the phone of its place.

@@ -277,10 +277,14 @@ impl Desk {
             let old = std::mem::replace(&mut self.settings.newsroom, listed.clone());
             self.reopen_inbox(io).inspect_err(|_| self.settings.newsroom = old)?;
         }
-        if has_moved || is_undated || keys.is_gt() {
+        // The directory that gives a seat its new keys and address is signed with its old keys.
+        let known = self.network.known();
+        let has_new_seats = newest.has_newer_keys(&known)
+            || newest.seats != known.seats && newest.supersedes(&known);
+        if has_moved || is_undated || keys.is_gt() || has_new_seats {
             let later = &mut self.settings.later.0;
             (later.listed_in.0, later.signers.0) = (newest.epoch, newest.key_serials());
-            if newest.has_newer_keys(&self.network.known()) {
+            if has_new_seats {
                 later.checkpoint.0 = Some(newest.certified().clone());
                 self.network = self.network.clone().with_checkpoint(newest.clone());
             }

@@ -137,6 +137,8 @@ pub enum Error {
          and put a backup in a new one with `lanternwire desk restore FILE --home NEW`"
     )]
     Damaged(String),
+    #[error("{} is damaged, or is not the genesis of this desk's network; put a fresh export there, or remove it", .0.display())]
+    BadGenesis(PathBuf),
     #[error("this is not a desk's backup, or it is damaged or cut short; try another copy")]
     BadBackup,
     #[error("nothing was saved or sent, because {0}, then try again")]

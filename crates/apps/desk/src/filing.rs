@@ -46,18 +46,18 @@ impl Desk {
             self.day_of(tip.written.start(&self.network.genesis().params)).min(self.today);
         let oldest = self.first_day_kept(self.inbox.era());
         let turn = self.next_turn(source, id).map(|turn| (tip.id, turn));
+        // A phone stops naming a reply once it is old.
+        let has_seen =
+            |one: &Message| tip.seen.has(one.id) || one.state == State::Seen && one.day < oldest;
+        let elsewhere = self.last_reply(source).filter(|it| it.0 != id).map(|it| it.1.clone());
         if let Some(thread) = self.store.get_mut(id) {
             (thread.order, thread.replied_last) = (self.order, false);
             thread.turns.extend(turn);
             thread.add_tip(message, tip.number, written);
-            // A phone stops naming a reply once it is old.
-            let has_seen = |one: &Message| {
-                tip.seen.has(one.id) || one.state == State::Seen && one.day < oldest
-            };
-            return thread.mark_if_blind(tip.id, has_seen);
+            return thread.mark_if_blind(tip.id, elsewhere.as_ref(), has_seen);
         }
         let part = self.parts(source).max_by_key(|one| one.order);
-        let thread = Thread {
+        let mut thread = Thread {
             id,
             key: tip.thread.clone(),
             name: Pseudonym::of(&self.root, id),
@@ -81,7 +81,17 @@ impl Desk {
             folded: Default::default(),
             print: Default::default(),
         };
+        thread.mark_if_blind(tip.id, elsewhere.as_ref(), has_seen);
         self.store.insert(thread);
+    }
+
+    /// The latest in any of a source's threads, and that thread.
+    fn last_reply(&self, source: ThreadId) -> Option<(ThreadId, &Message)> {
+        let lasts = self.store.of_source(source).filter_map(|part| {
+            let (turn, reply) = part.in_turn().into_iter().rfind(|(_, one)| !one.is_tip())?;
+            Some(((turn, part.order), (part.id, reply)))
+        });
+        lasts.max_by_key(|it| it.0).map(|it| it.1)
     }
 
     /// The turn of a new message in a thread, if its source has others that it may be joined to.

@@ -89,6 +89,17 @@ impl Desk {
         (self.inbox.has_unposted() || self.owes_an_erasure()) && !is_cut && !self.is_succeeded()
     }
 
+    /// The bytes and tips that wait, and the pages of tables that have gone. A pool comes and a table
+    /// goes in every period, so each keeps its `last` value unless it brings the desk nearer to idle.
+    pub(crate) fn progress(&self, last: (u64, usize, u64)) -> (u64, usize, u64) {
+        let inbox = self.inbox.summary();
+        let (bytes, tips, is_posting) = match self.unsaved.failing || inbox.disk_failing {
+            true => (last.0, last.1, self.inbox.has_unposted()),
+            false => (inbox.bytes_waiting, inbox.tips_waiting, self.inbox.owes_a_table()),
+        };
+        (bytes, tips, if is_posting { inbox.table_pages } else { last.2 })
+    }
+
     pub fn hears_every_replica(&self) -> bool {
         let inbox = self.inbox.summary();
         inbox.replicas_up == inbox.replicas
@@ -155,7 +166,8 @@ impl Desk {
         } else if self.has_tried() && replicas_up < replicas {
             warnings.push(format!(
                 "{replicas_up} of {replicas} mailbox replicas answer, and tips need two. Check \
-                 this machine's connection, then tell whoever runs them."
+                 this machine's connection, then tell whoever runs them. If they and the witnesses have \
+                 all moved, put a newly exported genesis.bin in the desk's folder."
             ));
         }
         if let (Some(ends), Ok(())) = (self.settings.later.0.closes.0, self.check_can_send()) {

@@ -52,7 +52,7 @@ pub use lanternwire_inbox::{DeskKeys, Recovery, hourly_upload};
 pub use lanternwire_message::{DEFAULT_WORK_BITS, MessageId, ThreadId};
 pub use manage::{Report, Rules};
 pub use search::{Counts, Folder, Listing, Query, Row};
-pub use service::{Service, create};
+pub use service::{GENESIS, Service, create};
 pub use staff::{Login, Member};
 pub use team::{Act, Code, Enrolment, Entry, LOG_DAYS, Rights, Standing};
 pub use thread::{Day, GRACE_DAYS, MessageView, State, ThreadView};

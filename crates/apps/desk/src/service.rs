@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use lanternwire_machine::{Io, Now, Rng};
 use lanternwire_node::{Handle, Node, Options, Running, files};
-use lanternwire_store::{FileDisk, Folder};
+use lanternwire_protocol::{GenesisFile, Network, Roster};
+use lanternwire_store::{Access, FileDisk, Folder};
 use rand::SeedableRng;
 
 use crate::desk::Settings;
@@ -18,6 +19,9 @@ use crate::vault::Vault;
 use crate::{Code, Desk, Error, Login, Member, Setup};
 
 const DATA: &str = FileDisk::DATA;
+
+/// A newer export of the genesis, which a desk's folder needs if every witness that it knows has moved.
+pub const GENESIS: &str = "genesis.bin";
 
 /// How long locking waits for the last replies, receipts and erasures to reach the mailbox.
 const PARTING: Duration = Duration::from_secs(20);
@@ -166,10 +170,12 @@ impl Service {
             Keyholes::load(&mut disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
         let (vault, serving) = (Vault(keys), self.serving);
         let settings = Settings::load(&vault, &mut disk)?;
-        let options =
-            Options { identity: Some(settings.keys.root()), ..Options::new(&settings.network()?) };
+        let network = settings.network()?;
+        let exported = self.exported_directory(&network)?;
+        let options = Options { identity: Some(settings.keys.root()), ..Options::new(&network) };
         let open = move |io: &mut Io| {
             let mut desk = Desk::open(vault, settings, io)?;
+            exported.iter().try_for_each(|directory| desk.follow(directory, io))?;
             if serving {
                 desk.start_canary(io)?;
             }
@@ -180,6 +186,18 @@ impl Service {
         *self.running() = Some(Node::spawn(options, disk, open)?);
         self.left_a_reply.store(false, Ordering::Relaxed);
         Ok(login)
+    }
+
+    /// The directory in the folder's [`GENESIS`], if it has one.
+    fn exported_directory(&self, own: &Network) -> Result<Option<Roster>, Error> {
+        if self.home.size(GENESIS)?.is_none() {
+            return Ok(None);
+        }
+        let path = self.home.path().join(GENESIS);
+        let bytes = files::read_all(&path, self.home.file(GENESIS, Access::Read));
+        let file = files::decode_value::<GenesisFile>(&bytes.map_err(std::io::Error::other)?).ok();
+        let network = file.and_then(|file| file.verify().ok()).filter(|it| it.id() == own.id());
+        network.map(|it| Some(it.known())).ok_or(Error::BadGenesis(path))
     }
 
     /// Nobody is served from the moment of the call. What it fails to post goes at the next unlock.
@@ -225,19 +243,15 @@ impl Service {
             Ok(())
         })?;
         loop {
-            let (idle, is_succeeded, owes_a_table, inbox) = self.with(|desk, _| {
-                let inbox = &desk.inbox;
-                Ok((desk.is_idle(), desk.is_succeeded(), inbox.owes_a_table(), inbox.summary()))
+            let (idle, is_succeeded, waiting) = self.with(move |desk, _| {
+                Ok((desk.is_idle(), desk.is_succeeded(), desk.progress(last)))
             })?;
-            // A table goes in every period, whatever else is stuck.
-            let pages = if owes_a_table { inbox.table_pages } else { last.2 };
-            let waiting = (inbox.bytes_waiting, inbox.tips_waiting, pages);
             if idle || is_succeeded || since.elapsed() > patience {
                 return Ok(idle);
             }
             if std::mem::replace(&mut last, waiting) != waiting {
                 since = Instant::now();
-                progress(inbox.bytes_waiting);
+                progress(waiting.0);
             }
             std::thread::sleep(Duration::from_millis(20));
         }

@@ -253,12 +253,13 @@ impl Thread {
         }
         self.messages = joined.into_iter().chain(own).map(|(_, one)| one.clone()).collect();
         self.turns.append(&mut older.turns);
-        self.crossings.absorb(older.crossings);
+        self.crossings.absorb(older.crossings, &self.messages);
         if older.order > self.order {
             (self.order, self.replied_last) = (older.order, older.replied_last);
         }
         self.is_answered_elsewhere |= older.is_answered_elsewhere;
-        if !has_words(&self.notes, &older.notes) {
+        let lines = |notes: &str| format!("\n{}\n", notes.trim());
+        if !older.notes.is_empty() && !lines(&self.notes).contains(&lines(&older.notes)) {
             self.notes = format!("{}\n\n{}", older.notes, self.notes).trim_end().to_owned();
             (self.notes_by, self.quoted) = Default::default();
         }
@@ -282,7 +283,7 @@ impl Thread {
             from: if one.is_tip() { "source" } else { "newsroom" },
             by: one.by().map(str::to_owned),
             state: one.state,
-            crossed: self.crossings.is_blind(one.id),
+            crossed: self.is_crossed(one.id),
             text: one.text.to_string(),
             picture: self.picture_of(one),
         };

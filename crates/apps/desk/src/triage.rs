@@ -68,8 +68,8 @@ impl Desk {
         self.save(io).ok();
     }
 
-    /// The colleagues' replies for which [`Desk::reply`] has refused this text. They count as shown
-    /// from now on, and the text is kept as a draft.
+    /// The colleagues' replies for which [`Desk::reply`] has refused this text, and the unseen tips
+    /// above them. They count as shown from now on, and the text is kept as a draft.
     pub fn hold_reply(
         &mut self,
         login: &Login,
@@ -80,10 +80,11 @@ impl Desk {
         let (mut view, me) = (self.thread(login, id)?, login.name());
         let (mut theirs, mut sights) = (Vec::new(), Vec::new());
         for part in self.parts(self.undeleted(id)?.key.id()) {
-            let (sight, messages) = (part.sight_of(me), part.view(None).messages.into_iter());
-            let seen = part.messages.len() - part.unseen_replies(me, sight).len();
-            theirs.extend(messages.skip(seen).filter(|one| one.by.is_some()));
-            sights.push((part.id, Sight { reply: part.sight().reply, ..sight }));
+            let (unseen, all) = (part.unseen_above_a_reply(me), part.view(None).messages);
+            let unseen = Vec::from_iter(unseen.into_iter().map(|at| all[at].clone()));
+            let tip = unseen.iter().rfind(|one| one.by.is_none()).map(|one| one.id);
+            sights.push((part.id, Sight { tip: tip.or(part.sight_of(me).tip), ..part.sight() }));
+            theirs.extend(unseen);
         }
         view.messages = theirs;
         self.commit(io, |desk| {

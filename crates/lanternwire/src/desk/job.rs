@@ -56,6 +56,8 @@ pub enum Action {
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Done {
+    /// It follows the rest, since a backup may be too long for an encoded length.
+    #[borsh(skip)]
     pub output: Vec<u8>,
     pub warning: Option<String>,
     /// The mailbox has had all its time.
@@ -99,6 +101,7 @@ const UNRECORDED: &str = "the file holds the threads and today's keys, but the d
     record it, so it may not open tips that are sealed to a later key; make room, and back up again";
 const WRITTEN_TO: &str = "a thread with a tip that you may not have seen was kept; `read` it first";
 const NOT_WITHDRAWN: &str = "that is erased here, but no reply is withdrawn from the mailbox yet";
+const ON_HOLD: &str = "a thread on hold was kept; `mark hold --undo` lifts that";
 const LEFT_UNREAD: &str = "a thread with a tip that you may not have seen was left unread";
 
 impl Job {
@@ -427,10 +430,10 @@ pub fn say(json: bool, value: &impl Serialize, text: String) -> Vec<u8> {
 }
 
 fn spared(deletion: &Deletion) -> Sequel {
-    if deletion.spared > deletion.held {
-        Sequel::Unfinished(WRITTEN_TO.into())
-    } else {
-        Sequel::None
+    match deletion.spared {
+        0 => Sequel::None,
+        spared if spared > deletion.held => Sequel::Unfinished(WRITTEN_TO.into()),
+        _ => Sequel::Unfinished(ON_HOLD.into()),
     }
 }
 

@@ -216,7 +216,12 @@ enum Command {
     /// Write the keys and every thread to one new, encrypted file
     Backup { file: PathBuf },
     /// Make a desk from a backup
-    Restore { file: PathBuf },
+    Restore {
+        file: PathBuf,
+        /// A newly exported genesis, in case every witness has moved since the backup
+        #[arg(long, value_name = "FILE")]
+        genesis: Option<PathBuf>,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -253,10 +258,14 @@ impl Args {
                     "Next, `lanternwire desk serve --unlock` publishes the newsroom's keys.\nThen make a backup: nobody can reset a passphrase or replace these keys.",
                 );
             }
-            Command::Restore { file } => {
+            Command::Restore { file, genesis } => {
+                let network = genesis.as_deref().map(files::read_genesis).transpose()?;
                 let backup = std::fs::read(&file)
                     .with_context(|| format!("can't read {}", file.display()))?;
                 lanternwire_desk::restore(&home, &backup)?;
+                if let Some(network) = network {
+                    files::write_genesis(&home.join(lanternwire_desk::GENESIS), &network)?;
+                }
                 return made(
                     &home,
                     json,

@@ -80,8 +80,24 @@ pub fn hand_over(mut server: UnixStream, job: &Job) -> Result<Done> {
             _ => anyhow!("{NO_ANSWER}. {fate}"),
         }
     })?;
-    let result: Result<Done, String> = codec::decode(&reply).context(NO_ANSWER)?;
-    result.map_err(|message| anyhow!(message))
+    decode(reply)
+}
+
+fn send(result: &Result<Done, String>, mut to: impl Write) -> io::Result<()> {
+    let output = result.as_ref().map_or(&[][..], |done| &done.output);
+    to.write_all(&codec::encode(&(result, output.len() as u64)))?;
+    to.write_all(output)
+}
+
+fn decode(mut reply: Vec<u8>) -> Result<Done> {
+    let output = &mut reply.strip_prefix(&[codec::VERSION]).context(NO_ANSWER)?;
+    let result = Result::<Done, String>::deserialize(output).context(NO_ANSWER)?;
+    // Another release's refusal ends here.
+    let done = result.map_err(|message| anyhow!(message))?;
+    ensure!(u64::deserialize(output).is_ok_and(|len| len == output.len() as u64), NO_ANSWER);
+    let head = reply.len() - output.len();
+    reply.drain(..head);
+    Ok(Done { output: reply, ..done })
 }
 
 /// Takes jobs one at a time, on threads of their own.
@@ -110,7 +126,7 @@ pub fn listen(service: Arc<Service>, url: String) -> Result<()> {
 }
 
 #[inline(never)]
-fn answer(mut client: &UnixStream, turn: &Mutex<(Arc<Service>, String)>) -> Result<()> {
+fn answer(client: &UnixStream, turn: &Mutex<(Arc<Service>, String)>) -> Result<()> {
     client.set_read_timeout(Some(PATIENCE))?;
     client.set_write_timeout(Some(Duration::from_secs(30)))?;
     let mut from = BufReader::new(client).take(MAX_JOB);
@@ -132,7 +148,7 @@ fn answer(mut client: &UnixStream, turn: &Mutex<(Arc<Service>, String)>) -> Resu
             })
         }
     };
-    Ok(client.write_all(&codec::encode(&result))?)
+    Ok(send(&result, client)?)
 }
 
 fn beating<T>(mut client: &UnixStream, work: impl FnOnce() -> T) -> T {
@@ -146,4 +162,24 @@ fn beating<T>(mut client: &UnixStream, work: impl FnOnce() -> T) -> T {
         let _working = working;
         work()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[cfg(target_pointer_width = "64")]
+    fn a_backup_of_over_4_gib_can_be_sent() {
+        // Nothing touches its pages, so it takes no memory.
+        send(&Ok(Done { output: vec![0; (4 << 30) + 1], ..Done::default() }), io::sink()).unwrap();
+    }
+
+    #[test]
+    fn an_output_that_is_cut_short_is_no_answer() {
+        let mut sent = Vec::new();
+        send(&Ok(Done { output: b"whole".into(), ..Done::default() }), &mut sent).unwrap();
+        assert!((0..sent.len()).all(|len| decode(sent[..len].to_vec()).is_err()));
+        assert_eq!(decode(sent).unwrap().output, b"whole");
+    }
 }

@@ -23,13 +23,17 @@ fn desk(folder: &Path, line: &str) -> Command {
 
 /// Writes the genesis and the newsroom's key. Returns its mailbox's port.
 fn found(folder: &Path) -> TcpListener {
+    found_coalition(folder).1
+}
+
+fn found_coalition(folder: &Path) -> (Coalition, TcpListener) {
     let mut spec = Spec::named(Params::default(), 1, 0, 1);
     let silent = TcpListener::bind("127.0.0.1:0").unwrap();
     spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
     let coalition = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
     files::write_genesis(&folder.join("genesis.bin"), &coalition.network).unwrap();
     files::write_identity(&folder.join("root.key"), &coalition.newsrooms[0].root).unwrap();
-    silent
+    (coalition, silent)
 }
 
 #[test]
@@ -187,4 +191,33 @@ fn a_passphrase_that_would_now_be_refused_still_unlocks_its_desk() {
     assert!(desk(folder.path(), "restore saved").output().unwrap().status.success());
     let listed = desk(folder.path(), "list harbour, --name bo --passphrase-file easy").output();
     assert!(String::from_utf8(listed.unwrap().stdout).unwrap().contains("The harbour contract"));
+}
+
+#[test]
+fn a_backup_is_restored_with_a_newer_genesis_and_calls_the_replicas_that_it_lists() {
+    use lanternwire_protocol::{Certified, Directory, Epoch, Roster};
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, (coalition, _mailbox)) = (folder.path(), found_coalition(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    said(folder, "backup saved");
+    let (moved, network) = (TcpListener::bind("127.0.0.1:0").unwrap(), coalition.network);
+    let mut directory = Directory { epoch: Epoch(1), ..(*Roster::founding(&network)).clone() };
+    for replica in &mut directory.newsrooms[0].replicas {
+        replica.address = moved.local_addr().unwrap().to_string().parse().unwrap();
+    }
+    let signatures = vec![(0, coalition.authorities[0].authority.sign(&directory.digest()))];
+    let newer = Certified { signatures, directory }.verify(&network).unwrap();
+    files::write_genesis(&folder.join("newer.bin"), &network.with_checkpoint(newer)).unwrap();
+    assert!(
+        said(folder, "restore saved --home new --genesis newer.bin").contains("The desk is in")
+    );
+
+    let mut serve = desk(folder, "serve --unlock --home new --listen 127.0.0.1:0");
+    let server = Served(serve.stdout(Stdio::null()).spawn().unwrap());
+    let (called, call) = std::sync::mpsc::channel();
+    std::thread::spawn(move || called.send(moved.accept().is_ok()));
+    assert!(call.recv_timeout(std::time::Duration::from_secs(120)).unwrap());
+    drop(server);
+    std::fs::write(folder.join("new/genesis.bin"), "damaged").unwrap();
+    assert!(said(folder, "list --home new").contains("genesis.bin is damaged"));
 }

@@ -187,8 +187,16 @@ impl Disk for Failing<'_> {
 
 type Deed = fn(&mut Desk, &Login, Threads, &mut Io) -> Result<(), Error>;
 
-/// An act that `tells_the_mailbox` gets a new world for each fault.
 fn is_whole(tells_the_mailbox: bool, act: Deed) {
+    std::thread::scope(|scope| {
+        for fault in [Fault::PowerCut, Fault::Kill, Fault::ReadOnly, Fault::Once, Fault::Late] {
+            scope.spawn(move || is_whole_under(fault, tells_the_mailbox, act));
+        }
+    });
+}
+
+/// An act that `tells_the_mailbox` gets a new world for each write.
+fn is_whole_under(fault: Fault, tells_the_mailbox: bool, act: Deed) {
     let mut it = scene();
     let (disk, threads, ada) = (it.office.disk(), it.threads, it.office.ada.clone());
     // What the desk said, whether the fault came, and all that can be seen afterwards.
@@ -231,19 +239,17 @@ fn is_whole(tells_the_mailbox: bool, act: Deed) {
     let before = attempt(|_, _, _, _| Ok(()), Fault::Once, i64::MAX).2;
     let (said, _, after) = attempt(act, Fault::Once, i64::MAX);
     assert!(said.is_ok() && before != after);
-    for fault in [Fault::PowerCut, Fault::Kill, Fault::ReadOnly, Fault::Once, Fault::Late] {
-        for step in 0.. {
-            let (said, has_failed, seen) = attempt(act, fault, step);
-            let is_true = match &said {
-                Ok(()) => seen == after,
-                Err(Error::Unsaved(_)) => seen == before,
-                Err(Error::InDoubt(_)) => fault == Fault::Late && seen == after,
-                Err(_) => false,
-            };
-            assert!(is_true, "{fault:?} at write {step} said {said:?}, and left {seen}");
-            if !has_failed {
-                break;
-            }
+    for step in 0.. {
+        let (said, has_failed, seen) = attempt(act, fault, step);
+        let is_true = match &said {
+            Ok(()) => seen == after,
+            Err(Error::Unsaved(_)) => seen == before,
+            Err(Error::InDoubt(_)) => fault == Fault::Late && seen == after,
+            Err(_) => false,
+        };
+        assert!(is_true, "{fault:?} at write {step} said {said:?}, and left {seen}");
+        if !has_failed {
+            break;
         }
     }
 }

@@ -74,10 +74,7 @@ fn a_reply_above_an_unopened_follow_up_counts_as_replied_until_the_source_writes
 #[test]
 fn a_reply_waits_once_for_a_colleagues_in_another_part_of_a_long_thread() {
     let mut office = office();
-    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
-    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
-    let disk = office.disk();
-    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    let bo = office.hire_bo();
     let [first, second] = long_thread(&mut office, Change::Junk(false));
     office.with(|desk, ada, io| {
         desk.read(&bo, first, io).unwrap();

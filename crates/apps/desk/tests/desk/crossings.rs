@@ -42,3 +42,63 @@ fn a_tip_is_marked_if_its_source_had_not_fetched_the_reply_above_it() {
     let view = office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap();
     assert_eq!(Format::Txt.write(&[view]).matches("before the source had the reply").count(), 1);
 }
+
+/// Brings back the only deleted thread.
+fn rejoin(office: &mut Office) {
+    let deleted = office.list(Folder::Deleted, "").threads[0].id;
+    office.undelete(deleted);
+}
+
+#[test]
+fn so_is_one_that_came_while_that_replys_thread_was_deleted() {
+    for had_the_reply in [false, true] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        office.reply(thread, "may we name you?");
+        office.delete(thread);
+        if had_the_reply {
+            office.rig.letters(0, &mut source);
+        }
+        office.follow_up(&mut source, "yes");
+        assert_eq!(crossed(&mut office, thread), [false], "no reply is above it yet");
+        rejoin(&mut office);
+        assert_eq!(crossed(&mut office, thread), [false, false, !had_the_reply]);
+    }
+}
+
+#[test]
+fn and_one_that_opens_the_next_part_of_a_long_thread() {
+    let mut office = office();
+    let [_, second] = deletion::long_thread(&mut office, Change::Junk(false));
+    assert_eq!(crossed(&mut office, second), [true]);
+}
+
+#[test]
+fn a_reply_follows_the_tip_that_its_writer_read_before_two_threads_were_joined() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    office.follow_up(&mut source, "may I ring?");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.delete(thread);
+    office.follow_up(&mut source, "shall I take them?");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    rejoin(&mut office);
+    office.reply(thread, "no");
+    assert_eq!(office.texts(thread), ["tip", "may I ring?", "shall I take them?", "no"]);
+}
+
+#[test]
+fn a_reply_that_is_held_for_a_colleagues_shows_every_tip_that_it_will_stand_below() {
+    let mut office = office();
+    let (bo, (mut source, thread)) = (office.hire_bo(), office.tip("may I ring?"));
+    office.follow_up(&mut source, "shall I take them?");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "I will ask Bo");
+    office.follow_up(&mut source, "later");
+    let shown =
+        office.with(|desk, _, io| desk.hold_reply(&bo, thread, "yes", io)).unwrap().messages;
+    assert_eq!(
+        Vec::from_iter(shown.into_iter().map(|one| one.text)),
+        ["shall I take them?", "I will ask Bo"]
+    );
+}

@@ -453,3 +453,17 @@ fn erasing_withdraws_a_queued_reply_whether_or_not_the_desk_stays_open_and_delet
         assert!(office.rig.replies(0, &mut erased.0).is_empty(), "{stays_open}");
     }
 }
+
+#[test]
+fn joining_threads_keeps_a_note_that_is_only_part_of_a_line_in_the_other() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.change(thread, Change::Notes("cleared".into()));
+    office.delete(thread);
+    office.follow_up(&mut source, "second");
+    office.change(thread, Change::Notes("not yet cleared".into()));
+    let first = office.list(Folder::Deleted, "").threads[0].id;
+    office.undelete(first);
+    let joined = office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap();
+    assert_eq!(joined.notes, "cleared\n\nnot yet cleared");
+}

@@ -623,3 +623,28 @@ fn a_listing_that_retired_keys_have_forged_gives_way_to_the_true_one_and_is_not_
     let asked = office.with(|desk, _, _| desk.network().known());
     assert_eq!(asked.seats, real.seats, "it looks for the witnesses where it last saw them");
 }
+
+#[test]
+fn a_desk_that_sees_only_the_directory_in_which_a_witness_moves_remembers_where_to() {
+    use lanternwire_protocol::{Certified, Directory, Seat, Signed};
+    let mut office = office();
+    let (keys, mut old) =
+        (office.rig.coalition.authorities[0].clone(), (*office.rig.roster).clone());
+    old.params.rules = lanternwire_protocol::Rules::CURRENT;
+    let witness_address = old.seats[0].body.witness_address.clone();
+    let witness_address = lanternwire_protocol::Endpoint { public_port: 7000, ..witness_address };
+    let seat =
+        Signed::new(Seat { serial: 1, witness_address, ..old.seats[0].body.clone() }, &keys.root);
+    let before = Directory { epoch: old.epoch + 1, ..old.clone() };
+    let (outgoing, seats) = (Some(old.seats[0].clone()), vec![seat]);
+    for directory in
+        [before, Directory { epoch: old.epoch + 2, outgoing, seats: seats.clone(), ..old }]
+    {
+        let signatures = vec![(0, keys.authority.sign(&directory.digest()))];
+        let roster = Certified { signatures, directory }.verify(&office.rig.coalition.network);
+        office.with(|desk, _, io| desk.follow(&roster.unwrap(), io)).unwrap();
+    }
+    office.rig.run(1);
+    office.restart();
+    assert_eq!(office.with(|desk, _, _| desk.network().known()).seats, seats);
+}

@@ -27,10 +27,7 @@ fn a_backup_of_no_threads_is_logged_and_one_that_was_never_written_is_not() {
 fn a_full_disk_leaves_a_refused_export_out_of_the_log_and_an_administrators_in_it() {
     let mut office = office();
     let (_, thread) = office.tip("tip");
-    let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
-    office.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
-    let disk = office.disk();
-    let bo = office.opens(disk, "Bo", PASSPHRASE).unwrap();
+    let bo = office.hire_bo();
     office.set_full(true);
     assert!(office.with(|desk, _, io| desk.export(&bo, &[thread], io)).is_err());
     office.export(&[thread]);

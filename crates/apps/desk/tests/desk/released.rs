@@ -215,3 +215,31 @@ fn a_former_desks_replies_come_through_the_upgrade_once_their_source_has_reached
     rig.run(2 * period_rounds(&rig.params));
     assert_eq!(rig.replies(0, &mut source).len(), 2);
 }
+
+#[test]
+fn a_desk_and_a_backup_of_format_5_open_whole_and_take_a_change() {
+    let mut restored = MemoryDisk::new();
+    Desk::unpack(&std::fs::read(format!("{SAMPLES}/5/desk.backup")).unwrap(), &mut restored)
+        .unwrap();
+    for mut disk in [sample("5/desk"), restored] {
+        let (desk, me) = on_disk(&mut disk, &mut Rig::new(Params::default()), |io| {
+            let (mut desk, me) = Desk::unlock("editor", EDITORS, io).unwrap();
+            let held = Query { folder: Folder::Held, limit: 1, ..Query::default() };
+            let id = desk.list(&me, &held).unwrap().threads[0].id;
+            desk.change(&me, &[id], Change::Star(true), io).unwrap();
+            Desk::unlock("editor", EDITORS, io).unwrap()
+        });
+        let all = Query { folder: Folder::All, search: "tip".into(), limit: 9, ..Query::default() };
+        let Listing { threads, deleted, .. } = desk.list(&me, &all).unwrap();
+        let ([open], [deleted]) = (&threads[..], &deleted[..]) else { panic!("not one of each") };
+        let view = desk.thread(&me, open.id).unwrap();
+        assert!(open.starred && open.replied && view.notes == "A note.");
+        let states = Vec::from_iter(view.messages.iter().map(|one| one.state));
+        assert_eq!(states, [State::Read, State::Stored, State::Queued]);
+        assert_eq!(deleted.preview, "A deleted tip.");
+        let acts = Vec::from_iter(desk.log(&me).unwrap().into_iter().map(|one| one.act));
+        assert_eq!(acts, [Act::BackedUp, Act::Erased, Act::Deleted]);
+        let report = desk.report(&me).unwrap();
+        assert!(report.hand_over == "By post." && !report.members[1].may.export);
+    }
+}

@@ -111,6 +111,13 @@ impl Office {
         view.messages.into_iter().map(|one| one.text).collect()
     }
 
+    pub fn hire_bo(&mut self) -> Login {
+        let bo = Member::new("Bo", PASSPHRASE, false).unwrap();
+        self.with(|desk, ada, io| desk.add_member(ada, bo, io)).unwrap();
+        let disk = self.disk();
+        self.opens(disk, "Bo", PASSPHRASE).unwrap()
+    }
+
     pub fn backup(&mut self) -> Vec<u8> {
         self.with(|desk, ada, io| desk.backup(ada, io)).unwrap()
     }
