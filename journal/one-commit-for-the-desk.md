@@ -27,7 +27,9 @@ A twin that can't be written no longer refuses an act, since the act is durable 
 gone, only the folder's sync failed. The desk then says that it can't tell, and tells the mailbox nothing until a later write succeeds.
 
 An erasure used to need no room if it emptied a page, because its log entry was optional. Now it needs some, so the desk keeps a reserve.
-An act writes only its own files, since unsaved tips would otherwise use that up.
+An act writes only its own files, since unsaved tips would otherwise use that up. A model tester of the fix then upgraded a desk whose
+disk was full already, and was shut out. So if the reserve is not enough, up to five twins are emptied, if their files have the same bytes.
+`so_can_one_whose_disk_filled_before_it_had_a_reserve` shows that.
 
 ## Cost
 

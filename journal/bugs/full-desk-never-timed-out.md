@@ -6,7 +6,9 @@
 
 **Cause.** The desk is never idle while it can't save a tip, and each period's routine table counted as progress.
 
-**Fix.** A table's pages count only while the mailbox lacks something that is in it. That passed the tester's case, but not a test on a network with cover traffic, where each period's pool counted too. So fetching is no progress while the disk fails.
+**Fix.** A table's pages count only until the desk first owes none, and fetching doesn't count while the disk fails.
+
+**Wrong guesses.** Counting pages whenever a table was owed passed the tester's case, which had no letters. With any, each routine table looks owed while it is on its way. That was first blamed on each period's pool.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The last four in `tests/desk/crossings.rs`, `joining_threads_keeps_a_note_that_is_only_part_of_a_line_in_the_other` and `a_reply_waits_once_for_a_colleagues_in_another_part_of_a_long_thread`.
+**Test.** Four in `tests/desk/crossings.rs`, `joining_threads_keeps_a_note_that_is_only_part_of_a_line_in_the_other` and `a_reply_waits_once_for_a_colleagues_in_another_part_of_a_long_thread`.

@@ -10,6 +10,6 @@
 
 **Left as it is.** A desk on trial still notes which tips it has fetched, and tells a source that a tip was opened. Both are true, and a really restored desk needs the first to show each tip as new only once.
 
-**Cost.** After a real restore, an erasure withdraws nothing until someone replies or rotates. The page and the command say so, and the command exits 1.
+**Cost.** After a real restore, an erasure withdraws nothing until someone replies or rotates. The page and the command say so, and the command exits 1 if a reply may wait. At first they did so only for replies in the desk's own store, and a tester of the fix showed the lost desk's reply arriving after exit 0.
 
-**Test.** The five in `tests/desk/trial.rs`.
+**Test.** Those in `tests/desk/trial.rs`.

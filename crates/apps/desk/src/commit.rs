@@ -79,17 +79,19 @@ impl Desk {
         io: &mut Io,
         act: impl Fn(&mut Self) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        match self.commit(io, &act) {
-            Err(Error::Unsaved(lanternwire_store::Error::Disk { ref cause, .. }))
-                if matches!(cause.kind(), StorageFull | QuotaExceeded)
-                    && reserve::free(io.disk) =>
+        let (mut result, mut has_freed) = (self.commit(io, &act), false);
+        for make_room in [reserve::free, reserve::borrow_twins] {
+            if let Err(Error::Unsaved(lanternwire_store::Error::Disk { cause, .. })) = &result
+                && matches!(cause.kind(), StorageFull | QuotaExceeded)
+                && make_room(io.disk)
             {
-                let result = self.commit(io, &act);
-                reserve::fill(io.disk);
-                result
+                (result, has_freed) = (self.commit(io, &act), true);
             }
-            result => result,
         }
+        if has_freed {
+            reserve::fill(io.disk);
+        }
+        result
     }
 
     /// Writes the facts that are only in memory.

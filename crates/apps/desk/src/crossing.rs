@@ -98,8 +98,19 @@ impl Thread {
     }
 
     /// Puts a reply after the last tip that its writer has seen, and after every other reply.
-    pub(crate) fn add_reply(&mut self, reply: Message, seen: Option<MessageId>) {
-        let is_known = |one: &Message| !one.is_tip() || Some(one.id) == seen;
+    /// A restored desk knows some of those only by the tips that they `answered`.
+    pub(crate) fn add_reply(
+        &mut self,
+        reply: Message,
+        seen: Option<MessageId>,
+        answered: &[Answered],
+    ) {
+        let is_known = |one: &Message| match one.from {
+            Author::Source(number) => {
+                Some(one.id) == seen || answered.contains(&Answered::tip(number, one.id))
+            }
+            Author::Staff(_) => true,
+        };
         let place = self.messages.iter().rposition(is_known).unwrap_or(0) + 1;
         self.crossings.blind.extend(self.messages[place..].iter().map(|one| one.id));
         self.messages.insert(place, reply);

@@ -16,6 +16,10 @@ use crate::thread::{Grace, State, Thread};
 use crate::words::Words;
 use crate::{Act, Desk, Error, Folder, Login, Query, Row};
 
+const ON_TRIAL: &str = "This desk came from a backup, which you may only be trying. So until someone \
+    replies from it or rotates its key, any reply at the mailbox stays there, and another restore would \
+    bring the tips back.";
+
 /// The threads that a deletion would take, as they stood when someone was asked to confirm it.
 #[derive(Clone)]
 pub struct Deletion {
@@ -31,7 +35,9 @@ pub struct Deletion {
     /// How many of those are on hold.
     pub held: usize,
     /// The desk may only be trying a backup, so an erasure has yet to reach the mailbox.
-    pub is_on_trial: bool,
+    is_on_trial: bool,
+    /// The mailbox has said which replies it holds.
+    knows_letters: bool,
 }
 
 /// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
@@ -44,6 +50,19 @@ impl Deletion {
         let (spared, mut doomed): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|one| one.held || spare(one));
         doomed.sort_unstable_by_key(|one| std::cmp::Reverse((one.is_tended(), one.order)));
+        let live = desk.inbox.live_replies();
+        let has_own = |one: &Thread| {
+            one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))
+        };
+        // From another copy of the desk.
+        let has_others = |source| {
+            let mut replies = desk
+                .inbox
+                .letters_to(source)
+                .into_iter()
+                .filter(|id| live.as_ref().is_some_and(|all| all.contains(id)));
+            replies.any(|id| !desk.store.of_source(source).any(|one| one.has(id)))
+        };
         let no_words = Words::default();
         Self {
             threads: doomed.iter().map(|one| (one.id, state(one))).collect(),
@@ -51,13 +70,12 @@ impl Deletion {
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
             undelivered: doomed
                 .iter()
-                .filter(|one| {
-                    one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))
-                })
+                .filter(|one| has_own(one) || has_others(one.key.id()))
                 .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
             is_on_trial: desk.holds_back,
+            knows_letters: live.is_some(),
         }
     }
 
@@ -65,10 +83,17 @@ impl Deletion {
         self.threads.len()
     }
 
-    /// What becomes of those replies, if there are any.
+    /// Whether erasing them may leave a reply at the mailbox for now.
+    pub fn leaves_replies(&self) -> bool {
+        self.is_on_trial && self.total() > 0 && (self.undelivered > 0 || !self.knows_letters)
+    }
+
+    /// What becomes of those replies, if there are any, or else of any erasure on trial.
     pub fn fate_of_replies(&self, for_good: bool) -> Option<&'static str> {
+        if for_good && self.is_on_trial && self.total() > 0 {
+            return Some(ON_TRIAL);
+        }
         (self.undelivered > 0).then_some(match for_good {
-            true if self.is_on_trial => "This desk came from a backup, which you may only be trying. So a reply that waits at the mailbox stays there until someone replies from this desk or runs `lanternwire desk rotate` here.",
             true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too, as soon as the desk reaches that.",
             false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })

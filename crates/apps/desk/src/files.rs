@@ -108,7 +108,7 @@ impl File {
         }
     }
 
-    fn twin(self) -> Option<String> {
+    pub(crate) fn twin(self) -> Option<String> {
         match self {
             Self::Staff | Self::Settings => Some(self.name() + twin::SUFFIX),
             Self::Page(page) => Some(store::twin(page)),
@@ -174,9 +174,12 @@ fn finish(drafts: &[(File, &str)], disk: &mut dyn Disk) -> Result<(), Error> {
 }
 
 fn read_draft(disk: &mut dyn Disk, file: File) -> Option<Vec<u8>> {
-    let draft = file.name() + NEW;
-    let len = disk.size(&draft).ok()??;
-    disk.read(&draft, 0, len as usize).ok()
+    read(disk, &(file.name() + NEW))
+}
+
+pub(crate) fn read(disk: &mut dyn Disk, name: &str) -> Option<Vec<u8>> {
+    let len = disk.size(name).ok()??;
+    disk.read(name, 0, len as usize).ok()
 }
 
 fn keep_twin(disk: &mut dyn Disk, file: File, bytes: Option<Vec<u8>>) -> Result<(), Error> {

@@ -89,15 +89,25 @@ impl Desk {
         (self.inbox.has_unposted() || self.owes_an_erasure()) && !is_cut && !self.is_succeeded()
     }
 
-    /// The bytes and tips that wait, and the pages of tables that have gone. A pool comes and a table
-    /// goes in every period, so each keeps its `last` value unless it brings the desk nearer to idle.
-    pub(crate) fn progress(&self, last: (u64, usize, u64)) -> (u64, usize, u64) {
+    /// The bytes and tips that wait, and the pages of tables that have gone, as far as they bring the
+    /// desk nearer to idle. A pool comes and a table goes in every period, whatever is stuck. So
+    /// pools don't count while the disk fails, nor any table after the one that was owed.
+    pub(crate) fn progress(&self, last: (u64, usize, Option<u64>)) -> (u64, usize, Option<u64>) {
         let inbox = self.inbox.summary();
-        let (bytes, tips, is_posting) = match self.unsaved.failing || inbox.disk_failing {
-            true => (last.0, last.1, self.inbox.has_unposted()),
-            false => (inbox.bytes_waiting, inbox.tips_waiting, self.inbox.owes_a_table()),
-        };
-        (bytes, tips, if is_posting { inbox.table_pages } else { last.2 })
+        let pages = last.2.and(self.inbox.owes_a_table().then_some(inbox.table_pages));
+        match self.unsaved.failing || inbox.disk_failing {
+            true => (last.0, last.1, pages),
+            false => (inbox.bytes_waiting, inbox.tips_waiting, pages),
+        }
+    }
+
+    /// Why replies stay queued, if it is for lack of room at the mailbox.
+    pub fn full_table(&self) -> Option<String> {
+        let left = Some(self.inbox.summary().replies_left).filter(|left| *left > 0)?;
+        Some(format!(
+            "Replies that stay queued because the table of waiting replies is full: {left}. They \
+             go when older ones expire or are erased."
+        ))
     }
 
     pub fn hears_every_replica(&self) -> bool {
@@ -184,6 +194,7 @@ impl Desk {
             );
         }
         warnings.extend(self.flood());
+        warnings.extend(self.full_table());
         if let CanaryReport::Missing { .. } = canary {
             warnings.push(format!(
                 "{canary}. Sources may not be getting through: check the coalition's status page."

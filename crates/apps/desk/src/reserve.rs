@@ -5,9 +5,13 @@ use lanternwire_machine::{Disk, Rng};
 use rand::{RngCore as _, SeedableRng as _};
 
 use crate::desk::SETTINGS;
+use crate::files::{self, File};
 use crate::store::PAGE_BYTES;
 
 const FILE: &str = "reserve";
+
+/// Those of the settings, the staff and the first pages.
+const MAX_TWINS: usize = 5;
 
 /// Takes as much of it as the disk has.
 pub(crate) fn fill(disk: &mut dyn Disk) {
@@ -21,6 +25,20 @@ pub(crate) fn fill(disk: &mut dyn Disk) {
         disk.write(FILE, held, &filler).ok();
         disk.sync(FILE).ok();
     }
+}
+
+/// For a disk that filled before it had a reserve, empties a few twins whose files are sound. An
+/// unlock writes them again once there is room. Returns whether that has made any.
+pub(crate) fn borrow_twins(disk: &mut dyn Disk) -> bool {
+    let names = disk.list().unwrap_or_default();
+    let twinned = names.iter().filter_map(|name| Some((name, File::called(name)?.twin()?)));
+    let empty = |(name, twin): &(&String, String)| {
+        let bytes = files::read(disk, twin).filter(|bytes| !bytes.is_empty());
+        bytes.is_some()
+            && bytes == files::read(disk, name)
+            && disk.truncate(twin, 0).and_then(|()| disk.sync(twin)).is_ok()
+    };
+    twinned.take(MAX_TWINS).filter(empty).count() > 0
 }
 
 /// Returns whether that has made any room.

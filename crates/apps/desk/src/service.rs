@@ -237,7 +237,7 @@ impl Service {
     /// Waits until the desk and its mailbox agree, as of now. It gives up, and returns false, once `patience`
     /// has passed without progress, and at once if the mailbox serves a new root key. `progress` hears how many bytes of mail are still to come.
     pub fn settle(&self, patience: Duration, mut progress: impl FnMut(u64)) -> Result<bool, Error> {
-        let (mut since, mut last) = (Instant::now(), (0, 0, 0));
+        let (mut since, mut last) = (Instant::now(), (0, 0, Some(0)));
         self.with(|desk, io| {
             desk.ask(io);
             Ok(())

@@ -158,9 +158,10 @@ impl Desk {
                 sight.map_or(Ok(()), |sight| desk.check_not_answered(open, login.name(), sight))?;
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned().into());
                 let (source, seen) = (open.key.id(), sight.unwrap_or(open.sight()).tip);
-                let turn = desk.next_turn(source, thread);
+                let (turn, answered) =
+                    (desk.next_turn(source, thread), desk.inbox.answered_in(source));
                 let open = desk.store.get_mut(thread).expect("it was just found");
-                open.add_reply(Message { id, day, from, state, text }, seen);
+                open.add_reply(Message { id, day, from, state, text }, seen, &answered);
                 open.turns.extend(turn.map(|turn| (id, turn)));
                 open.junk = false;
                 also(open);

@@ -247,7 +247,8 @@ impl Action {
                     text += " The thread has unread tips.";
                 }
                 output = say(json, &json!({ "thread": thread, "state": state }), text);
-                unfinished = queued.then(|| REPLY_WAITS.into());
+                let full_table = service.with(|desk, _| Ok(desk.full_table())).unwrap_or_default();
+                unfinished = queued.then(|| full_table.unwrap_or(REPLY_WAITS.into()));
             }
             Sequel::Packed(key) => {
                 recovery = Some(key);
@@ -264,6 +265,7 @@ impl Action {
             true => Some("the desk's disk is full or failing, so new tips wait at the mailbox".into()),
             false if displaced => Some("another desk gets the newsroom's new tips; see `desk status`".into()),
             false if is_locked && !reached => Some("the desk was locked before its mailbox had answered".into()),
+            false if line == Line::MailboxStalled && !reached => Some("the mailbox answers but can't store, so newer tips may be waiting there".into()),
             false => (!reached).then(|| format!(
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
@@ -350,8 +352,8 @@ impl Action {
                 let count = desk.erase(login, &desk.unchanged(&deletion), io)?;
                 let mut told = json!({ "deleted": count });
                 let sequel = match deletion.undelivered {
+                    _ if deletion.leaves_replies() => Sequel::Unfinished(NOT_WITHDRAWN.into()),
                     0 => spared(&deletion),
-                    _ if deletion.is_on_trial => Sequel::Unfinished(NOT_WITHDRAWN.into()),
                     threads => {
                         told["replies_withdrawn_in"] = threads.into();
                         spared(&deletion)

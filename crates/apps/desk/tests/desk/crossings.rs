@@ -102,3 +102,16 @@ fn a_reply_that_is_held_for_a_colleagues_shows_every_tip_that_it_will_stand_belo
         ["shall I take them?", "I will ask Bo"]
     );
 }
+
+#[test]
+fn a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let backup = office.backup();
+    office.follow_up(&mut source, "second");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "lost with the desk");
+    office.restore(&backup);
+    office.reply(thread, "answer");
+    assert_eq!(office.texts(thread), ["first", "second", "answer"]);
+}

@@ -378,3 +378,16 @@ fn a_desk_with_no_free_byte_can_erase_by_hand_and_by_age_though_tips_wait() {
     assert_eq!(office.list(Folder::Deleted, "").total, 0);
     assert_eq!(office.with(|desk, ada, _| desk.log(ada)).unwrap()[0].act, Act::Erased);
 }
+
+#[test]
+fn so_can_one_whose_disk_filled_before_it_had_a_reserve() {
+    let mut office = office();
+    let [erased, _] = ["erased", "kept"].map(|text| office.tip(text).1);
+    let disk = office.rig.world.disk(office.desk);
+    disk.remove("reserve").unwrap();
+    disk.set_capacity(Some(disk.bytes_used()));
+    office.restart();
+    office.erase(erased);
+    office.restart();
+    assert_eq!(office.previews(Folder::All, ""), ["kept"]);
+}

@@ -104,3 +104,19 @@ fn a_backup_that_outlasts_the_mark_of_an_erasure_does_not_send_the_reply_that_it
     assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
     assert_eq!(office.states(thread)[1], State::Expired);
 }
+
+#[test]
+fn an_erasure_on_trial_owns_to_leaving_a_reply_that_only_the_mailbox_has() {
+    for was_answered in [false, true] {
+        let mut office = office();
+        let backup = office.backup();
+        let (_, thread) = office.tip("tip");
+        if was_answered {
+            office.reply(thread, "reply");
+        }
+        office.restore(&backup);
+        let plan = office.with(|desk, ada, _| desk.plan_deletion(ada, &[thread])).unwrap();
+        assert!(plan.fate_of_replies(true).unwrap().contains("another restore"));
+        assert_eq!(plan.leaves_replies(), was_answered);
+    }
+}
