@@ -182,6 +182,12 @@ impl View {
         self.likely_card(mailbox, round).filter(|card| card.lapses >= oldest)
     }
 
+    /// When the last of its cards lapses.
+    pub fn latest_lapse(&self) -> Round {
+        let cards = self.newest().newsroom_mailboxes().filter_map(|(id, _)| self.keys.card(id));
+        cards.map(|card| card.lapses).max().unwrap_or_default()
+    }
+
     /// If a card lapsed before this, its desk erases the key within an era of `round`.
     pub fn oldest_lapse(&self, round: Round) -> Round {
         round - self.network.genesis().params.keep_rounds

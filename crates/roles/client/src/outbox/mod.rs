@@ -138,6 +138,8 @@ pub struct Outbox {
     /// Counts the tries at pieces, from a random start. It is the diary's place.
     pub tries: u16,
     pub tenure: Tenure,
+    /// Of all the cards that the phone has held.
+    pub latest_lapse: Round,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -285,6 +287,7 @@ impl Outbox {
             reads: Reads::default(),
             tries,
             tenure: Tenure(rng.random()),
+            latest_lapse: Round(0),
         }
     }
 
@@ -516,9 +519,11 @@ impl Outbox {
         self.drop_where(|one| !is_listed(one.header.mailbox));
     }
 
-    /// Dates the envelopes that came from the disk, by the cards that did.
-    pub fn date(&mut self, lapses: impl Fn(MailboxId) -> Option<Round>) {
-        self.queue.iter_mut().for_each(|one| one.lapses = lapses(one.header.mailbox));
+    /// Dates the envelopes that came from the disk by the cards that did, of which the last lapses in
+    /// `latest`. A full disk may have refused newer ones, and then each counts as sealed to the newest.
+    pub fn date(&mut self, latest: Round, lapses: impl Fn(MailboxId) -> Option<Round>) {
+        let newer = Some(self.latest_lapse).filter(|own| *own > latest);
+        self.queue.iter_mut().for_each(|one| one.lapses = newer.or(lapses(one.header.mailbox)));
     }
 
     /// Holds back the envelopes whose cards lapsed before `by_clock`, and drops those whose cards did

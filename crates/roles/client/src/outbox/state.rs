@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, aead};
 use lanternwire_machine::{Disk, Rng};
-use lanternwire_protocol::codec;
+use lanternwire_protocol::{Round, codec};
 use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
@@ -45,8 +45,9 @@ pub(super) struct State {
     pub dropped: Vec<([u8; 8], u8)>,
     /// In their order.
     pub envelopes: Vec<(Header, Vec<Entry>)>,
-    /// Version 1 had none.
+    /// Version 1 had zeros from here on.
     pub tenure: Option<Tenure>,
+    pub latest_lapse: Round,
 }
 
 /// A piece's place, a check on it and whether that place's tag may leave, unless it has been stored.

@@ -146,7 +146,8 @@ impl Phones {
         let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let open = || OutboxFile::open(config.network.id(), io.disk, io.rng);
         let (outbox_file, mut outbox) = (config.phones == 1).then(open).transpose()?.unzip();
-        outbox.iter_mut().for_each(|one| one.date(|to| view.keys.card(to).map(|card| card.lapses)));
+        let lapses = |to| view.keys.card(to).map(|card| card.lapses);
+        outbox.iter_mut().for_each(|one| one.date(view.latest_lapse(), lapses));
         let mut flights = Flights::new(config.network.clone());
         let open = || SavedFlight::open(&view, &mut flights.caller.checks, io.disk);
         let mut phones = Self {

@@ -65,3 +65,17 @@ fn a_wrong_date_has_it_neither_fail_nor_leave_under_an_erased_key() {
         rig.unlock_and_see_it_arrive();
     }
 }
+
+#[test]
+fn a_tip_for_a_new_card_that_a_full_disk_refused_leaves_after_a_restart() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, keep_rounds: 6 * SHORT_ERA, ..params() });
+    rig.stop();
+    rig.run(21 * SHORT_ERA);
+    rig.world.disk(rig.phone).set_full(true);
+    rig.start();
+    rig.until(20, "it has the card", |rig| rig.phone().phones.card(NEWSROOM).is_ok());
+    rig.run(5);
+    rig.send("late");
+    rig.restart_online();
+    rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
+}
