@@ -190,12 +190,12 @@ impl Thread {
         let Some(arrived) = self.arrived.filter(|_| cx.view.card(mailbox, now).is_ok()) else {
             // No desk has anything to answer yet, or none can be reached.
             let announcement = self.unread.get(&ANNOUNCEMENT);
-            // A desk may have all of a tip whose last answer was lost, so the look waits for its end.
+            // A desk may have all of a tip whose answers were lost, so the look waits for its end.
             let is_ending = self.arrived.is_none()
                 && cx.view.card(mailbox, now).is_ok()
-                && self.unread.values().any(|tip| tip.is_opened && !tip.is_due);
+                && self.unread.values().any(|tip| tip.may_have_left() && !tip.awaits_look());
             look.occasion.take_if(|_| !is_ending && !announcement.is_some_and(Unread::is_busy));
-            look.is_complete |= !self.unread.values().any(|tip| tip.is_opened);
+            look.is_complete |= !self.unread.values().any(Unread::may_have_left);
             look.is_complete &= self.arrived.is_none() && announcement.is_none();
             return;
         };

@@ -121,8 +121,18 @@ impl Unread {
             || self.state == State::Stored
     }
 
+    /// Pieces leave even while the disk fails to note that.
+    pub fn may_have_left(&self) -> bool {
+        self.is_opened || self.stub.is_some()
+    }
+
     pub fn is_to_be_sealed(&self, is_looking: bool) -> bool {
-        self.is_due && !(is_looking && self.is_opened && self.stage != Stage::Unsealed)
+        self.is_due && !(is_looking && self.awaits_look())
+    }
+
+    /// Whether it goes again once a look has found no receipt.
+    pub fn awaits_look(&self) -> bool {
+        self.is_due && self.is_opened && self.stage != Stage::Unsealed
     }
 
     pub fn reach(&mut self, state: State, id: MessageId, cx: &mut Context) {

@@ -350,3 +350,18 @@ fn a_tip_that_is_sealed_again_names_the_replies_that_it_was_written_after() {
     rig.until(60, "it arrives", |rig| rig.tips().len() == 2);
     assert_eq!(replies.map(|reply| rig.shown.borrow()[1].seen.has(reply.id)), [true, false]);
 }
+
+#[test]
+fn no_look_passes_over_a_tip_that_left_while_the_disk_noted_nothing() {
+    let mut rig = Rig::new(params());
+    rig.send("tip");
+    rig.with(Handset::save).unwrap();
+    let disk = rig.world.disk(rig.phone).clone();
+    rig.until(60, "it arrives", |rig| rig.tips() == ["tip"]);
+    rig.world.kill(rig.phone);
+    *rig.world.disk(rig.phone) = disk;
+    rig.answer(0, "reply");
+    rig.start();
+    rig.until(100, "the look is over", |rig| rig.thread(0).looked);
+    assert_eq!(rig.replies(), ["reply"]);
+}

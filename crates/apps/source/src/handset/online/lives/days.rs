@@ -35,8 +35,18 @@ pub enum Step {
 /// After so many more changes, the disk refuses those to the files whose names begin with one of these.
 pub type Fault = (u32, &'static [&'static str]);
 
-pub const LAST_DAY: [Step; 4] =
-    [Step::Network(true), Step::Unlock, Step::Settle, Step::Wait(2 * ERA)];
+/// It ends in a look that has a reply to find.
+pub const LAST_DAY: [Step; 9] = [
+    Step::Network(true),
+    Step::Unlock,
+    Step::Write { has_picture: false },
+    Step::Settle,
+    Step::Leave,
+    Step::Wait(2 * ERA),
+    Step::Unlock,
+    Step::Look,
+    Step::Wait(2 * ERA),
+];
 
 pub fn draw(rng: &mut Rng) -> Vec<Step> {
     let mut steps = vec![Step::Network(rng.random_ratio(2, 3))];

@@ -296,11 +296,7 @@ impl Owner {
             assert!(!one.has_miscarried || now + 2 >= one.at + 6 * ERA, "given up early: {one:?}");
             let waits = |&(at, _): &(u64, _)| at + POSTING < self.unlocked && now < at + 5 * ERA;
             if thread.looked && record.shown.get(&one.text).is_some_and(waits) {
-                let mail = rig.world.get(self.app).unwrap().0.phone.phones.mail_of(ME);
-                assert!(
-                    reply.is_some(),
-                    "a look has missed the reply to {one:?} at {now}: {mail:?}"
-                );
+                assert!(reply.is_some(), "a look has missed the reply to {one:?} at {now}");
                 self.looks += 1;
             }
         }
