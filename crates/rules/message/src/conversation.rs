@@ -191,19 +191,19 @@ impl Conversation {
     }
 
     /// How many of the `written` messages a reply's writer had seen. `unread` gives one by its place,
-    /// until its receipt has come. If the reply answers another phone's tip, the receipts decide.
+    /// until its receipt has come. `None` if the reply answers another phone's tip.
     pub fn seen_by<'a>(
         &self,
         answers: Answered,
         written: u32,
         unread: impl Fn(u32) -> Option<&'a SealedTip>,
-    ) -> u32 {
+    ) -> Option<u32> {
         let is_named = |tip: &SealedTip| {
             [tip.id, self.key().later_id(tip.id)].iter().any(|id| id.start() == answers.name)
         };
         let place = answers.number.checked_sub(self.tips.saturating_sub(written));
         let place = place.filter(|place| *place < written && unread(*place).is_none_or(is_named));
-        place.or((0..written).rfind(|place| unread(*place).is_none())).map_or(0, |last| last + 1)
+        place.map(|last| last + 1)
     }
 
     /// Seals a checked text with the work that has been done so far.

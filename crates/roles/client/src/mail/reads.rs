@@ -289,7 +289,7 @@ impl Thread {
         let (conversation, phone) = (&self.conversation, cx.phone);
         let unread = |number| self.unread.get(&number).map(|one| &one.tip);
         let answers = letter.reply.as_ref().and_then(|reply| reply.answers);
-        let seen = answers.map(|answers| conversation.seen_by(answers, self.written, unread));
+        let seen = answers.and_then(|answers| conversation.seen_by(answers, self.written, unread));
         let is_read = |_: &u32, one: &mut Unread| conversation.is_read(&one.tip, &letter);
         for (number, mut tip) in self.unread.extract_if(.., is_read) {
             tip.withdraw(outbox);
@@ -304,9 +304,10 @@ impl Thread {
             }
         }
         if let Some(Reply { id, text, earlier, posted, .. }) = letter.reply {
-            // An earlier release's reply names no tip, so the receipts up to its own letter's decide.
+            // If it names no tip of this phone's, the receipts up to its own letter's decide.
             let last_read = (0..self.written).rfind(|number| !self.unread.contains_key(number));
-            let crossed = seen.or(last_read.map(|last| last + 1)).filter(|it| *it < self.written);
+            let seen = seen.or(last_read.map(|last| last + 1)).or(answers.map(|_| 0));
+            let crossed = seen.filter(|it| *it < self.written);
             let mailbox = conversation.mailbox();
             let reply = Event::Reply { phone, thread, mailbox, text, id, earlier, posted, crossed };
             cx.events.push(reply);

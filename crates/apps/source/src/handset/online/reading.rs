@@ -365,3 +365,18 @@ fn no_look_passes_over_a_tip_that_left_while_the_disk_noted_nothing() {
     rig.until(100, "the look is over", |rig| rig.thread(0).looked);
     assert_eq!(rig.replies(), ["reply"]);
 }
+
+#[test]
+fn a_reply_to_another_phones_tip_stands_after_the_messages_whose_receipts_come_with_it() {
+    let mut rig = Rig::new(params());
+    rig.deliver("one");
+    ["two", "unread"].into_iter().for_each(|text| rig.follow_up(text));
+    rig.stop();
+    for tip in rig.shown.borrow()[..2].iter() {
+        rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
+    }
+    let answers = Some(Answered::tip(7 << 16, Default::default()));
+    rig.post(Reply { answers, ..reply(0, "reply") });
+    rig.start();
+    assert_eq!(rig.texts(), ["one", "two", "reply", "unread"]);
+}
