@@ -121,9 +121,9 @@ impl Unread {
             || self.state == State::Stored
     }
 
-    /// Pieces leave even while the disk fails to note that.
+    /// A tip is sealed and sent even while the disk fails to note that.
     pub fn may_have_left(&self) -> bool {
-        self.is_opened || self.stub.is_some()
+        self.is_opened || self.is_busy()
     }
 
     pub fn is_to_be_sealed(&self, is_looking: bool) -> bool {
