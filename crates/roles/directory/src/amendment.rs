@@ -72,7 +72,7 @@ impl Ledger {
 
 /// The amendment that a draw from these reports brings in.
 ///
-/// An authority reports no version that it doesn't speak, so for a switch only the reports that hold
+/// An authority reports no version that its seat doesn't speak, so for a switch only the reports that hold
 /// the amendment count.
 pub(crate) fn due<'a>(
     ledger: &Ledger,

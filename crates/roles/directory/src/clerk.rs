@@ -32,6 +32,8 @@ pub(crate) struct Clerk {
     pub archive: Archive,
     pub boot: u64,
     contacts: BTreeMap<NodeId, Contact>,
+    /// For a witness: what each of the others spoke at its last ping.
+    pub fellows: BTreeMap<NodeId, Version>,
     pub budget: Budget,
     /// The pool's items before this number have been sent to everyone once.
     pushed: u64,
@@ -85,6 +87,7 @@ impl Clerk {
             pool,
             boot: io.rng.random_range(1..=u64::MAX),
             contacts: BTreeMap::new(),
+            fellows: BTreeMap::new(),
             budget: Budget::new(),
             pushed: 0,
             next_push: io.now.steady,
@@ -128,16 +131,18 @@ impl Clerk {
         (0..).zip(self.ledger.authorities()).filter(move |(_, id)| present(*id)).map(|(at, _)| at)
     }
 
-    /// What a seat's authority speaks, if it could report now. Witnesses greet only authorities, so
+    /// What both of a seat's servers speak, if it could report now. Witnesses greet only authorities, so
     /// only those can tell that one is missing.
-    pub fn speaks(&self, seat: &Seat, now: Now) -> Option<Version> {
-        if self.ledger.seat_of(self.me).is_some() {
-            self.contact(seat.witness, now)?;
-        }
-        match seat.authority == self.me {
-            true => Some(self.ledger.network().speaks()),
-            false => Some(self.contact(seat.authority, now)?.speaks),
-        }
+    fn speaks(&self, seat: &Seat, now: Now) -> Option<Version> {
+        let own = |server| (server == self.me).then_some(self.ledger.network().speaks());
+        let greeted = |server| own(server).or_else(|| Some(self.contact(server, now)?.speaks));
+        let witness = match self.ledger.seat_of(self.me) {
+            Some(_) => greeted(seat.witness)?,
+            None => own(seat.witness)
+                .or(self.fellows.get(&seat.witness).copied())
+                .unwrap_or(Version::NEWEST),
+        };
+        Some(greeted(seat.authority)?.min(witness))
     }
 
     /// What a change waits for, by the seats that are in touch.
@@ -148,10 +153,11 @@ impl Clerk {
     /// The waiting charter to try at the next draw: one with nothing in its way, then the one that
     /// the fewest draws have passed over all the same, then the last to come.
     pub fn next_charter(&self, now: Now) -> Option<WaitingCharter<'_>> {
-        let spoken = self
-            .pool
-            .charters()
-            .filter(|one| one.charter.version <= self.ledger.network().speaks());
+        let mut seats = self.ledger.roster().seats.iter().map(|seat| &seat.body);
+        let own =
+            seats.find(|seat| seat.authority == self.me).and_then(|own| self.speaks(own, now));
+        let own = own.unwrap_or(self.ledger.network().speaks());
+        let spoken = self.pool.charters().filter(|one| one.charter.version <= own);
         spoken.max_by_key(|one| {
             (self.obstacle(one.change, now).is_none(), Reverse(one.tries.unexplained))
         })

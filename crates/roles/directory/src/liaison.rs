@@ -206,6 +206,9 @@ impl Liaison {
     pub fn heard(&mut self, relay: NodeId, ping: Ping, io: &mut Io) {
         let Ping { time, descriptor, pleas, is_caught_up, epoch, speaks, .. } = ping;
         self.pinged.insert(relay, Pinged { at: io.now.awake, epoch, is_caught_up, speaks });
+        if self.ledger().roster().is_witness(relay) {
+            self.clerk.fellows.insert(relay, speaks);
+        }
         // It has a directory that no seat may have any more.
         if descriptor.as_ref().is_some_and(|one| one.body.epoch > self.clerk.ledger.next_epoch()) {
             self.ask_for_copy(relay, io);

@@ -1,4 +1,4 @@
-//! A relay that lacks a version has no place under it, and pays nothing for that.
+//! A switch of version stops neither the cascades nor the documents, whoever lacks it.
 
 use std::collections::BTreeSet;
 
@@ -25,4 +25,25 @@ fn no_directory_lists_a_relay_that_can_not_read_it() {
     }
     rig.relays.borrow_mut().behind.clear();
     assert_eq!(rig.next().directory().relays().count(), 8);
+}
+
+#[test]
+fn a_switch_waits_for_a_quorum_of_witnesses_too_and_blocks_no_renewal() {
+    for behind in [2..4, 0..4] {
+        let mut rig = Rig::new(1, spec(4, 5), &[]);
+        let witnesses =
+            rig.coalition.authorities[behind.clone()].iter().map(|keys| keys.witness.id());
+        rig.relays.borrow_mut().behind.extend(witnesses);
+        rig.crash(behind.clone());
+        rig.start(behind.clone());
+        rig.next();
+        behind.for_each(|seat| rig.ping(0, rig.coalition.authorities[seat].witness.id()));
+        let [switch, renewal] = [Version::NEWEST, Version::FIRST].map(|version| {
+            let proposal = Proposal { version, ..unchanged(&rig) };
+            signed(&mut rig, proposal, 0..3)
+        });
+        rig.hand_in(0, switch).unwrap();
+        assert_eq!(rig.next().directory().version(), Version::FIRST);
+        enact(&mut rig, 0, renewal);
+    }
 }

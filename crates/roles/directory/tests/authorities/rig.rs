@@ -35,7 +35,7 @@ pub struct Rig {
 pub struct Relays {
     pub keys: BTreeMap<NodeId, Identity>,
     pub down: BTreeSet<NodeId>,
-    /// Those that speak only the first version.
+    /// Those that speak only the first version, and any witnesses that do from their next start.
     pub behind: BTreeSet<NodeId>,
     pub pleas: BTreeMap<NodeId, Pleas>,
     /// The round that they date their offers with.
@@ -121,7 +121,9 @@ impl Rig {
         self.authorities.push(add_authority(&mut self.world, &network, &keys, open));
         let (id, relays) = (keys.witness.id(), self.relays.clone());
         self.witnesses.push(self.world.add(Place::server(id), move |io| {
-            let liaison = Liaison::open(&network, id, io)?;
+            let is_behind = relays.borrow().behind.contains(&id);
+            let speaks = if is_behind { Version::FIRST } else { network.speaks() };
+            let liaison = Liaison::open(&network.clone().speaking(speaks), id, io)?;
             io.actions.push(Action::Admit(liaison.peers()));
             let (deaf_to, next_round) = (BTreeSet::new(), io.now.steady);
             let watcher = Watcher { liaison, deaf_to, relays: relays.clone(), next_round };
@@ -327,7 +329,8 @@ impl Relays {
 impl Watcher {
     fn hear(&mut self, relay: NodeId, io: &mut Io) {
         let (mut relays, ledger) = (self.relays.borrow_mut(), self.liaison.ledger());
-        let descriptor = Some(relays.offer(ledger.network().id(), ledger.next_epoch(), relay));
+        let descriptor = (relays.keys.contains_key(&relay))
+            .then(|| relays.offer(ledger.network().id(), ledger.next_epoch(), relay));
         let epoch = ledger.epoch();
         let pleas = relays.pleas.get(&relay).cloned().unwrap_or_default();
         let speaks = if relays.behind.contains(&relay) { Version::FIRST } else { Version::NEWEST };

@@ -191,3 +191,13 @@ fn a_retired_relay_with_a_new_invitation_is_told_that_it_needs_a_new_key() {
     let again = ticket(&mut rig, "Again", 9999, &[0, 1]).redeem(key.id());
     assert!(rig.hand_in(0, again).unwrap_err().to_string().contains("needs a new key"));
 }
+
+#[test]
+#[should_panic(expected = "Unsponsored")]
+fn an_owner_withdraws_alone_after_a_sponsor_has_changed_its_keys() {
+    let mut rig = started(4);
+    let (leaked, keys) = (ticket(&mut rig, "Leaked", 9999, &[0, 1]), rekeyed(&mut rig, 0));
+    rig.hand_in(1, keys).unwrap();
+    rig.next();
+    rig.hand_in(1, change(leaked.withdraw())).unwrap();
+}
