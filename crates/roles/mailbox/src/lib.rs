@@ -174,8 +174,8 @@ struct Totals {
 #[derive(Default)]
 struct DiskHealth {
     write_failed: bool,
-    /// The round in which a write was last tried only to see whether it works again.
-    probed: Round,
+    /// When a write is next tried only to see whether it works again.
+    next_probe: Steady,
     checkpoint_failed: bool,
     /// The round in which cells last failed to become a pool, until they do.
     pooling_failed: Option<Round>,
@@ -578,7 +578,8 @@ impl Replica {
             note(&mut self.disk.checkpoint_failed, result);
         }
         // With nothing to store, it would otherwise never learn that there is room again.
-        if self.disk.write_failed && std::mem::replace(&mut self.disk.probed, round) != round {
+        if self.disk.write_failed && io.now.steady >= self.disk.next_probe {
+            self.disk.next_probe = io.now.steady + self.params.round() / 8;
             let probe = self.shelf.loose.write(io.disk, &self.params, vec![(round, Vec::new())]);
             note(&mut self.disk.write_failed, probe);
         }

@@ -162,3 +162,17 @@ fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_
     rig.run(8);
     assert!(recalls(&mut rig, &desk) && !recalls(&mut rig, &desk));
 }
+
+/// A known issue. No server is left that remembers the later state, so the tip goes again only after a week.
+#[test]
+#[should_panic(expected = "nobody noticed")]
+fn a_loss_is_noticed_though_the_witnesses_are_put_back_with_the_replicas() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let witness = rig.witness.0;
+    let old = copy(&mut rig, &[witness]);
+    send(&mut rig, 0, "tip");
+    rig.run(4);
+    put_back(&mut rig, old);
+    assert!(recalls(&mut rig, &desk), "nobody noticed");
+}

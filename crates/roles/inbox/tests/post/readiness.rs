@@ -2,7 +2,9 @@
 
 use lanternwire_machine::Address;
 use lanternwire_mailbox::Whereabouts;
+use lanternwire_message::Payload;
 use lanternwire_post::talk::Talk;
+use lanternwire_protocol::Params;
 use lanternwire_rig::newsroom::Rig;
 use lanternwire_world::Fate;
 
@@ -150,4 +152,32 @@ fn a_replica_that_runs_on_after_its_move_is_not_ready() {
     rig.world.with(rig.replicas[2], |one, _| one.set_whereabouts(Whereabouts::At(address)));
     let status = rig.world.status(rig.replicas[2]);
     assert!(status["ready"] == false && problems(&rig).contains("address has changed"));
+}
+
+#[test]
+fn two_replicas_answer_within_a_round_of_their_failing_disks_recovery() {
+    for eighths in 0..24 {
+        let (mut rig, _desk) = newsroom_with(Params { epoch_rounds: 15, ..quick() });
+        let replicas = rig.replicas.clone();
+        let set_failing = |rig: &mut Rig, is_failing| {
+            for replica in &replicas[..2] {
+                rig.world.disk(*replica).set_full(is_failing);
+                rig.world.disk(*replica).set_unreadable(is_failing);
+            }
+        };
+        for _ in 0..10 {
+            send(&mut rig, 0, "tip");
+            rig.run(2);
+        }
+        set_failing(&mut rig, true);
+        for round in 0..15 {
+            rig.ask(round % 3, &[Payload::Loop]);
+            if round == 11 {
+                rig.world.kill(replicas[2]);
+            }
+        }
+        rig.world.run_for(rig.params.round() / 8 * eighths);
+        set_failing(&mut rig, false);
+        assert!(rig.confirms(0, &[Payload::Loop]), "after {eighths} eighths of a round more");
+    }
 }
