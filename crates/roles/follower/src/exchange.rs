@@ -8,7 +8,6 @@ use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, MailboxId, Ro
 use rand::seq::IteratorRandom;
 
 use crate::clock::micros;
-use crate::keys::KEYS_A_MAILBOX;
 use crate::{Follower, Heard};
 
 /// What one peer may cost between two pings, in each kind. The rest is dropped, and an honest peer
@@ -144,14 +143,13 @@ impl Follower {
             let own = mailboxes_of(from, roster);
             bundle.keys.retain(|key| own.is_empty() || own.contains(&key.body.mailbox));
             bundle.cards.retain(|card| own.is_empty() || own.contains(&card.body.mailbox));
-            bundle.keys.truncate(KEYS_A_MAILBOX * own.len().max(1));
-            bundle.cards.truncate(own.len().max(1));
+            bundle.limit(own.len().max(1));
         }
-        let cards = bundle.cards.iter().map(|card| card.signature);
-        let theirs = bundle.keys.iter().map(|key| key.signature).chain(cards).collect();
+        let theirs = bundle.signatures();
         self.keys.merge(bundle, roster, self.clock.round(io.now));
         // Phones seal to what relays hold. Only by way of a witness can its owner learn that it has lost that.
-        let lost = is_relay(self.me).then(|| self.keys.some_besides(&theirs, io.rng)).flatten();
+        let lost =
+            is_relay(self.me).then(|| self.keys.ring.some_besides(&theirs, io.rng)).flatten();
         if let Some(heard) = self.heard.get_mut(&from) {
             heard.fetched = lost.is_none().then_some((heard.pong.keys, self.keys.digest));
         }

@@ -1,19 +1,15 @@
 //! A server's key ring, and the keys that it publishes itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lanternwire_crypto::Signature;
-use lanternwire_machine::{Bytes, Disk, Rng};
+use lanternwire_machine::{Bytes, Disk};
 use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{Bundle, Digest, KeyRing, Roster, Round, codec};
 use lanternwire_store::snapshot;
-use rand::seq::IteratorRandom;
 
 const FILE: &str = "key-ring";
 const VERSION: u16 = 1;
-
-/// A ring has the last period's, this one's and the next's.
-pub const KEYS_A_MAILBOX: usize = 3;
 
 #[derive(Default)]
 pub struct Keys {
@@ -65,18 +61,6 @@ impl Keys {
         Bundle { keys: keys.cloned().collect(), cards: self.published.cards.clone() }
     }
 
-    /// As many as one mailbox has of the keys and cards whose signatures are not among these, if there are any.
-    pub fn some_besides(&self, known: &BTreeSet<Signature>, rng: &mut Rng) -> Option<Bundle> {
-        self.ring.signatures().find(|one| !known.contains(one))?;
-        let Bundle { keys, cards } = self.ring.bundle();
-        let keys = keys.into_iter().filter(|key| !known.contains(&key.signature));
-        let cards = cards.into_iter().filter(|card| !known.contains(&card.signature));
-        Some(Bundle {
-            keys: keys.choose_multiple(rng, KEYS_A_MAILBOX),
-            cards: cards.choose_multiple(rng, 1),
-        })
-    }
-
     pub fn message(&mut self) -> Bytes {
         let encode = || codec::encode(&Message::Keys(self.ring.bundle()));
         self.message.get_or_insert_with(encode).clone()
@@ -109,6 +93,7 @@ mod tests {
 
     use lanternwire_crypto::HybridSecret;
     use lanternwire_founding::{Coalition, Spec};
+    use lanternwire_machine::Rng;
 
     use lanternwire_protocol::{MailboxId, MailboxKey, Params, Signed};
     use rand::SeedableRng;

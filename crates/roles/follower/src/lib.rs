@@ -371,6 +371,12 @@ impl Follower {
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
             }
             Request::Keys => self.keys.response(),
+            Request::KeysWith(lost) => {
+                let mut lost = lost.clone();
+                lost.limit(1);
+                self.keys.merge(lost, self.shelf.newest(), self.clock.round(now));
+                self.keys.response()
+            }
             Request::KeysSince(round) => self.keys.response_since(*round),
             _ => return None,
         })

@@ -230,7 +230,8 @@ impl Kind {
             Request::Directory(None)
             | Request::DirectoryAfter(_)
             | Request::Keys
-            | Request::KeysSince(_) => Ok(Self::Copy),
+            | Request::KeysSince(_)
+            | Request::KeysWith(_) => Ok(Self::Copy),
             Request::Document(epoch) | Request::Directory(Some(epoch)) => (*epoch
                 <= follower.newest().epoch)
                 .then_some(Self::Document)

@@ -1,13 +1,17 @@
 //! Mailbox keys and newsroom cards. Their owners sign them and they travel outside agreement, so
 //! they go on rolling while an epoch runs over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, HybridKey, NodeId, Signature};
+use lanternwire_crypto::{Digest, HybridKey, NodeId, Rng, Signature};
+use rand::seq::IteratorRandom;
 
 use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
+
+/// A ring has the last period's, this one's and the next's.
+const KEYS_A_MAILBOX: usize = 3;
 
 crate::statements! {
     MailboxKey => "mailbox-key",
@@ -91,6 +95,19 @@ impl BorshDeserialize for NewsroomCard {
     }
 }
 
+impl Bundle {
+    pub fn signatures(&self) -> BTreeSet<Signature> {
+        let cards = self.cards.iter().map(|card| card.signature);
+        self.keys.iter().map(|key| key.signature).chain(cards).collect()
+    }
+
+    /// Cuts it to what so many mailboxes have.
+    pub fn limit(&mut self, mailboxes: usize) {
+        self.keys.truncate(KEYS_A_MAILBOX * mailboxes);
+        self.cards.truncate(mailboxes);
+    }
+}
+
 impl KeyRing {
     /// Takes what is new, current in `now` and signed by its owner, and forgets what no longer is.
     /// Returns whether anything changed.
@@ -104,7 +121,7 @@ impl KeyRing {
         self.keys.retain(|_, key| current(key));
         changed |= self.keys.len() != before;
         let mailboxes = usize::from(directory.mailbox_count());
-        for key in bundle.keys.into_iter().take(3 * mailboxes) {
+        for key in bundle.keys.into_iter().take(KEYS_A_MAILBOX * mailboxes) {
             if key.body.network == directory.network && current(&key) {
                 let slot = (key.body.mailbox, key.body.period);
                 changed |= offer(&mut self.keys, slot, key, |body| body.serial);
@@ -146,6 +163,17 @@ impl KeyRing {
     pub fn signatures(&self) -> impl Iterator<Item = Signature> {
         let keys = self.keys.values().map(|key| key.signature);
         keys.chain(self.cards.values().map(|card| card.signature))
+    }
+
+    /// As many as one mailbox has of the keys and cards whose signatures are not among these, if there are any.
+    pub fn some_besides(&self, known: &BTreeSet<Signature>, rng: &mut Rng) -> Option<Bundle> {
+        self.signatures().find(|one| !known.contains(one))?;
+        let keys = self.keys.values().filter(|key| !known.contains(&key.signature)).cloned();
+        let cards = self.cards.values().filter(|card| !known.contains(&card.signature)).cloned();
+        Some(Bundle {
+            keys: keys.choose_multiple(rng, KEYS_A_MAILBOX),
+            cards: cards.choose_multiple(rng, 1),
+        })
     }
 
     /// Equal for two rings that hold the same.

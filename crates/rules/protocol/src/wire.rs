@@ -191,6 +191,8 @@ pub enum Request {
     CaughtUp(MailboxId),
     /// To a witness. Answered by [`Response::Versions`].
     Versions,
+    /// Hands back a few keys that a server's ring lacked. Answered as `Keys` is.
+    KeysWith(Bundle),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

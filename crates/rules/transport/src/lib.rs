@@ -77,7 +77,7 @@ impl Limits {
             // Its twelve lists take 384 bytes for each packet, where a batch takes over 2,000.
             Ok(Trail(_)) => self.message / 4,
             Ok(Directory(_) | DirectoryAfter(_) | Hello { .. } | Versions) => DIRECTORY_BYTES,
-            Ok(Keys | KeysSince(_)) => KEYS_BYTES,
+            Ok(Keys | KeysSince(_) | KeysWith(_)) => KEYS_BYTES,
             Ok(_) => OTHER_BYTES,
         }
     }

@@ -303,3 +303,30 @@ fn a_phone_that_has_long_lacked_a_newsrooms_key_gets_it_soon_after_its_desk_star
     rig.world.start(rig.desks[0]).unwrap();
     rig.connect(phone);
 }
+
+#[test]
+fn a_desk_learns_of_a_card_that_only_a_phone_still_holds() {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    let servers = rig.relays.iter().chain(&rig.witnesses).map(|id| rig.world.node_of(*id).unwrap());
+    let (servers, desk) = (Vec::from_iter(servers), rig.desks[0]);
+    let newsroom = rig.replicas.iter().copied().chain([desk.0]);
+    let copies = Vec::from_iter(newsroom.map(|node| (node, rig.world.disk(node).clone())));
+    rig.world.with(desk, |desk, _| desk.0.rotate());
+    rig.until(40, "the new card comes", |rig| {
+        rig.phone(phone).phones.card(rig.newsroom()).unwrap().serial > 0
+    });
+
+    let all = Vec::from_iter(servers.iter().copied().chain(copies.iter().map(|(node, _)| *node)));
+    all.iter().for_each(|node| rig.world.kill(*node));
+    for (node, file) in
+        servers.iter().flat_map(|node| [(*node, "key-ring"), (*node, "replica-writes")])
+    {
+        lanternwire_machine::Disk::remove(rig.world.disk(node), file).unwrap();
+    }
+    copies.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
+    all.iter().for_each(|node| rig.world.start(*node).unwrap());
+    rig.until(100, "the desk says that it must take over", |rig| {
+        rig.world.status(desk)["displaced"] == true
+    });
+}

@@ -97,7 +97,8 @@ impl Queries {
             | Request::DirectoryAfter(_)
             | Request::Hello { .. }
             | Request::Keys
-            | Request::KeysSince(_) => Some(DOCUMENTS),
+            | Request::KeysSince(_)
+            | Request::KeysWith(_) => Some(DOCUMENTS),
             Request::Trail(_) => Some(TRAILS),
             _ => return cx.decline(caller.request, Decline::Invalid),
         };

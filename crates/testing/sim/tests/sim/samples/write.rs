@@ -108,6 +108,7 @@ impl Samples {
             Request::Directory(Some(batch.epoch)),
             Request::Status,
             Request::KeysSince(batch.round),
+            Request::KeysWith(Default::default()),
             Request::Verdict(batch),
             Request::Trail(batch),
             Request::Statements(batch),
