@@ -342,13 +342,24 @@ impl Rig {
 
     /// The answers in the payloads' order.
     pub fn ask(&mut self, replica: usize, payloads: &[Payload]) -> Option<Vec<Answer>> {
+        let answers = self.ask_or_damage(replica, payloads)?.into_iter();
+        Some(answers.map(|answer| answer.expect("the answer opens")).collect())
+    }
+
+    /// The same, with `None` for each packet that the replica had no key for.
+    pub fn ask_or_damage(
+        &mut self,
+        replica: usize,
+        payloads: &[Payload],
+    ) -> Option<Vec<Option<Answer>>> {
         let offer = self.slice(payloads);
         let sealed = self.offer_from(self.exit, replica, &offer.slice)?;
-        let mut answers = vec![Answer::Nothing; payloads.len()];
+        let mut answers = vec![None; payloads.len()];
         for ((index, sent), answer) in
             offer.sent.iter().zip(sealed.chunks(packet::answer_len(&self.params, HOPS)))
         {
-            answers[*index] = Answer::decode(&sent.open(answer, &[]).unwrap()).unwrap();
+            answers[*index] =
+                sent.open(answer, &[]).ok().map(|plain| Answer::decode(&plain).unwrap());
         }
         Some(answers)
     }

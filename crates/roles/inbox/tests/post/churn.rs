@@ -33,6 +33,8 @@ struct Churn {
     copies: Vec<Vec<MemoryDisk>>,
     /// How many tips had been shown when two replicas last lost their mail, and with it the desk's notes.
     forgotten: usize,
+    /// How many the former desks had shown.
+    former_tips: usize,
 }
 
 /// Each has one tip.
@@ -57,8 +59,17 @@ impl Churn {
     fn new(seed: u64) -> Self {
         let days = Params { key_rounds: ERA / 5, keep_rounds: 6 * ERA, ..quick() };
         let (rig, desk) = newsroom_with(Params { epoch_rounds: 20, list_rounds: 30, ..days });
-        let (phones, replies, copies, forgotten) = Default::default();
-        Self { rig, desk, rng: Rng::seed_from_u64(seed), phones, replies, copies, forgotten }
+        let (phones, replies, copies, forgotten, former_tips) = Default::default();
+        Self {
+            rig,
+            desk,
+            rng: Rng::seed_from_u64(seed),
+            phones,
+            replies,
+            copies,
+            forgotten,
+            former_tips,
+        }
     }
 
     fn step(&mut self) {
@@ -126,7 +137,10 @@ impl Churn {
                 let tip =
                     phone.conversation.seal(&rig.params, &card, phone.heading, &phone.text, rng);
                 let cells = rig.cells(&tip);
-                if rig.confirms(rng.random_range(0..3), &cells) {
+                let answers = rig.ask_or_damage(rng.random_range(0..3), &cells);
+                if answers.is_some_and(|all| {
+                    all.into_iter().all(|it| it.is_some_and(|it| it.is_stored()))
+                }) {
                     phone.stored = Some(card.serial);
                 }
             }
@@ -158,6 +172,9 @@ impl Churn {
         self.desk.unlock(&mut self.rig, 0);
         let (confirmed, era) = (self.confirmed(), Era::of(&self.rig.params, self.rig.round()));
         self.rig.world.with(self.desk.node, |reader, _| {
+            self.desk.tips()[self.former_tips..]
+                .iter()
+                .for_each(|tip| reader.inbox.serve(&tip.thread, 0));
             for Written { thread, reply, .. } in self.replies.iter().filter(|it| !it.is_former) {
                 match confirmed.contains(&reply.id) {
                     true => reader.inbox.recall(thread, era, Posted::Waiting(reply.clone())),
@@ -238,6 +255,7 @@ impl Churn {
         self.write_tip();
         self.phones.iter_mut().for_each(|phone| phone.is_wiped = false);
 
+        self.former_tips = self.desk.tips().len();
         let mut keys = DeskKeys::generate(&self.rig.root(), &mut self.rng);
         keys.take_over();
         self.desk.keys.borrow_mut().stored = Some(keys);
@@ -360,11 +378,11 @@ impl Churn {
         );
 
         let confirmed = self.confirmed();
-        for Written { thread, reply, .. } in std::mem::take(&mut self.replies) {
+        for Written { thread, reply, is_former } in std::mem::take(&mut self.replies) {
             assert!(confirmed.contains(&reply.id), "a reply is still queued");
             for replica in 0..3 {
                 let found = self.look(replica, &thread).into_iter().filter(|id| *id == reply.id);
-                assert_eq!(found.count(), 1, "a confirmed reply at replica {replica}");
+                assert_eq!(found.count(), 1, "a reply at replica {replica}, former: {is_former}");
             }
         }
         self.phones.clear();
