@@ -65,6 +65,10 @@ impl Letters {
         self.threads.is_empty()
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.threads.values().map(|thread| thread.entries.len()).sum()
+    }
+
     pub(crate) fn has_thread(&self, thread: ThreadId) -> bool {
         self.threads.contains_key(&thread)
     }

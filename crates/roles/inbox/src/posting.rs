@@ -277,13 +277,20 @@ impl Inbox {
         if now - self.asked >= params.rounds(UP_ROUNDS) {
             self.posting.answered = Some(self.asked);
         }
+        let ids = |left: &[(ThreadKey, Item)]| BTreeSet::from_iter(left.iter().map(|it| it.1.id()));
         if is_due {
+            let Posting { letters, left, .. } = &self.posting;
+            let (version, before) = (letters.version, (letters.len(), ids(left)));
             for (thread, item) in std::mem::take(&mut self.posting.left) {
                 self.file_new(&thread, item, round);
             }
             let Posting { letters, editions, unconfirmed, left, .. } = &mut self.posting;
             *left = letters.shed(CAPACITY, |id| unconfirmed.contains_key(&id));
             left.iter().for_each(|(_, item)| _ = unconfirmed.remove(&item.id()));
+            // If they still have no room, this table is no news that anyone should wait for.
+            if (letters.len(), ids(left)) == before {
+                letters.version = version;
+            }
             editions.build(letters.clone(), (&self.config, desk, key), &self.feeds, round, io);
         }
     }

@@ -398,6 +398,13 @@ fn a_desk_that_has_been_closed_since_the_theft_serves_the_thiefs_backup_and_warn
     assert!(a_thiefs_backup_opens_a_later_tip(0));
 }
 
+/// A known issue. The desk can't tell that backup from one of its owner's.
+#[test]
+#[should_panic(expected = "the thief reads it")]
+fn a_thiefs_backup_opens_no_later_tip_though_the_desk_has_been_closed_since() {
+    assert!(!a_thiefs_backup_opens_a_later_tip(0), "the thief reads it");
+}
+
 #[test]
 fn a_restored_desk_warns_of_a_thiefs_backup_until_a_cut_off_and_never_of_its_own() {
     for is_robbed in [false, true] {

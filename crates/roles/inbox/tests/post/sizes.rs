@@ -47,6 +47,12 @@ fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
     let stored = desk.replies_stored();
     let inbox = &rig.world.get(desk.node).unwrap().inbox;
     assert!(inbox.is_idle() && inbox.summary().replies_left == 130 - stored);
+    let is_busy =
+        |world: &mut lanternwire_world::World| world.get(desk.node).unwrap().inbox.has_unposted();
+    assert!(
+        !rig.world.run_until(rig.params.rounds(period_rounds(&rig.params)), is_busy),
+        "commands wait for the next table"
+    );
     let served = Vec::from_iter(sources.extract_if(.., |it| rig.replies(0, it).len() == 1));
     assert!(served.len() == stored && (100..130).contains(&stored), "{stored}");
     for source in served {
