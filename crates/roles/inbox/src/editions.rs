@@ -49,6 +49,7 @@ pub(crate) struct Editions {
     building: Option<(u64, Task<Whole>)>,
     /// An edition that has the letters of that version.
     latest: Option<(u64, Edition)>,
+    previous: Option<(u64, Edition)>,
     out: Option<Out>,
     /// It takes the place of one that replicas fetched and failed to store, so its pages are no progress.
     is_retry: bool,
@@ -66,7 +67,7 @@ struct Out {
 impl Editions {
     pub(crate) fn new(writer: u64) -> Self {
         let (shut, reading, failed, serial, building, latest, out, pages) = Default::default();
-        let (ancestry, (inherited, is_heir, is_retry)) =
+        let (ancestry, (inherited, is_heir, is_retry, previous)) =
             (Ancestry::new(writer), Default::default());
         Self {
             ancestry,
@@ -74,6 +75,7 @@ impl Editions {
             inherited,
             is_heir,
             is_retry,
+            previous,
             reading,
             failed,
             serial,
@@ -192,7 +194,14 @@ impl Editions {
 
     /// The version of the letters that two replicas hold, and its edition.
     pub(crate) fn stored(&self, feeds: &[Feed]) -> Option<&(u64, Edition)> {
-        self.latest.as_ref().filter(|(_, own)| is_listed(feeds, |listed| listed == own))
+        let latest = self.latest.as_ref()?;
+        if is_listed(feeds, |listed| *listed == latest.1) {
+            return Some(latest);
+        }
+        // A table that only keeps the schedule leaves nothing unposted while it is on its way.
+        self.previous.as_ref().filter(|(version, own)| {
+            *version == latest.0 && is_listed(feeds, |listed| listed == own || *listed == latest.1)
+        })
     }
 
     pub(crate) fn last_built(&self) -> Option<Round> {
@@ -249,7 +258,7 @@ impl Editions {
         if let Some((version, task)) = &mut self.building
             && let Some(whole) = task.take()
         {
-            self.latest = Some((*version, whole.signed.body.clone()));
+            self.previous = self.latest.replace((*version, whole.signed.body.clone()));
             (self.building, self.out) = (None, Some(Out { whole, offered: None, moved: now }));
         }
         if let Some(Out { whole, offered, .. }) = &mut self.out

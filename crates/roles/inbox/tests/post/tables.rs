@@ -304,3 +304,17 @@ fn tables_that_replicas_keep_failing_to_store_are_no_progress() {
     });
     assert_eq!(first, later, "a command would wait for ever");
 }
+
+#[test]
+fn nothing_counts_as_unposted_while_a_table_with_no_news_is_on_its_way() {
+    let (mut rig, desk) = newsroom_with(quick());
+    rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    let delay = rig.params.round() / 4;
+    rig.world.watch(move |_| Fate::Delay(delay));
+    assert!(!rig.world.run_until(rig.params.rounds(20), |world| {
+        world.get(desk.node).unwrap().inbox.has_unposted()
+    }));
+}
