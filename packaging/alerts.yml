@@ -52,7 +52,7 @@ groups:
         for: 10m
         labels: { severity: critical }
         annotations:
-          summary: The replica takes no tips. `lanternwire status` says why.
+          summary: The replica takes no tips, or may lack some. `lanternwire status` says why.
       - alert: LanternwireMailboxFlooded
         expr: lanternwire_flooded == 1
         labels: { severity: critical }

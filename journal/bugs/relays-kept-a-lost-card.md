@@ -6,3 +6,4 @@
 - **Fix.** A relay answers a witness's ring with what that lacks, a few at a time, until the witness has it all. The replicas then turn to their reserve keys, and the desk says that it must take over.
 - **Test.** `a_restored_desk_learns_of_a_card_that_only_the_relays_still_hold`, `restored_replicas_outrank_a_mailbox_key_that_only_the_relays_still_hold`, and the seed, which no longer has a waiver.
 - **Cost.** A relay can make each witness check four more signatures a round. A test had asserted that a witness takes no key from a relay; `a_relay_has_three_keys_checked_in_a_round_and_only_by_a_witness` now bounds that cost.
+- **The same on phones,** from reading. If the relays are put back too, only phones hold the lost card. One whose ring has what a server's lacks now sends that with its next fetch, as `KeysWith`, which is metered as a whole ring is. A server of 0.5.0 refuses that request, and the fetch after it is a plain one. The test is `a_desk_learns_of_a_card_that_only_a_phone_still_holds`.

@@ -65,6 +65,10 @@ pub struct View {
     false_alarms: u32,
     /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.
     keys_until: Option<Round>,
+    /// Whether the fetch that is out is of a whole ring, and what the last such lacked. Every server may
+    /// have lost a key that the phone would go on sealing to, so its next fetch hands that back.
+    asks_whole_ring: bool,
+    lost_keys: Option<Bundle>,
     errands: Errands<Need>,
     time: Timekeeper,
     directory: Pace,
@@ -134,6 +138,8 @@ impl View {
             keys_digest: [0; 8],
             currency: Currency::default(),
             other_keys: 0,
+            asks_whole_ring: false,
+            lost_keys: None,
             false_alarms: 0,
             errands: Errands::new(first_call),
             time: Timekeeper::default(),
@@ -315,10 +321,12 @@ impl View {
                 self.take_directory(response, None, io);
             }
             (Some(Need::Keys), Some(Response::Keys(bundle))) => {
+                let theirs = self.asks_whole_ring.then(|| bundle.signatures());
                 if self.take_keys(bundle, io.now.steady) {
                     // The cache only saves a download, so a full disk is no reason to stop.
                     let _ = snapshot::save(io.disk, KEYS_FILE, VERSION, &self.keys.bundle());
                 }
+                self.lost_keys = theirs.and_then(|theirs| self.keys.some_besides(&theirs, io.rng));
                 // The next fetch asks another server, so only a phone with no keys goes on now.
                 if !self.reachable().is_empty() {
                     self.errands.finish(Need::Keys, io);
@@ -499,7 +507,9 @@ impl View {
             (self.other_keys, self.false_alarms) = (0, self.false_alarms + u32::from(told));
             let servers = self.sources(io.rng);
             // If that doesn't bring it level with the doors, the next fetch is of the whole ring.
-            let request = self.keys_until.take().map_or(Request::Keys, Request::KeysSince);
+            let whole = self.lost_keys.take().map_or(Request::Keys, Request::KeysWith);
+            self.asks_whole_ring = self.keys_until.is_none();
+            let request = self.keys_until.take().map_or(whole, Request::KeysSince);
             self.errands.start(Need::Keys, &request, servers, 4 * self.patience());
         }
     }

@@ -305,7 +305,6 @@ fn a_phone_that_has_long_lacked_a_newsrooms_key_gets_it_soon_after_its_desk_star
 }
 
 #[test]
-#[should_panic(expected = "the desk says that it must take over")]
 fn a_desk_learns_of_a_card_that_only_a_phone_still_holds() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
