@@ -1,5 +1,6 @@
 //! Stops that are nobody's fault cost no link.
 
+use lanternwire_directory::Offence;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::Params;
 use lanternwire_world::{Fate, Node};
@@ -100,4 +101,19 @@ fn a_relay_that_wakes_too_late_for_its_batch_has_no_lapse() {
     rig.world.pause(rig.at(2), ROUND * 14);
     rig.run(20);
     assert_eq!(rig.next_document().record.conduct, []);
+}
+
+#[test]
+fn with_a_second_cascade_it_is_charged_once_as_absent_and_nobody_rests() {
+    let mut rig = Rig::new(1);
+    rig.run_into_round(ROUND / 2);
+    let sleeper = rig.roster.cascades[0][2].id;
+    rig.world.pause(rig.relays[&sleeper], ROUND * 14);
+    rig.run(20);
+    let (document, now) = (rig.next_document(), rig.round());
+    let charged = document.record.conduct.iter();
+    let charged = charged.map(|one| (one.relay, one.last, one.lapses_left(now, &params())));
+    assert_eq!(Vec::from_iter(charged), [(sleeper, Some(Offence::Absence), 2)]);
+    assert!(document.record.rests.settled.iter().all(|one| one.restored < now));
+    assert_eq!(document.record.rests.resting, []);
 }

@@ -1,7 +1,7 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
 use lanternwire_sim::{FIRST_WITH_SITES, Simulation, draw, run_seeds, threads};
-use lanternwire_trial::{FaultKind, Report, Scenario};
+use lanternwire_trial::Report;
 
 #[test]
 fn drawn_scenarios_keep_every_promise() {
@@ -83,10 +83,7 @@ fn epochs_go_on_while_one_authority_after_another_restarts() {
 
 #[test]
 fn epochs_go_on_with_one_seat_put_back_and_one_that_equivocates() {
-    let mut scenario = Scenario::parse(include_str!("../seeds/chancy/102001694.toml")).unwrap();
-    // With these, fewer than five relays offer themselves, and no document could have a cascade.
-    scenario.faults.retain(|one| one.kind != FaultKind::Drain);
-    Simulation::new(scenario).unwrap().finish().assert_passed();
+    Simulation::of(include_str!("seat-put-back.toml")).finish().assert_passed();
 }
 
 #[test]
