@@ -8,7 +8,7 @@ use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Ending, Event, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Finding, Group, Order, Params, Round, Verdict, codec};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
@@ -44,6 +44,73 @@ fn trace_last(rig: &mut Rig, phone: Handle<Phone>, pick: fn(&Ending) -> bool) ->
     };
     rig.until(20, "the trace ends", |rig| !verdicts(rig).is_empty());
     check_verdict(&rig.coalition.network, &rig.roster(phone), &verdicts(rig)[0]).unwrap()
+}
+
+/// Whether a trace finds a verdict on a batch that only its entry and one phone know of.
+fn is_a_hidden_batch_traced(had_inquired: bool) -> bool {
+    let mut rig = Rig::new(params(), 5);
+    let phone = rig.phones(1);
+    rig.world.with(phone, |one, _| one.phones.set_awake(|slot, _| slot.round == OFFENCE));
+    let relays = Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id)));
+    let hide = |rig: &mut Rig, may_inquire: bool| {
+        let relays = relays.clone();
+        rig.world.watch(move |passing| {
+            let (is_relays, bytes) = (relays.contains(&passing.from), passing.bytes);
+            let is_lost = match passing.via {
+                Via::Link => {
+                    is_relays
+                        && !matches!(
+                            codec::decode(bytes),
+                            Ok(Message::Ping(_)
+                                | Message::Private(_)
+                                | Message::Placard(_)
+                                | Message::WantKeys
+                                | Message::WantDirectory(_))
+                        )
+                }
+                Via::Request(_) => {
+                    !may_inquire && matches!(codec::decode(bytes), Ok(Request::Inquire(_)))
+                }
+                Via::Response(_) => {
+                    is_relays
+                        && matches!(
+                            codec::decode(bytes),
+                            Ok(Response::Verdict(_) | Response::Trail(_))
+                        )
+                }
+            };
+            if is_lost { Fate::Lose } else { Fate::Pass }
+        });
+    };
+    let from = rig.params.rounds(OFFENCE.0) + rig.params.round() * 3 / 4;
+    rig.world.run_for(from - rig.world.elapsed());
+    hide(&mut rig, had_inquired);
+    let ended = |event: &Event| match event {
+        Event::Ended { sent, .. } => Some(sent.clone()),
+        _ => None,
+    };
+    rig.until(400, "the try ends", |rig| !rig.phone(phone).all(ended).is_empty());
+    hide(&mut rig, true);
+    let sent = rig.phone(phone).all(ended).remove(0);
+    rig.world.with(phone, |one, _| one.phones.trace(sent));
+    let traced = |event: &Event| match event {
+        Event::Traced { verdict, .. } => Some(verdict.is_some()),
+        _ => None,
+    };
+    rig.until(400, "the trace ends", |rig| !rig.phone(phone).all(traced).is_empty());
+    rig.phone(phone).all(traced)[0]
+}
+
+#[test]
+fn a_trace_finds_a_hidden_batchs_verdict_once_its_phone_has_inquired() {
+    assert!(is_a_hidden_batch_traced(true));
+}
+
+/// The vault keeps a conversation's last packet without the entry's receipt.
+#[test]
+#[should_panic(expected = "the trace showed no receipt")]
+fn a_trace_finds_a_hidden_batchs_verdict_though_no_inquiry_got_through() {
+    assert!(is_a_hidden_batch_traced(false), "the trace showed no receipt");
 }
 
 #[test]
