@@ -351,6 +351,7 @@ impl<M: Machine + 'static> Node<M> {
                     net.admitted = peers.len();
                     links.admit(peers);
                 }
+                (Action::LeastLine(rate), _, _) => net.shaper.set_least_line(rate),
                 (Action::KeepFor(time), _, _) => net.options.limits.kept_for = time,
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),

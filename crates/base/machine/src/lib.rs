@@ -136,6 +136,8 @@ pub enum Action {
     Keep(RequestId),
     /// Sets how long a kept call may be idle.
     KeepFor(Duration),
+    /// Sets the bytes a second that the line is sure to carry, where a charter has changed them.
+    LeastLine(u64),
     /// Makes a new first request on a call that its server has kept. It is sealed only if an
     /// earlier one was.
     Resume { call: CallId, bytes: Bytes },

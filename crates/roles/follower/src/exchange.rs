@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady};
+use lanternwire_machine::{Action, CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
 use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, MailboxId, Roster, codec};
 use rand::seq::IteratorRandom;
@@ -209,6 +209,10 @@ impl Follower {
         self.next_ping =
             now.steady + if std::mem::take(&mut self.is_new_offer) { own } else { gap };
         self.allowance.renew();
+        // The driver starts with the founding one, whose directory is always held.
+        if self.rosters().any(|one| one.params.least_line != params.least_line) {
+            io.actions.push(Action::LeastLine(params.least_line));
+        }
         if std::mem::replace(&mut self.period, params.key_period(round)) != self.period {
             self.merge_published(now);
         }

@@ -121,9 +121,16 @@ impl Gauge {
         let first = FIRST.min(least_line as f64 / SEARCH_GAIN);
         let best = [first / 2.0, first].map(Best::of);
         let (trials, begun, queued_bytes, guess, searches, eased, echoes) = Default::default();
-        let least = (least_line as f64 * LEAST_PART).clamp(LEAST, FIRST);
-        let promised = least_line as f64 * PAYLOAD;
+        let [least, promised] = Self::floors(least_line);
         Self { trials, begun, best, queued_bytes, least, promised, guess, searches, eased, echoes }
+    }
+
+    pub fn set_least_line(&mut self, least_line: u64) {
+        [self.least, self.promised] = Self::floors(least_line);
+    }
+
+    fn floors(least_line: u64) -> [f64; 2] {
+        [(least_line as f64 * LEAST_PART).clamp(LEAST, FIRST), least_line as f64 * PAYLOAD]
     }
 
     /// In bytes a second, for what goes to this peer or to the public.
@@ -235,6 +242,13 @@ impl Gauge {
 mod tests {
     use super::*;
     use crate::path::Probe;
+
+    #[test]
+    fn the_sure_rate_follows_a_new_charters_line() {
+        let mut gauge = Gauge::new(1_000_000);
+        gauge.set_least_line(100_000_000);
+        assert_eq!(gauge.sure_rate(), Gauge::new(100_000_000).sure_rate());
+    }
 
     #[test]
     fn echoes_that_are_always_late_leave_an_eighth_of_the_charters_line() {

@@ -103,6 +103,11 @@ impl Shaper {
         }
     }
 
+    /// Follows a charter that has changed the least line.
+    pub fn set_least_line(&mut self, least_line: u64) {
+        self.gauge.set_least_line(least_line);
+    }
+
     /// All that may go now.
     pub fn release(&mut self, senders: &mut [Sender], now: Duration) -> Vec<Release> {
         let mut released = Vec::new();

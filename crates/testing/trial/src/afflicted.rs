@@ -107,6 +107,7 @@ impl Afflictions {
             | Action::HangUp(_)
             | Action::Keep(_)
             | Action::KeepFor(_)
+            | Action::LeastLine(_)
             | Action::Job(_) => true,
         });
         io.actions.extend(actions.into_iter().map(|action| {

@@ -189,6 +189,8 @@ impl World {
                     self.order(node, Duration::ZERO, Order::Expect { from, to, bytes });
                 }
             }
+            // No scenario with lines changes its charter.
+            Action::LeastLine(_) => {}
             Action::KeepFor(time) => self.wires.iter_mut().for_each(|wires| wires.keep_for(time)),
             Action::Reserve(peers) => {
                 if let Some(wires) = &mut self.wires {

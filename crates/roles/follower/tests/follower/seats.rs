@@ -191,3 +191,21 @@ fn a_server_with_an_exported_genesis_neither_takes_nor_keeps_a_directory_by_reti
     });
     assert_eq!(held, [1, 9, 1]);
 }
+
+#[test]
+fn a_server_tells_its_driver_of_a_least_line_that_is_no_longer_the_founding_one() {
+    let rng = &mut Rng::seed_from_u64(1);
+    let Coalition { network, authorities, relays, .. } =
+        Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
+    let mut directory = rekeyed(&network, &authorities, &[]).directory;
+    directory.params.least_line = 99_000_000;
+    let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
+    let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
+
+    let (now, disk) = (Now::default(), &mut MemoryDisk::new());
+    let io = &mut Io { now, disk, rng, actions: &mut Vec::new() };
+    let mut follower = Follower::open(network.clone(), relays[0].id(), io);
+    assert!(follower.adopt(certified.verify(&network).unwrap(), io));
+    follower.poll(io);
+    assert!(io.actions.iter().any(|one| matches!(one, Action::LeastLine(99_000_000))));
+}
