@@ -233,6 +233,7 @@ said-proxy-is-socks = The proxy answers as Tor's SOCKS port does. Write { $a } b
 said-cleared = You have cleared its text.
 said-late = It was delayed, and came after a reply that the newsroom wrote later.
 said-unsealed = It waits for the newsroom's current key, and can be sealed to that only while unlocked.
+said-crowded-out = It waits for room behind other messages. If the program stops first, it leaves after the next unlock.
 said-resting = It has gone four times, and the newsroom may still not have all of it. It goes again if you unlock in a week.
 said-closed-unread = The newsroom has closed, and may never read it.
 said-stranded = The newsroom has changed its desk, which may be unable to open it.

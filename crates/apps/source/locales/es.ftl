@@ -235,6 +235,7 @@ said-proxy-is-socks = El proxy responde como el puerto SOCKS de Tor. Escribe { $
 said-cleared = Has borrado su texto.
 said-late = Se retrasó y llegó después de una respuesta que la redacción escribió más tarde.
 said-unsealed = Espera la clave actual de la redacción, y solo puede cifrarse con ella mientras esté desbloqueado.
+said-crowded-out = Espera sitio detrás de otros mensajes. Si el programa se detiene antes, saldrá cuando vuelvas a desbloquear.
 said-resting = Ya ha salido cuatro veces, y puede que la redacción aún no lo tenga entero. Saldrá de nuevo si desbloqueas dentro de una semana.
 said-closed-unread = La redacción ha cerrado y quizá nunca lo lea.
 said-stranded = La redacción ha cambiado de equipo receptor, que quizá no pueda abrirlo.

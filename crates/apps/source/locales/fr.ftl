@@ -235,6 +235,7 @@ said-proxy-is-socks = Le proxy répond comme le port SOCKS de Tor. Écrivez { $a
 said-cleared = Vous avez effacé son texte.
 said-late = Elle a été retardée et est arrivée après une réponse écrite plus tard par la rédaction.
 said-unsealed = Il attend la clé actuelle de la rédaction et ne peut être chiffré avec elle que si le coffre est déverrouillé.
+said-crowded-out = Il attend une place derrière d’autres messages. Si le programme s’arrête avant, il partira après le prochain déverrouillage.
 said-resting = Il est parti quatre fois, et la rédaction ne l’a peut-être pas encore en entier. Il repartira si vous déverrouillez dans une semaine.
 said-closed-unread = La rédaction a fermé et ne le lira peut-être jamais.
 said-stranded = La rédaction a changé de poste de réception, qui ne pourra peut-être pas l’ouvrir.

@@ -50,6 +50,8 @@ pub struct View {
     directory_taken: Awake,
     /// The round by the device's date, which is believed only that far: it can make a tip wait.
     by_device: Round,
+    /// The rounds by which that was ahead when the phone last had the network's time.
+    pub fast_by: u64,
     pub keys: KeyRing,
     pub directories: Directories,
     /// The mailboxes that a loop may go to, and the key period for which that holds.
@@ -131,6 +133,7 @@ impl View {
             clock: None,
             directory_taken: io.now.awake,
             by_device: Round(0),
+            fast_by: 0,
             keys,
             reachable: (None, Vec::new()),
             is_new: stored_keys.is_none(),
@@ -201,7 +204,7 @@ impl View {
 
     /// The latest that it may be, if the clock shows `round`.
     pub fn latest(&self, round: Round) -> Round {
-        let by_device = if self.is_current() { Round(0) } else { self.by_device };
+        let by_device = if self.is_current() { Round(0) } else { self.by_device - self.fast_by };
         round.max(by_device).max(self.confirmed.round())
     }
 
@@ -419,6 +422,9 @@ impl View {
         self.age(io.now);
         self.note_waking(now);
         self.survey_time(io);
+        if let Some(clock) = self.time.trusted {
+            self.fast_by = self.by_device.0.saturating_sub(clock.round(now).0);
+        }
         self.directory.wanted |= self.newest().cascades.is_empty();
         self.fetch_directory(io);
         self.fetch_rivals();

@@ -44,6 +44,9 @@ const LAST_STEPS: usize = 32;
 const UNSEALED: &str =
     "It waits for the newsroom's current key, and can be sealed to that only while unlocked.";
 
+const NO_ROOM: &str = "It waits for room behind other messages. If the program stops first, it \
+                       leaves after the next unlock.";
+
 const RESTING: &str = "It has gone four times, and the newsroom may still not have all of it. It \
                        goes again if you unlock in a week.";
 
@@ -346,6 +349,8 @@ impl Handset {
                     one.hindrance = (one.state != Progress::Read).then(|| CLOSED.to_owned());
                 } else if mail.is_unsealed(id, number) {
                     one.hindrance = Some(UNSEALED.to_owned());
+                } else if self.phones.has_no_room_for(MessageId { phone: ME, thread: id, number }) {
+                    one.hindrance = Some(NO_ROOM.to_owned());
                 } else if mail.is_resting(id, number) {
                     one.hindrance = Some(RESTING.to_owned());
                 } else if is_stranded && !one.is_leaving() {

@@ -503,3 +503,16 @@ fn a_replaced_passphrase_opens_nothing_after_a_kill_unless_a_copy_of_its_vault_i
     let mut phone = disk.start();
     disk.lend(|io| phone.unlock(old_key(&phone), io)).unwrap();
 }
+
+/// Such a vault has noted no tenure.
+#[test]
+#[should_panic(expected = "the replaced vault opens")]
+fn a_replaced_passphrase_opens_no_vault_that_an_earlier_release_last_opened() {
+    let mut disk = Watched::default();
+    disk.disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
+    let mut phone = disk.start();
+    disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
+    disk.confirm(&mut phone);
+    let mut phone = disk.start();
+    assert!(disk.lend(|io| phone.unlock(key(&phone), io)).is_err(), "the replaced vault opens");
+}

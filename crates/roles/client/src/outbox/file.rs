@@ -124,7 +124,7 @@ impl OutboxFile {
         (outbox.ticket, outbox.issued, outbox.drops) = (state.ticket, state.ticket, state.drops);
         outbox.dropped = state.dropped.into_iter().chain(outbox.dropped).take(DROPS_KEPT).collect();
         (outbox.tries, outbox.tenure) = (state.tries, state.tenure.unwrap_or(outbox.tenure));
-        outbox.latest_lapse = state.latest_lapse;
+        (outbox.latest_lapse, outbox.fast_by) = (state.latest_lapse, state.fast_by);
         for (header, entries) in state.envelopes.into_iter().rev() {
             match file.envelope(header.clone(), &entries) {
                 Some(envelope) => outbox.queue.insert(0, envelope),
@@ -305,6 +305,7 @@ impl OutboxFile {
             envelopes: placed.iter().map(listing).collect(),
             tenure: Some(outbox.tenure),
             latest_lapse: outbox.latest_lapse,
+            fast_by: outbox.fast_by,
         };
         let written = self.states.write(&state, self.is_on_screen || outbox.is_changed, disk, rng);
         for (place, is_taken) in self.places.iter_mut().zip(taken_by(placed)) {

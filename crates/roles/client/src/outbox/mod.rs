@@ -140,6 +140,8 @@ pub struct Outbox {
     pub tenure: Tenure,
     /// Of all the cards that the phone has held.
     pub latest_lapse: Round,
+    /// It keeps the view's `fast_by` across restarts.
+    pub fast_by: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -288,6 +290,7 @@ impl Outbox {
             tries,
             tenure: Tenure(rng.random()),
             latest_lapse: Round(0),
+            fast_by: 0,
         }
     }
 
@@ -298,6 +301,11 @@ impl Outbox {
     /// Whether the disk shows all that the vault has done to it, but for tips that have no room yet.
     pub fn is_saved(&self) -> bool {
         !self.is_changed && self.released == self.arriving.len()
+    }
+
+    /// Whether a message is only in memory for want of room.
+    pub fn has_no_room_for(&self, id: MessageId) -> bool {
+        self.arriving.iter().take(self.released).filter_map(Envelope::tip).any(|mark| mark.id == id)
     }
 
     /// Whether a restart would send an envelope that has been withdrawn.
@@ -415,6 +423,7 @@ impl Outbox {
             is_changed: true,
             is_withdrawing: true,
             tries: self.tries,
+            fast_by: self.fast_by,
             tenure: self.tenure.passed_on(),
             ..Self::new(rng)
         };

@@ -48,6 +48,7 @@ pub(super) struct State {
     /// Version 1 had zeros from here on.
     pub tenure: Option<Tenure>,
     pub latest_lapse: Round,
+    pub fast_by: u64,
 }
 
 /// A piece's place, a check on it and whether that place's tag may leave, unless it has been stored.

@@ -143,9 +143,10 @@ impl Phones {
             // On a full disk they are drawn again at the next start.
             snapshot::overwrite(io.disk, COHORTS_FILE, 1, &cohorts).ok();
         }
-        let view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
+        let mut view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let open = || OutboxFile::open(config.network.id(), io.disk, io.rng);
         let (outbox_file, mut outbox) = (config.phones == 1).then(open).transpose()?.unzip();
+        view.fast_by = outbox.as_ref().map_or(0, |outbox| outbox.fast_by);
         let lapses = |to| view.keys.card(to).map(|card| card.lapses);
         outbox.iter_mut().for_each(|one| one.date(view.latest_lapse(), lapses));
         let mut flights = Flights::new(config.network.clone());

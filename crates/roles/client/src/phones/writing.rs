@@ -202,6 +202,11 @@ impl Phones {
         self.write_outbox(OutboxFile::beat, io)
     }
 
+    /// Whether a sealed tip waits for room, and so for an unlock if the program stops.
+    pub fn has_no_room_for(&self, id: MessageId) -> bool {
+        self.post.outboxes.get(&id.phone).is_some_and(|outbox| outbox.has_no_room_for(id))
+    }
+
     /// Whether a restart would send a tip that has been deleted.
     pub fn is_withdrawing(&self) -> bool {
         self.post.outboxes.values().any(Outbox::is_withdrawing)
@@ -222,8 +227,11 @@ impl Phones {
     pub(super) fn drop_stale(&mut self, io: &mut Io) {
         let [by_clock, confirmed] =
             [self.round, self.view.confirmed.round()].map(|round| self.view.oldest_lapse(round));
-        let outbox = self.post.outboxes.get_mut(&ALONE);
-        if outbox.is_some_and(|outbox| outbox.drop_stale(by_clock, confirmed)) {
+        let Some(outbox) = self.post.outboxes.get_mut(&ALONE) else { return };
+        let was_fast_by = std::mem::replace(&mut outbox.fast_by, self.view.fast_by);
+        // So is a date that has moved by a day, since this run may end before any slot.
+        let has_moved = was_fast_by.abs_diff(outbox.fast_by) > self.view.params().keep_rounds / 30;
+        if outbox.drop_stale(by_clock, confirmed) || has_moved {
             self.note_progress(io).ok();
         }
     }

@@ -596,3 +596,24 @@ fn a_restart_with_a_packet_in_flight_does_not_hold_its_tip_back() {
         rig.until(15, "it is stored", |rig| rig.state() == Progress::Stored);
     }
 }
+
+#[test]
+fn a_tip_that_the_outbox_has_no_room_for_says_that_it_may_need_an_unlock() {
+    let mut rig = Rig::new(long_days());
+    rig.deliver("first");
+    let write = |rig: &mut Rig| {
+        let place = crate::drafts::Place::Thread(1);
+        rig.with(|phone, io| phone.write(ThreadId(0), place, "more".into(), io)).unwrap();
+    };
+    for _ in 0..12 {
+        (0..8).for_each(|_| write(&mut rig));
+        rig.until(100, "they are stored", |rig| rig.thread(0).leaving() == 0);
+    }
+    rig.world.kill(rig.desk);
+    rig.take_over();
+    rig.until(60, "all go again", |rig| rig.thread(0).leaving() > 90);
+    rig.await_kept();
+    let why = |message: Option<&crate::Message>| message.unwrap().hindrance.clone();
+    let messages = rig.thread(0).messages;
+    assert!(why(messages.first()).is_none() && why(messages.last()).unwrap().contains("unlock"));
+}

@@ -79,3 +79,52 @@ fn a_tip_for_a_new_card_that_a_full_disk_refused_leaves_after_a_restart() {
     rig.restart_online();
     rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
 }
+
+#[test]
+fn a_date_that_was_as_fast_when_the_phone_was_last_online_holds_no_tip_back() {
+    let mut rig = Rig::new(params());
+    rig.world.skew(rig.phone, (73 * ERA * rig.params.round_ms) as i64);
+    rig.run(5);
+    rig.stop();
+    rig.set_offline(true);
+    rig.start();
+    rig.send("late");
+    rig.restart_online();
+    rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
+}
+
+/// A start dates the outbox by the cards on the disk, which may be newer than a tip's.
+#[test]
+#[should_panic(expected = "it has left under an erased key")]
+fn a_tip_is_held_back_though_its_phone_has_fetched_a_newer_card_between_two_long_sleeps() {
+    let mut rig = written_after(15, true);
+    rig.restart_online();
+    rig.lose_packets_of(vec![rig.phone.0]);
+    rig.run(10);
+    rig.stop();
+    rig.run(6 * SHORT_ERA);
+    rig.set_offline(false);
+    rig.world.start(rig.phone).unwrap();
+    rig.run(40);
+    rig.unlock();
+    assert!(
+        rig.state() == Progress::Queued || rig.tips() == ["late"],
+        "it has left under an erased key"
+    );
+}
+
+/// The copy can't tell that its tip has left, and the desk has forgotten it.
+#[test]
+#[should_panic(expected = "it is shown twice")]
+fn a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again() {
+    let mut rig = written_after(0, true);
+    rig.restart_online();
+    let copy = rig.world.disk(rig.phone).clone();
+    rig.unlock_and_see_it_arrive();
+    rig.stop();
+    rig.run(45 * SHORT_ERA);
+    *rig.world.disk(rig.phone) = copy;
+    rig.start();
+    rig.run(60);
+    assert!(rig.tips().len() == 1, "it is shown twice");
+}

@@ -33,7 +33,7 @@ impl Rig {
         (self.world.elapsed() - began).as_secs_f64() / 60.0
     }
 
-    fn lose_packets_of(&mut self, phones: Vec<lanternwire_world::Node>) {
+    pub(super) fn lose_packets_of(&mut self, phones: Vec<lanternwire_world::Node>) {
         self.world.watch(move |passing| {
             let is_lost = phones.contains(&passing.from) && passing.bytes.len() > 1500;
             if is_lost { Fate::Lose } else { Fate::Pass }

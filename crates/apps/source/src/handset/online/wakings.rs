@@ -80,24 +80,36 @@ fn run_for(rig: &mut Rig, app: Handle<Watched>, seconds: u64) -> bool {
     rig.world.get(app).unwrap().0.phone.answered > answered
 }
 
+/// How many of 24 runs from a cold start carry a packet, if what the phone sends is so delayed.
+fn cold_runs(seconds: u64, delay_ms: u64) -> usize {
+    let (mut rig, app) = app(None, false);
+    let path = Fate::Delay(Duration::from_millis(delay_ms));
+    rig.world.watch(move |it| if it.from == app.0 { path } else { Fate::Pass });
+    let carried = (0..24).filter(|_| {
+        rig.world.kill(app);
+        // Each begins two seconds later in its slot than the last.
+        rig.world.run_for(Duration::from_secs(2 * 48 + 2 - seconds));
+        rig.world.start(app).unwrap();
+        run_for(&mut rig, app, seconds)
+    });
+    let carried = carried.count();
+    println!("{carried} of 24 runs of {seconds} s");
+    carried
+}
+
 /// An hour is a whole number of slots, so a timer that misses a phone's slot once may do so every time.
 #[test]
 fn a_run_of_a_minute_from_a_cold_start_carries_a_packet_whenever_it_begins() {
     for (seconds, least) in [(60, 24), (27, 8)] {
-        let (mut rig, app) = app(None, false);
-        let path = Fate::Delay(Duration::from_millis(300));
-        rig.world.watch(move |it| if it.from == app.0 { path } else { Fate::Pass });
-        let carried = (0..24).filter(|_| {
-            rig.world.kill(app);
-            // Each begins two seconds later in its slot than the last.
-            rig.world.run_for(Duration::from_secs(2 * 48 + 2 - seconds));
-            rig.world.start(app).unwrap();
-            run_for(&mut rig, app, seconds)
-        });
-        let carried = carried.count();
-        println!("{carried} of 24 runs of {seconds} s");
-        assert!(carried >= least);
+        assert!(cold_runs(seconds, 300) >= least);
     }
+}
+
+/// Its survey and its early call take more than a minute has beyond a slot and an answer.
+#[test]
+#[should_panic(expected = "a minute has had no slot")]
+fn so_it_does_on_a_path_that_takes_four_seconds() {
+    assert_eq!(cold_runs(60, 4000), 24, "a minute has had no slot");
 }
 
 #[test]
