@@ -1,36 +1,22 @@
 //! The outbox's state, changed and given a true digest. Whatever opens can be sent from, and saved.
 #![no_main]
 
-use std::sync::LazyLock;
-
-use lanternwire_client::{MessageId, OUTBOX_FILE, Outbox, OutboxFile, Outcome, PhoneId, ThreadId};
+use lanternwire_client::{OUTBOX_FILE, Outbox, OutboxFile, Outcome};
 use lanternwire_crypto::Digest;
 use lanternwire_fuzz::flipped;
 use lanternwire_machine::{Disk, Rng};
-use lanternwire_message::envelope::Piece;
-use lanternwire_protocol::{MailboxId, NodeId, Round};
+use lanternwire_protocol::NodeId;
 use lanternwire_store::MemoryDisk;
 use rand::{Rng as _, SeedableRng};
 
 const PAGE: usize = 4096;
 const NETWORK: Digest = Digest([0; 32]);
 
-/// A file with three tips, whose two states are alike but for their turns.
-static SAMPLE: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let (disk, rng) = (&mut MemoryDisk::new(), &mut Rng::seed_from_u64(0));
-    let (mut file, mut outbox) = OutboxFile::open(NETWORK, disk, rng).unwrap();
-    for number in 1..=3 {
-        let id = MessageId { phone: PhoneId(0), thread: ThreadId(0), number };
-        outbox.add(id, (MailboxId(1), Round(0)), (0..number).map(|_| Piece::padding(rng)).collect(), rng);
-    }
-    outbox.release();
-    (0..2).for_each(|_| file.save(&mut outbox, disk, rng).unwrap());
-    let len = disk.size(OUTBOX_FILE).unwrap().unwrap();
-    disk.read(OUTBOX_FILE, 0, len as usize).unwrap()
-});
+/// Its states are not sealed, and are then read as any other's.
+const SAMPLE: &[u8] = include_bytes!("../../vectors/outbox-5").split_at(130 * PAGE).0;
 
 fn open(mask: &[u8], disk: &mut MemoryDisk, rng: &mut Rng) -> (OutboxFile, Outbox) {
-    let state = &flipped(&SAMPLE[32..PAGE], mask)[..PAGE - 32];
+    let state = &[&flipped(&SAMPLE[32..PAGE], mask)[..PAGE - 96], &[0; 64]].concat();
     let digest = Digest::of("lanternwire/1/outbox-state", &[&NETWORK.0, &[1], state]);
     let file = [&digest.0[..], state, &[0; PAGE], &SAMPLE[2 * PAGE..]].concat();
     disk.write(OUTBOX_FILE, 0, &file).unwrap();
