@@ -23,7 +23,10 @@ OURS = channel.RELEASE
 def test_the_program_its_package_and_this_client_are_one_release() -> None:
     version = subprocess.check_output([PROGRAM, "--version"], text=True).split()[1]
     client = tomllib.loads((ROOT / "clients/python/pyproject.toml").read_text())
-    assert version.startswith(f"0.{OURS}.") and client["project"]["version"] == version
+    assert client["project"]["version"] == version
+    assert (ROOT / "CHANGELOG.md").read_text().split("\n## ")[1].startswith(f"{version}\n")
+    # Connections name the release that last changed their framing.
+    assert f"FRAMING: u8 = {OURS};" in (ROOT / "crates/base/machine/src/release.rs").read_text()
     assert (ROOT / "packaging/debian/changelog").read_text().startswith(f"lanternwire ({version})")
 
 
