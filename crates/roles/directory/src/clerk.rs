@@ -193,11 +193,14 @@ impl Clerk {
         restarted
     }
 
-    /// Sends an authority the items that its greeting shows it to lack. A witness takes none.
+    /// Sends a peer the items that its greeting shows it to lack. A witness takes only changes, which
+    /// may have been handed in while it was away.
     pub fn resend(&mut self, to: NodeId, hello: &Hello, io: &mut Io) {
         let is_lacking = hello.echo == self.boot && hello.cursor < self.pushed;
+        let lacks_a_change =
+            || self.pool.since(hello.cursor, false).iter().any(|(_, item)| item.is_change());
         if is_lacking
-            && self.ledger.seat_of(to).is_some()
+            && (self.ledger.seat_of(to).is_some() || lacks_a_change())
             && self.budget.take(to, Work::Serving, Budget::HEAVY)
             && let Some(items) = self.items_for(to, hello.cursor)
         {
@@ -243,6 +246,7 @@ impl Clerk {
         // Each authority learns who is live, and what they plead, from its own witness alone.
         let mut items = self.pool.since(from, is_witness);
         items.retain(|(_, item)| own_authority || !item.is_firsthand());
+        items.retain(|(_, item)| seat.is_some() || item.is_change());
         let end = items.get(ITEMS_A_MESSAGE).map_or(self.pool.next(), |(number, _)| *number);
         // A cursor that lags only for lack of such items is put right by the next greeting.
         if items.is_empty() && from == self.pushed {

@@ -38,7 +38,9 @@ impl Ledger {
     ) -> Result<(), BadChange> {
         let (subject, item) = (self.change_subject(change)?, Item::Change(change.clone()));
         let is_in_the_way = |(other, item): &(Subject, &Item)| {
-            *other == subject || matches!(item, Item::Change(held) if seats_clash(change, held))
+            // A lying seat can get its move past the witnesses, and must block nothing by that.
+            let clashes = |held| seats_clash(change, held) && self.check_new(held).is_ok();
+            *other == subject || matches!(item, Item::Change(held) if clashes(held))
         };
         let drops_one = || {
             let related =

@@ -87,6 +87,10 @@ impl Item {
         matches!(self, Self::Descriptor(_) | Self::Dispute(_) | Self::Setback(_))
     }
 
+    pub(crate) fn is_change(&self) -> bool {
+        matches!(self, Self::Change(_))
+    }
+
     pub(crate) fn charter(&self) -> Option<&Charter> {
         match self {
             Self::Change(Change::Charter(amendment)) => Some(&amendment.signed.charter),

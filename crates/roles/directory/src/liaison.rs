@@ -94,6 +94,10 @@ impl Liaison {
                 }
                 self.clerk.resend(from, &hello, io);
             }
+            Talk::Items { boot, from: first, to, mut items } => {
+                items.retain(Item::is_change);
+                self.clerk.take_items(from, boot, (first, to), items);
+            }
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
             Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
                 self.clerk.mend(from, &old, io);
@@ -323,6 +327,12 @@ impl Liaison {
         match &change {
             Change::Charter(next) if next.signed.charter.expires <= round => {
                 return Err(BadChange::Malformed("its charter has expired"));
+            }
+            Change::Charter(_)
+                if pool.lasting().any(is_same)
+                    && clerk.next_charter(now).is_some_and(|next| !is_same(next.item)) =>
+            {
+                return Err(BadChange::Waiting);
             }
             _ if pool.lasting().any(is_same) => {}
             // The last document may be weeks old, so it is no measure.

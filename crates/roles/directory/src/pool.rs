@@ -199,7 +199,7 @@ impl Pool {
     /// The changes other than charters.
     pub fn changes(&self) -> impl Iterator<Item = (Subject, &Item)> {
         let all = self.items.iter().map(|(subject, entry)| (*subject, &entry.item));
-        all.filter(|(_, item)| matches!(item, Item::Change(_)))
+        all.filter(|(_, item)| item.is_change())
     }
 
     pub fn disputes(&self) -> usize {

@@ -17,7 +17,6 @@ fn no_directory_lists_a_relay_that_can_not_read_it() {
     rig.relays.borrow_mut().behind = behind.clone();
     let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
     let change = signed(&mut rig, proposal, 0..3);
-    (1..4).for_each(|at| rig.hand_in(at, change.clone()).unwrap());
     for document in [enact(&mut rig, 0, change), rig.next()] {
         assert!(document.directory().relays().all(|(id, _)| !behind.contains(&id)));
         assert_eq!(document.directory().cascades.len(), 1);

@@ -80,6 +80,40 @@ fn a_charter_that_waits_does_not_lengthen_the_life_of_the_one_in_force() {
     enact(&mut rig, 0, renewal);
 }
 
+#[test]
+fn a_charter_that_has_given_way_is_not_promised_the_draw_again() {
+    let mut rig = started(4);
+    rig.crash([3]);
+    let proposal = Proposal { joining: applicant(&mut rig), absent: 1, ..unchanged(&rig) };
+    let (fifth, proposal) = (signed(&mut rig, proposal, [0, 1, 2, 4]), unchanged(&rig));
+    rig.hand_in(0, fifth.clone()).unwrap();
+    rig.next();
+    let renewal = signed(&mut rig, proposal, 0..3);
+    rig.hand_in(0, renewal.clone()).unwrap();
+    rig.start([3]);
+    rig.run(ROUND * 2);
+    assert_eq!(rig.hand_in(0, fifth), Err(BadChange::Waiting));
+    enact(&mut rig, 0, renewal);
+}
+
+#[test]
+fn a_witness_that_was_down_when_a_change_was_handed_in_takes_no_rival() {
+    let mut rig = started(4);
+    let [charter, rival_charter] = [10_000, 20_000].map(|expires| {
+        let proposal = Proposal { expires: Round(expires), ..unchanged(&rig) };
+        signed(&mut rig, proposal, 0..3)
+    });
+    let [post, rival_post] = ["Post"; 2].map(|name| newsroom(&mut rig, name));
+    rig.world.crash(rig.witnesses[3].0);
+    [charter, post].into_iter().for_each(|change| rig.hand_in(0, change).unwrap());
+    rig.run(ROUND);
+    rig.world.start(rig.witnesses[3].0).unwrap();
+    rig.run(ROUND);
+    for rival in [rival_charter, rival_post] {
+        assert_eq!(rig.hand_in(3, rival), Err(BadChange::Waiting));
+    }
+}
+
 fn newsroom(rig: &mut Rig, name: &str) -> Change {
     let root = Identity::generate(rig.world.rng()).id();
     admission(rig, name, root, 9)

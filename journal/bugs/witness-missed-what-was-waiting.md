@@ -1,0 +1,13 @@
+# A witness that had missed a `submit` never learnt what was waiting
+
+**Found by** a model tester who was trying to break the fixes for charters.
+
+**How it showed.** A witness that had been down took a rival to a confirmed charter, and the rival came in. Two that had missed a switch of version called the relays that lacked it live, so those were placed and lost a lapse. And a charter that had given way was promised the next draw when it was handed in again.
+
+**Cause.** Items went only upwards, and the first fixes had each witness judge by its own pool. A witness also confirmed any charter that it held, though it now holds several.
+
+**Fix.** Authorities send a witness the waiting changes that its greeting shows it to lack. A witness confirms a charter that it holds only if that is the one to be tried next.
+
+**Cost.** A witness of 0.5.0 ignores them, so it is sent them again at each greeting while they wait.
+
+**Tests.** `a_witness_that_was_down_when_a_change_was_handed_in_takes_no_rival`, `a_charter_that_has_given_way_is_not_promised_the_draw_again`, and `no_directory_lists_a_relay_that_can_not_read_it`, which now tells only one witness.
