@@ -265,16 +265,17 @@ impl Clerk {
             return;
         }
         let (looks, checked) = (items.len(), self.pool.checks);
-        for item in items.into_iter().take(ITEMS_A_MESSAGE) {
+        let follows = |contact: &Contact| contact.boot == boot && span.0 <= contact.cursor;
+        // The later of two charters wins, so one that comes after a gap waits to be sent again in its turn.
+        let is_in_turn = self.contacts.get(&sender).is_some_and(follows);
+        let items = items.into_iter().take(ITEMS_A_MESSAGE);
+        for item in items.filter(|item| is_in_turn || item.charter().is_none()) {
             if self.pool.offer(&self.ledger, sender, item) == Unwanted::False {
                 return self.budget.exhaust(sender, Work::Items);
             }
         }
         self.budget.charge_items(sender, Work::Items, looks, self.pool.checks - checked);
-        if let Some(contact) = self.contacts.get_mut(&sender)
-            && contact.boot == boot
-            && span.0 <= contact.cursor
-        {
+        if let Some(contact) = self.contacts.get_mut(&sender).filter(|_| is_in_turn) {
             contact.cursor = contact.cursor.max(span.1);
         }
     }

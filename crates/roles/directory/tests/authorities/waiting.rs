@@ -97,6 +97,20 @@ fn a_charter_that_has_given_way_is_not_promised_the_draw_again() {
 }
 
 #[test]
+fn a_seat_that_comes_back_just_as_the_later_charter_is_sent_round_knows_it_for_the_later() {
+    let mut rig = started(4);
+    rig.world.partition(rig.seats([3]));
+    add_fifth(&mut rig, Round(20_000));
+    rig.next();
+    let proposal = unchanged(&rig);
+    let renewal = signed(&mut rig, proposal, 0..3);
+    rig.world.heal();
+    let document = enact(&mut rig, 0, renewal.clone());
+    let mut reported = document.record.basis.items.iter();
+    assert!(reported.all(|item| !matches!(item, Item::Change(other) if *other != renewal)));
+}
+
+#[test]
 fn a_witness_that_was_down_when_a_change_was_handed_in_takes_no_rival() {
     let mut rig = started(4);
     let [charter, rival_charter] = [10_000, 20_000].map(|expires| {
