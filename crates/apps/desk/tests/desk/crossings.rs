@@ -105,6 +105,16 @@ fn a_reply_that_is_held_for_a_colleagues_shows_every_tip_that_it_will_stand_belo
 
 #[test]
 fn a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has() {
+    reply_after_a_restore(true);
+}
+
+#[test]
+#[should_panic(expected = "the phone puts it last")]
+fn so_does_one_that_replies_before_it_has_read_the_mailboxs_letters() {
+    reply_after_a_restore(false);
+}
+
+fn reply_after_a_restore(has_read_letters: bool) {
     let mut office = office();
     let (mut source, thread) = office.tip("first");
     let backup = office.backup();
@@ -112,6 +122,9 @@ fn a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mai
     office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
     office.reply(thread, "lost with the desk");
     office.restore(&backup);
+    if !has_read_letters {
+        office.restart();
+    }
     office.reply(thread, "answer");
-    assert_eq!(office.texts(thread), ["first", "second", "answer"]);
+    assert_eq!(office.texts(thread), ["first", "second", "answer"], "the phone puts it last");
 }

@@ -66,3 +66,13 @@ fn an_act_keeps_its_day_in_the_log_unless_the_mailbox_shows_that_the_clock_was_w
         assert_eq!(Vec::from_iter(office.log().iter().map(|one| one.day)), [day]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a backup that restores is not in the log")]
+fn a_backup_whose_command_is_killed_before_it_is_recorded_is_logged_or_useless() {
+    let mut office = office();
+    let written = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap().0;
+    office.restart();
+    let restores = Desk::unpack(&written, &mut MemoryDisk::new()).is_ok();
+    assert!(!restores || !office.log().is_empty(), "a backup that restores is not in the log");
+}
