@@ -29,7 +29,10 @@ gone, only the folder's sync failed. The desk then says that it can't tell, and 
 An erasure used to need no room if it emptied a page, because its log entry was optional. Now it needs some, so the desk keeps a reserve.
 An act writes only its own files, since unsaved tips would otherwise use that up. A model tester of the fix then upgraded a desk whose
 disk was full already, and was shut out. So if the reserve is not enough, up to five twins are emptied, if their files have the same bytes.
-`so_can_one_whose_disk_filled_before_it_had_a_reserve` shows that.
+`so_can_one_whose_disk_filled_before_it_had_a_reserve` shows that. The same tester suspected that retention would stop on a full disk, since
+it was one act over many pages. It did, so it now falls back to a page at a time. That alone stopped after four pages, whose rewritten twins
+had taken the reserve, so the twins that are borrowed are any that are not empty:
+`a_full_disk_erases_what_is_due_in_more_pages_than_its_reserve_could_copy`.
 
 ## Cost
 

@@ -10,7 +10,7 @@ use crate::store::PAGE_BYTES;
 
 const FILE: &str = "reserve";
 
-/// Those of the settings, the staff and the first pages.
+/// For one act.
 const MAX_TWINS: usize = 5;
 
 /// Takes as much of it as the disk has.
@@ -27,7 +27,7 @@ pub(crate) fn fill(disk: &mut dyn Disk) {
     }
 }
 
-/// For a disk that filled before it had a reserve, empties a few twins whose files are sound. An
+/// For a disk whose reserve is spent or was never made, empties a few twins whose files are sound. An
 /// unlock writes them again once there is room. Returns whether that has made any.
 pub(crate) fn borrow_twins(disk: &mut dyn Disk) -> bool {
     let names = disk.list().unwrap_or_default();
@@ -38,7 +38,7 @@ pub(crate) fn borrow_twins(disk: &mut dyn Disk) -> bool {
             && bytes == files::read(disk, name)
             && disk.truncate(twin, 0).and_then(|()| disk.sync(twin)).is_ok()
     };
-    twinned.take(MAX_TWINS).filter(empty).count() > 0
+    twinned.filter(empty).take(MAX_TWINS).count() > 0
 }
 
 /// Returns whether that has made any room.

@@ -8,7 +8,7 @@ use lanternwire_machine::Io;
 use lanternwire_message::Era;
 
 use crate::thread::{Grace, State, Thread};
-use crate::{Day, Desk};
+use crate::{Day, Desk, Error, ThreadId};
 
 /// For how long the desk says that it was away too long.
 const GAP_NOTICE_DAYS: u32 = 30;
@@ -33,11 +33,7 @@ impl Desk {
         let sweep = Some((today, era, self.inbox.knows_its_letters()));
         if self.swept != sweep {
             self.date_graces(today);
-            let erased = self.commit_from_reserve(io, |desk| {
-                desk.gather();
-                desk.erase_due(today);
-                Ok(())
-            });
+            let erased = self.erase_due(today, io);
             // Threads that the disk won't let go stay listed, and it is asked again.
             self.swept = sweep.filter(|_| erased.is_ok());
             self.date_log(self.day_of(confirmed).max(self.today));
@@ -75,13 +71,26 @@ impl Desk {
         }
     }
 
-    fn erase_due(&mut self, today: Day) {
+    fn erase_due(&mut self, today: Day, io: &mut Io) -> Result<(), Error> {
+        // An earlier release may have left a hold on only one part of a thread.
+        self.commit_from_reserve(io, |desk| {
+            desk.gather();
+            Ok(())
+        })?;
         let days = self.settings.retention_days;
         let is_past = |day: Option<Day>| day.is_some_and(|day| day <= today);
         let due = (self.store)
             .ids(|one| is_past(one.erased_on(days, today)) && is_past(self.erased_on(one, today)));
-        // A backup's threads may have gone on at the real desk, so their age says nothing of its letters.
-        self.forget(&due, !self.holds_back);
+        let pages = Vec::from_iter(due.chunk_by(|one, next| self.store.share_a_page(*one, *next)));
+        let mut erase = |threads: &[ThreadId]| {
+            self.commit_from_reserve(io, |desk| {
+                // A backup's threads may have gone on at the real desk, so their age says nothing of its letters.
+                desk.forget(threads, !desk.holds_back);
+                Ok(())
+            })
+        };
+        // A full disk has room to copy only one page at a time.
+        erase(&due).or_else(|_| pages.into_iter().try_for_each(erase))
     }
 
     /// A reply's day tells when it first went, and the inbox whether it still waits.

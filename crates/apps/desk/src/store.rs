@@ -178,6 +178,10 @@ impl Store {
         self.pages.get(self.places.get(&id)?)?.0.iter().find(|thread| thread.id == id)
     }
 
+    pub(crate) fn share_a_page(&self, one: ThreadId, other: ThreadId) -> bool {
+        self.places.get(&one) == self.places.get(&other)
+    }
+
     pub(crate) fn get_mut(&mut self, id: ThreadId) -> Option<&mut Thread> {
         let page = *self.places.get(&id)?;
         self.touch(page).iter_mut().find(|thread| thread.id == id).map(for_change)

@@ -369,3 +369,23 @@ fn a_colleague_whom_only_the_staff_file_lists_loses_the_key_at_the_next_unlock()
     disk.write("staff", 0, &staff).unwrap();
     assert!(matches!(open(&mut disk), Some(Error::Damaged(_))), "the old key opens the settings");
 }
+
+#[test]
+fn a_full_disk_erases_what_is_due_in_more_pages_than_its_reserve_could_copy() {
+    let Scene { mut office, .. } = scene();
+    let sources = [4, 6, 8, 10, 12];
+    office.with(|desk, ada, io| {
+        for source in sources {
+            desk.take(&[tip(source, 0, "due"), tip(source + 1, 0, &"x".repeat(300 << 10))], io)
+                .unwrap();
+        }
+        desk.delete(ada, &sources.map(|source| ThreadKey(Secret([source; 32])).id()), io).unwrap();
+    });
+    office.rig.run(1);
+    let disk = office.rig.world.disk(office.desk);
+    let twins = disk.list().unwrap().into_iter().filter(|name| name.starts_with("page-"));
+    twins.for_each(|twin| disk.truncate(&twin, 0).unwrap());
+    disk.set_capacity(Some(disk.bytes_used()));
+    office.pass(GRACE_DAYS + 1);
+    assert_eq!(office.list(Folder::Deleted, "").total, 0);
+}
