@@ -73,7 +73,11 @@ const turns = (() => {
     const [mark, thread, reply] = [beforeQuestion ?? bookmark(), openThread(), one("#reply-text")?.value];
     const [before, answer, shown] = [document.activeElement, lastAnswer(), shownMessages()];
     const tops = ["#messages", "#threads ul", "#settings"].map((part) => [part, one(part)?.scrollTop]);
-    unsettling(() => one("#desk").replaceWith(one("#desk", page)));
+    const fromFoot = one("main").scrollHeight - one("main").scrollTop;
+    unsettling(() => {
+      one("#desk").replaceWith(one("#desk", page));
+      if (sameList && thread && thread === openThread()) one("main").scrollTop = one("main").scrollHeight - fromFoot;
+    });
     mark.cards = mark.cards.filter((form) => form !== sent);
     mark.cards.forEach(carryCard);
     const draft = one("#reply-text")?.value;
