@@ -129,7 +129,7 @@ struct Replica {
     peers: Vec<CatchUp>,
     /// Whether it has had all that its peers would hand over, since its start or its last loss.
     caught_up: bool,
-    /// Whether it has had all that they hold, and has missed nothing since.
+    /// Whether it has had all that those which answer hold, and has missed nothing of theirs since.
     is_whole: bool,
     /// A peer lists something that it has failed to hand over.
     is_denied: bool,

@@ -117,7 +117,15 @@ impl Replica {
                 "It is offered more mail than it has room for, most likely junk, so tips may be \
                  slow to get in. Tell the newsroom.",
             ),
-            (!self.is_whole, "It is copying from the other replicas, or can't reach them."),
+            (
+                self.is_whole && !self.origin.is_refilled,
+                "It began on an empty or old disk, and can't reach a replica that may hold mail which \
+                 it lacks. It takes tips meanwhile. Start that replica, or replace it.",
+            ),
+            (
+                !self.is_whole || !self.is_current(),
+                "It is copying from the other replicas, or can't reach them.",
+            ),
             (
                 self.is_denied,
                 "Another replica fails to hand over some of its mail. See what the others' statuses advise.",
@@ -132,7 +140,11 @@ impl Replica {
         Status {
             mailbox: Some(self.mailbox),
             round: totals.round,
-            ready: keyed && is_readable && self.may_answer() && self.is_whole,
+            ready: keyed
+                && is_readable
+                && self.may_answer()
+                && self.is_whole
+                && self.origin.is_refilled,
             caught_up: self.is_whole,
             disk_failing: disk_failing || has_bad_sector,
             flooded,

@@ -37,15 +37,15 @@ impl Replica {
                     .is_none()
         };
         let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
-        // What it confirmed before a loss may be on the silent peer alone.
-        let has_all = heard().all(has_all_of)
-            && (self.origin.is_refilled || heard().count() == self.peers.len());
-        // Something new is nearly always on its way, so only a failure or a silence ends it.
+        // Something new is nearly always on its way, so only a failure or a return from silence ends it.
         self.is_whole = self.caught_up
-            && self.is_current()
             && !has_failed
-            && (self.is_whole || is_saved && has_all);
-        if self.is_whole {
+            && match heard().count() {
+                0 if !self.peers.is_empty() => self.is_whole,
+                _ => self.is_current() && (self.is_whole || is_saved && heard().all(has_all_of)),
+            };
+        // What it confirmed before a loss may be on a silent peer alone.
+        if self.is_whole && self.peers.iter().all(has_all_of) {
             self.origin.note_refilled(io.disk);
         }
     }

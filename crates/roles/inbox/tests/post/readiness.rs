@@ -29,6 +29,11 @@ fn claims_all(rig: &mut Rig, rounds: u64) -> bool {
     })
 }
 
+fn gets_ready(rig: &mut Rig, rounds: u64) -> bool {
+    let replica = rig.replicas[2];
+    rig.world.run_until(rig.params.rounds(rounds), |world| world.status(replica)["ready"] == true)
+}
+
 fn problems(rig: &Rig) -> String {
     rig.world.status(rig.replicas[2])["problems"].to_string()
 }
@@ -100,15 +105,15 @@ fn a_replica_that_lost_its_disk_is_not_ready_until_it_has_copied_both_peers() {
     };
     rig.world.kill(away);
     rig.wipe(replica);
-    assert!(!claims_all(&mut rig, 12));
+    assert!(!gets_ready(&mut rig, 12));
     restart(&mut rig);
-    assert!(!claims_all(&mut rig, 12) && problems(&rig).contains("can't reach"));
+    assert!(!gets_ready(&mut rig, 12) && problems(&rig).contains("can't reach"));
     rig.tip(2, "it serves meanwhile");
     rig.world.start(away).unwrap();
-    assert!(claims_all(&mut rig, 12));
+    assert!(gets_ready(&mut rig, 12));
     rig.world.kill(away);
     restart(&mut rig);
-    assert!(claims_all(&mut rig, 12));
+    assert!(gets_ready(&mut rig, 12));
 }
 
 #[test]
@@ -180,4 +185,21 @@ fn two_replicas_answer_within_a_round_of_their_failing_disks_recovery() {
         set_failing(&mut rig, false);
         assert!(rig.confirms(0, &[Payload::Loop]), "after {eighths} eighths of a round more");
     }
+}
+
+/// Having caught up is what lets another replica be moved.
+#[test]
+fn with_two_replicas_gone_the_survivor_and_the_first_new_one_have_caught_up() {
+    let (mut rig, _desk) = with_mail();
+    let [first, second, survivor] = rig.replicas[..] else { panic!() };
+    rig.world.kill(first);
+    rig.world.kill(second);
+    rig.run(8);
+    assert_eq!(rig.world.status(survivor)["caught_up"], true);
+    rig.wipe(first);
+    rig.run(8);
+    assert!([first, survivor].iter().all(|one| rig.world.status(*one)["caught_up"] == true));
+    rig.wipe(second);
+    rig.run(8);
+    assert!(rig.replicas.iter().all(|one| rig.world.status(*one)["ready"] == true));
 }
