@@ -133,6 +133,8 @@ struct Replica {
     is_whole: bool,
     /// A peer lists something that it has failed to hand over.
     is_denied: bool,
+    /// When it lately heard neither a peer nor most witnesses.
+    cut_off: Option<Steady>,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
     /// Every peer that it hears, and that has caught up, has a later table, and so can answer in its place.
@@ -293,7 +295,7 @@ impl Machine for Mailbox {
         if let Err(error) = self.find_place(io) {
             self.open_later(error, io);
         }
-        let is_whole = self.replica.as_ref().is_some_and(|one| one.is_whole);
+        let is_whole = self.replica.as_ref().is_some_and(Replica::has_caught_up);
         self.follower.set_caught_up(is_whole && self.is_where_listed(), io);
         let Some(replica) = &mut self.replica else {
             if self.unopened.is_none()
@@ -371,6 +373,7 @@ impl Replica {
             caught_up: false,
             is_whole: false,
             is_denied: false,
+            cut_off: None,
             behind: Some(io.now.steady),
             is_outdated: false,
             backlog: Backlog::new(params),
@@ -452,7 +455,7 @@ impl Replica {
         for peer in &mut self.peers {
             wait = wait.min(peer.poll(&params, self.keys_digest, can_store, io) - now);
         }
-        self.take_stock(io);
+        self.take_stock(follower.hears_most_witnesses(io.now), io);
         self.commits.lapse(&params, now).iter().for_each(|slice| self.intake.forget(slice));
         wait = wait.min(self.commits.poll(&params, self.totals.round, io));
         let more = self.open_slices(follower, io);

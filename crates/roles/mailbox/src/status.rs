@@ -145,7 +145,7 @@ impl Replica {
                 && self.may_answer()
                 && self.is_whole
                 && self.origin.is_refilled,
-            caught_up: self.is_whole,
+            caught_up: self.has_caught_up(),
             disk_failing: disk_failing || has_bad_sector,
             flooded,
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),

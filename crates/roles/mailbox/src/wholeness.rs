@@ -5,7 +5,7 @@
 
 use lanternwire_machine::Io;
 
-use crate::catch_up::CatchUp;
+use crate::catch_up::{CatchUp, SILENT_ROUNDS};
 use crate::copier::Copied;
 use crate::{DiskHealth, Replica};
 
@@ -15,7 +15,11 @@ impl Replica {
         !(write_failed || copy_failed || pooling_failed.is_some() || self.shelf.tables.is_failing())
     }
 
-    pub(crate) fn take_stock(&mut self, io: &mut Io) {
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.is_whole && self.cut_off.is_none()
+    }
+
+    pub(crate) fn take_stock(&mut self, hears_witnesses: bool, io: &mut Io) {
         let (params, tables, now) = (&self.params, &self.shelf.tables, io.now.steady);
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
         self.caught_up |= self.behind.is_none()
@@ -44,6 +48,10 @@ impl Replica {
                 0 if !self.peers.is_empty() => self.is_whole,
                 _ => self.is_current() && (self.is_whole || is_saved && heard().all(has_all_of)),
             };
+        // Its peers count as gone only if it hears others meanwhile.
+        let cut_off = if hears_witnesses { self.cut_off } else { Some(now) };
+        self.cut_off =
+            cut_off.filter(|at| !self.is_current() && now - *at < params.rounds(SILENT_ROUNDS));
         // What it confirmed before a loss may be on a silent peer alone.
         if self.is_whole && self.peers.iter().all(has_all_of) {
             self.origin.note_refilled(io.disk);
