@@ -9,3 +9,4 @@
 - **Not chosen.** A phone could try dates until it had hit every former table. But a new table has only seven usable dates, none may be used twice, and the vault would need a chain for each table.
 - **Exposure.** The empty tip gives the thread's key to whoever took over. A holder of the root key could already draw one, by posting a table without that thread.
 - **The same mistake elsewhere,** from a model tester of the clients. An empty tip that the replicas had lost still counted as having arrived. Its wait now begins again with a new card: `a_restored_phone_whose_hidden_tip_was_lost_still_waits_for_the_desk`.
+- **What the fix broke.** An unread tip waited for the look to end, and the look for the new desk. CI showed that, and such a look now holds no tip up.

@@ -6,3 +6,4 @@
 - **Fix.** A thread counts once, the longest give way first, and a 64th of the table is kept for short ones. Spare phones share what is left. Any phone that isn't served gets one row that says so, names itself again, and so becomes the latest. Clients of 0.5.0 see that row as a miss, as before. Replies with no room are counted apart, and the desk warns of them.
 - **Test.** `one_sources_phones_and_long_replies_crowd_out_no_short_thread`, `a_fifth_phone_gets_its_replies_…` and `replies_that_the_largest_table_has_no_room_for_…`.
 - **What failed.** The first fix left commands waiting all the same: trying the left replies again in each period counted as a change, and so did any table that was still on its way.
+- **What a model tester of the fix found.** A desk of 0.5.0 leaves a phone out in silence, so a new phone took that miss for complete. The salt now says whether a desk tells. A former desk's word was ignored, and now counts too.

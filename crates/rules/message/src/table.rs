@@ -66,13 +66,25 @@ impl Table {
         least: usize,
         rng: &mut Rng,
     ) -> Self {
+        Self::build_marked(0, params, round, phones, least, rng)
+    }
+
+    /// The same, with these bits set in its salt.
+    pub fn build_marked(
+        mark: u64,
+        params: &Params,
+        round: Round,
+        phones: &[(ReplyKey, Vec<(Filed, Slip)>)],
+        least: usize,
+        rng: &mut Rng,
+    ) -> Self {
         let needed = phones.iter().flat_map(|(_, slips)| slips).map(|(_, slip)| slip.rows()).sum();
         let len = (Self::MIN_LEN.ilog2()..=Self::MAX_LEN.ilog2())
             .map(|bits| 1 << bits)
             .find(|len| *len >= least && Self::capacity(*len) >= needed)
             .expect("the slips fit the largest table");
         let attempt = |_| {
-            let salt = Salt { round, random: rng.random() };
+            let salt = Salt { round, random: rng.random::<u64>() | mark };
             let (mut places, mut values) = (Vec::new(), Vec::new());
             for (key, slips) in phones {
                 for (tag, sealed) in slips.iter().flat_map(|slip| key.seal(params, salt, slip)) {
@@ -96,6 +108,9 @@ impl Table {
 }
 
 impl Salt {
+    /// Set in `random` by a desk that files [`Slip::LEFT_OUT`].
+    pub const TELLS_LEFT_OUT: u64 = 0xffff << 48;
+
     /// One in each third of a table of `len` bytes.
     fn places(self, tag: Tag, row: u8, len: usize) -> Places {
         let (round, random) = (self.round.0.to_le_bytes(), self.random.to_le_bytes());

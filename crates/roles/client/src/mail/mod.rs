@@ -186,12 +186,11 @@ impl Mail {
     pub(crate) fn tend(&mut self, outbox: &mut Outbox, cx: &mut Context) -> bool {
         self.follow(outbox, cx);
         self.read(outbox, cx);
-        for (&thread, Thread { conversation, unread, reads, .. }) in &mut self.threads {
-            // A look may find the receipt that makes a second sending needless.
-            let is_looking = reads.is_looking() && !self.hold_reads;
-            let mut due = unread.iter_mut().filter(|(number, tip)| {
-                tip.is_to_be_sealed(is_looking && **number != ANNOUNCEMENT)
-            });
+        for (&thread, Thread { conversation, unread, reads, arrived, .. }) in &mut self.threads {
+            // A look may find the receipt that makes a second sending needless. But one that waits for the desk is too slow.
+            let awaits_desk = unread.contains_key(&ANNOUNCEMENT) && *arrived != Some(Round(0));
+            let is_looking = reads.is_looking() && !self.hold_reads && !awaits_desk;
+            let mut due = unread.iter_mut().filter(|(_, tip)| tip.is_to_be_sealed(is_looking));
             if let Some((&number, tip)) = due.next()
                 && let Some(card) = cx.view.sealing_card(conversation.mailbox(), cx.round)
                 && cx.is_recent(cx.era())

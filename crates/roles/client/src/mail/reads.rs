@@ -205,7 +205,9 @@ impl Thread {
         let (built, is_open) = reader.table().unwrap_or((Round(0), true));
         let is_announced = self.unread.contains_key(&ANNOUNCEMENT) && arrived > Round(0);
         let is_too_soon = is_announced && built < arrived + DESK_PERIODS * period_rounds(params);
-        self.must_announce |= reader.is_left_out() && !is_too_soon && look.occasion.is_some();
+        let is_left_out = reader.is_left_out(Side::Present)
+            || reader.is_left_out(Side::Former) && !reader.is_served() && !is_announced;
+        self.must_announce |= is_left_out && !is_too_soon && look.occasion.is_some();
         let awaits_desk = self.must_announce || is_too_soon;
 
         let is_due = match look.occasion {
@@ -224,7 +226,7 @@ impl Thread {
         look.is_complete = match look.is_complete {
             true => wants.iter().all(|want| want.letter.is_none()),
             false => wants.is_empty() && !awaits_desk,
-        } && !reader.is_left_out();
+        } && !is_left_out;
         let may_pay = |allowance: &Allowance| may_exceed || allowance.left(params, now) > 0;
         let mut goes_on = awaits_desk && is_open && look.tries > 0 && may_pay(allowance);
         let is_done = wants.is_empty() && !goes_on;
@@ -270,11 +272,11 @@ impl Thread {
     fn collect(&mut self, id: ThreadId, is_patient: bool, outbox: &mut Outbox, cx: &mut Context) {
         let is_served = self.conversation.reader.is_served();
         // Its letters have expired or been erased, unless the desk has lost its memory of this phone.
-        // Only after a take-over is that likely enough for looks to wait.
+        // Looks wait only after a take-over, or for a desk that wouldn't have said that it is left out.
         if std::mem::replace(&mut self.was_served, is_served) && !is_served {
-            match self.two_tables {
-                Some(_) => self.must_announce = true,
-                None => self.announce(cx.rng),
+            match self.two_tables.is_some() || self.conversation.reader.may_be_left_out() {
+                true => self.must_announce = true,
+                false => self.announce(cx.rng),
             }
         }
         if is_served && let Some(mut announcement) = self.unread.remove(&ANNOUNCEMENT) {

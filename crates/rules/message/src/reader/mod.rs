@@ -11,7 +11,7 @@ use lanternwire_protocol::{Params, Round};
 
 use crate::dates::{Heard, Periods, Spent};
 use crate::{
-    Answer, Date, Era, Filed, Letter, LetterName, MessageId, ReplyKey, Side, Slip, Tag,
+    Answer, Date, Era, Filed, Letter, LetterName, MessageId, ReplyKey, Salt, Side, Slip, Tag,
     period_rounds,
 };
 
@@ -152,8 +152,16 @@ impl Reader {
         self.chains.get(&Side::Present).is_some_and(|chain| chain.newest.is_some())
     }
 
-    pub fn is_left_out(&self) -> bool {
-        self.chains.get(&Side::Present).is_some_and(|chain| chain.is_left_out)
+    pub fn is_left_out(&self, side: Side) -> bool {
+        self.chains.get(&side).is_some_and(|chain| chain.is_left_out)
+    }
+
+    /// Whether the last table's desk would leave a phone out without saying so.
+    pub fn may_be_left_out(&self) -> bool {
+        let heard = self.chains.get(&Side::Present).and_then(|chain| chain.heard);
+        heard.is_some_and(|Heard { salt, .. }| {
+            salt != Salt::default() && !salt.random & Salt::TELLS_LEFT_OUT != 0
+        })
     }
 
     /// When the table that last answered was built, and whether its desk seemed to be open.

@@ -320,17 +320,23 @@ fn a_look_is_complete_once_the_last_reply_is_erased_or_its_table_has_expired() {
 
 #[test]
 fn a_fifth_phone_gets_its_replies_though_it_had_none_before_four_others_took_its_place() {
-    let mut rig = Rig::new(params());
-    rig.deliver("tip");
-    rig.with(Handset::save).unwrap();
-    let first = rig.world.disk(rig.phone).clone();
-    for _ in 0..4 {
-        rig.restore();
+    for is_taken_over in [false, true] {
+        let mut rig = Rig::new(params());
+        rig.deliver("tip");
         rig.look();
+        rig.with(Handset::save).unwrap();
+        let first = rig.world.disk(rig.phone).clone();
+        for _ in 0..4 {
+            rig.restore();
+            rig.look();
+        }
+        rig.stop();
+        rig.answer(0, "reply");
+        if is_taken_over {
+            rig.change_desk();
+        }
+        *rig.world.disk(rig.phone) = first;
+        rig.start();
+        assert_eq!(rig.look(), ["reply"]);
     }
-    rig.stop();
-    rig.answer(0, "reply");
-    *rig.world.disk(rig.phone) = first;
-    rig.start();
-    assert_eq!(rig.look(), ["reply"]);
 }
