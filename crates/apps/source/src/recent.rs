@@ -35,6 +35,8 @@ pub struct Recent {
     pages: Vec<u8>,
     /// The file has all its pages.
     is_laid_out: bool,
+    /// Pages that the disk has failed to give. They are left alone until the vault changes.
+    unread: [bool; PAGES],
     needed: [bool; PAGES],
     next: usize,
     unwritten: VecDeque<Vec<u8>>,
@@ -68,11 +70,23 @@ impl Recent {
         let is_laid_out = disk.size(FILE).map_err(failed)? == Some((PAGES * PAGE) as u64);
         let mut pages = vec![0; PAGES * PAGE];
         rng.fill(&mut pages[..]);
-        for (number, page) in pages.chunks_mut(PAGE).enumerate().filter(|_| is_laid_out) {
-            read_page(disk, FILE, number, PAGE)?.inspect(|read| page.copy_from_slice(read));
+        let (needed, unwritten, unread) = ([false; PAGES], VecDeque::new(), [is_laid_out; PAGES]);
+        let mut recent =
+            Self { pages, is_laid_out, unread, needed, next: 0, unwritten, follows, last: 0 };
+        recent.read_the_rest(disk).map(|()| recent)
+    }
+
+    /// Tries the pages that the disk has not given yet.
+    pub fn read_the_rest(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
+        for (number, page) in self.pages.chunks_mut(PAGE).enumerate() {
+            if self.unread[number]
+                && let Some(read) = read_page(disk, FILE, number, PAGE)?
+            {
+                page.copy_from_slice(&read);
+                self.unread[number] = false;
+            }
         }
-        let (needed, unwritten) = ([false; PAGES], VecDeque::new());
-        Ok(Self { pages, is_laid_out, needed, next: 0, unwritten, follows, last: 0 })
+        Ok(())
     }
 
     pub fn follows(&self) -> Nonce {
@@ -126,6 +140,7 @@ impl Recent {
     }
 
     pub fn add(&mut self, bytes: &[u8], key: &Key, rng: &mut Rng) {
+        self.unread = [false; PAGES];
         let (secret, change) = (key.for_pages(self.follows), rng.random_range(1..=u64::MAX));
         let (after, count) =
             (std::mem::replace(&mut self.last, change), bytes.len().div_ceil(ROOM));
@@ -140,6 +155,9 @@ impl Recent {
         let place = self.next % PAGES;
         self.next = place + 1;
         self.lay_out(disk)?;
+        if self.unread[place] {
+            return Ok(());
+        }
         let page = &mut self.pages[place * PAGE..][..PAGE];
         let news = self.unwritten.front().filter(|_| may_change && !self.needed[place]);
         news.inspect(|news| page.copy_from_slice(news));

@@ -217,6 +217,7 @@ impl Handset {
         if self.unlocked.is_some() {
             return self.vault.open(&key).map(drop).ok_or(SourceError::WrongPassphrase);
         }
+        self.recent.read_the_rest(io.disk).map_err(SourceError::system)?;
         let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
         // A change must not refer to the zeros that fill the vault, since changes leave them out.
         let used = noted.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);

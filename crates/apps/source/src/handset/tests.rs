@@ -516,3 +516,17 @@ fn a_replaced_passphrase_opens_no_vault_that_an_earlier_release_last_opened() {
     let mut phone = disk.start();
     assert!(disk.lend(|io| phone.unlock(key(&phone), io)).is_err(), "the replaced vault opens");
 }
+
+#[test]
+fn sectors_that_fail_at_the_start_and_work_by_the_unlock_cost_no_change() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    disk.disk.set_bad_sectors("recent", 0..u64::MAX).unwrap();
+    let mut phone = disk.start();
+    disk.run(&mut phone, 70);
+    disk.disk.set_bad_sectors("recent", 0..0).unwrap();
+    disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
+    assert_eq!(phone.threads().unwrap().len(), 1);
+}

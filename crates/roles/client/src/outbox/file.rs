@@ -204,8 +204,9 @@ impl OutboxFile {
         self.place_padding(outbox, rng);
         self.write_all_pieces(disk).inspect_err(|_| self.disown(&changed, outbox))?;
         self.write_state(outbox, disk, rng)?;
+        // At rest it has two states again, in case one is damaged.
         self.is_on_screen = false;
-        Ok(())
+        self.write_state(outbox, disk, rng)
     }
 
     fn write_all_pieces(&self, disk: &mut dyn Disk) -> Result<(), Error> {

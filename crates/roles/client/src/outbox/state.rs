@@ -2,7 +2,8 @@
 //!
 //! Side by side, two states would show a tip's arrival or its deletion. So each is sealed, under a key
 //! that lies in the same file. A state that may hold such a change gets a new key, and the one write
-//! of that key both opens the new state and shuts the old.
+//! of that key both opens the new state and shuts the old. At other times both pages have the
+//! key, so either is enough.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, aead};
@@ -33,6 +34,8 @@ pub(super) struct States {
     turn: u8,
     key: Key,
     is_key_written: bool,
+    /// Whether the second page has the key too, if that is known.
+    is_key_copied: Option<bool>,
     /// A page that can't be read may have been the newer, and have spent a tag.
     pub may_be_old: bool,
 }
@@ -69,15 +72,24 @@ impl States {
         disk: &mut dyn Disk,
         rng: &mut Rng,
     ) -> Result<(Self, Found), Error> {
-        let mut own =
-            Self { network, turn: 0, key: rng.random(), is_key_written: false, may_be_old: true };
+        let mut own = Self {
+            network,
+            turn: 0,
+            key: rng.random(),
+            is_key_written: false,
+            is_key_copied: None,
+            may_be_old: true,
+        };
         let pages = [read_page(disk, FILE, 0, PAGE)?, read_page(disk, FILE, 1, PAGE)?];
-        let keys: &[Key] = pages[0].as_ref().map_or(&[], |page| page[END..].as_chunks().0);
+        let keys: [&[Key]; STATES] = pages
+            .each_ref()
+            .map(|page| page.as_ref().map_or(&[][..], |it| it[END..].as_chunks().0));
         let whole = Vec::from_iter(pages.iter().flatten().filter_map(|page| own.check(page)));
         let decode = |mut plain: &[u8]| <(u8, State)>::deserialize(&mut plain).ok();
         let open = |&(version, body): &(u8, &[u8])| match body.split_first_chunk() {
             Some((nonce, sealed)) if version == VERSION => keys
-                .iter()
+                .into_iter()
+                .flatten()
                 .find_map(|key| Some((Some(*key), decode(&aead::open(key, nonce, &[], sealed)?)?))),
             _ => Some((None, decode(body)?)),
         };
@@ -88,7 +100,8 @@ impl States {
         let is_released = opened.last().is_some_and(|(key, _)| key.is_none());
         if let Some(&(key, (turn, _))) = opened.last() {
             (own.turn, own.key) = (turn, key.unwrap_or(own.key));
-            own.is_key_written = keys == [own.key; 2];
+            own.is_key_written = keys[0] == [own.key; 2];
+            own.is_key_copied = (keys[1] == [own.key; 2]).then_some(true);
         }
         let states = opened.into_iter().map(|(_, (_, state))| state).collect();
         own.may_be_old = whole.len() < STATES;
@@ -127,7 +140,10 @@ impl States {
         plain.resize(ROOM, 0);
         let body = [&nonce[..], &aead::seal(&key, &nonce, &[], &plain)].concat();
         let page = [&self.digest(VERSION, &body).0[..], &body].concat();
-        write(disk, [(usize::from(turn) % STATES * PAGE, page)])?;
+        let copy = (PAGE + END, [if shuts_the_old { Key::default() } else { key }; 2].concat());
+        let copy = (self.is_key_copied.take() != Some(!shuts_the_old)).then_some(copy);
+        write(disk, copy.into_iter().chain([(usize::from(turn) % STATES * PAGE, page)]))?;
+        self.is_key_copied = Some(!shuts_the_old);
         (self.turn, self.key, self.is_key_written) = (turn, key, !shuts_the_old);
         self.may_be_old = false;
         self.write_key(disk)

@@ -409,3 +409,16 @@ fn a_released_outbox_keeps_its_tip_through_a_power_cut_at_any_write_on_a_full_di
         assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
     }
 }
+
+#[test]
+fn a_saved_tip_outlasts_the_loss_of_any_sector_of_the_states() {
+    for (sector, beats) in (0..16).flat_map(|sector| [(sector, 0), (sector, 1)]) {
+        let mut bench = Bench::new(1);
+        let (stub, _) = bench.add(0, 4);
+        (0..beats).for_each(|_| _ = bench.write_until_cut(true, 99));
+        bench.save();
+        bench.disk.write(FILE, sector * 512, &[7; 512]).and(bench.disk.sync(FILE)).unwrap();
+        bench.restart();
+        assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: false });
+    }
+}
