@@ -101,8 +101,8 @@ fn each_phone_of_a_crowd_that_slept_through_draws_is_sent_one_delta_on_its_first
 
 #[test]
 fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
-    // Two liars among five doors have both calls of one slot in ten.
-    for (forges, liars, lost) in [(false, 1, 0), (true, 1, 0), (false, 2, 10), (true, 2, 10)] {
+    // Two liars among five doors have both calls of one slot in five, if one is the phone's home.
+    for (forges, liars, lost) in [(false, 1, 0), (true, 1, 0), (false, 2, 200), (true, 2, 200)] {
         let mut rig = Rig::new(params(), 5);
         let phone = rig.phones(1);
         let (roster, liars) = (rig.roster(phone), rig.relays[..liars].to_vec());
@@ -117,9 +117,9 @@ fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
             (liars.contains(&node) && request.asks_place().is_some()).then(|| lie.clone())
         });
         let seen = watch(&mut rig, phone);
-        rig.run(40);
+        rig.run(800);
         assert!(
-            rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 38 - lost
+            rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 798 - lost
         );
         assert!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))) <= lost);
         assert_eq!((rig.roster(phone).epoch, seen.borrow().fetches), (roster.epoch, 0));
