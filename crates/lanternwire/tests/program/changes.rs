@@ -43,7 +43,10 @@ fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
 
     it.stop("new-");
     it.start("ada/witness");
-    eventually("an old witness answers", || it.own_status("ada/witness").is_object());
+    let export = "coalition export --genesis ada/genesis.bin --out old.bin";
+    eventually("an old witness answers", || {
+        crate::support::run(it.path(), export).status.success()
+    });
     it.refused("coalition export --genesis ada/genesis.bin --out genesis.bin", "already holds");
 }
 
