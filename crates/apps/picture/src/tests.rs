@@ -136,6 +136,18 @@ fn print_of_any_shade_shows_on_a_clear_ground() {
 }
 
 #[test]
+fn a_charts_pale_grid_does_not_put_its_black_print_on_black() {
+    let pixel = |x: u32, _| match x {
+        16..32 => image::LumaA([0u8, 255]),
+        40..48 => image::LumaA([128, 255]),
+        64.. if x.is_multiple_of(8) => image::LumaA([230, 255]),
+        _ => image::LumaA([0, 0]),
+    };
+    let chart = saved(image::GrayAlphaImage::from_fn(400, 16, pixel), ImageFormat::Png);
+    assert!(at_the_desk(&chart)[(4, 8)][1] > 240);
+}
+
+#[test]
 fn a_jpeg_is_whole_only_with_the_end_marker_of_its_last_scan() {
     let whole = prepare(&saved(noise(64, 64), ImageFormat::Png)).unwrap().jpeg;
     let last_scan = whole.windows(2).rposition(|marker| marker == [0xff, 0xda]).unwrap();
