@@ -1,6 +1,7 @@
 """A phone as an app runs it: on screen, suspended, in the background and between networks."""
 
 import queue
+import signal
 import subprocess
 import sys
 import time
@@ -215,3 +216,20 @@ def test_a_program_ends_cleanly_while_its_listener_is_being_told(demo, tmp_path,
     for _ in range(5):
         program = [sys.executable, "-c", LISTENING + ending, tmp_path, demo["genesis"]]
         subprocess.run(program, cwd=Path(lanternwire.__file__).parent, check=True)
+
+
+SLOW_TO_CLOSE = """
+class Last:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+sys.modules["last"] = Last()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exit waits only five seconds")
+def test_a_program_ends_cleanly_though_its_listener_stays_busy(demo, tmp_path):
+    busy = LISTENING.replace("range(200)", "range(60_000)") + SLOW_TO_CLOSE
+    program = [sys.executable, "-c", busy, tmp_path, demo["genesis"]]
+    done = subprocess.run(program, cwd=Path(lanternwire.__file__).parent, check=False)
+    assert done.returncode != -signal.SIGABRT

@@ -15,8 +15,8 @@ from .source_steps import attach, expect_draft, second_tab, unlock
 from .steps import press, settle
 from .timing import slow_answers
 
-# Ten seconds to send, and half of that to keep as a draft.
-LONG = "The quarry's permit. " * 400
+# It takes about twenty seconds to save.
+LONG = " ".join(map(str, range(8000)))
 
 
 @pytest.fixture(scope="module")
@@ -60,9 +60,11 @@ def test_the_form_stays_shut_and_says_why_however_long_a_send_takes(page: Page) 
 def test_a_reload_during_a_send_says_that_it_is_under_way_and_then_that_it_went(
     page: Page,
 ) -> None:
-    type_tip(page, "Post", LONG)
+    type_tip(page, "Post", "")
     settle(page)
     other = second_tab(page)
+    # With no event, so that no draft has put it on the disk beforehand.
+    page.locator("#text").evaluate("(it, text) => (it.value = text)", LONG)
     with other.expect_response(lambda it: it.url.endswith("/live") and it.status == 204):
         page.click("#send", no_wait_after=True)
     page.goto(page.url)
