@@ -10,3 +10,4 @@
 - **Exposure.** The empty tip gives the thread's key to whoever took over. A holder of the root key could already draw one, by posting a table without that thread.
 - **The same mistake elsewhere,** from a model tester of the clients. An empty tip that the replicas had lost still counted as having arrived. Its wait now begins again with a new card: `a_restored_phone_whose_hidden_tip_was_lost_still_waits_for_the_desk`.
 - **What the fix broke.** An unread tip waited for the look to end, and the look for the new desk. CI showed that, and such a look now holds no tip up.
+- **And a model tester of the fix** found that a reply which its desk erased, after taking the newsroom back, still came from the table of the desk that had inherited it. A phone now reads no former table after a second take-over, unless the present desk is of 0.5.0: `a_reply_that_is_erased_after_a_second_take_over_…`. A phone of 0.5.0 can still get it there, since no row of a table can be changed without spoiling other threads'.

@@ -223,6 +223,10 @@ impl Thread {
             reader.allow_long();
         }
         let mut wants = reader.wants();
+        // A desk that tells of leaving phones out also inherits letters, and knows which are erased.
+        if take_overs(self.addressee.serial) > 1 && !reader.may_be_left_out() {
+            wants.retain(|want| want.side == Side::Present);
+        }
         look.is_complete = match look.is_complete {
             true => wants.iter().all(|want| want.letter.is_none()),
             false => wants.is_empty() && !awaits_desk,
@@ -257,7 +261,7 @@ impl Thread {
             let tag = if self.two_tables.is_some() { read.tag.on(read.side) } else { read.tag };
             pending.push((outbox.add_read(mailbox, tag, cx.rng), read));
             look.tries -= u8::from(!want.is_first);
-            // A tag can't choose between former tables, so they get one try. The present one inherits their letters.
+            // A tag can't choose between former tables, so they get one try.
             if want.side == Side::Former && take_overs(self.addressee.serial) > 1 {
                 self.conversation.reader.give_up(want);
             }

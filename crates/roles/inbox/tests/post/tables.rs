@@ -318,3 +318,18 @@ fn nothing_counts_as_unposted_while_a_table_with_no_news_is_on_its_way() {
         world.get(desk.node).unwrap().inbox.has_unposted()
     }));
 }
+
+/// A known issue. No desk can change a former desk's table, so a phone that still reads that gets it.
+#[test]
+#[should_panic(expected = "the erased reply came")]
+fn an_erasure_withdraws_a_reply_from_a_former_desks_table() {
+    let (mut rig, desk) = newsroom_with(quick());
+    let mut source = rig.tip(0, "tip");
+    rig.run(2);
+    desk.reply(&mut rig, 1, "reply");
+    rig.run(2);
+    take_over(&mut rig, &desk);
+    rig.world.with(desk.node, |reader, _| reader.inbox.mark_deleted(MessageId([1; 16])));
+    rig.run(12);
+    assert!(rig.replies(0, &mut source).is_empty(), "the erased reply came");
+}

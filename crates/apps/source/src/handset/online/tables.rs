@@ -255,15 +255,30 @@ fn after_several_take_overs_no_look_is_complete_without_the_first_desks_reply() 
     (0..6).for_each(|tip| rig.answer(tip, "reply"));
     (0..3).for_each(|_| rig.change_desk());
     rig.unlock();
-    let mut looked = Vec::new();
-    for _ in 0..3 {
-        rig.look();
-        rig.run(60);
-        looked = rig.phone().threads().unwrap();
-        looked.retain(|thread| thread.looked);
-        assert!(looked.iter().all(|thread| thread.replies() == 1), "a look missed its reply");
+    rig.with(|phone, _| phone.check_now());
+    rig.until(600, "every look is complete", |rig| {
+        let looked = || (0..6).map(|number| rig.thread(number)).filter(|thread| thread.looked);
+        assert!(looked().all(|thread| thread.replies() == 1), "a look missed its reply");
+        looked().count() == 6
+    });
+}
+
+#[test]
+fn a_reply_that_is_erased_after_a_second_take_over_comes_from_no_former_table() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    (0..6).for_each(|tip| rig.deliver(&tip.to_string()));
+    rig.lock();
+    (0..6).for_each(|tip| rig.answer(tip, "reply"));
+    let replies = rig.world.get(rig.desk).unwrap().0.live_replies().unwrap();
+    (0..2).for_each(|_| rig.change_desk());
+    rig.world.with(rig.desk, |desk, _| replies.iter().for_each(|id| desk.0.mark_deleted(*id)));
+    rig.unlock();
+    for _ in 0..4 {
+        rig.with(|phone, _| phone.check_now());
+        rig.until(600, "every look is complete", |rig| (0..6).all(|it| rig.thread(it).looked));
+        rig.run(30);
     }
-    assert_eq!(looked.len(), 6);
+    assert!(replies.len() == 6 && (0..6).all(|number| rig.thread(number).replies() == 0));
 }
 
 #[test]
