@@ -203,3 +203,17 @@ fn with_two_replicas_gone_the_survivor_and_the_first_new_one_have_caught_up() {
     rig.run(8);
     assert!(rig.replicas.iter().all(|one| rig.world.status(*one)["ready"] == true));
 }
+
+/// A known issue. The silent replica may then be moved. Nothing tells it from one that is gone for good.
+#[test]
+#[should_panic(expected = "it says that it has caught up")]
+fn an_emptied_replica_has_not_caught_up_while_the_only_holder_of_its_tip_is_silent() {
+    let (mut rig, _desk) = with_mail();
+    let [behind, holder, emptied] = rig.replicas[..] else { panic!() };
+    rig.world.kill(behind);
+    rig.tip(2, "on two replicas");
+    rig.world.kill(holder);
+    rig.wipe(emptied);
+    rig.world.start(behind).unwrap();
+    assert!(!claims_all(&mut rig, 12), "it says that it has caught up");
+}
