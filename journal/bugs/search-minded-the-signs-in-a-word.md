@@ -11,4 +11,7 @@ full stop stays with its word. A word that is typed with signs matches other spe
 
 **Test.** `search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side`.
 
-**Cost.** `15` also finds "1.5". The patterns are no longer plain literals.
+**A wrong first try** allowed any sign between any digits, and a model tester showed that `50,000` found "500.00". A point,
+comma or stroke that wasn't typed may now stand only where thousands part.
+
+**Cost.** `1.5` also finds "15" where that stands alone. One scan of 42 MB for a plain word, on a busy machine, was no slower.

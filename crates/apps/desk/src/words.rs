@@ -57,7 +57,8 @@ impl Word {
 /// What matches a folded word, whatever signs stand inside it.
 fn pattern(word: &str) -> String {
     const FOR_A_SIGN: &str = r"[[:punct:][:space:]\xa0\u2009\u202f]*";
-    const IN_A_NUMBER: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
+    const AT_THOUSANDS: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
+    const IN_A_NUMBER: &str = r"[-)]?[[:space:]\xa0\u2009\u202f]{0,2}";
     const IN_A_WORD: &str = r"(?:[[:punct:]]|-[[:space:]]+)?";
     let literal = regex::escape(word);
     let (Some(first), Some(end)) = (word.chars().next(), word.chars().last()) else {
@@ -67,11 +68,14 @@ fn pattern(word: &str) -> String {
         return literal;
     }
     let (mut loose, mut last) = (String::from(first), first);
-    for letter in word.chars().skip(1) {
+    for (at, letter) in word.char_indices().skip(1) {
+        // Elsewhere a point or a stroke would make it another amount or date.
+        let digits_left = word[at..].bytes().take_while(u8::is_ascii_digit).count();
         if is_letter(letter) {
             loose += match last {
                 _ if !is_letter(last) => FOR_A_SIGN,
-                '0'..='9' if letter.is_ascii_digit() => IN_A_NUMBER,
+                '0'..='9' if digits_left % 3 > 0 => IN_A_NUMBER,
+                '0'..='9' if digits_left > 0 => AT_THOUSANDS,
                 _ => IN_A_WORD,
             };
             loose.push(letter);

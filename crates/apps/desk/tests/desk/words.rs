@@ -176,6 +176,9 @@ fn search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side() {
             );
         }
     }
+    for (search, other) in [("50,000", "500.00"), ("50000", "500.00"), ("1/12/2024", "11/2/2024")] {
+        assert_eq!(finds(search, other), Some(false), "{search}");
+    }
     for search in ["U.S.A.", "Ph.D.", "R&D", "1.5"] {
         assert_eq!(finds(search, "A third of a thousand photos, in 2015"), Some(false), "{search}");
     }
