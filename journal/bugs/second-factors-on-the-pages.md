@@ -14,3 +14,6 @@ right passphrase gets the same session again. Replacing, removing or resetting a
 **Tests.** Three in `test_desk_factors.py`, and `a_sign_in_that_comes_again_gets_its_session_only_with_the_passphrase`.
 
 **Cost.** Whoever reloads before writing the codes down has to set the factor up again.
+
+**A wrong first try** asked a code even of a session that had spent the last recovery code. A model tester showed that a
+lost app could then never be replaced: `test_whoever_signs_in_with_the_last_recovery_code_can_change_the_factor`.

@@ -104,3 +104,18 @@ def test_recovery_codes_are_shown_once_and_changing_the_factor_takes_a_code(
     press("details[open]", "reset")
     assert "give the code" in editor.inner_text("main")
     newsroom.run("second-factor", "off", "--code", spares[0])
+
+
+def test_whoever_signs_in_with_the_last_recovery_code_can_change_the_factor(
+    served: str, visit: Visit, newsroom: Newsroom
+) -> None:
+    app = Authenticator(newsroom.run("second-factor", "begin")["secret"])
+    last, *others = newsroom.run("second-factor", "confirm", app.code())["recovery_codes"]
+    for spare in others:
+        newsroom.run("second-factor", "ticket", "--code", spare)
+    page = visit(served)
+    page.fill("[name=code]", last)
+    enter(page, newsroom).goto(served + "factor")
+    page.fill("#factor [name=current]", newsroom.demo["desk_passphrase"])
+    click(page, "#off")
+    assert "Off." in page.inner_text("#access")

@@ -42,6 +42,8 @@ pub struct Login {
     pub(crate) factor: Option<u64>,
     /// A ticket stood for it.
     pub(crate) by_ticket: bool,
+    /// It spent the last recovery code, so its member may have no other to give.
+    pub(crate) by_last_spare: bool,
     /// How many of its member's factors had been removed when it was made.
     pub(crate) resets: u64,
 }
@@ -138,7 +140,13 @@ impl Keyholes {
         let (member, sealed) = self.0.iter().find(|(one, _)| one.key == key).ok_or(Error::Login)?;
         let plain = Zeroizing::new(hpke::open(secret, INFO, sealed).ok_or(Error::Login)?);
         Ok((
-            Login { member: member.clone(), factor: None, by_ticket: false, resets: 0 },
+            Login {
+                member: member.clone(),
+                factor: None,
+                by_ticket: false,
+                by_last_spare: false,
+                resets: 0,
+            },
             borsh::from_slice(&plain).map_err(|_| Error::Login)?,
         ))
     }

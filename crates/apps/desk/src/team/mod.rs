@@ -146,6 +146,7 @@ impl Desk {
             return Ok(login);
         };
         let login = Login { factor: Some(factor.mark()), ..login };
+        let had_spares = factor.spares_left() > 0;
         let spent = match code {
             Code::OrTicket(code) if factor.is_ticket(code, by_clock(io)) => {
                 return Ok(Login { by_ticket: true, ..login });
@@ -155,6 +156,7 @@ impl Desk {
             }
             Code::Once(code) | Code::OrTicket(code) => factor.spend(code, io.now.wall.0.as_secs()),
         };
+        let login = Login { by_last_spare: had_spares && factor.spares_left() == 0, ..login };
         // Nobody learns whether a code was right until the try is on the disk.
         let counted = self.commit_from_reserve(io, |desk| {
             desk.settings_mut().team_mut().account(login.name()).factor = Some(factor.clone());
@@ -203,8 +205,10 @@ impl Desk {
             self.settings.team().accounts.get(login.name()).and_then(|one| one.offered.clone());
         let mut factor = offered.ok_or(Error::NotOffered)?;
         factor.spend(code, io.now.wall.0.as_secs())?;
-        let (spares, renewed) =
-            (factor.draw_spares(io.rng), Login { factor: Some(factor.mark()), ..login.clone() });
+        let (spares, renewed) = (
+            factor.draw_spares(io.rng),
+            Login { factor: Some(factor.mark()), by_last_spare: false, ..login.clone() },
+        );
         self.change_settings(io, |new| {
             let account = new.team_mut().account(login.name());
             (account.factor, account.offered) = (Some(factor), None);

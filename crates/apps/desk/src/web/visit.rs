@@ -177,14 +177,21 @@ impl Visit {
         })
     }
 
-    /// For changing a second factor, which takes a new code from a member who has one.
+    /// For changing a second factor, which takes a new code from a member who has one. A session that
+    /// has spent the last recovery code needs no other, or a lost app could never be replaced.
     pub(super) fn check_with_code(&self, form: &Fields) -> Result<(), Error> {
         self.check(form.get("current"))?;
         let code = Code::Once(form.text("code"));
-        self.with(move |desk, login, io| {
+        let login = self.with(move |desk, login, io| {
             desk.signed_in(login)?;
-            desk.check_code(login.clone(), &code, io).map(drop)
-        })
+            if login.by_last_spare {
+                Ok(login.clone())
+            } else {
+                desk.check_code(login.clone(), &code, io)
+            }
+        })?;
+        self.memory().login = login;
+        Ok(())
     }
 }
 
