@@ -6,3 +6,4 @@
 - **Fix.** One rule: a wrong checksum or a bad sector counts as missing, and any other error fails the start and changes nothing. `recent` and the outbox are read by the page, with a second try. A page of `recent` that still fails is left alone, and tried again at the unlock.
 - **Cost.** After a kill, changes on a sector that fails even then are lost, as if it were noise.
 - **Test.** `a_passing_error_in_reading_a_file_leaves_it_as_it_was`, `a_vault_opens_on_a_read_only_disk_whichever_other_file_is_damaged` and `a_bad_sector_in_recent_costs_no_change_that_lies_elsewhere`.
+- **Still open.** The source isn't told of that loss. Its expected failure is `a_confirmed_change_on_a_sector_that_still_fails_at_the_unlock_is_kept_or_its_loss_is_told`.

@@ -12,4 +12,4 @@
 
 **Cost.** During such a split, a lying seat that secretly signs the old draft too could complete a second certificate for the same reports and seed. It can't bring the split about, and `audit` shows the fork. Without the rule, no document ever comes.
 
-**Test.** `seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document`.
+**Test.** `seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document`. The second certificate is still open, and `a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate` is its expected failure.

@@ -530,3 +530,30 @@ fn sectors_that_fail_at_the_start_and_work_by_the_unlock_cost_no_change() {
     disk.lend(|io| phone.unlock(key(&phone), io)).unwrap();
     assert_eq!(phone.threads().unwrap().len(), 1);
 }
+
+#[test]
+#[should_panic(expected = "a confirmed change is lost without a word")]
+fn a_confirmed_change_on_a_sector_that_still_fails_at_the_unlock_is_kept_or_its_loss_is_told() {
+    let mut disk = Watched::default();
+    let mut phone = disk.start();
+    disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
+    disk.lend(|io| phone.save(io)).unwrap();
+    let seed = Seed::draw(MailboxId(1));
+    phone.start(seed.clone(), seed.conversation()).unwrap();
+    disk.confirm(&mut phone);
+    let size = disk.disk.size("recent").unwrap().unwrap();
+    let kept_and_told = |bad| {
+        let mut disk = Watched { disk: disk.disk.clone(), ..Watched::default() };
+        disk.disk.set_bad_sectors("recent", bad).unwrap();
+        let mut phone = disk.start();
+        match disk.lend(|io| phone.unlock(Key::quick(phone.salt()), io)) {
+            Ok(()) => (phone.threads().unwrap().len() == 1, phone.problem.is_some()),
+            Err(why) => (false, !matches!(why, SourceError::WrongPassphrase)),
+        }
+    };
+    assert_eq!(kept_and_told(0..0), (true, false), "on a sound disk");
+    for at in (0..size).step_by(4096) {
+        let (is_kept, is_told) = kept_and_told(at..at + 512);
+        assert!(is_kept || is_told, "a confirmed change is lost without a word");
+    }
+}

@@ -1,6 +1,6 @@
 //! What each release published is audited under its rules, and its networks go on under today's.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use lanternwire_auditor::audit;
 use lanternwire_directory::{Archive, Document, Ledger};
@@ -9,10 +9,11 @@ use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
 use lanternwire_rig::{found, ratify};
 use lanternwire_store::{MemoryDisk, snapshot};
+use lanternwire_world::Fate;
 use rand::SeedableRng;
 
 use crate::changes::admission;
-use crate::rig::{Rig, spec};
+use crate::rig::{Rig, ballot_in, spec};
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors");
 
@@ -130,8 +131,8 @@ fn a_renewal_that_is_proposed_before_the_first_document_with_noise_keeps_the_noi
     assert_eq!(renewed.directory().params.relay_loops, Params::WITH_NOISE);
 }
 
-/// The document that the fourth release's seats certify, if they start after `last` with these drafts.
-fn agreed_from(last: &Ledger, drafts: [Option<&Document>; 4]) -> Directory {
+/// The fourth release's seats, started after `last` with these drafts.
+fn upgraded_with(last: &Ledger, drafts: [Option<&Document>; 4]) -> Rig {
     let ((network, mut archive), mut disk) =
         (stored("archives/4/genesis.bin", "archives/4"), MemoryDisk::new());
     for epoch in (1..=last.epoch().0).map(Epoch) {
@@ -146,17 +147,23 @@ fn agreed_from(last: &Ledger, drafts: [Option<&Document>; 4]) -> Directory {
         });
     }
     rig.start(0..4);
-    rig.next_within(7).directory().clone()
+    rig
+}
+
+fn agreed_from(last: &Ledger, drafts: [Option<&Document>; 4]) -> Directory {
+    upgraded_with(last, drafts).next_within(7).directory().clone()
+}
+
+/// What today's rules make of an old document's decision.
+fn rebuilt((ledger, old): &(Ledger, Arc<Document>)) -> Option<Document> {
+    let checked = old.record.basis.clone().check(ledger, 3, &mut Default::default()).ok()?;
+    Some(lanternwire_directory::build(ledger, &checked, old.record.beacon))
 }
 
 #[test]
 fn seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document() {
     let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
     let steps = audit_all(&network, &mut archive);
-    let rebuilt = |(ledger, old): &(Ledger, Arc<Document>)| {
-        let checked = old.record.basis.clone().check(ledger, 3, &mut Default::default()).ok()?;
-        Some(lanternwire_directory::build(ledger, &checked, old.record.beacon))
-    };
     let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
     assert_eq!(agreed_from(last, [old, old, new, new].map(Some)), *new.directory());
     // Three may have certified the old one already.
@@ -164,6 +171,35 @@ fn seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_docum
 
     let (last, old) = steps.iter().find(|step| rebuilt(step).is_none()).unwrap();
     assert_eq!(agreed_from(last, [Some(old), Some(old), None, None]).params.rules, Rules::CURRENT);
+}
+
+#[test]
+#[should_panic(expected = "the epoch has two certificates")]
+fn a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate() {
+    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
+    let steps = audit_all(&network, &mut archive);
+    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
+    assert!(old.directory() != new.directory());
+    let mut rig = upgraded_with(last, [old, old, new, new].map(Some));
+    let (liar, (note, heard)) = (rig.authorities[3].0, mpsc::channel());
+    rig.world.watch(move |one| {
+        if let Some(ballot) = ballot_in(one.bytes).filter(|_| one.to == liar) {
+            note.send(ballot.signature).unwrap();
+        }
+        Fate::Pass
+    });
+    let agreed = rig.next_within(7);
+    assert_eq!(agreed.verify(&network).unwrap().epoch, old.epoch());
+
+    // The liar has only its own key, and the signatures that were sent to it.
+    let mut rival = Document::clone(if agreed.directory() == old.directory() { new } else { old });
+    let (digest, seats) = (rival.directory().digest(), &rig.coalition.authorities);
+    let held = Vec::from_iter(heard.try_iter().flatten().chain([seats[3].authority.sign(&digest)]));
+    let signatures = (0..).zip(seats).filter_map(|(seat, keys)| {
+        Some((seat, *held.iter().find(|one| keys.authority.id().signed(&digest, one))?))
+    });
+    rival.certified.signatures = signatures.collect();
+    assert!(rival.verify(&network).is_err(), "the epoch has two certificates");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternwire_adversary::authority::{Behaviour, HostileAuthority, Plan};
 use lanternwire_crypto::MixKey;
 use lanternwire_crypto::merkle::Commitment;
-use lanternwire_directory::talk::{Talk, Vote};
+use lanternwire_directory::talk::{Ballot, Talk, Vote};
 use lanternwire_directory::{BadChange, Conduct, Document, Lapse, Liaison};
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
@@ -56,12 +56,16 @@ pub fn spec(authorities: usize, relays: usize) -> Spec {
     Spec::named(params, authorities, relays, 1)
 }
 
-pub fn votes_in(message: &[u8]) -> Vec<Signed<Vote>> {
+pub fn ballot_in(message: &[u8]) -> Option<Ballot> {
     match Talk::from_message(message) {
-        Some(Talk::Ballot(ballot)) => ballot.votes,
-        Some(Talk::Hello(hello)) => hello.ballot.unwrap_or_default().votes,
-        _ => Vec::new(),
+        Some(Talk::Ballot(ballot)) => Some(*ballot),
+        Some(Talk::Hello(hello)) => hello.ballot,
+        _ => None,
     }
+}
+
+pub fn votes_in(message: &[u8]) -> Vec<Signed<Vote>> {
+    ballot_in(message).unwrap_or_default().votes
 }
 
 /// So many witnesses' word that a batch never got past `hop`.
