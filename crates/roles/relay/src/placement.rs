@@ -46,13 +46,13 @@ impl Placement {
         }
         if !has_key {
             tracing::warn!("the mix key of epoch {epoch} is lost; the relay is back in the next");
+            // Any other refusal would cut the link to a hop that has sent it nothing, or condemn a
+            // round to come, for which it may have its own disk back.
             if place.hop == Hop::ENTRY && first == cx.round {
                 pipeline.refuse(place.batch(first), Reason::NoMixKey, cx);
-            } else {
-                // A refusal would cut the link to a hop that has sent it nothing, or condemn a
-                // round to come, for which it may have its own disk back.
-                admission.begin_drain(first, cx);
             }
+            // Only a drain is repeated, and keeps the empty rounds out of its mates' tallies.
+            admission.begin_drain(first, cx);
         } else if cx.node.began_before_start(first) {
             // It takes back its grant for the round in which it started. This owns to that round.
             let drain = Message::Drain(Box::new(admission.sign_drain(first, cx)));

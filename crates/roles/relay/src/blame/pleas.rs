@@ -59,7 +59,9 @@ impl Pleading {
         self.0.is_unsure = is_unsure;
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
-        let setback = |((round, ground), reach): ((Round, Ground), u64)| {
+        let setback = |(round, ground): (Round, Ground)| {
+            // A restart troubles no later place, and a plea there would only hold back its disputes.
+            let reach = if ground == Ground::Restarted { 0 } else { AFTERMATH_ROUNDS };
             (round + Tally::ROUNDS >= now).then_some(())?;
             let rosters = follower.rosters().rev().filter(|one| one.starts <= round + reach);
             let mut recent = rosters.take_while(|one| {
@@ -71,9 +73,8 @@ impl Pleading {
             let batch = roster.batch(cascade, roster.starts.max(round));
             Some((Setback { batch, hop, cause: ground.kind() }, ground))
         };
-        let start = ((follower.clock().round_at_start(), Ground::Restarted), 0);
-        let wanted =
-            mishap.and_then(|one| setback((one, AFTERMATH_ROUNDS))).or_else(|| setback(start));
+        let start = (follower.clock().round_at_start(), Ground::Restarted);
+        let wanted = mishap.and_then(setback).or_else(|| setback(start));
         let Pleas { dispute, setback, .. } = &mut self.0;
         let lasts = |batch: &BatchId, rounds| now <= batch.round + rounds;
         // After a start it knows the time before it knows its newest place, and an older one's may be spent.
