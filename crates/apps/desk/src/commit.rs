@@ -29,6 +29,8 @@ pub(crate) struct Unsaved {
     pub(crate) doubted: BTreeSet<File>,
     /// The file that says that this desk has just come from a backup is still there.
     pub(crate) restored: bool,
+    /// Some twins may have been emptied to make room.
+    pub(crate) twins: bool,
     pub(crate) failing: bool,
 }
 
@@ -89,6 +91,7 @@ impl Desk {
             }
         }
         if has_freed {
+            self.unsaved.twins = !reserve::return_twins(io.disk);
             reserve::fill(io.disk);
         }
         result
@@ -102,6 +105,9 @@ impl Desk {
         }
         let result = self.write_each(io);
         self.unsaved.failing = result.is_err();
+        if self.unsaved.twins && result.is_ok() {
+            self.unsaved.twins = !reserve::return_twins(io.disk);
+        }
         result.map_err(
             |(Failure::Refused(why) | Failure::InDoubt(why) | Failure::Unfinished(why))| {
                 Error::Unsaved(why)

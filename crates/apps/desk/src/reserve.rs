@@ -27,18 +27,36 @@ pub(crate) fn fill(disk: &mut dyn Disk) {
     }
 }
 
-/// For a disk whose reserve is spent or was never made, empties a few twins whose files are sound. An
-/// unlock writes them again once there is room. Returns whether that has made any.
+/// For a disk whose reserve is spent or was never made, empties a few twins whose files are sound.
+/// Returns whether that has made any.
 pub(crate) fn borrow_twins(disk: &mut dyn Disk) -> bool {
-    let names = disk.list().unwrap_or_default();
-    let twinned = names.iter().filter_map(|name| Some((name, File::called(name)?.twin()?)));
-    let empty = |(name, twin): &(&String, String)| {
+    let twinned = twinned(disk.list().unwrap_or_default());
+    let empty = |(name, twin): &(String, String)| {
         let bytes = files::read(disk, twin).filter(|bytes| !bytes.is_empty());
         bytes.is_some()
             && bytes == files::read(disk, name)
             && disk.truncate(twin, 0).and_then(|()| disk.sync(twin)).is_ok()
     };
     twinned.filter(empty).take(MAX_TWINS).count() > 0
+}
+
+/// Writes the empty twins again. Returns whether there was room for all.
+pub(crate) fn return_twins(disk: &mut dyn Disk) -> bool {
+    let Ok(names) = disk.list() else { return false };
+    twinned(names).all(|(name, twin)| {
+        let is_written = |disk: &mut dyn Disk| disk.size(&twin).is_ok_and(|size| size > Some(0));
+        if !is_written(disk)
+            && let Some(bytes) = files::read(disk, &name)
+        {
+            crate::twin::keep_bytes(disk, &twin, &bytes).ok();
+        }
+        is_written(disk)
+    })
+}
+
+/// Those of these files that have twins, each with its twin's name.
+fn twinned(names: Vec<String>) -> impl Iterator<Item = (String, String)> {
+    names.into_iter().filter_map(|name| File::called(&name)?.twin().map(|twin| (name, twin)))
 }
 
 /// Returns whether that has made any room.

@@ -391,3 +391,18 @@ fn so_can_one_whose_disk_filled_before_it_had_a_reserve() {
     office.restart();
     assert_eq!(office.previews(Folder::All, ""), ["kept"]);
 }
+
+#[test]
+fn second_copies_that_made_room_for_an_erasure_come_back_with_no_unlock() {
+    let mut office = office();
+    let [erased, _] = ["erased", "kept"].map(|text| office.tip(text).1);
+    let disk = office.rig.world.disk(office.desk);
+    disk.remove("reserve").unwrap();
+    disk.set_capacity(Some(disk.bytes_used()));
+    office.restart();
+    office.erase(erased);
+    office.rig.world.disk(office.desk).set_capacity(None);
+    office.settle();
+    let [file, twin] = ["staff", "staff-twin"].map(|name| office.disk().size(name).unwrap());
+    assert_eq!(file, twin);
+}
