@@ -12,6 +12,9 @@ use crate::{BatchKey, Charge, Fault, FaultKind, Node, Role};
 /// and dialled its neighbours.
 const STARTING_ROUNDS: u64 = 2;
 
+/// The longest that `drain` may take.
+const DRAIN_ROUNDS: u64 = 20;
+
 /// For each node, in milliseconds since 1970.
 pub(super) type Outages = BTreeMap<Node, Vec<Range<u64>>>;
 
@@ -127,16 +130,19 @@ impl Run<'_> {
         self.is_sound(relay, rounds.clone()) && !self.was_draining(relay, &self.span(rounds))
     }
 
-    /// A drain lasts until the relay has stopped and started again.
+    /// A drain lasts until the relay has stopped and started again. One that finds it down never
+    /// begins, and one that overruns excuses only the rounds that it may take.
     fn was_draining(&self, relay: Node, span: &Range<u64>) -> bool {
         let mut drains = self.cast.plan.faults_of(relay).filter(|one| one.kind == FaultKind::Drain);
         drains.any(|drain| {
             let began = self.zero_ms + drain.start.as_millis() as u64;
-            let stops =
-                self.record.outages.iter().filter(|((node, kind, from), _)| {
-                    *node == relay && kind.stops() && *from >= began
-                });
-            overlap(&(began..stops.map(|(_, back)| *back).min().unwrap_or(u64::MAX)), span)
+            let due = began + DRAIN_ROUNDS * u64::from(self.cast.plan.params.round_ms);
+            let stops = self.record.outages.iter().filter(|((node, kind, _), back)| {
+                *node == relay && kind.stops() && **back > began && *from <= due
+            });
+            let (stopped, back) =
+                stops.map(|((.., from), back)| (*from, *back)).min().unwrap_or((due, due));
+            stopped >= began && overlap(&(began..back), span)
         })
     }
 
