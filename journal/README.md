@@ -100,6 +100,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Translating the source's page](translating-the-page.md)
 - [Deletions and drafts at the desk](deletions-and-drafts.md)
 - [The desk's store](desk-store.md)
+- [One way to commit at the desk](one-commit-for-the-desk.md)
 - [Search for words as people paste them](desk-search.md)
 - [A desk for a team](desk-team.md)
 - [A library that a phone can run](the-phone-library.md)
@@ -131,6 +132,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)
+- [Faults of whole sites in the simulator](sites-in-the-simulator.md)
 - [A second implementation](second-implementation.md)
 - [The audit](audit.md)
 - [A review of the code against what it relies on](review.md)
