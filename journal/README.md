@@ -133,6 +133,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Faults of whole sites in the simulator](sites-in-the-simulator.md)
+- [What the fixes of 0.6.0 cost a packet](cost-of-0.6.0.md)
 - [A second implementation](second-implementation.md)
 - [The audit](audit.md)
 - [A review of the code against what it relies on](review.md)

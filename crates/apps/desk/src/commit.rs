@@ -91,7 +91,8 @@ impl Desk {
             }
         }
         if has_freed {
-            self.unsaved.twins = !reserve::return_twins(io.disk);
+            // A file that is still to be replaced may hold what has been erased.
+            self.unsaved.twins = !self.files.is_tidy() || !reserve::return_twins(io.disk);
             reserve::fill(io.disk);
         }
         result

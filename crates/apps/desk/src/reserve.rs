@@ -45,7 +45,7 @@ pub(crate) fn return_twins(disk: &mut dyn Disk) -> bool {
     let Ok(names) = disk.list() else { return false };
     twinned(names).all(|(name, twin)| {
         let is_written = |disk: &mut dyn Disk| disk.size(&twin).is_ok_and(|size| size > Some(0));
-        if !is_written(disk)
+        if matches!(disk.size(&twin), Ok(None | Some(0)))
             && let Some(bytes) = files::read(disk, &name)
         {
             crate::twin::keep_bytes(disk, &twin, &bytes).ok();

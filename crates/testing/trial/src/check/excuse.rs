@@ -136,8 +136,8 @@ impl Run<'_> {
         let mut drains = self.cast.plan.faults_of(relay).filter(|one| one.kind == FaultKind::Drain);
         drains.any(|drain| {
             let began = self.zero_ms + drain.start.as_millis() as u64;
-            let due = began + DRAIN_ROUNDS * u64::from(self.cast.plan.params.round_ms);
-            let stops = self.record.outages.iter().filter(|((node, kind, _), back)| {
+            let due = began + DRAIN_ROUNDS * self.cast.plan.params.round_ms;
+            let stops = self.record.outages.iter().filter(|((node, kind, from), back)| {
                 *node == relay && kind.stops() && **back > began && *from <= due
             });
             let (stopped, back) =

@@ -1,0 +1,12 @@
+# What the fixes of 0.6.0 cost a packet
+
+Nothing that three runs can show, but for a fiftieth of a round in the slowest waits. Each bug's own file has its other costs.
+
+We ran `lanternwire-lab run small.toml` on release builds, in turn, on 32 cores that did nothing else. Every run confirmed all packets and kept every promise.
+
+| Measure | 0.5.0 | 48825385 |
+| --- | --- | --- |
+| Five relays, µs a packet | 771, 760, 806 | 788, 781, 771 |
+| A mailbox, µs a packet | 238, 240, 252 | 251, 246, 247 |
+| The 99th percentile of waits, in rounds | 1.21, 1.21, 1.23 | 1.24, 1.23, 1.24 |
+| A middle relay's bytes for each packet | 5,747, 5,762, 5,752 | 5,770, 5,745, 5,755 |
