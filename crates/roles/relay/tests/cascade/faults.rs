@@ -135,7 +135,8 @@ fn a_wiped_relay_answers_from_its_neighbours_copies_and_is_back_in_the_next_epoc
         assert!(rig.status(hop)["advice"].as_str().unwrap().contains("mix key was lost"));
         let refused = rig.tap().refusals.values().any(|reason| *reason == Reason::NoMixKey);
         assert_eq!(refused, hop == 0, "only an entry refuses unasked");
-        assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains("is draining"));
+        let why = format!("hop {} is draining", hop + 1);
+        assert!(rig.status(0)["cascades"][0]["why"].as_str().unwrap().contains(&why));
         let epoch = rig.roster.epoch + 1;
         rig.run_until(10, |rig| acknowledged(rig, hop)[0].epoch == epoch);
         assert!(
