@@ -17,7 +17,7 @@ start() {
     renice "$(($(nice) + $1))" "$BASHPID" > /dev/null
     SECONDS=0
     name=${*:2}
-    trap 'echo "=== $name: exit code $? after $SECONDS s"' EXIT
+    trap 'echo "=== $name: exit code $? after $SECONDS s"; times' EXIT
     "${@:2}"
   ) &
   set +m
