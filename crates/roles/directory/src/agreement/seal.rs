@@ -2,13 +2,17 @@
 //! An authority's part leaves only after it has decided, so the reports are fixed before the seed.
 //! Its signature leaves only once the draft is on its disk, so whatever is certified is on the disks
 //! of a quorum, and a restart can lead to no other document.
+//!
+//! An authority signs one draft for an epoch and no more. An upgrade in mid-agreement could leave some seats
+//! with an earlier release's draft and have the rest build another. So until a document has today's rules,
+//! the rest sign theirs only once a quorum can, and take over the old one if none can.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::Signature;
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{Certified, Digest, Rules};
+use lanternwire_protocol::{Certified, Digest, NodeId, Rules};
 use lanternwire_store::{self as store, snapshot};
 
 use crate::authority::Keys;
@@ -29,14 +33,12 @@ pub struct Seal {
     pub signatures: BTreeMap<u8, Signature>,
     draft: Option<(Document, Digest)>,
     is_saved: bool,
-    rebuilt: Option<Rebuilt>,
-}
-
-/// What today's rules make of a decision whose draft is an earlier release's. Seats that were upgraded
-/// before they had saved theirs sign this one.
-struct Rebuilt {
-    draft: (Document, Digest),
-    signatures: BTreeMap<u8, Signature>,
+    /// Whether the draft waits to hear that a quorum could sign it.
+    is_tentative: bool,
+    /// The seats that have sent a part with no signature, and so had no earlier release's draft.
+    free: BTreeSet<u8>,
+    /// Whether it has signed a draft for which an earlier release's leaves no quorum.
+    pub is_stranded: bool,
 }
 
 impl Seal {
@@ -48,18 +50,7 @@ impl Seal {
             other => other?,
         };
         let stored = stored.filter(|one| one.directory().previous == ledger.roster().digest());
-        let old = stored.as_ref().filter(|one| is_old(one));
-        let rebuilt = old.and_then(|Document { record, .. }| {
-            let quorum = ledger.roster().thresholds().quorum;
-            let checked = record.basis.clone().check(ledger, quorum, &mut HashSet::new()).ok()?;
-            Some(Rebuilt::new(build(ledger, &checked, record.beacon)))
-        });
-        Ok(Self {
-            is_saved: stored.is_some(),
-            draft: stored.map(with_digest),
-            rebuilt,
-            ..Self::default()
-        })
+        Ok(Self { is_saved: stored.is_some(), draft: stored.map(with_digest), ..Self::default() })
     }
 
     pub fn has_draft(&self) -> bool {
@@ -67,12 +58,12 @@ impl Seal {
     }
 
     pub fn has_unsynced(&self) -> bool {
-        self.has_draft() && !self.is_saved
+        self.has_draft() && !self.is_saved && !self.is_tentative
     }
 
     /// The last draft must be in the archive by now. It goes first, to leave room on a full disk.
     pub fn sync(&mut self, disk: &mut dyn Disk) -> Result<(), store::Error> {
-        if let Some((draft, _)) = self.draft.as_ref().filter(|_| !self.is_saved) {
+        if let Some((draft, _)) = self.draft.as_ref().filter(|_| self.has_unsynced()) {
             snapshot::remove(disk, DRAFT_FILE)?;
             snapshot::save(disk, DRAFT_FILE, VERSION, draft)?;
             self.is_saved = true;
@@ -86,7 +77,42 @@ impl Seal {
         {
             self.parts.insert(seat, part);
         }
+        if ballot.seed_part.is_some() && ballot.signature.is_none() {
+            self.free.insert(seat);
+        }
         self.unchecked.extend(ballot.signature.map(|signature| (seat, signature)));
+    }
+
+    /// Its draft from an earlier release, with the signatures that leave no quorum for another.
+    pub fn old_draft(&self, ledger: &Ledger) -> Option<Document> {
+        let (draft, _) = self.draft.as_ref()?;
+        (is_old(draft) && leave_no_quorum(ledger, self.signatures.len()))
+            .then(|| self.signed(draft, ledger))
+    }
+
+    /// Takes a peer's [`Self::old_draft`]. So many signers include an honest one, which has built it.
+    pub fn take_old_draft(&mut self, ledger: &Ledger, old: &Document) {
+        let (directory, digest) = (old.directory(), old.directory().digest());
+        if !is_old(old)
+            || self.draft.as_ref().is_some_and(|(own, _)| is_old(own))
+            || directory.previous != ledger.roster().digest()
+            || directory.record != old.record.digest(directory.params.rules)
+        {
+            return;
+        }
+        let given = BTreeMap::from_iter(old.certified.signatures.iter().copied());
+        let checked = |(seat, key): (u8, NodeId)| {
+            Some((seat, *given.get(&seat).filter(|signature| key.signed(&digest, signature))?))
+        };
+        let signatures = BTreeMap::from_iter((0..).zip(ledger.authorities()).filter_map(checked));
+        if !leave_no_quorum(ledger, signatures.len()) {
+            return;
+        }
+        self.is_stranded = self.is_saved;
+        if !self.is_stranded {
+            (self.draft, self.signatures) = (Some((old.clone(), digest)), signatures);
+            self.is_tentative = false;
+        }
     }
 
     /// A liar may publish a certificate and keep its document back. Peers that see it sign no more,
@@ -100,13 +126,15 @@ impl Seal {
     /// Takes one step. Its own part is left to go out before the costly steps begin.
     pub fn advance(&mut self, ledger: &Ledger, keys: &Keys, decided: Option<&Checked>) {
         let epoch = ledger.next_epoch();
-        // Today's rules may refuse the old draft's reports, and the seats then decide afresh.
-        if let (Some((draft, _)), Some(decided), None) = (&self.draft, decided, &self.rebuilt)
-            && is_old(draft)
+        // A saved draft comes first, so that no part goes out without its signature.
+        if let Some((_, digest)) = &self.draft
+            && self.is_saved
+            && self.own_signature.is_none()
         {
-            self.rebuilt = Some(Rebuilt::new(build(ledger, decided, draft.record.beacon)));
-        }
-        if self.own_part.is_none()
+            let signature = keys.identity.sign(digest);
+            self.own_signature = Some(signature);
+            self.unchecked.insert(keys.seat(), signature);
+        } else if self.own_part.is_none()
             && (decided.is_some() || self.has_draft())
             && let Some(share) = &keys.share
         {
@@ -117,14 +145,11 @@ impl Seal {
             && let Some(seed) = keys.beacon.combine(epoch, &mut self.parts)
         {
             self.draft = Some(with_digest(build(ledger, decided, seed)));
-        } else if let Some((_, digest)) = &self.draft
-            && self.is_saved
-            && self.own_signature.is_none()
-        {
-            let signature = keys.identity.sign(digest);
-            self.own_signature = Some(signature);
-            self.unchecked.insert(keys.seat(), signature);
+            self.is_tentative = is_old(ledger.latest());
+            self.free.insert(keys.seat());
         }
+        let willing = BTreeSet::from_iter(self.free.iter().chain(self.signatures.keys()));
+        self.is_tentative &= willing.len() < ledger.roster().thresholds().quorum;
     }
 
     /// The document, once a quorum has signed it.
@@ -134,36 +159,22 @@ impl Seal {
             let key = draft.directory().signers().nth(seat.into())?.body.authority;
             if !self.signatures.contains_key(&seat) && key.signed(digest, &signature) {
                 self.signatures.insert(seat, signature);
-            } else if let Some(Rebuilt { draft: (_, digest), signatures }) = &mut self.rebuilt
-                && key.signed(digest, &signature)
-            {
-                signatures.insert(seat, signature);
             }
         }
-        let (seats, quorum) = (ledger.roster().seats.len(), ledger.roster().thresholds().quorum);
-        // The old draft is given up only once too few seats are left to certify it.
-        let is_hopeless = |rival: &mut Rebuilt| {
-            let others = rival.signatures.keys().filter(|seat| !self.signatures.contains_key(seat));
-            seats - others.count() < quorum
-        };
-        if let Some(Rebuilt { draft, signatures }) = self.rebuilt.take_if(is_hopeless) {
-            (self.draft, self.signatures) = (Some(draft), signatures);
-            (self.is_saved, self.own_signature) = (false, None);
-            return None;
-        }
-        (self.signatures.len() >= quorum).then(|| {
-            let mut document = draft.clone();
-            document.certified.signatures =
-                self.signatures.iter().take(quorum).map(|(seat, one)| (*seat, *one)).collect();
-            document
-        })
+        let quorum = ledger.roster().thresholds().quorum;
+        (self.signatures.len() >= quorum).then(|| self.signed(draft, ledger))
+    }
+
+    fn signed(&self, draft: &Document, ledger: &Ledger) -> Document {
+        let mut document = draft.clone();
+        let signatures = self.signatures.iter().take(ledger.roster().thresholds().quorum);
+        document.certified.signatures = signatures.map(|(seat, one)| (*seat, *one)).collect();
+        document
     }
 }
 
-impl Rebuilt {
-    fn new(draft: Document) -> Self {
-        Self { draft: with_digest(draft), signatures: BTreeMap::new() }
-    }
+fn leave_no_quorum(ledger: &Ledger, signers: usize) -> bool {
+    ledger.roster().seats.len() - signers < ledger.roster().thresholds().quorum
 }
 
 fn is_old(draft: &Document) -> bool {

@@ -6,6 +6,7 @@ use lanternwire_protocol::NodeId;
 
 use super::Authority;
 use super::reporting::report_round;
+use crate::Document;
 use crate::budget::{Budget, Work};
 use crate::talk::{Hello, Talk};
 
@@ -33,6 +34,9 @@ impl Authority {
             (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
                 self.clerk.mend(from, &old, io);
             }
+            (Some(Talk::Document(draft)), Some(seat)) if self.is_draft(&draft) => {
+                self.take_from_authority(from, seat, Talk::Document(draft), io);
+            }
             (Some(Talk::Document(document)), _) => {
                 let mut is_taken = self.take_document(from, document, io);
                 while is_taken && let Some(filed) = self.clerk.filed_next(io) {
@@ -46,6 +50,10 @@ impl Authority {
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}
         }
+    }
+
+    fn is_draft(&self, document: &Document) -> bool {
+        document.certified.signatures.len() < self.ledger().roster().thresholds().quorum
     }
 
     /// Gives a witness the document that has removed its seat, for as long as it shows that it lacks that.
@@ -121,6 +129,7 @@ impl Authority {
                 }
             }
             Talk::Basis(basis) => self.agreement.take_basis(ledger, basis),
+            Talk::Document(draft) => self.agreement.seal.take_old_draft(ledger, &draft),
             Talk::WantBasis(digest) => {
                 if let Some(basis) = self.agreement.basis(&digest) {
                     self.clerk.serve(from, &Talk::Basis(basis.clone()), io);

@@ -187,6 +187,11 @@ fn problems(authority: &Authority) -> Vec<String> {
         let advice = "if every founder has moved, give it the genesis.bin of `coalition export`";
         problems.push(format!("it has been given no document; {advice}"));
     }
+    if authority.agreement.seal.is_stranded {
+        let advice =
+            "if that lasts with every seat up, stop it, delete its data/draft and start it";
+        problems.push(format!("an upgrade in mid-agreement left its draft no quorum; {advice}"));
+    }
     problems.extend(debts(authority));
     problems.extend(held_up(authority));
     let days = charter_days_left(authority);

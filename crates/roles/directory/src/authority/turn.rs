@@ -140,7 +140,7 @@ impl Authority {
         }
     }
 
-    fn tell_all(&self, talk: &Talk, io: &mut Io) {
+    pub(super) fn tell_all(&self, talk: &Talk, io: &mut Io) {
         let bytes = talk.to_message();
         self.others().for_each(|to| io.send(to, bytes.clone()));
     }

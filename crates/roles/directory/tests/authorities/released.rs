@@ -3,9 +3,10 @@
 use std::sync::{Arc, mpsc};
 
 use lanternwire_auditor::audit;
+use lanternwire_directory::talk::Talk;
 use lanternwire_directory::{Archive, Document, Ledger};
 use lanternwire_founding::{Coalition, Proposal};
-use lanternwire_machine::{Disk, Rng};
+use lanternwire_machine::{Disk, Input, Machine, Rng};
 use lanternwire_protocol::*;
 use lanternwire_rig::{found, ratify};
 use lanternwire_store::{MemoryDisk, snapshot};
@@ -13,7 +14,7 @@ use lanternwire_world::Fate;
 use rand::SeedableRng;
 
 use crate::changes::admission;
-use crate::rig::{Rig, ballot_in, spec};
+use crate::rig::{EPOCH, Rig, ballot_in, spec};
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors");
 
@@ -164,42 +165,89 @@ fn rebuilt((ledger, old): &(Ledger, Arc<Document>)) -> Option<Document> {
 fn seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document() {
     let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
     let steps = audit_all(&network, &mut archive);
+    let refused_today = steps.iter().find(|step| rebuilt(step).is_none()).unwrap();
+    for (last, old) in [&steps[0], refused_today] {
+        for holders in 1..=3 {
+            let agreed = agreed_from(last, [0, 1, 2, 3].map(|at| (at < holders).then_some(&**old)));
+            match holders {
+                1 => assert_eq!(agreed.params.rules, Rules::CURRENT),
+                _ => assert!(agreed == *old.directory(), "{holders} have signed the old draft"),
+            }
+        }
+    }
     let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
-    assert_eq!(agreed_from(last, [old, old, new, new].map(Some)), *new.directory());
-    // Three may have certified the old one already.
     assert_eq!(agreed_from(last, [old, old, old, new].map(Some)), *old.directory());
-
-    let (last, old) = steps.iter().find(|step| rebuilt(step).is_none()).unwrap();
-    assert_eq!(agreed_from(last, [Some(old), Some(old), None, None]).params.rules, Rules::CURRENT);
+    assert_eq!(agreed_from(last, [old, new, new, new].map(Some)), *new.directory());
 }
 
 #[test]
-#[should_panic(expected = "the epoch has two certificates")]
 fn a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate() {
     let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
     let steps = audit_all(&network, &mut archive);
     let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
     assert!(old.directory() != new.directory());
-    let mut rig = upgraded_with(last, [old, old, new, new].map(Some));
-    let (liar, (note, heard)) = (rig.authorities[3].0, mpsc::channel());
-    rig.world.watch(move |one| {
-        if let Some(ballot) = ballot_in(one.bytes).filter(|_| one.to == liar) {
-            note.send(ballot.signature).unwrap();
-        }
-        Fate::Pass
-    });
-    let agreed = rig.next_within(7);
-    assert_eq!(agreed.verify(&network).unwrap().epoch, old.epoch());
+    for others in [Some(new), None] {
+        let mut rig = upgraded_with(last, [Some(old), Some(old), others, others]);
+        let (liar, (note, heard)) = (rig.authorities[3].0, mpsc::channel());
+        rig.world.watch(move |one| {
+            if let Some(ballot) = ballot_in(one.bytes).filter(|_| one.to == liar) {
+                note.send(ballot.signature).unwrap();
+            }
+            Fate::Pass
+        });
+        rig.run(EPOCH * 7);
 
-    // The liar has only its own key, and the signatures that were sent to it.
-    let mut rival = Document::clone(if agreed.directory() == old.directory() { new } else { old });
-    let (digest, seats) = (rival.directory().digest(), &rig.coalition.authorities);
-    let held = Vec::from_iter(heard.try_iter().flatten().chain([seats[3].authority.sign(&digest)]));
-    let signatures = (0..).zip(seats).filter_map(|(seat, keys)| {
-        Some((seat, *held.iter().find(|one| keys.authority.id().signed(&digest, one))?))
-    });
-    rival.certified.signatures = signatures.collect();
-    assert!(rival.verify(&network).is_err(), "the epoch has two certificates");
+        // The liar has only its own key, and the signatures that were sent to it.
+        let (heard, seats) =
+            (Vec::from_iter(heard.try_iter().flatten()), &rig.coalition.authorities);
+        let can_certify = |draft: &Document| {
+            let (mut draft, digest) = (draft.clone(), draft.directory().digest());
+            let held = [&heard[..], &[seats[3].authority.sign(&digest)]].concat();
+            let signatures = (0..).zip(seats).filter_map(|(seat, keys)| {
+                Some((seat, *held.iter().find(|one| keys.authority.id().signed(&digest, one))?))
+            });
+            draft.certified.signatures = signatures.collect();
+            draft.verify(&network).is_ok()
+        };
+        let agreed = rig.documents.get(&old.epoch());
+        assert!(can_certify(old));
+        assert!(
+            !can_certify(new) && agreed.is_none_or(|one| one.directory() == old.directory()),
+            "the epoch has two certificates"
+        );
+    }
+}
+
+/// No seat can sign a second draft safely, so that takes its operator's word.
+#[test]
+fn seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed() {
+    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
+    let steps = audit_all(&network, &mut archive);
+    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
+    let mut rig = upgraded_with(last, [old, old, new, new].map(Some));
+    rig.run(EPOCH * 3);
+    let advises = |seat| rig.status(seat)["problems"].to_string().contains("data/draft");
+    assert_eq!([0, 1, 2, 3].map(advises), [false, false, true, true]);
+    rig.crash([2]);
+    rig.world.disk(rig.authorities[2]).remove("draft").unwrap();
+    rig.start([2]);
+    assert_eq!(rig.next_within(7).directory(), old.directory());
+}
+
+#[test]
+fn an_old_draft_that_too_few_seats_have_signed_is_not_taken_over() {
+    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
+    let (last, old) = &audit_all(&network, &mut archive)[0];
+    let mut rig = upgraded_with(last, [None; 4]);
+    let (mut forged, liar) = (Document::clone(old), rig.coalition.authorities[3].authority.clone());
+    let signature = liar.sign(&old.directory().digest());
+    forged.certified.signatures = [2, 3, 3].map(|seat| (seat, signature)).into();
+    let talk = Talk::Document(Arc::new(forged));
+    for to in rig.authorities.clone() {
+        let input = Input::Peer { from: liar.id(), bytes: talk.to_message() };
+        rig.world.with(to, |one, io| one.handle(input, io));
+    }
+    assert_eq!(rig.next_within(7).directory().params.rules, Rules::CURRENT);
 }
 
 #[test]
