@@ -74,7 +74,7 @@ impl Newsroom {
         let as_held = replicas::as_held(&places, &held);
         let past = match listed.is_empty() {
             true => Past::default(),
-            false => Witnesses::find(&network)?.past_of(&ledger, root),
+            false => Witnesses::find(&network)?.past_of(&ledger, root)?,
         };
         let is_return = as_held.map(admit).is_some_and(|one| {
             ledger.has_applied(&one) && !ledger.roster().newsrooms.contains(&one.newsroom)
@@ -328,7 +328,7 @@ fn check_move(
     if !is_first {
         return Ok(());
     }
-    ensure!(!witnesses.past_of(&ledger, new.root).returns_in(new), BadChange::Replaced);
+    ensure!(!witnesses.past_of(&ledger, new.root)?.returns_in(new), BadChange::Replaced);
     let roster = ledger.roster();
     let is_closed =
         roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();

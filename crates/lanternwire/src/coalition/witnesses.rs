@@ -131,9 +131,11 @@ impl Witnesses {
         replicas.filter(|id| votes(id) >= self.newest.thresholds().some_honest).collect()
     }
 
-    pub fn past_of(&self, ledger: &Ledger, root: NodeId) -> Past {
+    pub fn past_of(&self, ledger: &Ledger, root: NodeId) -> Result<Past> {
         ledger.past_of(root, |epoch| {
-            Some(self.certified(ledger.network(), epoch).ok()?.certified.directory)
+            let document = self.certified(ledger.network(), epoch);
+            let why = || format!("no witness gave the document of epoch {epoch}; try again");
+            Ok(document.with_context(why)?.certified.directory)
         })
     }
 

@@ -211,6 +211,17 @@ impl Checked {
         reports.find(|(report, _)| report.signer == seat.authority).map(|(_, bits)| bits)
     }
 
+    /// Of the item at a place.
+    pub(crate) fn digest(&self, at: usize) -> Digest {
+        self.digests[at]
+    }
+
+    /// The seats whose reports hold the item at a place.
+    pub(crate) fn holders(&self, at: usize) -> impl Iterator<Item = u8> {
+        let reports = self.seats.iter().zip(&self.basis.reports);
+        reports.filter(move |(_, (_, bits))| bits.get(at)).map(|(seat, _)| *seat)
+    }
+
     /// The seats that reported.
     pub fn seats(&self) -> &[u8] {
         &self.seats

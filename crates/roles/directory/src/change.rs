@@ -69,6 +69,8 @@ pub enum BadChange {
          replace this one with `coalition amend --add-seat` and `--remove-seat`"
     )]
     TooFewSeats,
+    #[error("the witness needs something from the authorities first; try again")]
+    NotYet,
     #[error("it has already taken effect")]
     Applied,
     #[error("a later change has replaced it; make a new one, with new keys")]

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lanternwire_machine::{Io, Now, Steady};
 use lanternwire_protocol::{
-    BadDirectory, Change, Epoch, Network, NodeId, Params, Roster, Seat, Version,
+    BadDirectory, Change, Digest, Directory, Epoch, Network, NodeId, Params, Roster, Seat, Version,
 };
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
@@ -18,7 +18,7 @@ use crate::budget::{Budget, Work};
 use crate::pool::{Pool, Unwanted, WaitingCharter};
 use crate::search::Search;
 use crate::talk::{Hello, Talk};
-use crate::{Archive, BadDocument, Document, Item, Ledger, Obstacle};
+use crate::{Archive, BadChange, BadDocument, Document, Item, Ledger, Obstacle};
 
 const POOL_FILE: &str = "pool";
 const VERSION: u16 = 1;
@@ -45,6 +45,8 @@ pub(crate) struct Clerk {
     pub search: Search,
     /// A version that the next document switches on, and that this program lacks.
     pub lacks: Option<Version>,
+    /// Whether each endorsed admission would undo a later one, so that the archive is read once for it.
+    pub overtaken: BTreeMap<Digest, bool>,
 }
 
 /// What a peer last said.
@@ -80,7 +82,7 @@ impl Clerk {
         };
         saved.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));
         pool.unsaved = false;
-        Ok(Self {
+        let mut clerk = Self {
             me,
             archive: Archive::up_to(ledger.epoch()),
             ledger,
@@ -95,7 +97,10 @@ impl Clerk {
             source: None,
             search: Search::new(network, me, io.now),
             lacks: None,
-        })
+            overtaken: BTreeMap::new(),
+        };
+        clerk.drop_overtaken(io);
+        Ok(clerk)
     }
 
     pub fn params(&self) -> &Params {
@@ -133,7 +138,7 @@ impl Clerk {
 
     /// What both of a seat's servers speak, if it could report now. Witnesses greet only authorities, so
     /// only those can tell that one is missing.
-    fn speaks(&self, seat: &Seat, now: Now) -> Option<Version> {
+    pub fn speaks(&self, seat: &Seat, now: Now) -> Option<Version> {
         let own = |server| (server == self.me).then_some(self.ledger.network().speaks());
         let greeted = |server| own(server).or_else(|| Some(self.contact(server, now)?.speaks));
         let witness = match self.ledger.seat_of(self.me) {
@@ -258,7 +263,14 @@ impl Clerk {
 
     /// Stops at the first false item, which no honest peer would send. Its own witness has no budget,
     /// or hostile relays could use that up, and keep out what only that witness can tell.
-    pub fn take_items(&mut self, sender: NodeId, boot: u64, span: (u64, u64), items: Vec<Item>) {
+    pub fn take_items(
+        &mut self,
+        sender: NodeId,
+        boot: u64,
+        span: (u64, u64),
+        items: Vec<Item>,
+        io: &mut Io,
+    ) {
         let seat = self.ledger.roster().seat_of_witness(sender);
         let is_own = seat.is_some_and(|seat| seat.body.authority == self.me);
         if !is_own && !self.budget.has_room(sender, Work::Items) {
@@ -270,8 +282,14 @@ impl Clerk {
         let is_in_turn = self.contacts.get(&sender).is_some_and(follows);
         let items = items.into_iter().take(ITEMS_A_MESSAGE);
         for item in items.filter(|item| is_in_turn || item.charter().is_none()) {
-            if self.pool.offer(&self.ledger, sender, item) == Unwanted::False {
-                return self.budget.exhaust(sender, Work::Items);
+            match self.take_item(sender, item, io) {
+                Unwanted::False => return self.budget.exhaust(sender, Work::Items),
+                Unwanted::Refused
+                    if !is_own && !self.budget.take(sender, Work::Items, Budget::HEAVY) =>
+                {
+                    return;
+                }
+                _ => {}
             }
         }
         self.budget.charge_items(sender, Work::Items, looks, self.pool.checks - checked);
@@ -281,7 +299,7 @@ impl Clerk {
     }
 
     /// Takes the next document. Returns whether it was that.
-    pub fn take_document(&mut self, from: NodeId, document: Arc<Document>, now: Now) -> bool {
+    pub fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
         let is_worth_checking = self.archive.has_room()
             && document.epoch() == self.ledger.next_epoch()
             && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
@@ -292,6 +310,7 @@ impl Clerk {
         if !is_worth_checking || exported.is_some_and(is_rival) {
             return false;
         }
+        let relists = document.directory().newsrooms != self.ledger.roster().newsrooms;
         if let Err(refused) = self.ledger.append(document.clone()) {
             if let BadDocument::Directory(BadDirectory::Version(version)) = refused {
                 self.lacks = Some(version);
@@ -302,12 +321,15 @@ impl Clerk {
         self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
+        if relists {
+            self.drop_overtaken(io);
+        }
         let record = self.ledger.record();
         if !record.term.is_repair(self.ledger.epoch())
             && let Some(tried @ Item::Change(change)) =
                 record.basis.items.iter().find(|item| item.charter().is_some())
         {
-            self.pool.pass_over(tried, self.obstacle(change, now).is_some());
+            self.pool.pass_over(tried, self.obstacle(change, io.now).is_some());
         }
         let seats = &self.ledger.roster().seats;
         self.contacts.retain(|id, contact| {
@@ -390,6 +412,11 @@ impl Clerk {
             self.archive.miss(epoch);
         }
         document
+    }
+
+    /// An earlier directory, by which to judge a change.
+    pub fn recall(&mut self, epoch: Epoch, io: &mut Io) -> Result<Directory, BadChange> {
+        Ok(self.hand_out(epoch, io).ok_or(BadChange::NotYet)?.directory().clone())
     }
 
     pub fn document(&self, epoch: Epoch, io: &mut Io) -> Option<Arc<Document>> {

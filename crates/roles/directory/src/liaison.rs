@@ -3,7 +3,6 @@
 //! It is the only way in from the public: whatever it passes up has been checked and is on a subject
 //! of its own, so a flood at a witness never reaches an authority.
 
-use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,17 +10,17 @@ use std::time::Duration;
 use lanternwire_machine::{Awake, Bytes, CallId, Io, Now, Peer, Steady};
 use lanternwire_protocol::wire::{Message, Ping};
 use lanternwire_protocol::{
-    Account, Certified, Change, Digest, Dispute, Epoch, Evidence, Identity, MailboxId, Mishap,
-    Network, NodeId, Roster, Round, Signed, Silence, Version, codec,
+    Account, Certified, Change, Dispute, Epoch, Evidence, Identity, MailboxId, Mishap, Network,
+    NodeId, Roster, Round, Signed, Silence, Version, codec,
 };
 use lanternwire_store as store;
 
-use crate::change::{admission_digest, asks_the_same};
+use crate::change::asks_the_same;
 use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
 use crate::liveness::{LIVE_ROUNDS, Liveness};
-use crate::pool::{Unwanted, WaitingCharter};
+use crate::pool::Unwanted;
 use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
 use crate::{BadChange, Bits, Document, Item, Lapse, Ledger, Loss, Offence, Rest, Snub};
@@ -33,8 +32,6 @@ pub struct Liaison {
     full_disks: BTreeMap<NodeId, (Lapse, Awake)>,
     hearings: Hearings,
     pinged: BTreeMap<NodeId, Pinged>,
-    /// Endorsed admissions that the archive has shown to be out of date, so that it is read once for each.
-    overtaken: BTreeSet<Digest>,
     /// The last epoch on which its own authority may have begun. It must never be stored.
     begun: Option<Epoch>,
     /// Whether it may also have prevoted in the first view of the epoch after that.
@@ -63,7 +60,6 @@ impl Liaison {
             full_disks: BTreeMap::new(),
             hearings: Hearings::default(),
             pinged: BTreeMap::new(),
-            overtaken: BTreeSet::new(),
             begun: None,
             is_passing: false,
             next_tick: io.now.steady,
@@ -96,17 +92,15 @@ impl Liaison {
             }
             Talk::Items { boot, from: first, to, mut items } => {
                 items.retain(Item::is_change);
-                self.clerk.take_items(from, boot, (first, to), items);
+                self.clerk.take_items(from, boot, (first, to), items, io);
             }
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
             Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
                 self.clerk.mend(from, &old, io);
             }
-            Talk::Document(document)
-                if self.clerk.take_document(from, document.clone(), io.now) =>
-            {
+            Talk::Document(document) if self.clerk.take_document(from, document.clone(), io) => {
                 while let Some(filed) = self.clerk.filed_next(io)
-                    && self.clerk.take_document(self.clerk.me, filed, io.now)
+                    && self.clerk.take_document(self.clerk.me, filed, io)
                 {}
                 return Some(self.latest().clone());
             }
@@ -132,7 +126,7 @@ impl Liaison {
     ) -> bool {
         let is_taken = certified.directory.epoch == self.clerk.ledger.next_epoch()
             && Document::from_parts(certified, record)
-                .is_some_and(|one| self.clerk.take_document(self.clerk.me, Arc::new(one), io.now));
+                .is_some_and(|one| self.clerk.take_document(self.clerk.me, Arc::new(one), io));
         if is_taken {
             self.ask_for_copy(relay, io);
         }
@@ -148,7 +142,7 @@ impl Liaison {
         self.liveness.hear(call, true, io);
         let clerk = &mut self.clerk;
         let document = clerk.search.hear(call, bytes, &clerk.ledger, io)?;
-        clerk.take_document(clerk.me, document.clone(), io.now).then(|| clerk.search.go_on(io))?;
+        clerk.take_document(clerk.me, document.clone(), io).then(|| clerk.search.go_on(io))?;
         Some(document)
     }
 
@@ -313,8 +307,7 @@ impl Liaison {
         pool.offer(ledger, *me, item);
     }
 
-    /// Passes on a change to the coalition, if the next document could apply it beside those
-    /// that wait. A charter that is held up stands in no other's way.
+    /// Passes on a change to the coalition, if the next document could apply it beside those that wait.
     pub fn change(&mut self, change: Change, io: &mut Io) -> Result<(), BadChange> {
         let (clerk @ Clerk { pool, ledger, .. }, now) = (&self.clerk, io.now);
         ledger.check_change(&change)?;
@@ -322,8 +315,6 @@ impl Liaison {
         let by_wall = (now.wall.0.as_millis() as u64).saturating_sub(network.start_ms());
         let round = pool.round.unwrap_or(Round(by_wall / network.round_ms()));
         let is_same = |item: &Item| matches!(item, Item::Change(it) if asks_the_same(it, &change));
-        let is_expected =
-            |one: &WaitingCharter| one.tries.all == 0 && clerk.obstacle(one.change, now).is_none();
         match &change {
             Change::Charter(next) if next.signed.charter.expires <= round => {
                 return Err(BadChange::Malformed("its charter has expired"));
@@ -339,28 +330,9 @@ impl Liaison {
             Change::Relay { invitations, .. } if invitations[0].body.expires < round => {
                 return Err(BadChange::Expired);
             }
-            _ => {
-                ledger.check_new(&change)?;
-                let charter = pool.charters().filter(is_expected).last();
-                let charter = charter.map(|one| (Subject::Charter, one.item));
-                ledger.check_beside(&change, &Vec::from_iter(pool.changes().chain(charter)))?;
-                self.check_not_overtaken(&change, io)?;
-            }
+            _ => self.clerk.vet(&change, io)?,
         }
         self.offer(Item::Change(change));
-        Ok(())
-    }
-
-    fn check_not_overtaken(&mut self, change: &Change, io: &mut Io) -> Result<(), BadChange> {
-        let Change::Newsroom(sponsors) = change else { return Ok(()) };
-        let (digest, new) = (admission_digest(&sponsors[0].body), &sponsors[0].body.newsroom);
-        let fetch = |epoch| Some(self.clerk.document(epoch, io)?.directory().clone());
-        if self.overtaken.contains(&digest)
-            || self.ledger().past_of(new.root, fetch).returns_in(new)
-        {
-            self.overtaken.insert(digest);
-            return Err(BadChange::Replaced);
-        }
         Ok(())
     }
 

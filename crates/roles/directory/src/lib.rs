@@ -30,6 +30,7 @@ mod rulebook;
 mod search;
 pub mod talk;
 mod term;
+mod vetting;
 
 pub use agreement::proposer;
 pub use archive::Archive;

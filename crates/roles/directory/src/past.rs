@@ -15,25 +15,42 @@ pub struct Past {
 
 impl Ledger {
     /// For a root key that isn't listed, it is the past of every newsroom that has replaced one.
-    /// No listing comes twice, so halving the archive finds each with a few calls to `fetch`.
-    pub fn past_of(&self, root: NodeId, mut fetch: impl FnMut(Epoch) -> Option<Directory>) -> Past {
+    pub fn past_of<E>(
+        &self,
+        root: NodeId,
+        fetch: impl FnMut(Epoch) -> Result<Directory, E>,
+    ) -> Result<Past, E> {
         let (now, own) = (self.roster(), self.roster().mailbox_of_newsroom(root));
         let is_relevant = |id: &_| own.map_or(now.successor_root(*id).is_some(), |own| own == *id);
         let mailboxes = Vec::from_iter(now.mailbox_ids().filter(is_relevant));
         let listings = |directory: &Directory| {
-            let listed = mailboxes.iter().filter_map(|id| directory.newsroom(*id).cloned());
-            (directory.epoch, Vec::from_iter(listed))
+            Vec::from_iter(mailboxes.iter().filter_map(|id| directory.newsroom(*id).cloned()))
         };
-        let first = listings(&Roster::founding(self.network()));
-        let (mut spans, mut earlier) = (vec![(first, listings(now))], Vec::new());
+        let earlier = self.history(listings, fetch)?.concat();
+        Ok(Past { present: own.and_then(|id| now.newsroom(id)).cloned(), earlier })
+    }
+
+    /// The earlier values of some part of the directory, and perhaps its present one. None may come twice,
+    /// so that halving the archive finds each with a few calls to `fetch`.
+    pub(crate) fn history<T: PartialEq, E>(
+        &self,
+        part: impl Fn(&Directory) -> T,
+        mut fetch: impl FnMut(Epoch) -> Result<Directory, E>,
+    ) -> Result<Vec<T>, E> {
+        let dated = |directory: &Directory| (directory.epoch, part(directory));
+        let whole = (dated(&Roster::founding(self.network())), dated(self.roster()));
+        let (mut spans, mut earlier) = (vec![whole], Vec::new());
         while let Some((from, to)) = spans.pop() {
             let middle = Epoch(from.0.0.midpoint(to.0.0));
-            match (from.1 != to.1 && middle > from.0).then(|| fetch(middle)).flatten() {
-                Some(found) => spans.extend([(from, listings(&found)), (listings(&found), to)]),
-                None => earlier.extend(from.1),
+            if from.1 != to.1 && middle > from.0 {
+                let found = fetch(middle)?;
+                spans.extend([(from, dated(&found)), (dated(&found), to)]);
+            } else {
+                earlier.push(from.1);
             }
         }
-        Past { present: own.and_then(|id| now.newsroom(id)).cloned(), earlier }
+        earlier.dedup();
+        Ok(earlier)
     }
 }
 

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_protocol::{Change, Charter, Digest, NodeId, Round, Schedule, Signed, Silence};
 
+use crate::change::asks_the_same;
 use crate::item::Subject;
 use crate::{Item, Lapse, Ledger, Offence};
 
@@ -64,6 +65,8 @@ pub(crate) enum Unwanted {
     Held,
     /// It can't change the next document.
     Idle,
+    /// It is a change that a witness would refuse.
+    Refused,
     /// It failed a costly check.
     False,
 }
@@ -177,6 +180,21 @@ impl Pool {
 
     pub fn get(&self, subject: &Subject) -> Option<&Item> {
         self.items.get(subject).map(|entry| &entry.item)
+    }
+
+    /// Whether it has this change, with these sponsors or others. Charters are not looked for.
+    pub fn holds(&self, ledger: &Ledger, change: &Change) -> bool {
+        let held = ledger.change_subject(change).ok().and_then(|subject| self.get(&subject));
+        matches!(held, Some(Item::Change(held)) if asks_the_same(held, change))
+    }
+
+    pub fn remove(&mut self, subject: &Subject) {
+        self.unsaved |= self.items.remove(subject).is_some();
+    }
+
+    /// Those of [`Self::changes`].
+    pub fn change_digests(&self) -> impl Iterator<Item = Digest> {
+        self.items.values().filter(|entry| entry.item.is_change()).map(|entry| entry.digest)
     }
 
     pub fn digests(&self) -> impl Iterator<Item = Digest> {

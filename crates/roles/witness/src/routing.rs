@@ -154,6 +154,7 @@ impl Witness {
             Request::Change(change) => {
                 station.liaison.change(*change, io).map_err(|refused| match refused {
                     BadChange::Taken | BadChange::Waiting => Decline::Taken,
+                    BadChange::NotYet => Decline::Busy,
                     BadChange::Expired => Decline::WrongRound,
                     _ => Decline::Invalid,
                 })?;

@@ -4,6 +4,7 @@
 //! lock behind it; an authority casts one vote in each step of a view; and a basis is held only
 //! if it is valid and some proposal or quorum names it.
 
+mod choice;
 mod context;
 mod engine;
 mod recovery;
@@ -88,7 +89,7 @@ impl Agreement {
         if let Some((ballot, lock)) = stored.filter(|(one, _)| one.epoch == ledger.next_epoch()) {
             agreement.on_disk = true;
             agreement.tally.take(ledger, ballot.votes);
-            lock.into_iter().for_each(|basis| agreement.take_basis(ledger, basis));
+            lock.into_iter().for_each(|basis| _ = agreement.take_basis(ledger, basis));
         }
         Ok((agreement, recovery))
     }
@@ -215,13 +216,11 @@ impl Agreement {
         checked.map(|checked| self.reports.insert(seat, checked)).is_some()
     }
 
-    pub fn take_basis(&mut self, ledger: &Ledger, basis: Basis) {
-        let digest = basis.digest();
-        if self.missing().contains(&digest)
-            && let Some(checked) = self.check(ledger, ledger.roster().thresholds().quorum, basis)
-        {
-            self.bases.insert(digest, checked);
-        }
+    /// Gives it back, if it was wanted and is valid.
+    pub fn take_basis(&mut self, ledger: &Ledger, basis: Basis) -> Option<&Basis> {
+        let digest = Some(basis.digest()).filter(|digest| self.missing().contains(digest))?;
+        let checked = self.check(ledger, ledger.roster().thresholds().quorum, basis)?;
+        Some(self.bases.entry(digest).or_insert(checked).basis())
     }
 
     /// Items that the pool has checked need no second check.

@@ -4,12 +4,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lanternwire_machine::Awake;
+use lanternwire_machine::Now;
 use lanternwire_protocol::{Digest, Params, Round, Signed};
 
 use super::engine::{Engine, Wait, proposer};
 use super::{Agreement, Stage};
 use crate::authority::Keys;
+use crate::clerk::Clerk;
 use crate::talk::{Proposal, Step, Vote};
 use crate::{Checked, Ledger};
 
@@ -22,10 +23,11 @@ const SLOWEST_VIEW: u32 = 30;
 /// What an authority knows beyond the agreement itself.
 pub(crate) struct Scene<'a> {
     pub ledger: &'a Ledger,
+    pub clerk: &'a Clerk,
     pub keys: &'a Keys,
     pub in_touch: &'a BTreeSet<u8>,
     pub round: Round,
-    pub now: Awake,
+    pub now: Now,
 }
 
 /// The unit of every wait: a second with the default rounds.
@@ -38,7 +40,7 @@ impl Agreement {
     /// to call again.
     pub fn vote(&mut self, scene: &Scene, stage: Stage) -> (Option<Proposal>, Duration) {
         let fresh = self.fresh_reports(scene).len() >= scene.ledger.roster().thresholds().quorum;
-        self.quorum_since = fresh.then(|| self.quorum_since.unwrap_or(scene.now));
+        self.quorum_since = fresh.then(|| self.quorum_since.unwrap_or(scene.now.awake));
         self.had_quorum |= fresh || !self.bases.is_empty();
         match stage {
             _ if self.decision().is_some() => {}
@@ -71,7 +73,7 @@ impl Agreement {
     /// No clock runs until there is something to agree on.
     fn start(&self, scene @ Scene { ledger, keys, now, .. }: &Scene) -> Option<Engine> {
         let (last, me) = (ledger.roster(), keys.seat());
-        let start = || Engine::start(last, me, &self.tally, self.lock(), *now);
+        let start = || Engine::start(last, me, &self.tally, self.lock(), now.awake);
         self.is_under_way(scene).then(start)
     }
 
@@ -83,12 +85,12 @@ impl Agreement {
     }
 
     fn drive(&mut self, engine: &mut Engine, scene: &Scene) -> (Option<Proposal>, Duration) {
-        engine.update(&self.tally, scene.now);
+        engine.update(&self.tally, scene.now.awake);
         let (made, mut soonest) = self.propose(engine.view(), scene);
         let view = engine.view();
         let turn = proposer(scene.ledger.roster(), view);
         if let Some(proposal) = self.proposals.get(&turn).filter(|one| one.view == view)
-            && self.is_timely(proposal, scene)
+            && self.is_acceptable(proposal, scene)
         {
             engine.propose(*proposal);
         }
@@ -97,7 +99,7 @@ impl Agreement {
             engine.propose(Proposal { view, basis, prevoted: None });
         }
         for (wait, since) in engine.waits() {
-            let left = (since + self.patience(wait, view, turn, scene)) - scene.now;
+            let left = (since + self.patience(wait, view, turn, scene)) - scene.now.awake;
             if left.is_zero() && engine.view() == view {
                 engine.give_up(wait);
             }
@@ -106,7 +108,7 @@ impl Agreement {
         (made, if engine.view() == view { soonest } else { Duration::ZERO })
     }
 
-    /// In its turn, proposes its lock, or else every fresh report.
+    /// In its turn, proposes its lock, or else every fresh report that is fit.
     fn propose(&mut self, view: u32, scene: &Scene) -> (Option<Proposal>, Duration) {
         let me = scene.keys.seat();
         if proposer(scene.ledger.roster(), view) != me
@@ -120,10 +122,15 @@ impl Agreement {
             }
             (None, Some(since)) => {
                 // A moment more lets in the report of one that alone holds some evidence.
-                let reports = self.fresh_reports(scene);
-                let left = (since + beat(&scene.ledger.roster().params) / 2) - scene.now;
+                let mut reports = self.fresh_reports(scene);
+                let left = (since + beat(&scene.ledger.roster().params) / 2) - scene.now.awake;
                 if reports.len() < scene.in_touch.len() && !left.is_zero() {
                     return (None, left);
+                }
+                let fit = self.fit_seats(&reports, view, scene);
+                reports.retain(|report| fit.contains(&report.seats()[0]));
+                if reports.len() < scene.ledger.roster().thresholds().quorum {
+                    return (None, Duration::MAX);
                 }
                 let checked = Checked::merge(&reports);
                 let basis = checked.basis().digest();
@@ -142,11 +149,13 @@ impl Agreement {
     }
 
     /// Old reports would let a proposer hide the evidence and the relays that came since.
-    fn is_timely(&self, proposal: &Proposal, scene: &Scene) -> bool {
+    fn is_acceptable(&self, proposal: &Proposal, scene: &Scene) -> bool {
         let slack = FRESH_ROUNDS + 1 + u64::from(proposal.view.min(SLOWEST_VIEW) / 4);
-        self.basis(&proposal.basis).is_some_and(|basis| {
+        self.bases.get(&proposal.basis).is_some_and(|checked| {
+            let since = checked.basis().fresh_since(scene.ledger.roster().thresholds());
             proposal.prevoted.is_some()
-                || basis.fresh_since(scene.ledger.roster().thresholds()) + slack >= scene.round
+                || since + slack >= scene.round
+                    && self.fit_seats(&[checked], proposal.view, scene).iter().eq(checked.seats())
         })
     }
 

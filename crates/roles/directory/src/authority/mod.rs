@@ -232,7 +232,7 @@ impl Authority {
     fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
         let (epoch, last) = (document.epoch(), self.ledger().roster().clone());
         let witness = self.own_witness();
-        if !self.clerk.take_document(from, document.clone(), io.now) {
+        if !self.clerk.take_document(from, document.clone(), io) {
             return false;
         }
         let roster = self.clerk.ledger.roster();

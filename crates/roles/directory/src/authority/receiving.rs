@@ -28,7 +28,7 @@ impl Authority {
                 // Otherwise a liar could bring back a relay's earlier key, or hurry a dispute past its excuse.
                 let own = Some(from) == self.own_witness();
                 items.retain(|item| own || !item.is_firsthand());
-                self.clerk.take_items(from, boot, (first, to), items);
+                self.clerk.take_items(from, boot, (first, to), items, io);
             }
             (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
             (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
@@ -121,14 +121,19 @@ impl Authority {
             Talk::Ballot(ballot) => self.agreement.take_ballot(ledger, seat, *ballot),
             Talk::Report(report) => {
                 self.agreement.trust(self.clerk.pool.digests());
-                // A liar's early report must not start the stopwatch.
-                if self.agreement.take_report(ledger, seat, report)
-                    && self.round(io.now) + 1 >= report_round(ledger)
-                {
-                    self.first_report.get_or_insert(io.now.steady);
+                if self.agreement.take_report(ledger, seat, report) {
+                    // A liar's early report must not start the stopwatch.
+                    if self.round(io.now) + 1 >= report_round(ledger) {
+                        self.first_report.get_or_insert(io.now.steady);
+                    }
+                    self.clerk.vet_all(self.agreement.reports[&seat].basis(), io);
                 }
             }
-            Talk::Basis(basis) => self.agreement.take_basis(ledger, basis),
+            Talk::Basis(basis) => {
+                if let Some(basis) = self.agreement.take_basis(ledger, basis) {
+                    self.clerk.vet_all(basis, io);
+                }
+            }
             Talk::Document(draft) => self.agreement.seal.take_old_draft(ledger, &draft),
             Talk::WantBasis(digest) => {
                 if let Some(basis) = self.agreement.basis(&digest) {

@@ -23,7 +23,8 @@ impl Authority {
         self.report(round, io);
 
         let (ledger, keys) = (&self.clerk.ledger, &self.keys);
-        let scene = Scene { ledger, keys, in_touch: &in_touch, round, now: io.now.awake };
+        let scene =
+            Scene { ledger, clerk: &self.clerk, keys, in_touch: &in_touch, round, now: io.now };
         let view = self.agreement.view();
         let (proposal, mut wait) = self.agreement.vote(&scene, self.recovery.stage);
         let sealed = (self.agreement.seal.own_part, self.agreement.seal.own_signature);

@@ -23,5 +23,6 @@ mod sanctions;
 mod seats;
 mod sequences;
 mod unplaced;
+mod vetting;
 mod waiting;
 mod withdrawals;

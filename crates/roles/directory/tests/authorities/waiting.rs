@@ -1,6 +1,6 @@
 //! A change that has to wait holds up no other, and one that could not take effect is refused.
 
-use lanternwire_directory::{BadChange, Basis, Checked, Item, Report, build};
+use lanternwire_directory::{BadChange, Item};
 use lanternwire_founding::{Proposal, Spec};
 use lanternwire_protocol::*;
 
@@ -211,39 +211,4 @@ fn a_witness_refuses_an_old_petition_by_a_root_key_that_has_been_replaced() {
     assert_eq!(rig.hand_in(0, rename), Err(BadChange::Replaced));
     let unrelated = newsroom(&mut rig, "Gazette");
     enact(&mut rig, 0, unrelated);
-}
-
-/// The builder tries only the first charter, and it takes a new version of the protocol to change that.
-#[test]
-#[should_panic(expected = "one report has kept the renewal out")]
-fn a_seat_that_goes_on_reporting_a_stuck_charter_keeps_out_no_other() {
-    let mut rig = started(4);
-    let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
-    let stuck = Item::Change(signed(&mut rig, proposal, 0..3));
-    let mut renewals = (10_000..).map(|expires| {
-        let proposal = Proposal { expires: Round(expires), ..unchanged(&rig) };
-        Item::Change(signed(&mut rig, proposal, 0..3))
-    });
-    let renewal = renewals.find(|renewal| renewal.digest() > stuck.digest()).unwrap();
-    let (ledger, round) = (audited(&rig), rig.latest().directory().due());
-    let is_renewed = |last: &Item| {
-        let held = [&renewal, &renewal, &renewal, last];
-        let reports = rig.coalition.authorities.iter().zip(held).map(|(keys, item)| {
-            let (network, previous) = (ledger.network().id(), ledger.roster().digest());
-            let report = Report {
-                network,
-                epoch: ledger.next_epoch(),
-                previous,
-                round,
-                items: Digest::default(),
-            };
-            Basis::sign(report, [item.clone()], &keys.authority)
-                .check(&ledger, 1, &mut Default::default())
-                .unwrap()
-        });
-        let basis = Checked::merge(&Vec::from_iter(&Vec::from_iter(reports)));
-        !build(&ledger, &basis, ledger.record().beacon).directory().charters.is_empty()
-    };
-    assert!(is_renewed(&renewal));
-    assert!(is_renewed(&stuck), "one report has kept the renewal out");
 }

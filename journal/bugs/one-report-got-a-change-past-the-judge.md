@@ -1,0 +1,27 @@
+# One seat's report got a change past the judge
+
+**Found by** a model developer, reading its own fixes for clashing and stale petitions. Tests then showed all five cases.
+
+**How it showed.** One lying seat of four could list a stolen root key again with an old petition, put a rival in the place of a confirmed change, bring in a charter that had expired,
+or keep a renewal out for ever by reporting a stuck charter with a lower digest. A witness with one damaged document took a stale petition with no liar at all.
+
+**Cause.** Only `submit` and a witness's public port judged a change. Peers pooled whatever was validly signed, and the builder applies whatever one report holds. The search of the archive took a document that it couldn't fetch for one that showed no change.
+
+**Fix.** `Clerk::vet` judges every change that a server pools, wherever it comes from, and pooled admissions are judged again when the newsrooms change. An authority objects to a report with a change that it hasn't pooled.
+Proposers leave such reports out, and voters back no new proposal that has one, by one function. A document that can't be read now fails the search, and is fetched again.
+
+**Options.**
+
+| Option | Why, or why not |
+| --- | --- |
+| A new version of the protocol, whose builder judges | Phones of 0.5.0 refuse every directory of a later version, and networks are founded on version 1. The fix would be off until a coalition shut its old phones out. And the switch is itself a charter, which the liar could keep out |
+| Count a change only if *f* + 1 reports hold it | It changes the builder too |
+| Never vote for a report that one objects to | Honest seats differ when rivals reach two witnesses at once, and a seat of 0.5.0 judges nothing. Documents would stop |
+| **That for a stale petition in at most *f* reports, and otherwise only in the first views and while the rest are enough** | Chosen. All seats judge staleness by one archive, and it can bring a thief back, so it is worth a wait |
+
+**What is left.** A seat of 0.5.0 that reports a stuck charter still keeps a later one out if the quorum needs that seat, since its builder and its report are both fixed. Upgrading it ends that.
+A liar whose report the quorum needs can still push a rival through, though not a stale petition. It could as well stop all documents then.
+
+**Cost.** A bad proposal costs a view. If the quorum needs a seat that reports a stale petition, documents wait, and `status` names it.
+
+**Tests.** `vetting.rs` in the authorities' tests pushes each lie by gossip, by a report and by a proposal. Six of its tests fail without the fix, and two hold that documents go on beside seats that disagree.
