@@ -33,6 +33,7 @@ at-risk = Until that is put right, what you write or receive is lost if the prog
 proxy = This phone connects only through { $name }.
 vault-full = The vault is full, so replies are waiting at the newsroom. Open a conversation, and clear its old messages or delete it.
 outbox-full = As many messages are on their way as this phone can hold. You can send again when one is stored.
+may-lack-changes = Part of this phone's disk can't be read. Changes from the last three minutes before the program stopped may be missing.
 drafts-unsaved = The vault has no room for a draft, so it is kept only until the program stops.
 mailbox-down = The mailbox of { $name } is not answering. Messages and replies will wait, and the phone will keep trying.
 
@@ -198,6 +199,7 @@ said-locked = The vault is locked; unlock it first.
 said-full = The vault has no room for that; clear a conversation's old messages, or delete one.
 said-drafts = This phone has { $a } drafts, which is the limit; send or empty one first.
 said-damaged = The vault's file is damaged, and has been left as it is; put back a copy of it if you have one, or else get a new passphrase and use your restore phrases.
+said-unreadable = That passphrase opens nothing here, but part of this phone's disk can't be read; check the passphrase, and try again after restarting the device.
 said-not-wiped = The phone is NOT wiped: { $a }.
 said-not-kept = That is not on the disk, and is undone if the program stops: { $a }.
 said-sent-not-kept = The message is on its way, but is not on the disk, so keep the program running until it is stored, and don't send it again: { $a }.

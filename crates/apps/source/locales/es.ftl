@@ -35,6 +35,7 @@ at-risk = Hasta que se corrija, lo que escribas o recibas se perderá si el prog
 proxy = Este teléfono solo se conecta a través de { $name }.
 vault-full = La caja fuerte está llena, así que las respuestas esperan en la redacción. Abre una conversación y borra sus mensajes antiguos o elimínala.
 outbox-full = Hay en camino tantos mensajes como admite este teléfono. Podrás enviar otro cuando uno quede guardado.
+may-lack-changes = No se puede leer una parte del disco de este teléfono. Pueden faltar cambios de los tres últimos minutos antes de que el programa se detuviera.
 drafts-unsaved = No hay sitio en la caja fuerte para un borrador, así que solo se conserva hasta que el programa se detenga.
 mailbox-down = El buzón de { $name } no responde. Los mensajes y las respuestas esperarán, y el teléfono seguirá intentándolo.
 
@@ -200,6 +201,7 @@ said-locked = La caja fuerte está bloqueada; desbloquéala primero.
 said-full = No hay sitio en la caja fuerte; borra los mensajes antiguos de una conversación o elimina una.
 said-drafts = Este teléfono tiene { $a } borradores, que es el límite; envía o vacía uno primero.
 said-damaged = El archivo de la caja fuerte está dañado y se ha dejado como está; repón una copia si la tienes, o bien obtén una frase de acceso nueva y usa tus frases de recuperación.
+said-unreadable = Esa frase de acceso no abre nada aquí, pero no se puede leer una parte del disco de este teléfono; revísala y vuelve a intentarlo tras reiniciar el dispositivo.
 said-not-wiped = El teléfono NO se ha borrado: { $a }.
 said-not-kept = Eso no está en el disco y se deshará si el programa se detiene: { $a }.
 said-sent-not-kept = El mensaje está en camino, pero no en el disco, así que deja el programa en marcha hasta que quede guardado y no lo envíes de nuevo: { $a }.

@@ -35,6 +35,7 @@ at-risk = Tant que ce n’est pas corrigé, ce que vous écrivez ou recevez sera
 proxy = Ce téléphone ne se connecte que par { $name }.
 vault-full = Le coffre est plein, les réponses attendent donc à la rédaction. Ouvrez une conversation, puis effacez ses anciens messages ou supprimez-la.
 outbox-full = Ce téléphone ne peut pas avoir plus de messages en route. Vous pourrez en envoyer un autre dès que l’un d’eux sera déposé.
+may-lack-changes = Une partie du disque de ce téléphone est illisible. Il peut manquer des modifications des trois dernières minutes avant l’arrêt du programme.
 drafts-unsaved = Le coffre n’a pas de place pour un brouillon, qui n’est donc conservé que jusqu’à l’arrêt du programme.
 mailbox-down = La boîte de { $name } ne répond pas. Les messages et les réponses attendront, et le téléphone continuera d’essayer.
 
@@ -200,6 +201,7 @@ said-locked = Le coffre est verrouillé ; déverrouillez-le d’abord.
 said-full = Le coffre n’a pas assez de place ; effacez les anciens messages d’une conversation ou supprimez-en une.
 said-drafts = Ce téléphone a { $a } brouillons, ce qui est la limite ; envoyez-en ou videz-en un d’abord.
 said-damaged = Le fichier du coffre est endommagé et a été laissé tel quel ; remettez-en une copie si vous en avez une, sinon obtenez une nouvelle phrase secrète et utilisez vos phrases de restauration.
+said-unreadable = Cette phrase secrète n’ouvre rien ici, mais une partie du disque de ce téléphone est illisible. Vérifiez-la, et réessayez après avoir redémarré l’appareil.
 said-not-wiped = Le téléphone N’A PAS été effacé : { $a }.
 said-not-kept = Ce n’est pas sur le disque et sera annulé si le programme s’arrête : { $a }.
 said-sent-not-kept = Le message est en route mais pas sur le disque ; laissez le programme tourner jusqu’à son dépôt et ne le renvoyez pas : { $a }.

@@ -49,6 +49,11 @@ pub enum SourceError {
     OtherNetwork,
     #[error(transparent)]
     BadPicture(#[from] lanternwire_picture::BadPicture),
+    #[error(
+        "that passphrase opens nothing here, but part of this phone's disk can't be read; check \
+         the passphrase, and try again after restarting the device"
+    )]
+    Unreadable,
 }
 
 impl SourceError {

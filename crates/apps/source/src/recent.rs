@@ -7,8 +7,12 @@
 //! Pages are sealed under the passphrase and the nonce of the vault that they follow. Writing a
 //! changed vault erases that nonce, and so all that they held. A page that is still needed is never
 //! given other bytes, so a torn write loses nothing that was confirmed.
+//!
+//! Each page has a twin in the file's second half, which is written with it, so a bad sector loses
+//! nothing either. Twins are sealed apart, or a copy that was taken between them would show a change.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Rng, Secret, aead};
@@ -24,7 +28,8 @@ pub const FILE: &str = "recent";
 const PAGE: usize = 8 << 10;
 
 /// More than the beats in a slot, at the default settings.
-const PAGES: usize = 64;
+const PLACES: usize = 64;
+const PAGES: usize = 2 * PLACES;
 
 const PLAIN: usize = PAGE - size_of::<Nonce>() - aead::TAG_LEN;
 
@@ -33,13 +38,13 @@ const ROOM: usize = PLAIN - 24;
 
 pub struct Recent {
     pages: Vec<u8>,
-    /// The file has all its pages.
-    is_laid_out: bool,
+    /// How many of them the file has. Version 0.5.0 made no twins, and a full disk may refuse them.
+    laid_out: usize,
     /// Pages that the disk has failed to give. They are left alone until the vault changes.
     unread: [bool; PAGES],
-    needed: [bool; PAGES],
+    needed: [bool; PLACES],
     next: usize,
-    unwritten: VecDeque<Vec<u8>>,
+    unwritten: VecDeque<[Vec<u8>; 2]>,
     /// The vault that is on the disk, and the last change since.
     follows: Nonce,
     last: u64,
@@ -57,22 +62,36 @@ struct Piece {
 }
 
 impl Piece {
-    fn seal(&self, secret: &Secret, rng: &mut Rng) -> Vec<u8> {
-        let (mut plain, nonce) = (vec![0; PLAIN], rng.random::<Nonce>());
+    fn seal(&self, secret: &Secret, rng: &mut Rng) -> [Vec<u8>; 2] {
+        let mut plain = vec![0; PLAIN];
         self.serialize(&mut &mut plain[..]).expect("a page has room for its piece");
-        [&nonce, &*aead::seal(&secret.0, &nonce, &[], &plain)].concat()
+        let nonces: [Nonce; 2] = rng.random();
+        nonces.map(|nonce| [&nonce, &*aead::seal(&secret.0, &nonce, &[], &plain)].concat())
+    }
+
+    fn open(page: &[u8], secret: &Secret) -> Option<Self> {
+        let (nonce, sealed) = page.split_first_chunk()?;
+        Self::deserialize(&mut &aead::open(&secret.0, nonce, &[], sealed)?[..]).ok()
     }
 }
 
+fn twins(place: usize) -> [usize; 2] {
+    [place, place + PLACES]
+}
+
+fn span(page: usize) -> Range<usize> {
+    page * PAGE..(page + 1) * PAGE
+}
+
 impl Recent {
-    /// A file that is missing or has the wrong size is made afresh at the first beat.
     pub fn read(follows: Nonce, disk: &mut dyn Disk, rng: &mut Rng) -> Result<Self, Error> {
-        let is_laid_out = disk.size(FILE).map_err(failed)? == Some((PAGES * PAGE) as u64);
+        let laid_out = PAGES.min(disk.size(FILE).map_err(failed)?.unwrap_or(0) as usize / PAGE);
         let mut pages = vec![0; PAGES * PAGE];
         rng.fill(&mut pages[..]);
-        let (needed, unwritten, unread) = ([false; PAGES], VecDeque::new(), [is_laid_out; PAGES]);
+        let unread = std::array::from_fn(|page| page < laid_out);
+        let (needed, unwritten) = ([false; PLACES], VecDeque::new());
         let mut recent =
-            Self { pages, is_laid_out, unread, needed, next: 0, unwritten, follows, last: 0 };
+            Self { pages, laid_out, unread, needed, next: 0, unwritten, follows, last: 0 };
         recent.read_the_rest(disk).map(|()| recent)
     }
 
@@ -89,6 +108,12 @@ impl Recent {
         Ok(())
     }
 
+    /// Whether the disk has given neither of some twins, which may have held a change.
+    pub fn has_a_gap(&self) -> bool {
+        let is_lacking = |page: usize| self.unread[page] || page >= self.laid_out;
+        (0..PLACES).any(|place| self.unread[place] && is_lacking(place + PLACES))
+    }
+
     pub fn follows(&self) -> Nonce {
         self.follows
     }
@@ -99,14 +124,14 @@ impl Recent {
 
     /// Every page has had its beat, so the vault is due.
     pub fn is_spent(&self) -> bool {
-        self.next == PAGES
+        self.next == PLACES
     }
 
     /// Starts again at the first page, after the vault with this nonce has been written.
     pub fn follow(&mut self, vault: Nonce) {
         self.next = 0;
         if std::mem::replace(&mut self.follows, vault) != vault {
-            (self.needed, self.last) = ([false; PAGES], 0);
+            (self.needed, self.unread, self.last) = ([false; PLACES], [false; PAGES], 0);
             self.unwritten.clear();
         }
     }
@@ -114,19 +139,16 @@ impl Recent {
     /// The changes that the file holds under this key, in order. Further ones will follow them.
     pub fn resume(&mut self, key: &Key) -> Vec<Vec<u8>> {
         let secret = key.for_pages(self.follows);
-        let open = |(place, page): (usize, &[u8])| {
-            let (nonce, sealed) = page.split_first_chunk()?;
-            let plain = aead::open(&secret.0, nonce, &[], sealed)?;
-            Some((place, Piece::deserialize(&mut &plain[..]).ok()?))
-        };
-        let pieces: Vec<_> = self.pages.chunks(PAGE).enumerate().filter_map(open).collect();
+        let open = |(number, page)| Some((number % PLACES, Piece::open(page, &secret)?));
+        let pieces: Vec<(usize, _)> =
+            self.pages.chunks(PAGE).enumerate().filter_map(open).collect();
         let whole = |first: &Piece| -> Option<Vec<_>> {
             let is = |one: &Piece, index| (one.change, one.index) == (first.change, index);
             (0..first.count).map(|index| pieces.iter().find(|one| is(&one.1, index))).collect()
         };
         let after =
             |last| pieces.iter().filter(|one| one.1.after == last).find_map(|one| whole(&one.1));
-        (self.needed, self.last) = ([false; PAGES], 0);
+        (self.needed, self.last) = ([false; PLACES], 0);
         self.unwritten.clear();
         let mut changes = Vec::new();
         while let Some(change) = after(self.last)
@@ -139,8 +161,18 @@ impl Recent {
         changes
     }
 
+    /// Writes again each resumed piece that a crash or a bad sector has left without its twin.
+    pub fn mend(&mut self, key: &Key, rng: &mut Rng) {
+        let secret = key.for_pages(self.follows);
+        for place in (0..self.laid_out.saturating_sub(PLACES)).filter(|at| self.needed[*at]) {
+            let opened = twins(place).map(|page| Piece::open(&self.pages[span(page)], &secret));
+            if let [Some(piece), None] | [None, Some(piece)] = opened {
+                self.unwritten.push_back(piece.seal(&secret, rng));
+            }
+        }
+    }
+
     pub fn add(&mut self, bytes: &[u8], key: &Key, rng: &mut Rng) {
-        self.unread = [false; PAGES];
         let (secret, change) = (key.for_pages(self.follows), rng.random_range(1..=u64::MAX));
         let (after, count) =
             (std::mem::replace(&mut self.last, change), bytes.len().div_ceil(ROOM));
@@ -150,18 +182,21 @@ impl Recent {
         }
     }
 
-    /// Writes the next page. Unless it `may_change`, that gets the bytes that it had.
+    /// Writes the next twins. Unless it `may_change` them, they get the bytes that they had.
     pub fn beat(&mut self, may_change: bool, disk: &mut dyn Disk) -> Result<(), Error> {
-        let place = self.next % PAGES;
+        let place = self.next % PLACES;
         self.next = place + 1;
         self.lay_out(disk)?;
-        if self.unread[place] {
-            return Ok(());
+        if !self.is_written() {
+            self.unread = [false; PAGES];
         }
-        let page = &mut self.pages[place * PAGE..][..PAGE];
         let news = self.unwritten.front().filter(|_| may_change && !self.needed[place]);
-        news.inspect(|news| page.copy_from_slice(news));
-        write(disk, place * PAGE, page)?;
+        for (twin, page) in twins(place).into_iter().enumerate() {
+            news.inspect(|news| self.pages[span(page)].copy_from_slice(&news[twin]));
+            if page < self.laid_out && !self.unread[page] {
+                self.write(span(page), disk)?;
+            }
+        }
         if news.is_some() {
             self.needed[place] = true;
             self.unwritten.pop_front();
@@ -169,19 +204,28 @@ impl Recent {
         Ok(())
     }
 
+    /// Adds the pages that the file lacks. It gets by without twins until there is room for them.
     pub fn lay_out(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
-        if !self.is_laid_out {
-            disk.remove(FILE).map_err(failed)?;
-            // On a full disk, part of this file would take the room that the vault needs.
-            write(disk, 0, &self.pages).inspect_err(|_| drop(disk.remove(FILE)))?;
-            self.is_laid_out = true;
+        self.grow(PLACES, disk).map(|()| drop(self.grow(PAGES, disk)))
+    }
+
+    fn grow(&mut self, pages: usize, disk: &mut dyn Disk) -> Result<(), Error> {
+        if self.laid_out < pages {
+            let held = self.laid_out * PAGE;
+            // On a full disk, part of this would take the room that the vault needs.
+            self.write(held..pages * PAGE, disk).inspect_err(|_| match held {
+                0 => drop(disk.remove(FILE)),
+                _ => drop(disk.truncate(FILE, held as u64)),
+            })?;
+            self.laid_out = pages;
         }
         Ok(())
     }
-}
 
-fn write(disk: &mut dyn Disk, at: usize, bytes: &[u8]) -> Result<(), Error> {
-    disk.write(FILE, at as u64, bytes).and_then(|()| disk.sync(FILE)).map_err(failed)
+    fn write(&self, bytes: Range<usize>, disk: &mut dyn Disk) -> Result<(), Error> {
+        let written = disk.write(FILE, bytes.start as u64, &self.pages[bytes]);
+        written.and_then(|()| disk.sync(FILE)).map_err(failed)
+    }
 }
 
 fn failed(cause: std::io::Error) -> Error {
@@ -199,7 +243,7 @@ mod tests {
         let (key, rng) = (Key::quick([0; 16]), &mut Rng::seed_from_u64(0));
         let mut recent = Recent::read([0; 12], &mut MemoryDisk::new(), rng).unwrap();
         let piece = Piece { after: 0, change, index: 0, count, bytes: vec![7] };
-        recent.pages[..PAGE].copy_from_slice(&piece.seal(&key.for_pages(recent.follows), rng));
+        recent.pages[..PAGE].copy_from_slice(&piece.seal(&key.for_pages(recent.follows), rng)[0]);
         recent.resume(&key)
     }
 

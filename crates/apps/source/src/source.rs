@@ -85,9 +85,14 @@ impl Source {
     pub fn unlock(&self, passphrase: String) -> Result<(), SourceError> {
         let spellings = spellings(&Zeroizing::new(passphrase));
         let closings = self.closings()?;
-        let mut tries = spellings.iter().map(|one| self.with_key(one, closings, Handset::unlock));
-        let decided = tries.find(|tried| !matches!(tried, Err(SourceError::WrongPassphrase)));
-        decided.unwrap_or(Err(SourceError::WrongPassphrase))
+        let mut why = SourceError::WrongPassphrase;
+        for one in &spellings {
+            match self.with_key(one, closings, Handset::unlock) {
+                Err(shut @ (SourceError::WrongPassphrase | SourceError::Unreadable)) => why = shut,
+                decided => return decided,
+            }
+        }
+        Err(why)
     }
 
     /// Forgets every key and text. Messages that are already sealed go on leaving, after a restart too.

@@ -160,6 +160,12 @@ impl Args {
         let unlocked = |passphrase: Passphrase| {
             let session = locked()?;
             session.source.unlock(passphrase.read()?)?;
+            if session.source.status()?.may_lack_changes {
+                eprintln!(
+                    "Part of this phone's disk can't be read. Changes from the last three minutes \
+                     before the program stopped may be missing."
+                );
+            }
             anyhow::Ok(session)
         };
         match command {

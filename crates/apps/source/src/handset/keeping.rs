@@ -1,6 +1,6 @@
 //! When the vault's contents reach the disk, and who waits for that.
 //!
-//! The vault changes only while the app is on screen. Meanwhile every phone writes one page of
+//! The vault changes only while the app is on screen. Meanwhile every phone writes two pages of
 //! [`Recent`](crate::recent::Recent) and a few of the outbox on each beat. On leaving, it writes
 //! the vault and the outbox whole. Nothing is written because something was typed or received.
 //! A tip leaves only once its keys are on disk, and a read once its date is. The vault forgets a tip
@@ -112,6 +112,7 @@ impl Handset {
             self.recent.lay_out(io.disk).ok();
             Diary::lay_out(io.disk, io.rng).ok();
         }
+        self.recent.lay_out(io.disk).ok();
     }
 
     pub(super) fn seal(&mut self, io: &mut Io) -> Result<(), SourceError> {

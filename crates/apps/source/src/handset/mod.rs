@@ -100,6 +100,7 @@ struct Unlocked {
     papers: Papers,
     /// What the disk will hold once `recent` is written.
     noted: Plain,
+    may_lack_changes: bool,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -137,6 +138,9 @@ pub struct Status {
     pub outbox_full: bool,
     /// Drafts that the vault has no room for, which last only until the program stops.
     pub unsaved_drafts: u32,
+    /// Part of the disk could not be read at the unlock, so changes from the last three minutes before
+    /// the program stopped may be missing.
+    pub may_lack_changes: bool,
     /// The proxy through which the phone connects, without its password.
     pub proxy: Option<String>,
 }
@@ -201,7 +205,8 @@ impl Handset {
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
         let papers = Papers { tenure: self.phones.tenure().copied(), ..Papers::default() };
-        self.unlocked = Some(Unlocked { key, papers, noted: Plain::default() });
+        self.unlocked =
+            Some(Unlocked { key, papers, noted: Plain::default(), may_lack_changes: false });
         self.is_replacing = true;
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
@@ -218,7 +223,10 @@ impl Handset {
             return self.vault.open(&key).map(drop).ok_or(SourceError::WrongPassphrase);
         }
         self.recent.read_the_rest(io.disk).map_err(SourceError::system)?;
-        let mut noted = self.recover(&key).ok_or(SourceError::WrongPassphrase)?;
+        let may_lack_changes = self.recent.has_a_gap();
+        let shut =
+            if may_lack_changes { SourceError::Unreadable } else { SourceError::WrongPassphrase };
+        let mut noted = self.recover(&key).ok_or(shut)?;
         // A change must not refer to the zeros that fill the vault, since changes leave them out.
         let used = noted.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
         noted.truncate(used);
@@ -241,7 +249,11 @@ impl Handset {
         }
         self.is_replacing |= self.vault.open(&key).is_none();
         self.waiting.get_or_insert_with(|| Waiting::new(&key));
-        self.unlocked = Some(Unlocked { key, papers: Papers { tenure, ..papers }, noted });
+        if self.vault.nonce == self.recent.follows() {
+            self.recent.mend(&key, io.rng);
+        }
+        let papers = Papers { tenure, ..papers };
+        self.unlocked = Some(Unlocked { key, papers, noted, may_lack_changes });
         *self.phones.mail(ME) = mail;
         self.catch_up(io);
         self.phones.resume(ME, io);
@@ -451,6 +463,7 @@ impl Handset {
             full: self.full,
             outbox_full: leaving >= self.outbox,
             unsaved_drafts: waiting.map_or(0, Waiting::len) as u32,
+            may_lack_changes: self.unlocked.as_ref().is_some_and(|open| open.may_lack_changes),
             proxy: None,
         }
     }

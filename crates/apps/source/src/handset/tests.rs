@@ -531,29 +531,75 @@ fn sectors_that_fail_at_the_start_and_work_by_the_unlock_cost_no_change() {
     assert_eq!(phone.threads().unwrap().len(), 1);
 }
 
-#[test]
-#[should_panic(expected = "a confirmed change is lost without a word")]
-fn a_confirmed_change_on_a_sector_that_still_fails_at_the_unlock_is_kept_or_its_loss_is_told() {
-    let mut disk = Watched::default();
-    let mut phone = disk.start();
-    disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
-    disk.lend(|io| phone.save(io)).unwrap();
-    let seed = Seed::draw(MailboxId(1));
-    phone.start(seed.clone(), seed.conversation()).unwrap();
-    disk.confirm(&mut phone);
-    let size = disk.disk.size("recent").unwrap().unwrap();
-    let kept_and_told = |bad| {
-        let mut disk = Watched { disk: disk.disk.clone(), ..Watched::default() };
-        disk.disk.set_bad_sectors("recent", bad).unwrap();
+impl Watched {
+    /// Has a phone that was killed with one conversation, which only `recent` holds.
+    fn killed() -> Self {
+        let mut disk = Self::default();
         let mut phone = disk.start();
-        match disk.lend(|io| phone.unlock(Key::quick(phone.salt()), io)) {
-            Ok(()) => (phone.threads().unwrap().len() == 1, phone.problem.is_some()),
-            Err(why) => (false, !matches!(why, SourceError::WrongPassphrase)),
-        }
-    };
-    assert_eq!(kept_and_told(0..0), (true, false), "on a sound disk");
-    for at in (0..size).step_by(4096) {
-        let (is_kept, is_told) = kept_and_told(at..at + 512);
-        assert!(is_kept || is_told, "a confirmed change is lost without a word");
+        disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
+        disk.lend(|io| phone.save(io)).unwrap();
+        let seed = Seed::draw(MailboxId(1));
+        phone.start(seed.clone(), seed.conversation()).unwrap();
+        disk.confirm(&mut phone);
+        disk
     }
+
+    fn unlocked(&mut self) -> Handset {
+        let mut phone = self.start();
+        self.lend(|io| phone.unlock(Key::quick(phone.salt()), io)).unwrap();
+        phone
+    }
+
+    /// The conversations of a copy whose `recent` fails there, and whether it tells of a loss.
+    fn worn_at(&self, bad: std::ops::Range<u64>) -> (usize, bool) {
+        let mut copy = Self { disk: self.disk.clone(), ..Self::default() };
+        copy.disk.set_bad_sectors("recent", bad).unwrap();
+        let phone = copy.unlocked();
+        let status = phone.report(&Reach::default(), Awake::default());
+        (phone.threads().unwrap().len(), status.may_lack_changes)
+    }
+
+    fn outlasts_any_bad_sector(&mut self) -> bool {
+        let size = self.disk.size("recent").unwrap().unwrap();
+        (0..size).step_by(4096).all(|at| self.worn_at(at..at + 512) == (1, false))
+    }
+}
+
+#[test]
+fn a_confirmed_change_outlasts_a_kill_and_any_bad_sector_of_recent() {
+    assert!(Watched::killed().outlasts_any_bad_sector());
+}
+
+#[test]
+fn it_outlasts_a_second_one_after_an_unlock_has_found_the_first_rotten() {
+    let mut disk = Watched::killed();
+    disk.disk.write("recent", 0, &[0; 512]).unwrap();
+    let mut phone = disk.unlocked();
+    disk.confirm(&mut phone);
+    assert!(disk.outlasts_any_bad_sector());
+}
+
+#[test]
+fn an_unlock_that_can_read_no_copy_of_a_change_says_so() {
+    let mut disk = Watched::killed();
+    assert_eq!(disk.worn_at(0..u64::MAX), (0, true));
+
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    disk.disk.set_bad_sectors("recent", 0..u64::MAX).unwrap();
+    let mut phone = disk.start();
+    assert!(matches!(disk.lend(|io| phone.unlock(key(&phone), io)), Err(SourceError::Unreadable)));
+}
+
+#[test]
+fn a_phone_that_was_upgraded_on_a_full_disk_keeps_its_changes_without_twins() {
+    let mut disk = Watched::killed();
+    disk.disk.truncate("recent", 512 << 10).and_then(|()| disk.disk.sync("recent")).unwrap();
+    disk.disk.set_full(true);
+    let mut phone = disk.unlocked();
+    disk.keep(&mut phone, "Kept", None);
+    disk.confirm(&mut phone);
+    assert_eq!(texts(&disk.unlocked()), ["Kept"]);
+    assert_eq!(disk.worn_at(0..512), (0, true));
 }

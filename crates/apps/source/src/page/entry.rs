@@ -71,7 +71,9 @@ pub async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
     block_in_place(|| {
         let _door = held(&page.door);
         match page.source.unlock(typed.phrase.clone()) {
-            Err(why @ SourceError::WrongPassphrase) => Ok(page.refuse_words(why, typed.phrase, "")),
+            Err(why @ (SourceError::WrongPassphrase | SourceError::Unreadable)) => {
+                Ok(page.refuse_words(why, typed.phrase, ""))
+            }
             unlocked => unlocked.map(|()| sign_in(&page)),
         }
     })

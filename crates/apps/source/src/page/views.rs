@@ -129,6 +129,7 @@ fn health(t: Words, status: &Status) -> Markup {
 fn health_when_open(t: Words, status: &Status) -> Markup {
     html! {
         (health(t, status))
+        @if status.may_lack_changes { p.notice.bad { (t.say("may-lack-changes")) } }
         @if status.full { p.notice.bad { (t.say("vault-full")) } }
         @if status.outbox_full { p #outbox .notice.warn { (t.say("outbox-full")) } }
         @if status.unsaved_drafts > 0 { p.notice.warn { (t.say("drafts-unsaved")) } }

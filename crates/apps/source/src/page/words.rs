@@ -241,6 +241,7 @@ mod tests {
             SourceError::Full,
             SourceError::TooManyDrafts(64),
             SourceError::Damaged,
+            SourceError::Unreadable,
             SourceError::OtherNetwork,
             BadPicture::Unknown.into(),
             BadPicture::Format("HEIC").into(),

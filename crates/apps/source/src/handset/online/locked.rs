@@ -208,7 +208,7 @@ fn an_idle_phones_slots_write_under_17_and_a_half_mb_a_day() {
 }
 
 #[test]
-fn a_phone_on_screen_writes_680_kb_a_minute_and_keeps_a_short_tip_within_three_seconds() {
+fn a_phone_on_screen_writes_840_kb_a_minute_and_keeps_a_short_tip_within_three_seconds() {
     let mut rig =
         Rig::new(Params { lanes: 1, relay_loops: 0, witness_loops: 0, ..Params::default() });
     for (bytes, seconds) in [(900, 3), (10_000, 18), (65_536, 120)] {
@@ -226,7 +226,7 @@ fn a_phone_on_screen_writes_680_kb_a_minute_and_keeps_a_short_tip_within_three_s
     rig.world.run_for(Duration::from_mins(32));
     let each = writes.take().iter().map(|(_, pages)| pages * 4096).sum::<u64>() / 32;
     println!("{each} bytes a minute");
-    assert!((300_000..690_000).contains(&each));
+    assert!((300_000..850_000).contains(&each));
 }
 
 /// At 60 slots a day, five slots are two hours and 17 are seven.
