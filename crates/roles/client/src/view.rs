@@ -6,7 +6,7 @@
 
 use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady};
+use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady, Wall};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
     Bundle, Consensus, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params, Roster, Round,
@@ -50,6 +50,7 @@ pub struct View {
     directory_taken: Awake,
     /// The round by the device's date, which is believed only that far: it can make a tip wait.
     by_device: Round,
+    device_date: Wall,
     /// The rounds by which that was ahead when the phone last had the network's time.
     pub fast_by: u64,
     pub keys: KeyRing,
@@ -133,6 +134,7 @@ impl View {
             clock: None,
             directory_taken: io.now.awake,
             by_device: Round(0),
+            device_date: io.now.wall,
             fast_by: 0,
             keys,
             reachable: (None, Vec::new()),
@@ -208,6 +210,21 @@ impl View {
         round.max(by_device).max(self.confirmed.round())
     }
 
+    fn round_at(&self, date: Wall) -> Option<Round> {
+        let since_start = (date.0.as_millis() as u64).checked_sub(self.network.start_ms())?;
+        Some(Round(since_start / self.params().round_ms))
+    }
+
+    /// The round in which the device's date was `then`, which is known to be `earliest` or later. A wrong
+    /// date still measures the time since, unless it has been set meanwhile. Then it may have been right.
+    pub fn when(&self, then: Wall, earliest: Round, round: Round) -> Option<Round> {
+        let back = |age: Duration| {
+            self.latest(round).0.checked_sub(age.as_millis() as u64 / self.params().round_ms)
+        };
+        let by_age = self.device_date.0.checked_sub(then.0).and_then(back).map(Round);
+        by_age.into_iter().chain(self.round_at(then)).find(|round| *round >= earliest)
+    }
+
     pub fn reachable(&self) -> &[MailboxId] {
         &self.reachable.1
     }
@@ -265,8 +282,8 @@ impl View {
 
     /// What it knows grows old off the network too, where it is not polled.
     pub fn age(&mut self, now: Now) {
-        let since_start = (now.wall.0.as_millis() as u64).saturating_sub(self.network.start_ms());
-        self.by_device = Round(since_start / self.params().round_ms);
+        (self.device_date, self.by_device) =
+            (now.wall, self.round_at(now.wall).unwrap_or_default());
         self.currency.doubt_after(self.longest_silence(), now.steady);
     }
 

@@ -173,6 +173,11 @@ impl Conversation {
         Heading { rank, ..self.next_heading(written, rng.random_range(1..=u64::MAX)) }
     }
 
+    /// The `seconds` with which a tip was begun, or 0 if an earlier release noted none.
+    pub fn began(&self, heading: &Heading) -> u64 {
+        self.ranking.seconds(heading.rank)
+    }
+
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
         let number = self.tips;
         self.tips = number.saturating_add(1);

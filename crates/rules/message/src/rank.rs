@@ -24,6 +24,13 @@ impl Ranking {
         (0..BITS).rev().fold((1, u64::MAX), narrow).0
     }
 
+    /// The time that has this rank, or 0 if it is none.
+    pub fn seconds(&self, rank: u64) -> u64 {
+        let add =
+            |time: u64, bit: u8| Some(time | 1 << bit).filter(|later| self.rank(*later) <= rank);
+        (0..BITS - 1).rev().fold(0, |time, bit| add(time, bit).unwrap_or(time))
+    }
+
     fn draw(&self, bit: u8, above: u64) -> u64 {
         let digest =
             Digest::of("lanternwire/1/tip-rank", &[&self.0.0, &[bit], &above.to_le_bytes()]);

@@ -11,8 +11,8 @@ mod tips;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_machine::{Rng, Wall};
-use lanternwire_message::{Conversation, Era, Side, Tip, take_overs};
+use lanternwire_machine::{Duration, Rng, Wall};
+use lanternwire_message::{Conversation, Era, Heading, Side, Tip, take_overs};
 use lanternwire_protocol::{MailboxId, Params, Round};
 
 use self::allowance::Allowance;
@@ -77,6 +77,15 @@ impl<'a> Context<'a> {
     /// The era that a new tip would bear.
     fn era(&self) -> Era {
         Era::of(self.view.params(), self.view.confirmed.round())
+    }
+
+    /// The era in which a tip was written. A later one would outlast its desk's memory of it, and a
+    /// copy of the phone could then have it shown again.
+    fn era_of(&self, heading: &Heading, conversation: &Conversation) -> Era {
+        let (params, then) = (self.view.params(), Duration::from_secs(conversation.began(heading)));
+        let earliest = Era(heading.written.0.saturating_sub(1)).start(params);
+        let round = self.view.when(Wall(then), earliest, self.round);
+        round.map_or(self.era(), |it| Era::of(params, it).max(heading.written).min(self.era()))
     }
 
     /// Whether a tip of that era has half of its life left.
@@ -174,7 +183,7 @@ impl Mail {
     ) -> Result<MessageId, Refused> {
         let held = self.threads.get_mut(&thread).ok_or(Refused::UnknownThread)?;
         let id = MessageId { phone: cx.phone, thread, number: held.written };
-        let heading = held.conversation.begin(Era(0), now.0.as_secs(), cx.rng);
+        let heading = held.conversation.begin(cx.era(), now.0.as_secs(), cx.rng);
         held.unread.insert(id.number, Unread::new(heading, text));
         held.written += 1;
         cx.events.push(Event::Message { id, state: State::Queued });
@@ -216,7 +225,7 @@ impl Mail {
             desk.inspect(|desk| thread.note_sealings(*desk));
             for (&number, tip) in &mut thread.unread {
                 let id = MessageId { phone: cx.phone, thread: id, number };
-                tip.follow(id, desk, outbox, cx);
+                tip.follow(id, &thread.conversation, desk, outbox, cx);
                 if cx.is_gone(mailbox) {
                     tip.give_up(true, id, outbox, cx);
                 }

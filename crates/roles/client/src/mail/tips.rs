@@ -19,6 +19,9 @@ const WORK_STEP: u64 = 2048;
 /// After going again this often, a tip goes only for a reason, and a week after the last time.
 const RESENDS: u8 = 3;
 
+/// The eras of a tip's life in which it may be sealed. The rest is the desk's time to look.
+const SEALING_ERAS: u64 = Tip::LIFE - 3;
+
 /// Tells a desk from one that has taken the newsroom over, or that has its next root key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Addressee {
@@ -153,6 +156,7 @@ impl Unread {
     pub fn follow(
         &mut self,
         id: MessageId,
+        conversation: &Conversation,
         desk: Option<Addressee>,
         outbox: &mut Outbox,
         cx: &mut Context,
@@ -180,16 +184,17 @@ impl Unread {
                 self.reach(State::Stored, id, cx);
             }
         }
-        let is_misdated = self.expires.is_none()
-            && self.text.as_ref().is_some_and(|(heading, _)| !cx.is_recent(heading.written));
-        // No desk can have had it, so a new date can't have it shown twice.
-        if cx.view.is_current() && is_misdated && !self.is_opened && self.stub.is_some() {
+        let is_misdated = |(heading, _): &(Heading, _)| {
+            !cx.is_recent(heading.written) && cx.era_of(heading, conversation) > heading.written
+        };
+        let is_untried = self.expires.is_none() && !self.is_opened && self.stub.is_some();
+        if cx.view.is_current() && is_untried && self.text.as_ref().is_some_and(is_misdated) {
             self.withdraw(outbox);
             (self.tip.id, self.stub, self.stage) = (Default::default(), None, Stage::Unsealed);
         }
         if cx.view.is_current() && !self.has_no_id() {
             self.sealed.get_or_insert(cx.round);
-            let last = self.text.as_ref().map(|(heading, _)| heading.written.plus(Tip::LIFE));
+            let last = self.text.as_ref().map(|(heading, _)| heading.written.plus(SEALING_ERAS));
             let era = Era::of(&params, cx.round).plus(Era::LIFE);
             self.expires.get_or_insert(last.map_or(era, |last| last.min(era)).start(&params));
         }
@@ -243,7 +248,10 @@ impl Unread {
             Some(_) if !conversation.work(card, WORK_STEP) => return,
             Some((heading, text)) => {
                 if is_first {
-                    heading.written = Era::of(params, cx.view.confirmed.round());
+                    heading.written = cx.era_of(heading, conversation);
+                }
+                if heading.written.plus(SEALING_ERAS) <= cx.era() {
+                    return self.give_up(true, id, outbox, cx);
                 }
                 let (seen, text) = (self.seen.clone(), text.clone());
                 let sealed = conversation.seal_after(seen, params, card, *heading, text, cx.rng);
@@ -287,7 +295,7 @@ impl Mail {
 
     /// Whether a message has yet to be sealed at all.
     pub fn is_unsealed(&self, thread: ThreadId, number: u32) -> bool {
-        self.find(thread, number).is_some_and(Unread::has_no_id)
+        self.find(thread, number).is_some_and(|tip| tip.has_no_id() && tip.text.is_some())
     }
 
     /// Whether it may not have arrived, and has gone too often to go again this week.

@@ -113,18 +113,36 @@ fn a_tip_is_held_back_though_its_phone_has_fetched_a_newer_card_between_two_long
     );
 }
 
-/// The copy can't tell that its tip has left, and the desk has forgotten it.
+/// The copy can't tell that its tip has left, and the desk may have forgotten it.
 #[test]
-#[should_panic(expected = "it is shown twice")]
 fn a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again() {
-    let mut rig = written_after(0, true);
-    rig.restart_online();
-    let copy = rig.world.disk(rig.phone).clone();
-    rig.unlock_and_see_it_arrive();
+    for (away, is_right, later) in [(0, true, 45), (0, true, 30), (21, true, 45), (21, false, 45)] {
+        let mut rig = written_after(away, is_right);
+        rig.restart_online();
+        let copy = rig.world.disk(rig.phone).clone();
+        rig.unlock_and_see_it_arrive();
+        rig.stop();
+        rig.run(later * SHORT_ERA);
+        *rig.world.disk(rig.phone) = copy;
+        rig.start();
+        rig.run(60);
+        assert!(rig.tips().len() == 1, "it is shown twice");
+        assert_eq!(rig.state(), if later == 30 { Progress::Stored } else { Progress::Failed });
+    }
+}
+
+#[test]
+fn a_tip_arrives_though_a_date_that_had_been_lost_is_put_right_after_its_writing() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, keep_rounds: 6 * SHORT_ERA, ..params() });
+    rig.run(3 * SHORT_ERA);
     rig.stop();
-    rig.run(45 * SHORT_ERA);
-    *rig.world.disk(rig.phone) = copy;
+    rig.run(38 * SHORT_ERA);
+    let behind = rig.world.elapsed().as_millis() as i64;
+    rig.world.skew(rig.phone, -behind);
+    rig.set_offline(true);
     rig.start();
-    rig.run(60);
-    assert!(rig.tips().len() == 1, "it is shown twice");
+    rig.send("late");
+    rig.restart_online();
+    rig.world.skew(rig.phone, behind);
+    rig.unlock_and_see_it_arrive();
 }
