@@ -9,6 +9,7 @@
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use argon2::{Algorithm, Argon2, Version};
+use lanternwire_client::Notch;
 use lanternwire_crypto::{Digest, MixSecret, Rng, Secret, aead};
 use lanternwire_machine::Disk;
 use lanternwire_store::{Error, read_page, snapshot};
@@ -17,7 +18,10 @@ use zeroize::Zeroizing;
 
 const FILE: &str = "vault";
 pub const SPARE: &str = "spare";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
+
+/// The last whose vaults had no [`Notch`].
+const UNNOTCHED: u16 = 3;
 
 /// A spare that holds nothing begins with as many zeros as the vault's file has bytes beyond [`END`].
 /// The rest is random, so that it takes its room on any disk.
@@ -148,8 +152,29 @@ impl Vault {
 
     /// The contents, followed by zeros.
     pub fn open(&self, key: &Key) -> Option<Plain> {
-        let open = |end| aead::open(&key.0.0, &self.nonce, &self.salt, &self.sealed[..end]);
-        open(END).or_else(|| open(RELEASED_END)).map(Zeroizing::new)
+        Some(self.open_and_measure(key)?.0)
+    }
+
+    /// The same, with the depth of its notch.
+    pub fn open_and_measure(&self, key: &Key) -> Option<(Plain, u8)> {
+        let mut sealed = self.sealed.clone();
+        (0..Notch::DEPTHS).find_map(|depth| {
+            sealed[0] = self.sealed[0] ^ depth;
+            let open = |end| aead::open(&key.0.0, &self.nonce, &self.salt, &sealed[..end]);
+            Some((Zeroizing::new(open(END).or_else(|| open(RELEASED_END))?), depth))
+        })
+    }
+
+    /// Whether the file is as an earlier release wrote it.
+    pub fn lacks_notch(disk: &mut dyn Disk) -> Result<bool, Error> {
+        match snapshot::load::<Self>(disk, FILE, UNNOTCHED) {
+            Err(Error::Newer { .. } | Error::Damaged { .. }) => Ok(false),
+            loaded => Ok(loaded?.is_some()),
+        }
+    }
+
+    pub fn cut_notch(&mut self, depth: u8) {
+        self.sealed[0] ^= depth % Notch::DEPTHS;
     }
 
     /// `None` if the contents don't fit.

@@ -37,7 +37,7 @@ pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
 pub use mail::{Addressee, Looking, Mail, ReleasedMail, ReleasedSealings};
-pub use outbox::{FILE as OUTBOX_FILE, Label, PieceId, Stub, Tenure};
+pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};
 pub use phones::{Config, Lull, Phones};

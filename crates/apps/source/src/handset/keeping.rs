@@ -9,7 +9,6 @@
 use std::sync::mpsc;
 
 use borsh::BorshSerialize;
-use lanternwire_client::Tenure;
 use lanternwire_machine::{Duration, Io, Steady};
 
 use super::{Handset, ME};
@@ -85,9 +84,7 @@ impl Handset {
             _ => self.vault.write(io.disk, io.rng).map_err(SourceError::system).and(sealed),
         };
         if saved.is_ok() {
-            if std::mem::take(&mut self.is_replacing) {
-                self.phones.tenure().into_iter().for_each(Tenure::settle);
-            }
+            self.end_replacing();
             self.recent.follow(self.vault.nonce);
             self.take_change();
             self.phones.release_reads();

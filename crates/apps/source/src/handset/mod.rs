@@ -5,6 +5,7 @@ mod keeping;
 mod news;
 mod resting;
 mod room;
+mod succession;
 mod writing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -185,6 +186,7 @@ impl Handset {
             last_answer: io.now.awake,
             reached: None,
         };
+        phone.notch_old_vault(io)?;
         phone.lay_out(io);
         Ok(phone)
     }
@@ -207,7 +209,7 @@ impl Handset {
         let papers = Papers { tenure: self.phones.tenure().copied(), ..Papers::default() };
         self.unlocked =
             Some(Unlocked { key, papers, noted: Plain::default(), may_lack_changes: false });
-        self.is_replacing = true;
+        self.begin_replacing();
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
             self.write_vault(true, io).ok();
@@ -244,7 +246,7 @@ impl Handset {
             return Err(SourceError::OtherNetwork);
         }
         let tenure = self.phones.tenure().copied();
-        if tenure.zip(papers.tenure).is_some_and(|(now, then)| now.has_replaced(then)) {
+        if self.is_replaced(&key, papers.tenure) {
             return Err(SourceError::WrongPassphrase);
         }
         self.is_replacing |= self.vault.open(&key).is_none();

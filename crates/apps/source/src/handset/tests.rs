@@ -506,15 +506,41 @@ fn a_replaced_passphrase_opens_nothing_after_a_kill_unless_a_copy_of_its_vault_i
 
 /// Such a vault has noted no tenure.
 #[test]
-#[should_panic(expected = "the replaced vault opens")]
 fn a_replaced_passphrase_opens_no_vault_that_an_earlier_release_last_opened() {
     let mut disk = Watched::default();
     disk.disk.write("vault", 0, &std::fs::read(SAMPLE).unwrap()).unwrap();
     let mut phone = disk.start();
+    let copy = disk.lend(|io| Vault::read(io.disk, io.rng)).unwrap();
     disk.lend(|io| phone.create(Key::quick(phone.salt()), io));
     disk.confirm(&mut phone);
     let mut phone = disk.start();
     assert!(disk.lend(|io| phone.unlock(key(&phone), io)).is_err(), "the replaced vault opens");
+
+    let mut phone = disk.unlocked();
+    disk.lend(|io| phone.save(io)).unwrap();
+    disk.lend(|io| copy.write(io.disk, io.rng)).unwrap();
+    assert_eq!(disk.after_power_cut(0).threads().unwrap().len(), 1, "a copy that is put back");
+}
+
+#[test]
+fn an_earlier_releases_vault_opens_whichever_write_of_its_first_start_is_the_last() {
+    let (mut sound, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
+    let Handset { network, .. } = sound.start();
+    let empty = Vault::seal(&Key::quick([1; 16]), &[], rng).unwrap();
+    lanternwire_store::snapshot::save(&mut sound.disk, "vault", 3, &empty).unwrap();
+    for last in 0.. {
+        let (mut disk, mut changes) = (sound.disk.clone(), 0..last);
+        let failing = &mut WatchedDisk::new(&mut disk, |_, _| {
+            changes.next().map(drop).ok_or(std::io::ErrorKind::Other.into())
+        });
+        let io = &mut Io { now: Now::default(), disk: failing, rng, actions: &mut Vec::new() };
+        Handset::open(network.clone(), io).unwrap();
+        disk.crash(rng);
+        Watched { disk, ..Watched::default() }.unlocked();
+        if changes.next().is_some() {
+            break;
+        }
+    }
 }
 
 #[test]

@@ -125,6 +125,7 @@ impl OutboxFile {
         outbox.dropped = state.dropped.into_iter().chain(outbox.dropped).take(DROPS_KEPT).collect();
         (outbox.tries, outbox.tenure) = (state.tries, state.tenure.unwrap_or(outbox.tenure));
         (outbox.latest_lapse, outbox.fast_by) = (state.latest_lapse, state.fast_by);
+        outbox.notch = state.notch;
         for (header, entries) in state.envelopes.into_iter().rev() {
             match file.envelope(header.clone(), &entries) {
                 Some(envelope) => outbox.queue.insert(0, envelope),
@@ -307,6 +308,7 @@ impl OutboxFile {
             tenure: Some(outbox.tenure),
             latest_lapse: outbox.latest_lapse,
             fast_by: outbox.fast_by,
+            notch: outbox.notch,
         };
         let written = self.states.write(&state, self.is_on_screen || outbox.is_changed, disk, rng);
         for (place, is_taken) in self.places.iter_mut().zip(taken_by(placed)) {

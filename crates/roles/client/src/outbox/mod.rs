@@ -24,7 +24,7 @@ pub use self::file::OutboxFile;
 pub use self::reads::Query;
 use self::reads::{Carried, Reads};
 pub use self::state::FILE;
-pub use self::tenure::Tenure;
+pub use self::tenure::{Notch, Tenure};
 use crate::MessageId;
 
 /// The most pieces that it holds: more than all the text that a source can have waiting.
@@ -138,6 +138,7 @@ pub struct Outbox {
     /// Counts the tries at pieces, from a random start. It is the diary's place.
     pub tries: u16,
     pub tenure: Tenure,
+    pub notch: Option<Notch>,
     /// Of all the cards that the phone has held.
     pub latest_lapse: Round,
     /// It keeps the view's `fast_by` across restarts.
@@ -289,6 +290,7 @@ impl Outbox {
             reads: Reads::default(),
             tries,
             tenure: Tenure(rng.random()),
+            notch: None,
             latest_lapse: Round(0),
             fast_by: 0,
         }
@@ -425,6 +427,7 @@ impl Outbox {
             tries: self.tries,
             fast_by: self.fast_by,
             tenure: self.tenure.passed_on(),
+            notch: self.notch,
             ..Self::new(rng)
         };
     }

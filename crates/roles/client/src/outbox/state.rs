@@ -12,7 +12,7 @@ use lanternwire_protocol::{Round, codec};
 use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
-use super::{Header, Tenure};
+use super::{Header, Notch, Tenure};
 
 pub const FILE: &str = "outbox";
 pub(super) const PAGE: usize = 4096;
@@ -52,6 +52,7 @@ pub(super) struct State {
     pub tenure: Option<Tenure>,
     pub latest_lapse: Round,
     pub fast_by: u64,
+    pub notch: Option<Notch>,
 }
 
 /// A piece's place, a check on it and whether that place's tag may leave, unless it has been stored.

@@ -3,6 +3,8 @@
 //! Until the vault is next written whole, the new one is only a change to the old, which the old
 //! passphrase can't see. So each vault notes a value of the outbox's that a new passphrase moves on.
 //! To anyone without the old value, the new one is as random.
+//!
+//! A vault of an earlier release has noted none. So every phone cuts a [`Notch`] in such a vault.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
@@ -12,6 +14,29 @@ const MOST_PASSED: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tenure(pub(super) [u8; 8]);
+
+/// A random number that is added to a vault's ciphertext. Only the passphrase can measure it there,
+/// and a new one changes the outbox's record of it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Notch {
+    /// The start of the vault's salt.
+    pub vault: [u8; 4],
+    pub depth: u8,
+}
+
+impl Notch {
+    /// An unlock tries each.
+    pub const DEPTHS: u8 = 16;
+
+    pub fn pass_on(&mut self) {
+        self.depth = self.depth.wrapping_add(1) % Self::DEPTHS;
+    }
+
+    /// See [`Tenure::settle`].
+    pub fn settle(&mut self) {
+        self.depth = self.depth.wrapping_sub(1) % Self::DEPTHS;
+    }
+}
 
 impl Tenure {
     pub(super) fn passed_on(self) -> Self {

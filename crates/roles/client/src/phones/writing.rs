@@ -9,7 +9,7 @@ use rand::Rng as _;
 
 use super::Phones;
 use crate::mail::{Context, Occasion};
-use crate::outbox::{Outbox, OutboxFile, Tenure};
+use crate::outbox::{Notch, Outbox, OutboxFile, Tenure};
 use crate::{Label, Mail, MessageId, PhoneId, Refused, ThreadId};
 
 /// The only phone of a host that has a disk.
@@ -169,6 +169,11 @@ impl Phones {
     /// See [`Tenure`].
     pub fn tenure(&mut self) -> Option<&mut Tenure> {
         Some(&mut self.post.outboxes.get_mut(&ALONE)?.tenure)
+    }
+
+    /// See [`Notch`]. The phone must be alone.
+    pub fn notch(&mut self) -> &mut Option<Notch> {
+        &mut self.post.outboxes.get_mut(&ALONE).expect("a lone phone has an outbox").notch
     }
 
     /// The oldest root key of a newsroom that the directories held show.
