@@ -135,7 +135,7 @@ impl Post {
         }
         outbox.place_reads(draw, cx.rng);
         if !self.is_crowd {
-            outbox.latest_lapse = outbox.latest_lapse.max(view.latest_lapse());
+            outbox.card_days = view.card_days().collect();
             if cx.view.is_current() {
                 outbox.drop_unlisted(|mailbox| cx.view.newest().newsroom(mailbox).is_some());
             }

@@ -193,10 +193,16 @@ impl View {
         self.likely_card(mailbox, round).filter(|card| card.lapses >= oldest)
     }
 
-    /// When the last of its cards lapses.
-    pub fn latest_lapse(&self) -> Round {
+    /// In rounds.
+    pub fn day(&self) -> u64 {
+        self.network.genesis().params.keep_rounds.div_ceil(30)
+    }
+
+    /// The day by which each of its cards lapses.
+    pub fn card_days(&self) -> impl Iterator<Item = (MailboxId, u32)> {
         let cards = self.newest().newsroom_mailboxes().filter_map(|(id, _)| self.keys.card(id));
-        cards.map(|card| card.lapses).max().unwrap_or_default()
+        let days = |round: Round| round.0.div_ceil(self.day()).try_into().unwrap_or(u32::MAX);
+        cards.map(move |card| (card.mailbox, days(card.lapses)))
     }
 
     /// If a card lapsed before this, its desk erases the key within an era of `round`.

@@ -124,11 +124,12 @@ impl OutboxFile {
         (outbox.ticket, outbox.issued, outbox.drops) = (state.ticket, state.ticket, state.drops);
         outbox.dropped = state.dropped.into_iter().chain(outbox.dropped).take(DROPS_KEPT).collect();
         (outbox.tries, outbox.tenure) = (state.tries, state.tenure.unwrap_or(outbox.tenure));
-        (outbox.latest_lapse, outbox.fast_by) = (state.latest_lapse, state.fast_by);
-        outbox.notch = state.notch;
-        for (header, entries) in state.envelopes.into_iter().rev() {
+        (outbox.notch, outbox.fast_by) = (state.notch, state.fast_by);
+        for (at, (header, entries)) in state.envelopes.into_iter().enumerate().rev() {
+            let before = state.days_before.get(at);
+            let latest_day = before.map(|days| state.last_day.saturating_sub((*days).into()));
             match file.envelope(header.clone(), &entries) {
-                Some(envelope) => outbox.queue.insert(0, envelope),
+                Some(envelope) => outbox.queue.insert(0, Envelope { latest_day, ..envelope }),
                 None => outbox.note_drop(header.label, header.front),
             }
         }
@@ -156,7 +157,7 @@ impl OutboxFile {
         };
         let pieces = entries.iter().enumerate().map(held).collect::<Option<_>>()?;
         let is_sound = u32::from(header.refusals) < REFUSALS;
-        is_sound.then_some(Envelope { header, pieces, mark: None, lapses: None })
+        is_sound.then_some(Envelope { header, pieces, mark: None, lapses: None, latest_day: None })
     }
 
     /// The state, which spends the tag that is about to leave, and then the place that this has freed.
@@ -289,6 +290,8 @@ impl OutboxFile {
         rng: &mut Rng,
     ) -> Result<(), Error> {
         self.lay_out(disk)?;
+        let may_be_new = self.is_on_screen || outbox.is_changed;
+        outbox.note_cards(may_be_new);
         let (placed, unplaced): (Vec<_>, Vec<_>) =
             outbox.queue.iter().partition(|one| is_placed(one));
         // The vault takes a tip for sent if this count has passed it and the state doesn't list it.
@@ -299,6 +302,10 @@ impl OutboxFile {
         };
         let listing =
             |one: &&Envelope| (one.header.clone(), one.pieces.iter().map(entry).collect());
+        let last_day = placed.iter().filter_map(|one| one.latest_day).max().unwrap_or(u32::MAX);
+        let days_before = |one: &&Envelope| {
+            u8::try_from(last_day - one.latest_day.unwrap_or(last_day)).unwrap_or(u8::MAX)
+        };
         let state = State {
             ticket: unlisted.map_or(outbox.ticket, |ticket| ticket.wrapping_sub(1)),
             drops: outbox.drops,
@@ -306,11 +313,12 @@ impl OutboxFile {
             dropped: outbox.dropped.iter().copied().collect(),
             envelopes: placed.iter().map(listing).collect(),
             tenure: Some(outbox.tenure),
-            latest_lapse: outbox.latest_lapse,
+            last_day,
+            days_before: placed.iter().map(days_before).collect(),
             fast_by: outbox.fast_by,
             notch: outbox.notch,
         };
-        let written = self.states.write(&state, self.is_on_screen || outbox.is_changed, disk, rng);
+        let written = self.states.write(&state, may_be_new, disk, rng);
         for (place, is_taken) in self.places.iter_mut().zip(taken_by(placed)) {
             // After a write that fails, the disk may have either state.
             place.is_listed = is_taken || place.is_listed && written.is_err();

@@ -11,7 +11,7 @@ mod tenure;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
@@ -31,7 +31,7 @@ use crate::MessageId;
 const CAPACITY: usize = 256;
 
 /// As many as its state has room for.
-const MOST_ENVELOPES: usize = 72;
+const MOST_ENVELOPES: usize = 70;
 
 /// A blank is added only while it holds no more than this, so the longest always fits.
 const STOCK: usize = CAPACITY - MAX_PIECES;
@@ -139,8 +139,8 @@ pub struct Outbox {
     pub tries: u16,
     pub tenure: Tenure,
     pub notch: Option<Notch>,
-    /// Of all the cards that the phone has held.
-    pub latest_lapse: Round,
+    /// The day by which each newsroom's card lapses, as far as the phone knows.
+    pub card_days: BTreeMap<MailboxId, u32>,
     /// It keeps the view's `fast_by` across restarts.
     pub fast_by: u64,
 }
@@ -167,6 +167,8 @@ struct Envelope {
     mark: Option<Mark>,
     /// When its card lapses. On the disk that would show a new envelope ahead of older ones.
     lapses: Option<Round>,
+    /// What the disk has instead: the day of the newest card that it would bear if it were a tip.
+    latest_day: Option<u32>,
 }
 
 struct Held {
@@ -236,7 +238,7 @@ impl Envelope {
         let (label, front) = (Label(rng.random()), rng.random());
         let (is_opened, refusals, exits, pause) = Default::default();
         let header = Header { label, mailbox, front, is_stored, is_opened, refusals, exits, pause };
-        Self { header, pieces, mark: None, lapses: Some(lapses) }
+        Self { header, pieces, mark: None, lapses: Some(lapses), latest_day: None }
     }
 
     fn len(&self) -> usize {
@@ -291,7 +293,7 @@ impl Outbox {
             tries,
             tenure: Tenure(rng.random()),
             notch: None,
-            latest_lapse: Round(0),
+            card_days: BTreeMap::new(),
             fast_by: 0,
         }
     }
@@ -374,7 +376,7 @@ impl Outbox {
             }
             let room = CAPACITY - self.queue.iter().filter_map(Envelope::real).sum::<usize>();
             let tips = self.queue.iter().filter_map(Envelope::tip).count();
-            if next.real() > Some(room) || tips == MOST_ENVELOPES {
+            if next.real() > Some(room) || tips >= MOST_ENVELOPES {
                 return;
             }
             next.pieces.truncate(room);
@@ -531,11 +533,20 @@ impl Outbox {
         self.drop_where(|one| !is_listed(one.header.mailbox));
     }
 
-    /// Dates the envelopes that came from the disk by the cards that did, of which the last lapses in
-    /// `latest`. A full disk may have refused newer ones, and then each counts as sealed to the newest.
-    pub fn date(&mut self, latest: Round, lapses: impl Fn(MailboxId) -> Option<Round>) {
-        let newer = Some(self.latest_lapse).filter(|own| *own > latest);
-        self.queue.iter_mut().for_each(|one| one.lapses = newer.or(lapses(one.header.mailbox)));
+    /// Dates the envelopes that came from the disk, given the rounds in a `day`. Those of an earlier
+    /// release count as sealed to the cards that did.
+    pub fn date(&mut self, day: u64, lapses: impl Fn(MailboxId) -> Option<Round>) {
+        for one in &mut self.queue {
+            let stored = one.latest_day.map(|days| Round(day.saturating_mul(days.into())));
+            one.lapses = stored.or(lapses(one.header.mailbox));
+        }
+    }
+
+    /// While the app is on screen, any envelope may be a tip that has just been sealed.
+    fn note_cards(&mut self, is_on_screen: bool) {
+        for one in self.queue.iter_mut().filter(|one| is_on_screen || one.latest_day.is_none()) {
+            one.latest_day = one.latest_day.max(self.card_days.get(&one.header.mailbox).copied());
+        }
     }
 
     /// Holds back the envelopes whose cards lapsed before `by_clock`, and drops those whose cards did

@@ -8,7 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, aead};
 use lanternwire_machine::{Disk, Rng};
-use lanternwire_protocol::{Round, codec};
+use lanternwire_protocol::codec;
 use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
@@ -50,9 +50,11 @@ pub(super) struct State {
     pub envelopes: Vec<(Header, Vec<Entry>)>,
     /// Version 1 had zeros from here on.
     pub tenure: Option<Tenure>,
-    pub latest_lapse: Round,
     pub fast_by: u64,
     pub notch: Option<Notch>,
+    /// The last of the envelopes' days, and by how many each is earlier.
+    pub last_day: u32,
+    pub days_before: Vec<u8>,
 }
 
 /// A piece's place, a check on it and whether that place's tag may leave, unless it has been stored.

@@ -148,7 +148,7 @@ impl Phones {
         let (outbox_file, mut outbox) = (config.phones == 1).then(open).transpose()?.unzip();
         view.fast_by = outbox.as_ref().map_or(0, |outbox| outbox.fast_by);
         let lapses = |to| view.keys.card(to).map(|card| card.lapses);
-        outbox.iter_mut().for_each(|one| one.date(view.latest_lapse(), lapses));
+        outbox.iter_mut().for_each(|one| one.date(view.day(), lapses));
         let mut flights = Flights::new(config.network.clone());
         let open = || SavedFlight::open(&view, &mut flights.caller.checks, io.disk);
         let mut phones = Self {

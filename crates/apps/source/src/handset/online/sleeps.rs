@@ -93,24 +93,34 @@ fn a_date_that_was_as_fast_when_the_phone_was_last_online_holds_no_tip_back() {
     rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
 }
 
-/// A start dates the outbox by the cards on the disk, which may be newer than a tip's.
-#[test]
-#[should_panic(expected = "it has left under an erased key")]
-fn a_tip_is_held_back_though_its_phone_has_fetched_a_newer_card_between_two_long_sleeps() {
+/// The locked phone fetches a newer card between two long sleeps, and no packet of its gets through.
+fn is_held_back_after_two_cards(was_on_screen: bool) -> bool {
     let mut rig = written_after(15, true);
     rig.restart_online();
     rig.lose_packets_of(vec![rig.phone.0]);
     rig.run(10);
-    rig.stop();
+    rig.with(if was_on_screen { Handset::save } else { Handset::stop }).unwrap();
+    rig.world.kill(rig.phone);
     rig.run(6 * SHORT_ERA);
     rig.set_offline(false);
     rig.world.start(rig.phone).unwrap();
     rig.run(40);
     rig.unlock();
-    assert!(
-        rig.state() == Progress::Queued || rig.tips() == ["late"],
-        "it has left under an erased key"
-    );
+    let is_held_back = rig.state() == Progress::Queued;
+    rig.unlock_and_see_it_arrive();
+    is_held_back
+}
+
+#[test]
+fn a_tip_is_held_back_though_its_phone_has_fetched_a_newer_card_between_two_long_sleeps() {
+    assert!(is_held_back_after_two_cards(false), "it has left under an erased key");
+}
+
+/// Its disk must then look as if the tip could be new.
+#[test]
+#[should_panic(expected = "it has left under an erased key")]
+fn a_tip_is_held_back_though_its_locked_app_was_on_screen_with_the_newer_card() {
+    assert!(is_held_back_after_two_cards(true), "it has left under an erased key");
 }
 
 /// The copy can't tell that its tip has left, and the desk may have forgotten it.
