@@ -85,7 +85,7 @@ impl<'a> Context<'a> {
         let (params, then) = (self.view.params(), Duration::from_secs(conversation.began(heading)));
         let earliest = Era(heading.written.0.saturating_sub(1)).start(params);
         let round = self.view.when(Wall(then), earliest, self.round);
-        round.map_or(self.era(), |it| Era::of(params, it).max(heading.written).min(self.era()))
+        Era::of(params, round.unwrap_or(self.view.latest(self.round))).max(heading.written)
     }
 
     /// Whether a tip of that era has half of its life left.

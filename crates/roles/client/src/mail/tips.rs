@@ -188,7 +188,8 @@ impl Unread {
             !cx.is_recent(heading.written) && cx.era_of(heading, conversation) > heading.written
         };
         let is_untried = self.expires.is_none() && !self.is_opened && self.stub.is_some();
-        if cx.view.is_current() && is_untried && self.text.as_ref().is_some_and(is_misdated) {
+        let knows_the_date = cx.view.is_current() || cx.is_recent(cx.era());
+        if knows_the_date && is_untried && self.text.as_ref().is_some_and(is_misdated) {
             self.withdraw(outbox);
             (self.tip.id, self.stub, self.stage) = (Default::default(), None, Stage::Unsealed);
         }
@@ -248,7 +249,7 @@ impl Unread {
             Some(_) if !conversation.work(card, WORK_STEP) => return,
             Some((heading, text)) => {
                 if is_first {
-                    heading.written = cx.era_of(heading, conversation);
+                    heading.written = cx.era_of(heading, conversation).min(cx.era());
                 }
                 if heading.written.plus(SEALING_ERAS) <= cx.era() {
                     return self.give_up(true, id, outbox, cx);

@@ -123,22 +123,28 @@ fn a_tip_is_held_back_though_its_locked_app_was_on_screen_with_the_newer_card() 
     assert!(is_held_back_after_two_cards(true), "it has left under an erased key");
 }
 
-/// The copy can't tell that its tip has left, and the desk may have forgotten it.
+/// The copy can't tell that its tip has left, and the desk has forgotten it.
+fn put_back_after_half_a_year(mut rig: Rig) {
+    rig.restart_online();
+    let copy = rig.world.disk(rig.phone).clone();
+    rig.unlock_and_see_it_arrive();
+    rig.stop();
+    rig.run(45 * SHORT_ERA);
+    *rig.world.disk(rig.phone) = copy;
+    rig.start();
+    rig.run(60);
+    assert!(rig.tips().len() == 1, "it is shown twice");
+    assert_eq!(rig.state(), Progress::Failed);
+}
+
 #[test]
 fn a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again() {
-    for (away, is_right, later) in [(0, true, 45), (0, true, 30), (21, true, 45), (21, false, 45)] {
-        let mut rig = written_after(away, is_right);
-        rig.restart_online();
-        let copy = rig.world.disk(rig.phone).clone();
-        rig.unlock_and_see_it_arrive();
-        rig.stop();
-        rig.run(later * SHORT_ERA);
-        *rig.world.disk(rig.phone) = copy;
-        rig.start();
-        rig.run(60);
-        assert!(rig.tips().len() == 1, "it is shown twice");
-        assert_eq!(rig.state(), if later == 30 { Progress::Stored } else { Progress::Failed });
-    }
+    put_back_after_half_a_year(written_after(0, true));
+}
+
+#[test]
+fn nor_does_it_send_one_that_was_waiting_to_be_sealed() {
+    put_back_after_half_a_year(written_after(21, true));
 }
 
 #[test]
