@@ -8,6 +8,6 @@
 
 **Fix.** An entry is part of its act. A backup is logged when it is recorded, and a ZIP with too many pictures is refused before it is logged. Exports and lifted holds name every thread, or a hundred junk threads would hide the one that matters. An entry's day is provisional until the mailbox is heard, and is kept if it lies between the last two hearings.
 
-**Cost.** A command that is killed between writing a backup and recording it leaves no entry. That backup gets no later key either.
+**Cost.** A command that is killed between writing a backup and recording it left no entry, [until that was mended](killed-backup-was-not-logged.md). Such a backup gets no later key.
 
 **Test.** The four in `tests/desk/log.rs`.

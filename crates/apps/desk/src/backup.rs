@@ -4,6 +4,7 @@
 
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, Secret};
 use lanternwire_machine::{Disk, Io};
 use lanternwire_protocol::codec;
@@ -12,8 +13,9 @@ use rand::Rng as _;
 
 use crate::desk::{OWED, SETTINGS};
 use crate::staff::Keyholes;
+use crate::team::Log;
 use crate::vault::Vault;
-use crate::{Act, Desk, Error, Login, Recovery, service, staff};
+use crate::{Act, Day, Desk, Error, Login, Recovery, service, staff};
 
 const LABEL: &str = "lanternwire/1/desk-backup";
 
@@ -22,10 +24,29 @@ pub(crate) const RESTORED: &str = "from-backup";
 
 type Files = Vec<(String, Vec<u8>)>;
 
+/// The last backup that left the desk, until its command says whether the file was written.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Begun {
+    backup: Digest,
+    pub(crate) day: Day,
+    by: String,
+    threads: u64,
+}
+
+impl Begun {
+    fn name(backup: &Recovery) -> Digest {
+        Digest::of(LABEL, &[&codec::bare(backup)])
+    }
+
+    pub(crate) fn enter_in(&self, log: &mut Log) {
+        log.add((self.day, self.by.clone(), Act::BeganBackup), self.threads, []);
+    }
+}
+
 impl Desk {
     /// Fails unless the desk has recorded that it must leave its later keys for this backup.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
-        let (backup, recovery) = self.pack(login, io)?;
+        let (backup, recovery) = self.seal_backup(login, io)?;
         self.commit(io, |desk| desk.note_backup(login, recovery)).map(|()| backup)
     }
 
@@ -38,10 +59,27 @@ impl Desk {
         io: &mut Io,
     ) -> Result<(), Error> {
         self.note_keys();
-        self.note_backup(login, backup)?;
+        self.note_backup(login, backup.clone())?;
+        self.end_backup(&backup);
         self.settings.give_keys_to(&mut self.inbox);
         // The file exists, so a refusal undoes none of that.
         self.change_settings(io, |_| {})
+    }
+
+    /// Takes a backup whose file could not be written out of the log.
+    pub fn abandon_backup(
+        &mut self,
+        login: &Login,
+        backup: &Recovery,
+        io: &mut Io,
+    ) -> Result<(), Error> {
+        self.check_may(login, Act::BackedUp)?;
+        self.end_backup(backup);
+        self.change_settings(io, |_| {})
+    }
+
+    fn end_backup(&mut self, backup: &Recovery) {
+        self.settings_mut().later.0.begun.0.take_if(|begun| begun.backup == Begun::name(backup));
     }
 
     fn note_backup(&mut self, login: &Login, backup: Recovery) -> Result<(), Error> {
@@ -51,8 +89,22 @@ impl Desk {
         self.record(login, Act::BackedUp, &self.store.ids(|_| true))
     }
 
-    /// A backup that gets no later key, and is not in the log, until [`Desk::record_backup`]. It needs no room on the disk.
+    /// A backup that gets no later key until [`Desk::record_backup`]. The log has it as begun, until
+    /// that or [`Desk::abandon_backup`]. It needs no room on the disk.
     pub fn pack(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
+        let (file, recovery) = self.seal_backup(login, io)?;
+        let (by, threads) = (login.name().to_owned(), self.store.all().count() as u64);
+        let begun = Begun { backup: Begun::name(&recovery), day: self.today, by, threads };
+        let later = &mut self.settings_mut().later.0;
+        if let Some(earlier) = later.begun.0.replace(begun) {
+            earlier.enter_in(&mut later.undated.0);
+        }
+        // A desk on a failing disk must still be rescued. Each poll tries to save the entry again.
+        self.change_settings(io, |_| {}).ok();
+        Ok((file, recovery))
+    }
+
+    fn seal_backup(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
         self.check_may(login, Act::BackedUp)?;
         self.store.scrub(io.disk);
         self.mend_keys(io.disk);

@@ -113,6 +113,7 @@ pub(crate) struct LaterSettings {
     hand_over: Later<String>,
     /// The entries of the log whose day only this machine has told.
     pub(crate) undated: Later<Log>,
+    pub(crate) begun: Later<Option<backup::Begun>>,
 }
 
 impl Desk {

@@ -48,6 +48,7 @@ pub enum Action {
     RemoveStaff(String),
     Backup,
     RecordBackup(Recovery),
+    AbandonBackup(Recovery),
     /// Whether it is the address to keep.
     Link(bool),
     Digest,
@@ -134,6 +135,9 @@ impl Job {
                     service.with(move |desk, io| command.perform(desk, &login, json, io))?;
                 Ok(Done { output, ..Done::default() })
             }
+            Action::AbandonBackup(key) => service
+                .with(move |desk, io| desk.abandon_backup(&login, &key, io))
+                .map(|()| Done::default()),
             action => action.run(
                 service,
                 Call { login, as_of, json },
@@ -419,7 +423,9 @@ impl Action {
                 }
                 recorded => recorded.map(done)?,
             },
-            Self::Link(_) | Self::Team(_) => unreachable!("`Job::run` answers these"),
+            Self::Link(_) | Self::Team(_) | Self::AbandonBackup(_) => {
+                unreachable!("`Job::run` answers these")
+            }
         };
         Ok((output, Sequel::None))
     }

@@ -320,12 +320,20 @@ impl Args {
         }
         let is_backup = file.is_some();
         if let Some((file, key)) = file.zip(done.recovery.take()) {
-            files::write_secret(&file, &done.output)?;
+            let job = Job { code: done.ticket.unwrap_or_default(), ..job };
+            let was_taken = file.exists();
+            if let Err(refusal) = files::write_secret(&file, &done.output) {
+                // A file that has its name is a backup, though its folder could not be synced.
+                if was_taken || !file.exists() {
+                    // If this fails too, the log goes on saying that one was begun, which is true.
+                    run(Job { action: Action::AbandonBackup(key), ..job }).ok();
+                }
+                return Err(refusal.into());
+            }
             // One wait for a mailbox that is away is enough.
             let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
             let action = Action::RecordBackup(key);
-            let code = done.ticket.unwrap_or_default();
-            done = run(Job { action, timeout, code, ..job }).context(UNRECORDED_BACKUP)?;
+            done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
         }
         // A backup's exit code is about its file, which is written.
         let mut out = std::io::stdout();

@@ -30,6 +30,8 @@ pub enum Act {
     Erased,
     LiftedHold,
     BackedUp,
+    /// The backup left the desk, and its command was stopped before it could say what became of it.
+    BeganBackup,
 }
 
 #[derive(Serialize)]
@@ -53,7 +55,7 @@ impl Log {
         let most = match key.2 {
             Act::Exported | Act::LiftedHold => usize::MAX,
             Act::Deleted | Act::Erased => MAX_NAMED,
-            Act::BackedUp => 0,
+            Act::BackedUp | Act::BeganBackup => 0,
         };
         let (total, named) = self.0.entry(key).or_default();
         *total += count;
@@ -102,6 +104,7 @@ impl Entry {
             Act::Erased => "erased",
             Act::LiftedHold => "lifted the hold on",
             Act::BackedUp => "backed up",
+            Act::BeganBackup => "began to back up",
         };
         format!("{act} {} thread{}", self.count, if self.count == 1 { "" } else { "s" })
     }

@@ -272,6 +272,7 @@ impl Desk {
         self.member(login)?;
         let mut log = self.settings.team().log.clone();
         log.absorb(self.settings.later.0.undated.0.clone(), |day| day);
+        self.settings.later.0.begun.0.iter().for_each(|begun| begun.enter_in(&mut log));
         Ok(log.entries())
     }
 
@@ -282,7 +283,7 @@ impl Desk {
             Act::Deleted | Act::Erased | Act::LiftedHold => {
                 may.erase.then_some(()).ok_or(Error::MayNotErase)
             }
-            Act::BackedUp => self.check_admin(login),
+            Act::BackedUp | Act::BeganBackup => self.check_admin(login),
         }
     }
 
@@ -312,6 +313,9 @@ impl Desk {
     pub(crate) fn date_log(&mut self, today: Day) {
         let later = &mut self.settings.later.0;
         let first = later.attendance.fetched.unwrap_or(Day::of(self.network.start_ms()));
+        if let Some(begun) = later.begun.0.take_if(|begun| begun.day != today) {
+            begun.enter_in(&mut later.undated.0);
+        }
         let undated = std::mem::take(&mut later.undated.0);
         if !undated.is_empty() {
             let date = |day| if (first..=today).contains(&day) { day } else { today };

@@ -303,17 +303,6 @@ fn a_page_on_a_bad_sector_keeps_nobody_out_and_is_fetched_again() {
     assert!(office.warns("damaged-threads") && office.previews(Folder::All, "") == ["tip"]);
 }
 
-#[test]
-fn a_backup_that_is_never_written_takes_no_place_among_the_backups() {
-    let mut office = office();
-    let before = files(&mut office.disk());
-    office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
-    office.rig.run(4);
-    let settings =
-        |files: Vec<(String, Vec<u8>)>| files.into_iter().find(|one| one.0 == "settings");
-    assert!(settings(files(&mut office.disk())) == settings(before));
-}
-
 /// Counts the lines that a desk logs.
 struct Lines(std::sync::mpsc::Sender<()>);
 

@@ -139,6 +139,16 @@ fn a_backup_is_refused_unless_the_desk_can_remember_to_leave_keys_for_it() {
 }
 
 #[test]
+fn a_backup_that_is_never_written_takes_no_place_among_the_backups() {
+    let mut office = office();
+    let unwritten = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap().0;
+    office.rig.run(4);
+    office.restart();
+    office.rig.run(4);
+    assert!(!opens_a_later_tip(&mut office, &unwritten));
+}
+
+#[test]
 fn every_backup_opens_later_tips_whichever_was_restored_before_it() {
     let mut office = office();
     let mut saved = vec![office.backup(), office.backup(), office.backup()];

@@ -7,6 +7,14 @@ impl Office {
         self.with(|desk, ada, _| desk.log(ada)).unwrap()
     }
 
+    fn acts(&mut self) -> Vec<String> {
+        self.log().iter().map(Entry::in_words).collect()
+    }
+
+    fn pack(&mut self) -> lanternwire_desk::Recovery {
+        self.with(|desk, ada, io| desk.pack(ada, io)).unwrap().1
+    }
+
     fn export(&mut self, threads: &[ThreadId]) {
         self.with(|desk, ada, io| desk.export(ada, threads, io)).unwrap();
     }
@@ -19,8 +27,9 @@ fn a_backup_of_no_threads_is_logged_and_one_that_was_never_written_is_not() {
     office.restart();
     office.rig.run(4);
     office.tip("tip");
-    office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
-    assert_eq!(Vec::from_iter(office.log().iter().map(Entry::in_words)), ["backed up 0 threads"]);
+    let unwritten = office.pack();
+    office.with(|desk, ada, io| desk.abandon_backup(ada, &unwritten, io)).unwrap();
+    assert_eq!(office.acts(), ["backed up 0 threads"]);
 }
 
 #[test]
@@ -68,11 +77,25 @@ fn an_act_keeps_its_day_in_the_log_unless_the_mailbox_shows_that_the_clock_was_w
 }
 
 #[test]
-#[should_panic(expected = "a backup that restores is not in the log")]
-fn a_backup_whose_command_is_killed_before_it_is_recorded_is_logged_or_useless() {
+fn a_backup_whose_command_is_killed_before_it_is_recorded_stays_in_the_log() {
     let mut office = office();
-    let written = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap().0;
+    office.pack();
     office.restart();
-    let restores = Desk::unpack(&written, &mut MemoryDisk::new()).is_ok();
-    assert!(!restores || !office.log().is_empty(), "a backup that restores is not in the log");
+    assert_eq!(office.acts(), ["began to back up 0 threads"]);
+    let day = office.report().today;
+    office.pass(2);
+    let next = office.pack();
+    office.with(|desk, ada, io| desk.record_backup(ada, next, io)).unwrap();
+    assert_eq!(office.acts(), ["backed up 0 threads", "began to back up 0 threads"]);
+    assert_eq!(office.log()[1].day, day);
+}
+
+#[test]
+fn a_backup_that_is_abandoned_takes_no_other_out_of_the_log() {
+    for abandoned in 0..2 {
+        let mut office = office();
+        let both = [(); 2].map(|()| office.pack());
+        office.with(|desk, ada, io| desk.abandon_backup(ada, &both[abandoned], io)).unwrap();
+        assert_eq!(office.acts(), ["began to back up 0 threads"]);
+    }
 }
