@@ -17,3 +17,6 @@ A desk that is restored is an old state too, and takes on every backup listed. A
 
 **Tests.** `a_thief_can_add_no_backup_once_the_desk_has_been_used_on_a_later_day`, `a_thief_can_add_no_backup_while_the_desk_is_open_nor_at_its_next_unlock`
 and `a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy`.
+
+**Tried later: holding every unknown backup out.** With `adopt` and `inherit` serving none, the thief's backup opened nothing. But four tests of honest use then lost confirmed tips: a backup made on a full disk, the newer backups after an older one is restored, and two of a folder that is put back.
+Asking the owner to confirm changes only which way an ignored warning falls, from exposure to loss. It would not even end the exposure, since this thief has the root key and can publish a card of their own. Only a new root key ends that. So the change was undone.

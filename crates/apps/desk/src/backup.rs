@@ -111,6 +111,8 @@ impl Desk {
         let (mut settings, disk) = (self.settings.clone(), &mut MemoryDisk::new());
         let (keys, recovery) = self.inbox.keys().back_up(io.rng)?;
         (settings.keys, settings.work_bits) = (keys, self.inbox.work_bits());
+        // By the time that it is restored, the card may have newer ones.
+        settings.later.0.unpublished = Default::default();
         let entry = (self.today, login.name().to_owned(), Act::BackedUp);
         settings.later.0.undated.0.add(entry, self.store.all().count() as u64, []);
         let vault = Vault(vec![Secret(io.rng.random())]);

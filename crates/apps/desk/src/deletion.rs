@@ -54,14 +54,9 @@ impl Deletion {
         let has_own = |one: &Thread| {
             one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))
         };
-        // From another copy of the desk.
         let has_others = |source| {
-            let mut replies = desk
-                .inbox
-                .letters_to(source)
-                .into_iter()
-                .filter(|id| live.as_ref().is_some_and(|all| all.contains(id)));
-            replies.any(|id| !desk.store.of_source(source).any(|one| one.has(id)))
+            let is_reply = |id| live.as_ref().is_some_and(|all| all.contains(&id));
+            desk.other_letters(source).into_iter().any(is_reply)
         };
         let no_words = Words::default();
         Self {
@@ -192,6 +187,9 @@ impl Desk {
     ) -> Result<usize, Error> {
         let doomed = self.those(threads, |one| !one.held && !one.deleted);
         self.record(login, Act::Deleted, &doomed)?;
+        for id in &doomed {
+            self.condemn_other_letters(self.store.get(*id).expect("it was just found").key.id());
+        }
         self.store.edit(&doomed, |one| (one.deleted, one.grace) = (true, Grace::Granted));
         Ok(doomed.len())
     }
@@ -255,7 +253,7 @@ impl Desk {
     ) -> Result<usize, Error> {
         let doomed = self.those(threads, |one| !one.held);
         self.record(login, Act::Erased, &doomed)?;
-        self.forget(&doomed, true);
+        self.forget(&doomed, Some(self.now));
         Ok(doomed.len())
     }
 }

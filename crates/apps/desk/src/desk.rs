@@ -67,6 +67,8 @@ pub struct Desk {
     pub(crate) order_at_unlock: u64,
     /// By the replicas' time, or by this machine's until they tell it. Nothing is deleted by it.
     pub(crate) today: Day,
+    /// The same time, to the round.
+    pub(crate) now: Round,
     /// The latest day that has certainly come, and by which every tip has been fetched.
     pub(crate) certain: Option<Day>,
     pub(crate) network: Network,
@@ -114,6 +116,8 @@ pub(crate) struct LaterSettings {
     /// The entries of the log whose day only this machine has told.
     pub(crate) undated: Later<Log>,
     pub(crate) begun: Later<Option<backup::Begun>>,
+    /// The bits of work and the hand-over words that someone has set, until a card has them.
+    pub(crate) unpublished: Later<(Option<u8>, Option<String>)>,
 }
 
 impl Desk {
@@ -199,6 +203,7 @@ impl Desk {
             order,
             order_at_unlock: order,
             certain: None,
+            now: Round(0),
             today: Day::of(io.now.wall.0.as_millis() as u64),
             unsaved: Unsaved { owed: lost, settings: restored, restored, ..Unsaved::default() },
             queued: HashMap::new(),
@@ -218,6 +223,7 @@ impl Desk {
             network,
             root,
         };
+        desk.now = desk.round_at(io.now.wall.0.as_millis() as u64);
         if restored {
             // Any of them may have been held or written to since the backup was made.
             desk.grant_grace(|_| true);
@@ -368,9 +374,11 @@ impl Desk {
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
         self.tell_mailbox();
         self.ration(io.now.steady);
+        self.insist();
         let wait = self.inbox.poll(io);
         self.waited = io.now.steady - self.opened > self.network.rounds(REACHING_ROUNDS);
         let round = self.inbox.summary().round;
+        self.now = round.unwrap_or(self.round_at(io.now.wall.0.as_millis() as u64));
         if let Some(round) = round {
             self.turn_to(self.day_of(round));
         }
@@ -412,6 +420,7 @@ impl Desk {
         }
         self.note_withdrawals();
         self.pass_time(io);
+        self.withdraw_other_letters();
         self.tell_mailbox();
         self.save(io)
     }
@@ -425,6 +434,10 @@ impl Desk {
     fn note_idle(&mut self) {
         self.clear_owed();
         let inbox = self.inbox.summary();
+        if !inbox.displaced {
+            let published = std::mem::take(&mut self.settings.later.0.unpublished.0);
+            self.unsaved.settings |= published != (None, None);
+        }
         let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));
         self.unsaved.settings |= std::mem::replace(&mut self.settings.lapses, lapses) != lapses;
         // The desk that was backed up would have renewed the card by now, if it were in use.
@@ -433,6 +446,19 @@ impl Desk {
             inbox.card_lapses.zip(inbox.round).is_some_and(|(at, now)| at < now + notice);
         if is_overdue && self.canary.is_flown() {
             self.put_to_use();
+        }
+    }
+
+    /// A desk that is older than its card takes the card's settings, but for those that someone has set since.
+    fn insist(&mut self) {
+        let (bits, words) = self.settings.later.0.unpublished.0.clone();
+        let bits = bits.filter(|bits| *bits != self.inbox.work_bits());
+        let words = words.filter(|words| words != self.inbox.hand_over());
+        if bits.is_some() || words.is_some() {
+            bits.into_iter().for_each(|bits| self.inbox.set_work_bits(bits));
+            words.into_iter().for_each(|words| self.inbox.set_hand_over(words));
+            self.put_to_use();
+            self.note_keys();
         }
     }
 

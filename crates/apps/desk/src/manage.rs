@@ -154,8 +154,8 @@ impl Desk {
         self.check_admin(login)?;
         let days = rules.retention_days.unwrap_or(self.settings.retention_days);
         let bits = rules.work_bits.unwrap_or(self.settings.work_bits);
-        let words = rules.hand_over.map(|words| inert::with_line_feeds(words.trim()).to_string());
-        let words = words.unwrap_or_else(|| self.inbox.hand_over().to_owned());
+        let typed = rules.hand_over.map(|words| inert::with_line_feeds(words.trim()).to_string());
+        let words = typed.clone().unwrap_or_else(|| self.inbox.hand_over().to_owned());
         check_settings(days, bits)?;
         if words.len() > NewsroomCard::MAX_HAND_OVER {
             return Err(Error::LongHandOver(words.len()));
@@ -164,6 +164,8 @@ impl Desk {
             self.grant_grace(|one| !one.deleted);
         }
         let new = self.settings_mut();
+        let earlier = std::mem::take(&mut new.later.0.unpublished.0);
+        new.later.0.unpublished.0 = (rules.work_bits.or(earlier.0), typed.or(earlier.1));
         if bits != new.work_bits || words != *new.hand_over_mut() {
             new.keys.set_on_trial(false);
         }

@@ -3,10 +3,11 @@
 //! A backup that is only being tried tells of no reply and no erasure, since the real desk may have
 //! decided otherwise. They wait until it is put to use.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey, Tip};
+use lanternwire_protocol::Round;
 
 use crate::Desk;
 use crate::thread::{Message, State, Thread};
@@ -17,8 +18,11 @@ use crate::vault::Later;
 pub(crate) struct Owed {
     pub(crate) read: Vec<(ThreadKey, MessageId)>,
     pub(crate) deleted: BTreeSet<MessageId>,
-    /// The sources of erased threads, to whom other copies of the desk may have written.
-    withdrawn: Later<BTreeSet<ThreadId>>,
+    /// The sources of erased threads, to whom other copies of the desk may have written, each with
+    /// the round of its erasure.
+    withdrawn: Later<BTreeMap<ThreadId, Round>>,
+    /// Other copies' letters that were waiting for a source when someone deleted its thread.
+    condemned: Later<BTreeMap<ThreadId, Vec<MessageId>>>,
 }
 
 /// What the inbox is handed once an act is durable.
@@ -57,7 +61,6 @@ impl Desk {
         if self.holds_back && !self.inbox.keys().is_on_trial() {
             self.hand_over_acts();
         }
-        self.withdraw_other_letters();
     }
 
     /// Hands the inbox every stored erasure and queued reply, unless the desk is on trial.
@@ -73,16 +76,21 @@ impl Desk {
     }
 
     /// Within an act, takes threads out of every file. Their tips won't come back out of the
-    /// mailbox, and their letters are withdrawn, `with_others` those of other copies of the desk too.
-    pub(crate) fn forget(&mut self, threads: &[ThreadId], with_others: bool) {
+    /// mailbox, and their letters are withdrawn. So are those of other copies of the desk: all that were
+    /// `posted_by` a round, and otherwise those that [`Desk::condemn_other_letters`] found.
+    pub(crate) fn forget(&mut self, threads: &[ThreadId], posted_by: Option<Round>) {
         for thread in Vec::from_iter(threads.iter().filter_map(|id| self.store.remove(*id))) {
             let (ids, source) = (thread.messages.iter().map(|one| one.id), thread.key.id());
             self.owed.deleted.extend(ids.clone());
             self.untold.extend(ids.map(Word::Erased));
             let may_have_letters =
                 !self.inbox.knows_its_letters() || !self.inbox.letters_to(source).is_empty();
-            if with_others && may_have_letters && self.store.of_source(source).next().is_none() {
-                self.owed.withdrawn.0.insert(source);
+            if self.store.of_source(source).next().is_none() {
+                let until = posted_by.filter(|_| may_have_letters);
+                self.owed.withdrawn.0.extend(until.map(|round| (source, round)));
+                let condemned = self.owed.condemned.0.remove(&source).filter(|_| thread.deleted);
+                self.owed.deleted.extend(condemned.iter().flatten());
+                self.untold.extend(condemned.into_iter().flatten().map(Word::Erased));
             }
             self.unsaved.owed = true;
         }
@@ -90,19 +98,44 @@ impl Desk {
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
     }
 
-    /// It takes those that the mailbox has when it is first heard after the erasure.
-    fn withdraw_other_letters(&mut self) {
-        if !self.inbox.knows_its_letters() {
+    /// Within the act that deletes a thread of this source.
+    pub(crate) fn condemn_other_letters(&mut self, source: ThreadId) {
+        let letters = self.other_letters(source);
+        if !letters.is_empty() {
+            self.owed.condemned.0.insert(source, letters);
+            self.unsaved.owed = true;
+        }
+    }
+
+    /// What other copies of the desk have left at the mailbox for a source.
+    pub(crate) fn other_letters(&self, source: ThreadId) -> Vec<MessageId> {
+        let mut letters = self.inbox.letters_to(source);
+        letters.retain(|id| !self.store.of_source(source).any(|one| one.has(*id)));
+        letters
+    }
+
+    /// Call it once the inbox's events are taken. An old copy of the desk may still owe an erasure
+    /// when its source has long written again, so this takes nothing that came after that.
+    pub(crate) fn withdraw_other_letters(&mut self) {
+        if self.owed.withdrawn.0.is_empty() || !self.unsaved.doubted.is_empty() {
             return;
         }
-        for source in std::mem::take(&mut self.owed.withdrawn.0) {
-            let mut letters = self.inbox.letters_to(source);
-            // The source may have written again since, and been answered.
-            letters.retain(|id| !self.store.of_source(source).any(|one| one.has(*id)));
-            if !self.holds_back {
-                letters.iter().for_each(|id| self.inbox.mark_deleted(*id));
+        let Some(replies) = self.inbox.live_replies() else { return };
+        // A receipt goes by its tip's id, so withdrawing it would erase a tip that has yet to be fetched.
+        let has_every_tip = self.inbox.has_fetched_all() && self.inbox.fetched_until().is_some();
+        for (source, erased) in self.owed.withdrawn.0.clone() {
+            let earlier = self.inbox.posted_by(source, erased);
+            for id in self.other_letters(source) {
+                let goes =
+                    if replies.contains(&id) { earlier.contains(&id) } else { has_every_tip };
+                if goes && self.owed.deleted.insert(id) {
+                    self.untold.push(Word::Erased(id));
+                    self.unsaved.owed = true;
+                }
             }
-            self.owed.deleted.extend(letters);
+        }
+        if has_every_tip {
+            self.owed.withdrawn.0.clear();
             self.unsaved.owed = true;
         }
     }

@@ -69,8 +69,11 @@ impl Desk {
 
     /// The one in which the day began.
     pub(crate) fn era_of(&self, day: Day) -> Era {
-        let ms = (u64::from(day.0) * 86_400_000).saturating_sub(self.network.start_ms());
-        Era::of(&self.network.genesis().params, Round(ms / self.network.round_ms()))
+        Era::of(&self.network.genesis().params, self.round_at(u64::from(day.0) * 86_400_000))
+    }
+
+    pub(crate) fn round_at(&self, ms: u64) -> Round {
+        Round(ms.saturating_sub(self.network.start_ms()) / self.network.round_ms())
     }
 
     /// A letter that was posted before this day has expired.

@@ -84,8 +84,8 @@ impl Desk {
         let pages = Vec::from_iter(due.chunk_by(|one, next| self.store.share_a_page(*one, *next)));
         let mut erase = |threads: &[ThreadId]| {
             self.commit_from_reserve(io, |desk| {
-                // A backup's threads may have gone on at the real desk, so their age says nothing of its letters.
-                desk.forget(threads, !desk.holds_back);
+                // A backup's threads may have gone on at another desk, so their age says nothing of its letters.
+                desk.forget(threads, None);
                 Ok(())
             })
         };

@@ -11,6 +11,7 @@ use lanternwire_message::{
     Answered, Era, Filed, Letter, LetterName, MessageId, Reply, ReplyKey, Seen, Slip, ThreadId,
     ThreadKey,
 };
+use lanternwire_protocol::Round;
 
 /// The phones of one thread that get its letters.
 pub(crate) const MOST_SERVED: usize = 4;
@@ -120,6 +121,13 @@ impl Letters {
     pub(crate) fn ids_in(&self, thread: ThreadId) -> Vec<MessageId> {
         let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
         entries.map(|(_, item)| item.id()).collect()
+    }
+
+    pub(crate) fn posted_by(&self, thread: ThreadId, round: Round) -> Vec<MessageId> {
+        let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
+        let is_posted =
+            |item: &&Item| matches!(item, Item::Reply { reply, .. } if reply.posted <= round);
+        entries.map(|(_, item)| item).filter(is_posted).map(Item::id).collect()
     }
 
     pub(crate) fn answered_in(&self, thread: ThreadId) -> Vec<Answered> {

@@ -109,6 +109,11 @@ impl Inbox {
         self.posting.letters.ids_in(source)
     }
 
+    /// The replies among those that had been posted by this round.
+    pub fn posted_by(&self, source: ThreadId, round: Round) -> Vec<MessageId> {
+        self.posting.letters.posted_by(source, round)
+    }
+
     /// Whether this or another copy of the desk has erased it.
     pub fn is_erased(&self, id: MessageId) -> bool {
         self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id)))

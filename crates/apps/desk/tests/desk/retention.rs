@@ -68,6 +68,33 @@ fn the_overdue_threads_of_an_old_backup_get_a_week_and_a_warning() {
 }
 
 #[test]
+fn a_restored_desk_withdraws_the_lost_desks_reply_only_if_someone_has_deleted_its_thread_since() {
+    for (was_deleted, is_deleted) in [(false, false), (true, false), (false, true)] {
+        let mut office = office();
+        set_limit(&mut office, 10);
+        let (mut source, thread) = office.tip("tip");
+        let delete = |office: &mut Office| {
+            office.with(|desk, ada, io| desk.delete(ada, &[thread], io)).unwrap()
+        };
+        was_deleted.then(|| delete(&mut office));
+        let backup = office.backup();
+        office.pass(5);
+        office.with(|desk, ada, io| desk.undelete(ada, &[thread], io)).unwrap();
+        office.reply(thread, "later");
+        office.restore(&backup);
+        office.with(|desk, _, _| desk.put_to_use());
+        office.settle();
+        is_deleted.then(|| delete(&mut office));
+        office.rig.run(1);
+        office.pass(GRACE_DAYS + 1);
+        office.settle();
+        assert_eq!([Folder::All, Folder::Deleted].map(|one| office.list(one, "").total), [0, 0]);
+        let waits = office.rig.replies(0, &mut source) == ["later"];
+        assert_eq!(waits, !is_deleted, "deleted in the backup: {was_deleted}");
+    }
+}
+
+#[test]
 fn a_reply_is_said_to_wait_for_as_long_as_the_mailbox_has_it_and_no_longer() {
     let mut office = office();
     office.pass(6);

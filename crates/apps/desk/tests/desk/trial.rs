@@ -120,3 +120,53 @@ fn an_erasure_on_trial_owns_to_leaving_a_reply_that_only_the_mailbox_has() {
         assert_eq!(plan.leaves_replies(), was_answered);
     }
 }
+
+fn while_the_mailbox_is_away<T>(office: &mut Office, work: impl FnOnce(&mut Office) -> T) -> T {
+    let replicas = office.rig.replicas.clone();
+    replicas.iter().for_each(|one| office.rig.world.kill(*one));
+    office.restart();
+    let result = work(office);
+    office.restart();
+    replicas.iter().for_each(|one| office.rig.world.start(*one).unwrap());
+    office.rig.run(12);
+    result
+}
+
+#[test]
+fn an_erasure_that_a_backup_or_a_copy_still_owes_takes_no_later_tip_or_reply() {
+    for is_backup in [true, false] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("erased");
+        let old = while_the_mailbox_is_away(&mut office, |office| {
+            office.erase(thread);
+            if is_backup { unpacked(&office.backup()) } else { office.disk() }
+        });
+        office.follow_up(&mut source, "later");
+        office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+        office.reply(thread, "answer");
+        office.swap(old);
+        office.with(|desk, _, _| desk.put_to_use());
+        office.settle();
+        assert_eq!(office.previews(Folder::All, ""), ["later"]);
+        assert_eq!(office.rig.replies(0, &mut source), ["answer"]);
+    }
+}
+
+#[test]
+fn a_restored_desk_keeps_what_was_set_before_it_heard_its_card_and_takes_the_rest_from_that() {
+    for words in ["By post", ""] {
+        let mut office = office();
+        let backup = office.backup();
+        let (work_bits, hand_over) = (Some(9), Some("By hand".into()));
+        let lost = Rules { retention_days: None, work_bits, hand_over };
+        office.with(|desk, ada, io| desk.set_rules(ada, lost, io)).unwrap();
+        office.rig.run(8);
+        while_the_mailbox_is_away(&mut office, |office| {
+            office.restore(&backup);
+            office.with(|desk, ada, io| desk.set_hand_over(ada, words, io)).unwrap();
+        });
+        let card = office.rig.keys().card(MAILBOX).unwrap().clone();
+        assert_eq!((&*card.hand_over, card.work_bits), (words, 9));
+        assert_eq!(office.report().hand_over, words);
+    }
+}
