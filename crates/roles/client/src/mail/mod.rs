@@ -218,10 +218,7 @@ impl Mail {
             let mailbox = thread.conversation.mailbox();
             let card = cx.view.likely_card(mailbox, cx.round);
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
-            if std::mem::take(&mut thread.must_announce) {
-                thread.arrived = None;
-                thread.announce(cx.rng);
-            }
+            thread.announce_if_due(cx.rng);
             desk.inspect(|desk| thread.note_sealings(*desk));
             for (&number, tip) in &mut thread.unread {
                 let id = MessageId { phone: cx.phone, thread: id, number };
@@ -233,6 +230,7 @@ impl Mail {
             if let Some(desk) = desk.filter(|_| cx.view.is_current()) {
                 thread.meet(desk, Era::of(cx.view.params(), cx.round), cx.round);
                 thread.note_arrival(cx.round);
+                thread.announce_if_due(cx.rng);
             }
         }
     }
@@ -270,6 +268,14 @@ impl Thread {
 
     fn announce(&mut self, rng: &mut Rng) {
         self.unread.insert(ANNOUNCEMENT, Unread::new(self.conversation.announce(rng), ""));
+    }
+
+    /// Looks then wait for the desk.
+    fn announce_if_due(&mut self, rng: &mut Rng) {
+        if std::mem::take(&mut self.must_announce) {
+            self.arrived = None;
+            self.announce(rng);
+        }
     }
 
     fn has_read_tips(&self) -> bool {
@@ -318,9 +324,11 @@ impl Thread {
     }
 
     fn note_arrival(&mut self, now: Round) {
-        // One that was given up before the mailbox had it is made afresh.
+        // One that was given up before the mailbox had it is made afresh. So is one that is all that
+        // the desk knows this phone by.
         if self.unread.get(&ANNOUNCEMENT).is_some_and(|tip| tip.state > State::Read) {
-            self.must_announce = self.unread[&ANNOUNCEMENT].state != State::Expired;
+            self.must_announce =
+                self.unread[&ANNOUNCEMENT].state != State::Expired || self.written == 0;
             self.unread.remove(&ANNOUNCEMENT);
         }
         let is_read = self.has_read_tips();
@@ -331,6 +339,10 @@ impl Thread {
             }
             None => (self.arrived.is_some() || is_read || has_left).then_some(Round(0)),
         };
+        // A restored conversation may have replies, whatever became of this phone's tips.
+        self.must_announce |= self.conversation.series() != 0
+            && self.arrived.is_none()
+            && !self.unread.contains_key(&ANNOUNCEMENT);
     }
 }
 

@@ -159,6 +159,22 @@ fn a_restored_phone_gets_its_replies_once_the_desk_has_fetched_its_hidden_tip() 
 }
 
 #[test]
+fn a_restored_phone_that_has_had_no_letter_still_looks_after_five_weeks_and_a_new_card() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
+    rig.deliver("tip");
+    rig.restore();
+    assert!(rig.look().is_empty());
+    rig.stop();
+    rig.run(8 * ERA);
+    rig.rotate();
+    rig.answer(0, "late");
+    rig.world.start(rig.phone).unwrap();
+    rig.run(10);
+    rig.unlock();
+    assert_eq!(rig.look(), ["late"]);
+}
+
+#[test]
 fn replies_of_a_desk_that_was_taken_over_and_of_its_successor_all_arrive() {
     for is_open in [false, true] {
         let mut rig = Rig::new(params());
