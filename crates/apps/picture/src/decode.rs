@@ -91,6 +91,10 @@ fn rare_kind(segment: &[u8]) -> Option<&'static str> {
         [0xc9..=0xcf, ..] => Some("arithmetic JPEG"),
         [0xc3, ..] => Some("lossless JPEG"),
         [0xc0..=0xc2, _, _, 12, ..] => Some("12-bit JPEG"),
+        [0xc0..=0xc2, _, _, _, _, _, _, _, count, rest @ ..] => {
+            let mut components = rest.as_chunks().0.iter().take((*count).into());
+            components.any(|[_, sampling, _]| sampling >> 4 == 3).then_some("3:1:1 JPEG")
+        }
         _ => None,
     }
 }

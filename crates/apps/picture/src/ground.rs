@@ -3,24 +3,28 @@
 use image::{Pixel, Rgba, RgbaImage};
 
 /// The shades that may be used, the most natural first.
-const GROUNDS: [u8; 3] = [255, 0, 128];
+const GROUNDS: [u8; 5] = [255, 0, 128, 176, 80];
 
-/// Print that is nearer than this to its ground's shade is lost in it.
-const LEAST_CONTRAST: u8 = 64;
+/// How far from its ground's shade print is plain, and how far it can still be read.
+const CONTRASTS: [u8; 2] = [64, 24];
+
+/// What is fainter than this is a shadow, and no print.
+const LEAST_ALPHA: u8 = 48;
 
 /// Lays it on the first ground that hides none of the print beside its clear parts, or else on white.
 /// No count can tell which matters more, since a chart has more of its grid than of its labels.
 pub fn fill(mut picture: RgbaImage) -> RgbaImage {
-    let mut hidden = [false; GROUNDS.len()];
+    let mut nearest = [u8::MAX; GROUNDS.len()];
     for (one, next) in picture.pixels().zip(picture.pixels().skip(1)) {
         let print = std::cmp::max_by_key(one, next, |pixel| pixel[3]);
-        if one[3] != next[3] && print[3] > u8::MAX / 2 {
-            for (is_hidden, ground) in hidden.iter_mut().zip(GROUNDS) {
-                *is_hidden |= print.to_luma()[0].abs_diff(ground) < LEAST_CONTRAST;
+        if one[3] != next[3] && print[3] >= LEAST_ALPHA {
+            for (nearest, ground) in nearest.iter_mut().zip(GROUNDS) {
+                *nearest = print.to_luma()[0].abs_diff(ground).min(*nearest);
             }
         }
     }
-    let ground = u16::from(GROUNDS[hidden.iter().position(|is_hidden| !is_hidden).unwrap_or(0)]);
+    let apt = CONTRASTS.iter().find_map(|least| nearest.iter().position(|it| it >= least));
+    let ground = u16::from(GROUNDS[apt.unwrap_or(0)]);
     for Rgba([colours @ .., alpha]) in picture.pixels_mut() {
         let alpha = u16::from(*alpha);
         *colours =

@@ -148,6 +148,22 @@ fn a_charts_pale_grid_does_not_put_its_black_print_on_black() {
 }
 
 #[test]
+fn labels_show_if_they_are_faint_or_share_a_chart_with_lines_of_every_shade() {
+    let charts: [&[[u8; 2]]; 3] = [
+        &[[0, 115], [255, 255]],
+        &[[255, 255], [105, 255], [50, 255]],
+        &[[255, 255], [128, 255], [0, 255]],
+    ];
+    for inks in charts {
+        let ink = |x: u32| inks.get(x as usize / 32).filter(|_| x % 32 >= 16).unwrap_or(&[0, 0]);
+        let chart = image::GrayAlphaImage::from_fn(112, 16, |x, _| image::LumaA(*ink(x)));
+        let shown = at_the_desk(&saved(chart, ImageFormat::Png));
+        let stands_out = |stripe| shown[(32 * stripe + 24, 8)][1].abs_diff(shown[(8, 8)][1]) > 40;
+        assert!((0..inks.len() as u32).all(stands_out), "{inks:?}");
+    }
+}
+
+#[test]
 fn a_jpeg_is_whole_only_with_the_end_marker_of_its_last_scan() {
     let whole = prepare(&saved(noise(64, 64), ImageFormat::Png)).unwrap().jpeg;
     let last_scan = whole.windows(2).rposition(|marker| marker == [0xff, 0xda]).unwrap();
@@ -163,6 +179,8 @@ fn a_jpeg_is_whole_only_with_the_end_marker_of_its_last_scan() {
 fn a_sound_file_of_a_rare_kind_is_not_called_damaged() {
     let mut file = saved(noise(8, 8), ImageFormat::Jpeg);
     let frame = frame_of(&file);
+    file[frame + 11] = 0x31;
+    assert_eq!(prepare(&file), Err(BadPicture::Format("3:1:1 JPEG")));
     file[frame + 1] = 0xc9;
     assert_eq!(prepare(&file), Err(BadPicture::Format("arithmetic JPEG")));
     file[frame + 1] = 0xc3;
