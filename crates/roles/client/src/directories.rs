@@ -1,14 +1,16 @@
 //! The directories that phones hold.
 //!
 //! A directory is taken only if it supersedes those before it, also across restarts, or shows them
-//! to be forged. The phones of a crowd share one copy of each, but none uses one that it has not
+//! to be forged or abandoned. The phones of a crowd share one copy of each, but none uses one that it has not
 //! been sent itself, so a crowd costs a network what so many real phones would.
 
 use std::collections::BTreeMap;
 
 use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{BadDirectory, Certified, Epoch, MailboxId, Network, Roster, Round};
+use lanternwire_protocol::{
+    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, Roster, Round,
+};
 use lanternwire_store::snapshot;
 
 use crate::PhoneId;
@@ -41,6 +43,16 @@ pub enum Unusable {
     Version,
     /// By this device's date, their charter has expired.
     Expired,
+}
+
+/// Whether a holder of `held` must drop all its directories, and start again from `new`.
+pub fn voids(new: &Roster, held: &Roster) -> bool {
+    new.discredits(held) || has_abandoned(new, held)
+}
+
+/// Only seats that have been put back sign an epoch's number again.
+fn has_abandoned(new: &Directory, held: &Directory) -> bool {
+    new.epoch <= held.epoch && new.starts > held.starts && !held.has_newer_keys(new)
 }
 
 impl Directories {
@@ -125,9 +137,10 @@ impl Directories {
             },
             _ => return None,
         };
-        if certified.directory.has_newer_keys(self.newest())
+        let (shown, held) = (&certified.directory, self.newest());
+        if (shown.has_newer_keys(held) || has_abandoned(shown, held))
             && let Some(new) = self.check(certified.clone(), network, io.now)
-            && new.discredits(self.newest())
+            && voids(&new, self.newest())
         {
             self.first.truncate(1);
             self.held = [(Epoch(0), self.first[0].clone())].into();

@@ -32,7 +32,7 @@ mod timekeeper;
 mod view;
 
 pub use cohort::Cohort;
-pub use directories::Unusable;
+pub use directories::{Unusable, voids};
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;

@@ -9,7 +9,8 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady, Wall};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Bundle, Consensus, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params, Roster, Round,
+    Bundle, Consensus, Epoch, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params, Roster,
+    Round, Schedule,
 };
 use lanternwire_store::snapshot;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -81,15 +82,25 @@ pub struct View {
     polled: Steady,
     /// The first slot since a door last gave its status.
     silent_since: Option<Steady>,
-    /// The servers of the last survey, each with the signers of the bulletins that it showed.
-    surveyed: Vec<(Address, Vec<NodeId>)>,
+    surveyed: Vec<Surveyed>,
+    /// A delta has not fitted its directory, which the network may have abandoned.
+    lacks_base: bool,
+}
+
+/// A server of the last survey, and what its bulletins showed.
+struct Surveyed {
+    server: Address,
+    signers: Vec<NodeId>,
+    /// They name an earlier epoch than the phone's directories have running then.
+    is_set_back: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
     Time(usize),
     Directory,
-    /// The directory of servers that show bulletins by witnesses which its own doesn't list.
+    /// The directory of servers that show bulletins by witnesses which its own doesn't list, or of an
+    /// epoch that should be over.
     Rival,
     Keys,
 }
@@ -154,6 +165,7 @@ impl View {
             polled: io.now.steady,
             silent_since: None,
             surveyed: Vec::new(),
+            lacks_base: false,
         })
     }
 
@@ -271,7 +283,15 @@ impl View {
         }
         self.clock = self.time.trusted.or(self.clock);
         self.hear_of_keys(status);
-        self.silent_since = None;
+        if !self.is_over(status.epoch, status.time_ms) {
+            self.silent_since = None;
+        }
+    }
+
+    /// Whether a later epoch had started some rounds before that time.
+    fn is_over(&self, epoch: Epoch, time_ms: u64) -> bool {
+        let round = Round(time_ms / self.params().round_ms) - Schedule::BULLETIN_ROUNDS;
+        self.directories.running(round).is_some_and(|running| running.epoch > epoch)
     }
 
     fn hear_of_keys(&mut self, status: &Status) {
@@ -335,16 +355,14 @@ impl View {
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(index)), response) => {
                 self.errands.finish(need, io);
-                if let (Some(Response::Time(_, shown)), Some((_, signers))) =
-                    (&response, self.surveyed.get_mut(index))
-                {
-                    *signers = shown.iter().map(|bulletin| bulletin.signer).collect();
-                }
-                let reading = self.read_time(response, checks, io.now.steady);
+                let reading = self.read_time(index, response, checks, io.now.steady);
                 return self.note_time(reading, io).then_some(self.time.path);
             }
             (Some(Need::Directory | Need::Rival), Some(response)) => {
-                self.take_directory(response, None, io);
+                let is_delta = matches!(response, Response::Delta(_));
+                if !self.take_directory(response, None, io) && is_delta {
+                    (self.lacks_base, self.directory.wanted) = (true, true);
+                }
             }
             (Some(Need::Keys), Some(Response::Keys(bundle))) => {
                 let theirs = self.asks_whole_ring.then(|| bundle.signatures());
@@ -367,13 +385,20 @@ impl View {
     /// A server's time, and that of its checked bulletins.
     fn read_time(
         &mut self,
+        index: usize,
         response: Option<Response>,
         checks: &mut Checks,
         now: Steady,
     ) -> (Option<u64>, Option<u64>) {
         let mut reading = (None, None);
         if let Some(Response::Time(status, shown)) = response {
+            let signers = shown.iter().map(|bulletin| bulletin.signer).collect();
             let news = checks.bulletins(shown, self.directories.newest());
+            let is_set_back =
+                news.as_ref().is_some_and(|it| self.is_over(it.epoch(), it.time_ms()));
+            if let Some(one) = self.surveyed.get_mut(index) {
+                (one.signers, one.is_set_back) = (signers, is_set_back);
+            }
             reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
             // Witnesses may sign with keys that only a newer directory lists.
             let said = (self.time.asked != Asked::Relays).then_some(status.epoch);
@@ -410,7 +435,7 @@ impl View {
             self.keys.disown_cards(self.directories.newest());
             self.confirmed = Confirmed::by_directory(self.newest());
             (self.reachable.0, self.directory_taken) = (None, io.now.awake);
-            (self.directory.wanted, self.directory.misses) = (false, 0);
+            (self.directory.wanted, self.directory.misses, self.lacks_base) = (false, 0, false);
             self.errands.finish(Need::Directory, io);
         }
         held.is_some()
@@ -486,7 +511,8 @@ impl View {
             self.currency.doubt();
         }
         self.time.begin(asked, servers.len(), &params, io);
-        self.surveyed = servers.iter().map(|server| (server.clone(), Vec::new())).collect();
+        let unheard = |server| Surveyed { server, signers: Vec::new(), is_set_back: false };
+        self.surveyed = servers.iter().cloned().map(unheard).collect();
         for (index, server) in servers.into_iter().enumerate() {
             self.errands.start(Need::Time(index), &Request::Time, vec![server], self.patience());
         }
@@ -499,7 +525,9 @@ impl View {
             && self.directory.start(gap, doublings, io.now.steady)
         {
             // A false rumour is cheap, since honest servers have nothing to send.
-            let request = Request::DirectoryAfter(self.newest().epoch);
+            let base =
+                if std::mem::take(&mut self.lacks_base) { Epoch(0) } else { self.newest().epoch };
+            let request = Request::DirectoryAfter(base);
             self.errands.start(Need::Directory, &request, self.sources(io.rng), self.patience());
         }
     }
@@ -512,8 +540,8 @@ impl View {
             return;
         }
         let is_unknown = |signer: &NodeId| !self.directories.newest().is_witness(*signer);
-        let rivals = self.surveyed.drain(..).filter(|(_, signers)| signers.iter().any(is_unknown));
-        let rivals: Vec<_> = rivals.map(|(server, _)| server).collect();
+        let is_rival = |one: &Surveyed| one.is_set_back || one.signers.iter().any(is_unknown);
+        let rivals = Vec::from_iter(self.surveyed.drain(..).filter(is_rival).map(|one| one.server));
         if !rivals.is_empty() && self.directories.refused != Some(crate::Unusable::Version) {
             self.errands.start(Need::Rival, &Request::Directory(None), rivals, self.patience());
         }

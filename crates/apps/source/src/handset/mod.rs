@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, mpsc};
 
 use lanternwire_client::{
-    Addressee, Config, Ending, Event, MessageId, PhoneId, Phones, Refused, Slot, ThreadId,
+    Addressee, Config, Ending, Event, MessageId, PhoneId, Phones, Refused, Slot, ThreadId, voids,
 };
 use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
 use lanternwire_node::Reach;
@@ -487,7 +487,7 @@ impl Handset {
             match event {
                 Event::Directory(roster) => {
                     self.first_roots.note(&roster, &self.network, io.disk);
-                    if self.rosters.back().is_some_and(|held| roster.discredits(held)) {
+                    if self.rosters.back().is_some_and(|held| voids(&roster, held)) {
                         self.rosters.clear();
                     }
                     let has_ended = |next: &Roster| next.starts + SLOT_LIFE_ROUNDS < roster.starts;

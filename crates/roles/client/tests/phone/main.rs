@@ -15,6 +15,7 @@ mod month;
 mod retired;
 mod rides;
 mod rig;
+mod rollbacks;
 mod shares;
 mod steering;
 mod time;
