@@ -14,7 +14,7 @@ use lanternwire_crypto::{Digest, Rng, aead};
 use lanternwire_machine::Disk;
 use lanternwire_message::{Answer, Lookup};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{Round, codec};
+use lanternwire_protocol::{Receipt, Round, Signed, codec};
 use rand::{Rng as _, SeedableRng};
 
 use crate::vault::Nonce;
@@ -60,6 +60,8 @@ pub struct Try {
     pub sent: Option<Arc<Sent>>,
     /// Why no answer came.
     pub hindrance: Option<String>,
+    /// The entry's. Version 0.5.0 had zeros here.
+    pub receipt: Option<Signed<Receipt>>,
 }
 
 fn key(label: Label) -> [u8; 32] {

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_client::{MessageId, State, ThreadId};
 use lanternwire_message::{Body, Order};
 use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::{Receipt, Signed};
 use zeroize::Zeroize;
 
 use crate::Draft;
@@ -22,6 +23,9 @@ pub type Orders = BTreeMap<ThreadId, Order>;
 
 /// For each reply that crossed a message of the source's, how many of those its writer had seen.
 pub type Crossings = BTreeMap<ThreadId, BTreeMap<u32, u32>>;
+
+/// The entry's, for each conversation's last packet.
+pub type Receipts = BTreeMap<ThreadId, Signed<Receipt>>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Record {

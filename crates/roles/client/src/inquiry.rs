@@ -87,6 +87,8 @@ enum Need {
     Directory,
     Trail,
     LastResort,
+    /// Beside that, the witnesses are shown the entry's receipt.
+    Unhide,
     /// The trail again, from one server that was too busy.
     Again(usize),
 }
@@ -95,6 +97,8 @@ enum Need {
 struct Trace {
     packets: Vec<Arc<Sent>>,
     roster: Option<Roster>,
+    /// The entry's. Without it no witness looks into a batch that the entry has hidden.
+    receipt: Option<Signed<Receipt>>,
     step: Option<Need>,
     /// Whether a server was too busy for the trail in this pass, and the passes made for that.
     was_busy: bool,
@@ -108,7 +112,10 @@ struct Trace {
 impl Trace {
     fn end_step(&mut self, batch: BatchId, errands: &mut Errands<(BatchId, Need)>, io: &mut Io) {
         let again = (0..std::mem::take(&mut self.again)).map(Need::Again);
-        again.chain(self.step).for_each(|need| errands.finish((batch, need), io));
+        again
+            .chain(self.step)
+            .chain([Need::Unhide])
+            .for_each(|need| errands.finish((batch, need), io));
     }
 }
 
@@ -255,8 +262,10 @@ impl Inquiries {
         }
     }
 
-    pub fn trace(&mut self, sent: Arc<Sent>) {
-        self.traces.entry(sent.batch).or_default().packets.push(sent);
+    pub fn trace(&mut self, sent: Arc<Sent>, receipt: Option<Signed<Receipt>>) {
+        let trace = self.traces.entry(sent.batch).or_default();
+        trace.packets.push(sent);
+        trace.receipt = receipt.or(trace.receipt.take());
     }
 
     pub fn withdraw_traces(&mut self, io: &mut Io) {
@@ -330,7 +339,7 @@ impl Inquiries {
                     trace.again += 1;
                 }
             }
-            (Need::LastResort, Some(Response::Verdict(verdict))) => {
+            (Need::LastResort | Need::Unhide, Some(Response::Verdict(verdict))) => {
                 let roster = self.traces.get(&batch).and_then(|trace| trace.roster.clone());
                 if let Some(verdict) = roster.and_then(|r| checks.verdict(batch, verdict, &r)) {
                     self.end_trace(batch, Some(&verdict), events, io);
@@ -401,6 +410,10 @@ impl Inquiries {
         let relays = trace.roster.iter().flat_map(|roster| roster.cascade(&batch)).flatten();
         let mut relays = relays.map(|relay| relay.endpoint.public());
         let witnesses = view.witnesses(io.rng);
+        if let (Need::LastResort, Some(receipt)) = (need, trace.receipt.clone()) {
+            let (key, request) = ((batch, Need::Unhide), Request::Inquire(Box::new(receipt)));
+            self.errands.start(key, &request, witnesses.clone(), 4 * view.patience());
+        }
         let (request, servers) = match need {
             Need::Directory => (Request::Directory(Some(batch.epoch)), witnesses),
             Need::Trail => (Request::Trail(batch), relays.chain(witnesses).collect()),
@@ -445,7 +458,11 @@ impl Inquiries {
                     let best = self.open.get_mut(&attempt).and_then(|one| one.best.take());
                     self.decide(attempt, best, io);
                 }
-                Need::LastCall(..) | Need::EntrysVerdict(_) | Need::Show(_) | Need::Again(_) => {}
+                Need::LastCall(..)
+                | Need::EntrysVerdict(_)
+                | Need::Show(_)
+                | Need::Again(_)
+                | Need::Unhide => {}
                 Need::Trail => self.end_pass(batch, view, io),
                 Need::Directory | Need::LastResort => self.end_trace(batch, None, events, io),
             }

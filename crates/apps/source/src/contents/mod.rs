@@ -10,7 +10,7 @@ use lanternwire_crypto::Digest;
 
 pub use self::released::Released;
 use crate::SourceError;
-use crate::history::{Crossings, History, Notes, Orders};
+use crate::history::{Crossings, History, Notes, Orders, Receipts};
 use crate::vault::CAPACITY;
 
 /// Versions 0.1.0 to 0.4.0 began with their number of conversations, which was never this.
@@ -37,6 +37,7 @@ pub struct Papers {
     pub crossings: Crossings,
     /// The outbox's, when the vault was last opened.
     pub tenure: Option<Tenure>,
+    pub receipts: Receipts,
 }
 
 pub enum Decoded {

@@ -430,7 +430,8 @@ impl Handset {
         }
         let (answer, result) = mpsc::channel();
         self.tracing.push((sent.clone(), answer));
-        self.phones.trace(sent);
+        let receipt = self.open_vault()?.papers.receipts.get(&thread).cloned();
+        self.phones.trace_with(sent, receipt);
         Ok(result)
     }
 

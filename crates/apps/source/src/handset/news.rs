@@ -7,6 +7,7 @@ use std::sync::Arc;
 use lanternwire_client::{Ending, Event, MessageId, Slot, ThreadId};
 use lanternwire_machine::Io;
 use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::{Receipt, Signed};
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
@@ -27,15 +28,16 @@ impl Handset {
             }
             Event::Message { id, state } => self.message((id.thread, id.number))?.reach(state),
             Event::Piece(slot, piece) => {
-                let tried = Try { piece, sent: None, hindrance: None };
+                let tried = Try { piece, sent: None, hindrance: None, receipt: None };
                 self.tries.insert(slot, Entry { tried, found: None });
             }
             Event::Found(slot, label, lookup) => {
                 self.tries.get_mut(&slot)?.found = Some((label, slot.round, lookup));
             }
-            Event::Accepted { slot, sent, .. } => {
-                self.tries.get_mut(&slot)?.tried.sent = Some(sent.clone());
-                self.enter_packet(self.carrying.get(&slot)?.thread, sent)?;
+            Event::Accepted { slot, sent, acceptance } => {
+                let (tried, receipt) = (&mut self.tries.get_mut(&slot)?.tried, acceptance.receipt);
+                (tried.sent, tried.receipt) = (Some(sent.clone()), Some(receipt.clone()));
+                self.enter_packet(self.carrying.get(&slot)?.thread, sent, Some(receipt))?;
             }
             Event::Ended { slot, sent, ending, .. } => self.note_ending(slot, &sent, &ending)?,
             Event::SliceFailed(slot, sent) => {
@@ -73,7 +75,7 @@ impl Handset {
         }
         for entry in Diary::tries(mail.stubs().map(|(_, stub)| stub.label), io.disk) {
             if let Some(id) = self.phones.mail_of(ME).owner(entry.piece) {
-                entry.sent.and_then(|sent| self.enter_packet(id.0, sent));
+                entry.sent.and_then(|sent| self.enter_packet(id.0, sent, entry.receipt));
                 entry.hindrance.and_then(|why| self.enter_hindrance(id, why));
             }
         }
@@ -84,9 +86,17 @@ impl Handset {
     }
 
     /// A packet to trace and the reason for a delay can be done without.
-    fn enter_packet(&mut self, thread: ThreadId, sent: Arc<Sent>) -> Option<()> {
+    fn enter_packet(
+        &mut self,
+        thread: ThreadId,
+        sent: Arc<Sent>,
+        receipt: Option<Signed<Receipt>>,
+    ) -> Option<()> {
         let has_room = self.spare() > MESSAGE_COST;
         self.record(thread).ok().filter(|_| has_room)?.last_packet = Some(sent);
+        let receipts = &mut self.unlocked.as_mut()?.papers.receipts;
+        receipts.remove(&thread);
+        receipts.insert(thread, receipt?);
         Some(())
     }
 

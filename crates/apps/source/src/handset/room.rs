@@ -36,7 +36,9 @@ impl Handset {
     /// A packet to trace and the reason for a delay come after their message was measured, and so only
     /// borrow the replies' room.
     fn drop_an_extra(&mut self) -> Option<()> {
-        self.unlocked.as_mut()?.papers.history.values_mut().find_map(|record| {
+        let papers = &mut self.unlocked.as_mut()?.papers;
+        papers.history.iter_mut().find_map(|(id, record)| {
+            papers.receipts.remove(id);
             let mut reason = || record.messages.iter_mut().find_map(|one| one.hindrance.take());
             record.last_packet.take().map(drop).or_else(|| reason().map(drop))
         })

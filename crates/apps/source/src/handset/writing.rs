@@ -167,6 +167,7 @@ impl Handset {
         open.papers.notes.seen.remove(&thread);
         open.papers.orders.remove(&thread);
         open.papers.crossings.remove(&thread);
+        open.papers.receipts.remove(&thread);
         self.phones.delete_thread(ME, thread, io);
         self.withdraw_traces(io);
         let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));

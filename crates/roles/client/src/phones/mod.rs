@@ -5,7 +5,9 @@ use std::sync::Arc;
 use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{MailboxId, Network, NewsroomCard, Roster, Round, codec};
+use lanternwire_protocol::{
+    MailboxId, Network, NewsroomCard, Receipt, Roster, Round, Signed, codec,
+};
 use lanternwire_store::snapshot;
 use rustc_hash::FxHashMap;
 
@@ -266,7 +268,12 @@ impl Phones {
     /// Fetches a packet's whole batch and searches it here. The request is visible, and shows that
     /// this phone cares about that batch.
     pub fn trace(&mut self, sent: Arc<Sent>) {
-        self.inquiries.trace(sent);
+        self.trace_with(sent, None);
+    }
+
+    /// With the entry's receipt, it also finds the verdict on a batch that the entry has hidden.
+    pub fn trace_with(&mut self, sent: Arc<Sent>, receipt: Option<Signed<Receipt>>) {
+        self.inquiries.trace(sent, receipt);
     }
 
     /// Gives up every trace, with no event.

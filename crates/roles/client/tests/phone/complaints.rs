@@ -92,7 +92,11 @@ fn is_a_hidden_batch_traced(had_inquired: bool) -> bool {
     rig.until(400, "the try ends", |rig| !rig.phone(phone).all(ended).is_empty());
     hide(&mut rig, true);
     let sent = rig.phone(phone).all(ended).remove(0);
-    rig.world.with(phone, |one, _| one.phones.trace(sent));
+    let receipt = rig.phone(phone).events.iter().find_map(|event| match event {
+        Event::Accepted { acceptance, .. } => Some(acceptance.receipt.clone()),
+        _ => None,
+    });
+    rig.world.with(phone, |one, _| one.phones.trace_with(sent, receipt));
     let traced = |event: &Event| match event {
         Event::Traced { verdict, .. } => Some(verdict.is_some()),
         _ => None,
@@ -106,9 +110,7 @@ fn a_trace_finds_a_hidden_batchs_verdict_once_its_phone_has_inquired() {
     assert!(is_a_hidden_batch_traced(true));
 }
 
-/// The vault keeps a conversation's last packet without the entry's receipt.
 #[test]
-#[should_panic(expected = "the trace showed no receipt")]
 fn a_trace_finds_a_hidden_batchs_verdict_though_no_inquiry_got_through() {
     assert!(is_a_hidden_batch_traced(false), "the trace showed no receipt");
 }

@@ -257,3 +257,34 @@ fn a_phone_that_starts_afresh_for_each_slot_stores_900_bytes_in_five_slots_and_s
     println!("{slots:?}");
     assert!(slots[20] <= 5 && slots[38] <= 17);
 }
+
+#[test]
+fn a_trace_that_gets_no_trail_shows_witnesses_the_receipt_also_of_a_packet_that_left_while_locked()
+{
+    for is_locked in [false, true] {
+        let mut rig = Rig::new(params());
+        rig.send("tip");
+        is_locked.then(|| rig.lock());
+        rig.run(30);
+        for _ in 0..2 {
+            rig.stop();
+            rig.start();
+        }
+        rig.until(20, "the phone connects", |rig| rig.phone().phones.ready());
+        let (shown, batches) = mpsc::channel();
+        rig.world.watch(move |passing| {
+            if let Ok(Request::Inquire(receipt)) = codec::decode(passing.bytes) {
+                shown.send(receipt.body.batch).unwrap();
+            }
+            match codec::decode(passing.bytes) {
+                Ok(Response::Trail(_) | Response::Verdict(_)) => Fate::Lose,
+                _ => Fate::Pass,
+            }
+        });
+        let sent = rig.with(|phone, _| {
+            phone.trace(ThreadId(0)).and(phone.record(ThreadId(0))).unwrap().last_packet.clone()
+        });
+        let batch = sent.unwrap().batch;
+        rig.until(400, "its receipt is shown", |_| batches.try_recv() == Ok(batch));
+    }
+}
