@@ -8,6 +8,6 @@
 
 **Fix.** A witness tries each new change out beside those that wait, with the builder's own steps, and refuses it if one would be dropped. Changes that answer a theft may still undo what waits. `submit` and the witnesses refuse another seat's address, and new keys where the other seats can never make a quorum. `show` names a shared address, and counts its witness once.
 
-**Options.** The builder is unchanged, since seats of 0.5.0 must make the same documents. So a lying seat can still put its own move to another's address in its report.
+**Options.** The builder is unchanged, since seats of 0.5.0 must make the same documents. A lying seat's report is [left out instead](one-report-got-a-change-past-the-judge.md).
 
 **Test.** Those from `a_second_newsroom_of_one_name_is_refused_whichever_key_is_lower` on, in `waiting.rs`, and the seeded ones in `sequences.rs`.

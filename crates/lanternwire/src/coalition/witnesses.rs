@@ -249,7 +249,9 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
         Err(BadChange::Applied) => Ok(true),
         Err(refused) => Err(anyhow!(refused)),
     };
-    if has_applied(&ledger)? {
+    // Only the archive shows whether earlier keys sponsored an invitation, and the witnesses look there.
+    if !matches!(ledger.check_new(change), Err(BadChange::Unsponsored(_))) && has_applied(&ledger)?
+    {
         return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));

@@ -140,7 +140,9 @@ impl Ledger {
             Change::Newsroom(admissions) => trim(self, admissions),
             Change::Succession(successions) => trim(self, successions),
             Change::Withdrawal { signed, invitations } => {
-                trim(self, invitations);
+                // Earlier keys' signatures still show that the invitation was a real one.
+                invitations.sort_by_key(|one| self.seat_of(one.signer).is_none());
+                invitations.truncate(self.roster().seats.len());
                 let own = signed.iter().find(|one| one.signer == one.body.of.own_key()).cloned();
                 trim(self, signed);
                 let has_quorum = self.sponsored(signed, self.roster().thresholds().quorum).is_ok();

@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use crate::budget::{Budget, Work};
 use crate::pool::{Pool, Unwanted, WaitingCharter};
 use crate::search::Search;
+use crate::seconding::Seconding;
 use crate::talk::{Hello, Talk};
 use crate::{Archive, BadChange, BadDocument, Document, Item, Ledger, Obstacle};
 
@@ -47,6 +48,7 @@ pub(crate) struct Clerk {
     pub lacks: Option<Version>,
     /// Whether each endorsed admission would undo a later one, so that the archive is read once for it.
     pub overtaken: BTreeMap<Digest, bool>,
+    pub seconding: Seconding,
 }
 
 /// What a peer last said.
@@ -98,6 +100,7 @@ impl Clerk {
             search: Search::new(network, me, io.now),
             lacks: None,
             overtaken: BTreeMap::new(),
+            seconding: Seconding::default(),
         };
         clerk.drop_overtaken(io);
         Ok(clerk)
@@ -321,6 +324,7 @@ impl Clerk {
         self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);
+        self.seconding.follow(self.ledger.roster());
         if relists {
             self.drop_overtaken(io);
         }

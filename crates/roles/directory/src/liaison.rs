@@ -94,6 +94,7 @@ impl Liaison {
                 items.retain(Item::is_change);
                 self.clerk.take_items(from, boot, (first, to), items, io);
             }
+            Talk::Second(second) => self.clerk.take_second(from, *second, io),
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
             Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
                 self.clerk.mend(from, &old, io);
@@ -165,6 +166,7 @@ impl Liaison {
             self.next_tick = io.now.steady + tick(self.clerk.params());
             self.clerk.budget.renew();
             self.clerk.tend_archive(io);
+            self.clerk.ask_for_seconds(io);
             if let Some(now) = self.clerk.pool.round {
                 self.hearings.retain(|dispute| counted(&self.clerk.ledger, dispute, now).is_some());
             }
@@ -310,7 +312,13 @@ impl Liaison {
     /// Passes on a change to the coalition, if the next document could apply it beside those that wait.
     pub fn change(&mut self, change: Change, io: &mut Io) -> Result<(), BadChange> {
         let (clerk @ Clerk { pool, ledger, .. }, now) = (&self.clerk, io.now);
-        ledger.check_change(&change)?;
+        match ledger.check_change(&change) {
+            Err(BadChange::Unsponsored(_)) if pool.holds(ledger, &change) => return Ok(()),
+            Err(BadChange::Unsponsored(_)) => {
+                return self.clerk.take_for_seconding(&change, io).and(Err(BadChange::NotYet));
+            }
+            checked => checked?,
+        }
         let network = ledger.network();
         let by_wall = (now.wall.0.as_millis() as u64).saturating_sub(network.start_ms());
         let round = pool.round.unwrap_or(Round(by_wall / network.round_ms()));

@@ -28,6 +28,7 @@ mod pool;
 mod rest;
 mod rulebook;
 mod search;
+mod seconding;
 pub mod talk;
 mod term;
 mod vetting;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Certified, Digest, Epoch, Signed, Version, codec};
+use lanternwire_protocol::{Certified, Change, Digest, Epoch, Signed, Version, Withdrawal, codec};
 
 use crate::{Basis, Bits, Document, Item};
 
@@ -36,6 +36,11 @@ pub enum Talk {
 
     /// From a witness to its own authority: a directory whose document neither of them has.
     Directory(Box<Certified>),
+
+    /// From a witness: an owner's withdrawal of an invitation that earlier keys sponsored.
+    WantSecond(Box<Change>),
+    /// An authority's own signature on that.
+    Second(Box<Signed<Withdrawal>>),
 }
 
 /// Sent regularly between authorities, and between each witness and each authority.

@@ -47,6 +47,11 @@ impl Authority {
                 self.agreement.seal.take_certificate(&certified);
                 self.clerk.search.learn(*certified, &self.clerk.ledger);
             }
+            (Some(Talk::WantSecond(change)), None)
+                if self.clerk.budget.take(from, Work::Reports, Budget::HEAVY) =>
+            {
+                self.clerk.second(from, &change, &self.keys.identity, io);
+            }
             (Some(talk), Some(seat)) => self.take_from_authority(from, seat, talk, io),
             _ => {}
         }

@@ -1,12 +1,14 @@
 //! Invitations, relays and newsrooms leave by their own key or a quorum's, and by nobody else's.
 
 use lanternwire_directory::BadChange;
+use lanternwire_directory::talk::Talk;
 use lanternwire_founding::Petition;
+use lanternwire_machine::{Input, Machine};
 use lanternwire_protocol::*;
 
 use crate::changes::{admission, new_relay, succession, ticket};
-use crate::charters::{rekeyed, started};
-use crate::rig::{Rig, spec};
+use crate::charters::{audited, rekeyed, started};
+use crate::rig::{ROUND, Rig, spec};
 
 fn change(petition: Petition) -> Change {
     let Petition::Withdrawal { signed, invitations, .. } = petition else { unreachable!() };
@@ -193,11 +195,46 @@ fn a_retired_relay_with_a_new_invitation_is_told_that_it_needs_a_new_key() {
 }
 
 #[test]
-#[should_panic(expected = "Unsponsored")]
 fn an_owner_withdraws_alone_after_a_sponsor_has_changed_its_keys() {
     let mut rig = started(4);
-    let (leaked, keys) = (ticket(&mut rig, "Leaked", 9999, &[0, 1]), rekeyed(&mut rig, 0));
+    let [leaked, unfinished] = [&[0, 1][..], &[0]].map(|by| ticket(&mut rig, "Leaked", 9999, by));
+    let keys = rekeyed(&mut rig, 0);
     rig.hand_in(1, keys).unwrap();
     rig.next();
-    rig.hand_in(1, change(leaked.withdraw())).unwrap();
+    let [withdrawal, unfinished] = [&leaked, &unfinished].map(|one| change(one.withdraw()));
+    assert_eq!(rig.hand_in(1, unfinished), Err(BadChange::Unsponsored(3)));
+    assert_eq!(rig.hand_in(1, withdrawal.clone()), Err(BadChange::NotYet));
+    rig.run(ROUND);
+    rig.hand_in(1, withdrawal).unwrap();
+    assert_eq!(rig.next().record.withdrawn, [leaked.invitation.ticket].into());
+    audited(&rig);
+}
+
+#[test]
+fn no_authority_seconds_a_withdrawal_that_a_witness_has_made_up() {
+    let mut rig = started(4);
+    let (real, keys) = (ticket(&mut rig, "Ours", 9999, &[0, 1]), rekeyed(&mut rig, 0));
+    rig.hand_in(1, keys).unwrap();
+    rig.next();
+    let (liar, own) = (rig.coalition.authorities[3].witness.clone(), change(real.withdraw()));
+    let forged = |edit: &dyn Fn(&mut Signed<Withdrawal>, &mut Signed<Invitation>)| {
+        let Change::Withdrawal { mut signed, mut invitations } = own.clone() else { panic!() };
+        edit(&mut signed[0], &mut invitations[0]);
+        Change::Withdrawal { signed, invitations }
+    };
+    let junk = liar.sign(&Digest::default());
+    let asked = [
+        forged(&|owner, _| owner.signature = junk),
+        forged(&|owner, _| *owner = Signed::new(owner.body.clone(), &liar)),
+        forged(&|_, sponsor| sponsor.signature = junk),
+        own.clone(),
+    ];
+    let answers = asked.map(|change| {
+        let bytes = Talk::WantSecond(Box::new(change)).to_message();
+        rig.world.with(rig.authorities[1], |one, io| {
+            one.handle(Input::Peer { from: liar.id(), bytes }, io);
+            io.actions.len()
+        })
+    });
+    assert_eq!(answers, [0, 0, 0, 1].map(Some));
 }

@@ -137,7 +137,12 @@ impl Samples {
         let Ok(Talk::Report(basis)) = codec::decode(&self.named["authority Report"]) else {
             panic!()
         };
+        let of = Withdrawn::Invitation(relay.id());
+        let withdrawal = Signed::new(Withdrawal { network: batch.network, of }, relay);
+        let (signed, invitations) = (vec![withdrawal.clone()], Vec::new());
         let talks = [
+            Talk::WantSecond(Box::new(Change::Withdrawal { signed, invitations })),
+            Talk::Second(Box::new(withdrawal)),
             Talk::WantDocuments(batch.epoch),
             Talk::WantBasis(batch.directory),
             Talk::Basis(basis),
