@@ -8,7 +8,10 @@ use lanternwire_crypto::Secret;
 use lanternwire_directory::{Authority, Ledger};
 use lanternwire_founding::{BeaconShare, Petition};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
-use lanternwire_protocol::{Address, Endpoint, Identity, Network, Roster, Seat, Signed, codec};
+use lanternwire_protocol::{
+    Address, Digest, Endpoint, Identity, Network, Roster, Seat, Signed, codec,
+};
+use rand::Rng as _;
 
 use super::{Genesis, name, quoted, read_value, rng};
 
@@ -79,10 +82,14 @@ impl Keys<'_> {
 
     /// Reads a key, or makes it if there is none, so that a step can be run again.
     pub fn key(&self, name: &str) -> Result<Identity> {
+        self.key_or(name, || Ok(Identity::generate(&mut rng())))
+    }
+
+    fn key_or(&self, name: &str, make: impl FnOnce() -> Result<Identity>) -> Result<Identity> {
         let path = self.0.join(format!("{name}.key"));
         if !path.exists() {
             files::claim_folder(self.0)?;
-            files::write_identity(&path, &Identity::generate(&mut rng()))?;
+            files::write_identity(&path, &make()?)?;
         }
         Ok(files::read_identity(&path)?)
     }
@@ -105,7 +112,30 @@ impl Keys<'_> {
     }
 
     fn online(&self, serial: u32) -> Result<[Identity; 2]> {
-        Ok([self.key(&format!("authority-{serial}"))?, self.key(&format!("witness-{serial}"))?])
+        let fresh = || Ok(authority_key(&self.root()?, serial, rng().random()));
+        let authority = self.key_or(&format!("authority-{serial}"), fresh)?;
+        Ok([authority, self.key(&format!("witness-{serial}"))?])
+    }
+
+    /// The seat that the next keys follow. An old copy of this folder learns it from an exported genesis,
+    /// and gets that seat's authority key back, since its share of the seed's key may be sealed to it.
+    fn last_seat(&self, known: &Roster) -> Result<Seat> {
+        let (root, own): (_, Seat) =
+            (self.root()?, read_value(&self.0.join(Self::SEAT), "a seat")?);
+        let Some(listed) = known.seats.iter().find(|seat| seat.signer == root.id()) else {
+            return Ok(own);
+        };
+        let Seat { serial, authority, .. } = listed.body;
+        let mut candidates = (0..=u16::MAX).map(|salt| authority_key(&root, serial, salt));
+        if self.authority_keys()?.iter().all(|key| key.id() != authority)
+            && let Some(key) = candidates.find(|key| key.id() == authority)
+        {
+            let path = self.0.join(format!("authority-{serial}.key"));
+            // Any key that is there has never held the seat.
+            std::fs::remove_file(&path).ok();
+            files::write_identity(&path, &key)?;
+        }
+        Ok(if own.serial > serial { own } else { listed.body.clone() })
     }
 
     /// Every key that this seat's authority has had, the newest last.
@@ -198,6 +228,12 @@ impl Keys<'_> {
     }
 }
 
+/// The salt keeps two copies of a folder from making the same key, and is short enough to search.
+fn authority_key(root: &Identity, serial: u32, salt: u16) -> Identity {
+    let parts = [&root.seed()[..], &serial.to_le_bytes(), &salt.to_le_bytes()];
+    Identity::from_seed(Digest::of("lanternwire/1/authority-key", &parts).0)
+}
+
 impl NewSeat {
     pub fn run(self) -> Result<()> {
         let (keys, network) = (Keys(&self.keys), self.genesis.read()?);
@@ -268,7 +304,7 @@ impl Rekey {
             "{} is in use; choose a new folder",
             self.out.display()
         );
-        let old: Seat = read_value(&self.keys.join(Keys::SEAT), "a seat")?;
+        let old = keys.last_seat(&known)?;
         let witness = Endpoint {
             peers: self.witness.unwrap_or(old.witness_address.peers),
             public_port: self.public_port.unwrap_or(old.witness_address.public_port),
@@ -300,10 +336,13 @@ pub(super) fn whereabouts(
 /// `rekey` runs offline, and keeps the addresses of the last one, whether or not that took effect.
 pub(super) fn check_move(ledger: &Ledger, new: &Signed<Seat>, is_meant: bool) -> Result<()> {
     let listed = ledger.roster().seats.iter().find(|seat| seat.signer == new.signer);
-    let Some(Signed { body: old, .. }) = listed.filter(|old| old.body.serial < new.body.serial)
-    else {
-        return Ok(());
-    };
+    let Some(Signed { body: old, .. }) = listed.filter(|old| *old != new) else { return Ok(()) };
+    ensure!(
+        old.serial < new.body.serial,
+        "a later change has replaced it: the seat has keys number {}. If its `keys` folder is an old \
+         copy, put the genesis.bin of `coalition export` there first. Then run `rekey` again",
+        old.serial
+    );
     let [from, to] = [old, &new.body].map(whereabouts);
     if from != to {
         ensure!(

@@ -107,6 +107,8 @@ fn submit_and_status_name_the_seat_that_new_keys_wait_for() {
 fn what_was_prepared_before_a_change_of_keys_takes_no_effect_unasked() {
     let mut it = found(0);
     sign(&it, "--days 700");
+    it.step("invite --home ada/authority --operator Leaked --out leaked");
+    it.step("endorse --home ben/authority leaked");
     let abandoned = it.address();
     it.step(&format!("rekey --keys keys-ada --out planned --authority {abandoned}"));
     assert!(it.step("rekey --keys keys-ada --out new-ada").contains(&abandoned));
@@ -117,6 +119,37 @@ fn what_was_prepared_before_a_change_of_keys_takes_no_effect_unasked() {
     let submit = format!("submit --wait {GENESIS} charter.petition");
     it.refused(&format!("coalition {submit}"), "keys number 0 of \"ada\"");
     it.step(&format!("{submit} --old-keys"));
+
+    it.step("withdraw leaked --out withdrawal");
+    it.step(&format!("submit --wait {GENESIS} withdrawal"));
+}
+
+#[test]
+fn an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share() {
+    let mut it = found(0);
+    fs::create_dir(it.path().join("copy")).unwrap();
+    for file in fs::read_dir(it.path().join("keys-ada")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), it.path().join("copy").join(file.file_name())).unwrap();
+    }
+    let moved = it.address();
+    it.step(&format!("rekey --keys keys-ada --out first --authority {moved}"));
+    it.step(&format!("submit --wait {GENESIS} first/seat.petition"));
+    it.stop("ada/");
+    sign(&it, "--renew-seed-key");
+    for name in FOUNDERS {
+        it.step(&format!("endorse --keys keys-{name} charter.petition"));
+    }
+    it.step(&format!("submit --wait {GENESIS} charter.petition"));
+
+    it.step("rekey --keys copy --out stale");
+    it.refused(&format!("coalition submit {GENESIS} stale/seat.petition"), "coalition export");
+    it.step(&format!("export {GENESIS} --out copy/genesis.bin"));
+    assert!(it.step("rekey --keys copy --out second").contains(&moved));
+    it.step(&format!("submit --wait {GENESIS} second/seat.petition"));
+    it.start("second/authority");
+    eventually("it is seated", || it.own_status("second/authority")["name"] == "ada");
+    let problems = it.own_status("second/authority")["problems"].to_string();
+    assert!(!problems.contains("no share"), "{problems}");
 }
 
 #[test]
