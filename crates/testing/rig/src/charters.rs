@@ -20,7 +20,8 @@ pub fn newcomer(n: usize, rng: &mut Rng) -> (AuthorityKeys, Signed<Seat>) {
     (AuthorityKeys { root, authority, witness, beacon: None, earlier: Vec::new() }, seat)
 }
 
-/// Passes a proposal round these seats twice, so that the dealers sign it too.
+/// Passes a proposal round these seats until enough have dealt, and has them all sign it.
+/// They don't each check every deal again, which takes half a minute with the most seats.
 pub fn ratify(
     network: &Network,
     base: &Roster,
@@ -29,9 +30,12 @@ pub fn ratify(
     rng: &mut Rng,
 ) -> Change {
     let mut motion = Motion::new(base, proposal).unwrap();
-    for keys in seats.iter().chain(seats) {
+    let is_dealt = seats.iter().any(|keys| {
         let online = [&keys.earlier[..], std::slice::from_ref(&keys.authority)].concat();
-        motion.endorse(network, (&keys.root, &online), rng).unwrap();
-    }
-    Change::Charter(Box::new(motion.amendment().unwrap()))
+        motion.endorse(network, (&keys.root, &online), rng).unwrap()
+    });
+    let (mut amendment, digest) = (motion.amendment().unwrap(), motion.charter().digest());
+    let roots = seats.iter().filter(|_| is_dealt).map(|keys| &keys.root);
+    amendment.signed.signatures = roots.map(|root| (root.id(), root.sign(&digest))).collect();
+    Change::Charter(Box::new(amendment))
 }

@@ -22,6 +22,7 @@ mod rig;
 mod sanctions;
 mod seats;
 mod sequences;
+mod tip_line;
 mod unplaced;
 mod vetting;
 mod waiting;

@@ -1,14 +1,16 @@
 //! Random sequences of every kind of change, with seats down and changes that overlap. Whatever a
-//! witness has taken takes effect, no two seats differ, and at the end the charter can be renewed.
+//! witness has taken takes effect, no two seats differ, and at the end a renewal and a tip go through.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_directory::{BadChange, Ledger};
-use lanternwire_founding::{AuthorityKeys, Petition, Proposal};
+use lanternwire_founding::{AuthorityKeys, NewsroomKeys, Petition, Proposal};
 use lanternwire_protocol::*;
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
+use rayon::prelude::*;
 
+use crate::agreement::seeds;
 use crate::changes::{new_relay, ticket};
 use crate::charters::{applicant, audited, roster, signed, unchanged};
 use crate::rig::{ROUND, Rig, spec};
@@ -20,7 +22,7 @@ struct Run {
     rig: Rig,
     /// By the order in which the rig was given them.
     down: BTreeSet<usize>,
-    newsrooms: BTreeMap<NodeId, Identity>,
+    newsrooms: BTreeMap<NodeId, NewsroomKeys>,
     /// What the witnesses have taken, and has yet to take effect.
     owed: Vec<Change>,
     /// The charters that a draw has passed over while they were held up.
@@ -83,7 +85,7 @@ impl Run {
         let [root, replica] = [(); 2].map(|()| Identity::generate(self.rig.world.rng()));
         let replicas = vec![Replica { id: replica.id(), address: "post:1".parse().unwrap() }];
         let newsroom = Newsroom { name, root: root.id(), replicas };
-        self.newsrooms.insert(root.id(), root);
+        self.newsrooms.insert(root.id(), NewsroomKeys { root, replicas: vec![replica] });
         Admission { network: self.rig.coalition.network.id(), newsroom }
     }
 
@@ -165,7 +167,7 @@ impl Run {
                 Some(Change::Succession(self.sponsored(Succession { admission, replaces })))
             }
             5 => {
-                let key = &self.newsrooms[&listed?.root];
+                let key = &self.newsrooms[&listed?.root].root;
                 Some(by_key(&self.rig, Withdrawn::Newsroom(key.id()), key))
             }
             6 => self.new_keys(),
@@ -200,6 +202,19 @@ impl Run {
         }
     }
 
+    /// The last newsroom that is open, or a new one if all have closed.
+    fn open_newsroom(&mut self) -> NewsroomKeys {
+        let last = roster(&self.rig);
+        let open = last.newsroom_mailboxes().filter(|(id, _)| last.closure(*id).is_none()).last();
+        if let Some((_, newsroom)) = open {
+            return self.newsrooms[&newsroom.root].clone();
+        }
+        let admission = self.admission("Last".into());
+        assert!(self.hand_in(Change::Newsroom(self.sponsored(admission))));
+        self.next_draw();
+        self.open_newsroom()
+    }
+
     fn bring_back(&mut self) {
         std::mem::take(&mut self.down).into_iter().for_each(|at| self.start(at));
         self.rig.run(ROUND * 2);
@@ -225,10 +240,9 @@ impl Run {
 }
 
 fn run(seed: u64, seats: usize) {
-    println!("seed {seed}, with {seats} seats");
     let mut rig = Rig::new(seed, spec(seats, 8), &[]);
     rig.next();
-    let roots = rig.coalition.newsrooms.iter().map(|one| (one.root.id(), one.root.clone()));
+    let roots = rig.coalition.newsrooms.iter().map(|one| (one.root.id(), one.clone()));
     let (newsrooms, (down, owed, passed_over)) = (roots.collect(), Default::default());
     let mut run = Run { rig, down, newsrooms, owed, passed_over };
     (0..TURNS).for_each(|_| run.turn());
@@ -247,24 +261,28 @@ fn run(seed: u64, seats: usize) {
     let stuck = Vec::from_iter(run.owed.iter().filter(|_| roster(&run.rig).seats.len() > 2));
     assert!(stuck.is_empty(), "{stuck:?}");
     assert!(!audited(&run.rig).roster().cascades.is_empty());
+    let newsroom = run.open_newsroom();
+    crate::tip_line::a_tip_arrives(&mut run.rig, &newsroom);
+}
+
+fn run_all(all: impl IntoIterator<Item = (u64, usize)>) {
+    let has_failed = |&(seed, seats): &_| std::panic::catch_unwind(|| run(seed, seats)).is_err();
+    let failed: Vec<_> = Vec::from_iter(all).into_par_iter().filter(has_failed).collect();
+    assert!(failed.is_empty(), "these seeds failed, each with its number of seats: {failed:?}");
 }
 
 #[test]
 fn every_change_that_is_taken_takes_effect_in_a_small_coalition() {
-    for seed in crate::agreement::seeds().step_by(2) {
-        [1, 2, 3, 4, 5, 7, 9].into_iter().for_each(|seats| run(100 * seed + seats as u64, seats));
-    }
+    let sizes = |seed| [1, 2, 3, 4, 5, 7, 9].map(|seats| (100 * seed + seats as u64, seats));
+    run_all(seeds().step_by(2).flat_map(sizes));
 }
 
 #[test]
 fn of_two_charters_that_waited_for_the_same_seats_the_later_comes_in() {
-    run(2605, 5);
-    run(1409, 9);
+    run_all([(2605, 5), (1409, 9)]);
 }
 
 #[test]
 fn every_change_that_is_taken_takes_effect_in_a_large_coalition() {
-    for seed in crate::agreement::seeds().step_by(3) {
-        run(seed, MAX_AUTHORITIES - (seed * 4 % 21) as usize);
-    }
+    run_all(seeds().step_by(3).map(|seed| (seed, MAX_AUTHORITIES - (seed * 4 % 21) as usize)));
 }
