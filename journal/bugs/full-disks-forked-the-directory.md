@@ -13,5 +13,5 @@ Keeping only the votes would have remade the document too, but not across an upg
 
 **Cost.** One more synced write in each agreement. Without a quorum of disks that have room, the old epoch goes on.
 
-**Still open.** With 3*f* + 1 seats, a disk that is put back within an epoch counts as a liar. With nine, a restart while three are down stops documents.
-Each is the price of closing the other, as `../vote-recovery.md` shows, and each has a test that is expected to fail.
+**Since closed.** With 3*f* + 1 seats, a disk that was put back within an epoch counted as a liar. `the_most_liars_and_a_seat_put_back_within_an_epoch_make_no_second_quorum_at_any_size` holds 4 to 10 seats to one document.
+The price is a wait after a restart with no seat to spare, as `../vote-recovery.md` shows.

@@ -1,8 +1,10 @@
 //! No epoch gets a second document, whatever the seats' disks have lost or had no room for.
 
-use lanternwire_directory::talk::Talk;
+use std::sync::mpsc;
+
+use lanternwire_directory::talk::{Hello, Talk};
 use lanternwire_directory::{Archive, Authority, Config, Liaison};
-use lanternwire_machine::{Disk, Io, Now};
+use lanternwire_machine::{Disk, Input, Io, Machine, Now};
 use lanternwire_protocol::{Epoch, Identity};
 use lanternwire_world::Fate;
 
@@ -193,6 +195,55 @@ fn seats_that_have_lost_their_relays_go_on_once_their_operators_say_so_and_only_
     assert_eq!(rig.next_within(1).epoch(), Epoch(2));
     rig.run(ROUND);
     assert_eq!(rig.world.disk(rig.authorities[0]).size(Authority::RELAYS_LOST_FILE).unwrap(), None);
+}
+
+/// The rig's relays hold no directory, as if they had been put back too.
+#[test]
+#[should_panic(expected = "two documents")]
+fn seats_that_are_put_back_with_everyone_who_knew_better_make_no_second_document() {
+    let mut rig = put_back_beside_half_the_relays();
+    rig.relays.borrow_mut().down.clear();
+    rig.run(EPOCH * 2);
+}
+
+/// Seats 0 to 2 certify epoch 2 while seat 3 is cut off, and are put back. Seat 2 lies that it never
+/// stopped, so to the other two this looks like their restarting together beside two sound peers.
+#[test]
+fn two_seats_of_four_that_restart_together_listen_though_both_peers_say_that_they_are_sure() {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    rig.next();
+    let copies = Vec::from_iter(rig.seats(0..3).into_iter().map(|one| rig.world.disk(one).clone()));
+    rig.world.partition(rig.seats([3]));
+    let later = rig.next().verify(&rig.coalition.network).unwrap();
+    rig.crash(0..3);
+    rig.seats(0..3).into_iter().zip(copies).for_each(|(node, copy)| *rig.world.disk(node) = copy);
+    rig.world.heal();
+    rig.start(0..3);
+
+    let (liar, (note, greetings)) = (rig.authorities[2].0, mpsc::channel());
+    rig.world.watch(move |one| match Talk::from_message(one.bytes) {
+        Some(Talk::Hello(hello)) if one.from == liar && hello.begun.is_none() => {
+            note.send((one.to, Hello { has_recovered: true, ..*hello })).unwrap();
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
+    let from = rig.coalition.authorities[2].authority.id();
+    for _ in 0..70 {
+        rig.run(ROUND / 10);
+        for (to, hello) in greetings.try_iter() {
+            let input = Input::Peer { from, bytes: Talk::Hello(Box::new(hello)).to_message() };
+            if let Some(to) = rig.authorities.iter().find(|one| one.0 == to) {
+                rig.world.with(*to, |one, io| one.handle(input, io));
+            }
+        }
+    }
+    // A server that holds the later directory gets through in the seventh round.
+    for witness in &rig.witnesses {
+        rig.world.with(*witness, |one, io| one.liaison.hear_of(&later, io));
+    }
+    rig.run(EPOCH * 2);
+    assert_eq!([0, 1, 3].map(|seat| rig.epoch_at(seat)), [Epoch(1); 3]);
 }
 
 #[test]
