@@ -9,7 +9,7 @@ use lanternwire_directory::{BadChange, Ledger, Past};
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{
-    Address, Admission, Change, Network, NodeId, Replica, Round, Succession, codec, fold,
+    Address, Admission, Change, Network, NodeId, Replica, Round, Signed, Succession, codec, fold,
 };
 
 use super::keys::{self, Keys};
@@ -123,14 +123,14 @@ impl Newsroom {
         }
         let path = self.out.join("newsroom.petition");
         let admission = admit(replicas);
-        let mut petition = match replaces {
-            None => Petition::Newsroom { admission, sponsors: Vec::new() },
-            Some(replaces) => Petition::Succession {
-                succession: Succession { admission, replaces },
-                sponsors: Vec::new(),
-            },
+        let petition = match replaces {
+            None => Petition::newsroom(admission, past.listings(), &root_key),
+            Some(replaces) => {
+                let succession = Succession { admission, replaces };
+                let sponsors = vec![Signed::new(succession.clone(), &root_key)];
+                Petition::Succession { succession, sponsors }
+            }
         };
-        petition.endorse(&root_key);
         files::write(&path, &codec::encode(&petition))?;
         if !is_again {
             println!("Wrote root.key and three mailbox folders in {}.", self.out.display());
@@ -267,7 +267,12 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
                 bail!("this is an invitation; its volunteer runs `lanternwire init`")
             }
             Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
-                check_move(network, newsroom, &consent.lost, is_first)?;
+                check_move(
+                    network,
+                    (newsroom, petition.listings_before()),
+                    &consent.lost,
+                    is_first,
+                )?;
                 Change::Newsroom(sponsors.clone())
             }
             Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
@@ -317,7 +322,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
 /// petition, a refusal here would not stop it.
 fn check_move(
     network: &Network,
-    new: &lanternwire_protocol::Newsroom,
+    (new, listings_before): (&lanternwire_protocol::Newsroom, Option<usize>),
     lost: &[Address],
     is_first: bool,
 ) -> Result<()> {
@@ -328,8 +333,13 @@ fn check_move(
     if !is_first {
         return Ok(());
     }
-    ensure!(!witnesses.past_of(&ledger, new.root)?.returns_in(new), BadChange::Replaced);
-    let roster = ledger.roster();
+    let (past, roster) = (witnesses.past_of(&ledger, new.root)?, ledger.roster());
+    ensure!(!past.returns_in(new), BadChange::Replaced);
+    ensure!(
+        listings_before.is_none_or(|then| then >= past.listings())
+            || roster.newsrooms.contains(new),
+        "a later change has replaced it; run `lanternwire coalition newsroom` again"
+    );
     let is_closed =
         roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();
     ensure!(!is_closed || !roster.newsrooms.contains(new), BadChange::Closed);

@@ -59,8 +59,7 @@ impl Withdraw {
             let ticket = read_ticket(&self.invitation)?;
             return write(&ticket.network()?, &ticket.withdraw(), &self.out);
         };
-        let Home { network, identity, settings, .. } = crate::home::open(&home)?;
-        ensure!(settings.role == Role::Authority, "with --home, name an authority's folder");
+        let Home { network, identity, .. } = Sponsor { home }.open()?;
         let ticket = self.invitation.to_string_lossy().trim().parse::<NodeId>().ok();
         let ticket = ticket.context("with --home, give the ticket's 64 digits and not a file")?;
         let petition = Petition::withdrawal(network.id(), Withdrawn::Invitation(ticket), &identity);
@@ -74,7 +73,9 @@ impl Retire {
         let relay = match (settings.role, self.relay) {
             (Role::Relay, None) => identity.id(),
             (Role::Relay, Some(_)) => bail!("a relay can retire only itself, so name none"),
-            (Role::Authority, Some(key)) => listed(&network, &key)?,
+            (Role::Authority, Some(key)) => {
+                listed(&Sponsor { home: self.home }.open()?.network, &key)?
+            }
             (Role::Authority, None) => bail!("name the relay, by its key in `coalition show`"),
             (role, _) => bail!("that is a {role}'s folder; name a relay's or an authority's"),
         };

@@ -39,6 +39,13 @@ fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
         });
     }
     it.refused("coalition invite --home dev/authority --operator Late --out late", "holds no seat");
+    for command in ["withdraw", "retire"] {
+        let key = "ab".repeat(32);
+        it.refused(
+            &format!("coalition {command} {key} --home dev/authority --out late"),
+            "holds no seat",
+        );
+    }
     it.step("invite --home new-dev/authority --operator Late --out late");
 
     it.stop("new-");
@@ -166,12 +173,18 @@ fn a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address() {
         }
         format!("coalition submit --wait {GENESIS} {name}")
     };
+    let mistyped = petition("Psot", &third, "old");
     passes(it.path(), &petition("Post", &third, "old"));
+    it.refused(&mistyped, "a later change has replaced it");
     let late = petition("Gazette", &third, "old");
     passes(it.path(), &petition("Post", &other, "old"));
     it.refused(&late, "a later change has replaced it");
     // The same, made afresh, has a new key.
-    passes(it.path(), &petition("Courier", &third, "old"));
+    passes(it.path(), &petition("Mercury", &third, "old"));
+    let [mistyped, corrected] = ["Cuorier", "Courier"].map(|name| petition(name, &third, "old"));
+    passes(it.path(), &corrected);
+    it.refused(&mistyped, "a later change has replaced it");
+    passes(it.path(), &corrected);
     let late = petition("Herald", &third, "old");
     passes(it.path(), &petition("Courier", &third, "new --replace-root"));
     it.refused(&late, "a later change has replaced it");

@@ -55,6 +55,12 @@ impl Ledger {
 }
 
 impl Past {
+    /// How many listings its root key has had, if it has one now.
+    pub fn listings(&self) -> usize {
+        let Some(present) = &self.present else { return 0 };
+        1 + self.earlier.iter().filter(|old| old.root == present.root && *old != present).count()
+    }
+
     /// Whether this brings back a key that has been replaced or, with no new key, an address or a name.
     pub fn returns_in(&self, new: &Newsroom) -> bool {
         let Some(present) = &self.present else {

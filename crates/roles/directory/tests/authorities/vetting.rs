@@ -195,3 +195,14 @@ fn a_report_with_a_rival_change_stays_in_if_a_charter_needs_every_report() {
     let document = pushed(&mut rig, Way::Report, &rival, Some(&confirmed));
     assert_eq!(document.directory().seats.len(), 5);
 }
+
+/// What its sponsors signed doesn't say when, so only `submit` can tell.
+#[test]
+#[should_panic(expected = "it is taken")]
+fn a_witness_refuses_a_petition_whose_correction_has_taken_effect() {
+    let mut rig = started(4);
+    let root = Identity::generate(rig.world.rng()).id();
+    let [mistyped, corrected] = ["Psot", "Post"].map(|name| admission(&rig, name, root, 9));
+    enact(&mut rig, 0, corrected);
+    assert!(rig.hand_in(0, mistyped).is_err(), "it is taken");
+}

@@ -1,0 +1,17 @@
+# A mistyped petition undid its own correction
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** A petition with a wrong address or name was endorsed, a corrected one took effect, and someone then submitted the first. It took effect too, and a replica was listed where nothing ran.
+
+**Cause.** [The check for late petitions](late-petition-undid-later-changes.md) knew only what had once been listed.
+
+**Fix.** A petition's file says how many listings its newsroom had had, and `submit` refuses it if there has been another since.
+
+**Options.** A new field is plainer, but no seat of 0.5.0 could endorse the file. So the number is in how often the root key's own signature is repeated, which every release ignores.
+
+**What is left.** What sponsors sign can't change, so only `submit` sees the number. A lying seat or the `submit` of 0.5.0 can still hand in such a petition, though none that brings back a replaced key.
+
+**Also.** The tester saw `retire` count the signature of a seat that had been removed. It and `withdraw` now open the folder as `endorse` does.
+
+**Tests.** `a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address` and `the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing`. `a_witness_refuses_a_petition_whose_correction_has_taken_effect` is expected to fail.
