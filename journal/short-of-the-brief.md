@@ -18,7 +18,7 @@ None is. But one can be named, rested or suspended.
 
 | Gap | Verdict | Evidence |
 | --- | --- | --- |
-| It rests with a hostile neighbour | No fix | A sender that withholds a batch and a receiver that denies it leave the same statements: `an_obstructor_takes_no_honest_neighbour_out_with_it`. [Resting neither](rests.md) lets one relay stop its cascade |
+| It rests with a hostile neighbour | No fix | A sender that withholds a batch and a receiver that denies it leave the same statements: `an_obstructor_takes_no_honest_neighbour_out_with_it`. [Escorts that tried to tell them apart](rests.md) suspended honest relays 84 times in 24 draws |
 | It is suspended for stopping too often | No fix | A feigned crash leaves the same statements as a real one. Three are free |
 | An overloaded link is named and cut | Naming is owed. The cut is a choice | It did lose the batch, and any dropper could plead overload: `a_batch_that_stands_for_eight_rounds_while_every_hop_is_hindered_costs_no_link` |
 

@@ -10,7 +10,7 @@ for eight rounds for a later directory. From then on, each restart found a peer 
 **Tried.** We let a seat stop listening once more peers have recovered than a quorum can spare, which is two of four. Any later document has one of them among its signers.
 
 **Why it lost.** That one may be the liar. `two_seats_of_four_that_restart_together_listen_though_both_peers_say_that_they_are_sure` puts two seats back beside a liar and a seat that was cut off, and shows them the later directory in the seventh round.
-With the shorter rule it gets two documents for one epoch, and with today's it gets one. Until that round, the two seats see just what they see at the start of the stall, so any rule that ends the stall sooner allows the fork.
+With the shorter rule it gets two documents for one epoch, and with today's it gets one. Until that round, the two seats see just what they see at the start of the stall, so any rule that lets them vote sooner allows the fork.
 
 **Left as it is.** A wait costs only time. `epochs_go_on_while_one_authority_after_another_restarts` stays as its expected failure.
 

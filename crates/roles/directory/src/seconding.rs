@@ -51,7 +51,7 @@ impl Clerk {
         else {
             return Err(refusal);
         };
-        let withdrawal = signed[0].body.clone();
+        let withdrawal = signed[0].body;
         if !self.seconding.asked.contains_key(&withdrawal.of) {
             let valid = Vec::from_iter(invitations.iter().filter(|one| one.check().is_ok()));
             let sponsored = |keys: &Vec<NodeId>| {

@@ -225,7 +225,7 @@ fn no_authority_seconds_a_withdrawal_that_a_witness_has_made_up() {
     let junk = liar.sign(&Digest::default());
     let asked = [
         forged(&|owner, _| owner.signature = junk),
-        forged(&|owner, _| *owner = Signed::new(owner.body.clone(), &liar)),
+        forged(&|owner, _| *owner = Signed::new(owner.body, &liar)),
         forged(&|_, sponsor| sponsor.signature = junk),
         own.clone(),
     ];
