@@ -1,6 +1,7 @@
 """Chromium, and a source and an editor who each have it open on the demo."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -38,6 +39,9 @@ def visit(browser: Browser) -> Iterator[Visit]:
         contexts.append(context)
         context.on("weberror", lambda event: errors.append(event.error))
         context.on("request", lambda sent: strays.extend([sent.url] * (origin not in sent.url)))
+        # A test that fails shows these, by which a race can be told from a page that hangs.
+        context.on("request", lambda sent: print(f"{time.time():.3f} {sent.method} {sent.url}"))
+        context.on("response", lambda got: print(f"{time.time():.3f} {got.status} {got.url}"))
         page = context.new_page()
         page.on("dialog", lambda dialog: dialog.accept())
         page.goto(url)
