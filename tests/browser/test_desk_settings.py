@@ -6,6 +6,7 @@ import pytest
 from playwright.sync_api import Page, expect
 
 from newsroom import COLLEAGUE, Newsroom
+from support import until
 
 from .desk_steps import click, either_way, enter
 from .steps import Visit
@@ -116,3 +117,57 @@ def test_saving_one_card_leaves_what_is_typed_in_the_others(editor: Page) -> Non
     click(editor, "#rules")
     assert {field: editor.input_value(field) for field in typed} == typed
     assert editor.is_checked("#add [name=no-export]")
+
+
+# The next download comes a byte at each `slow.drip()`, until `slow.open()` or `slow.cut()`.
+SLOW_LINE = """() => {
+  const direct = fetch;
+  window.fetch = async (...request) => {
+    const response = await direct(...request);
+    if (window.slow || !response.headers.has("content-disposition")) return response;
+    let bytes = new Uint8Array(await response.arrayBuffer());
+    const slowed = new Response(new ReadableStream({ start(body) {
+      request[1].signal.onabort = () => body.error();
+      window.slow = {
+        drip: () => (body.enqueue(bytes.slice(0, 1)), void (bytes = bytes.slice(1))),
+        open: () => (body.enqueue(bytes), body.close()),
+        cut: () => body.error(),
+      };
+    } }), response);
+    return Object.defineProperty(slowed, "url", { value: response.url });
+  };
+}"""
+
+
+@pytest.fixture
+def downloading(editor: Page, newsroom: Newsroom) -> Page:
+    """A desk with no backup, whose first has begun to come."""
+    newsroom.run("rotate", "--cut-off-backups")
+    click(editor, "#to-settings")
+    editor.clock.install()
+    editor.reload()
+    editor.evaluate(SLOW_LINE)
+    editor.fill("#backup [name=current]", newsroom.demo["desk_passphrase"])
+    editor.click("#backup button")
+    until(lambda: editor.evaluate("Boolean(window.slow)"))
+    return editor
+
+
+def test_a_backup_that_takes_minutes_to_come_is_saved(downloading: Page) -> None:
+    for _ in range(3):
+        downloading.evaluate("slow.drip()")
+        downloading.clock.fast_forward("01:00")
+    expect(downloading.locator("#flash")).to_contain_text("Downloading")
+    with downloading.expect_download():
+        downloading.evaluate("slow.open()")
+    expect(downloading.locator("#last-backup")).not_to_contain_text("Never")
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_backup_that_is_cut_short_says_so_and_does_not_count(
+    downloading: Page, newsroom: Newsroom, is_silent: bool
+) -> None:
+    downloading.evaluate("slow.drip()" if is_silent else "slow.cut()")
+    downloading.clock.fast_forward("03:00")
+    expect(downloading.locator("#flash.bad")).to_contain_text("cut short")
+    assert newsroom.run("status")["backed_up"] is None

@@ -114,3 +114,11 @@ def test_a_command_at_a_desk_that_cannot_store_a_tip_gives_up_after_its_timeout(
     # That is longer than a period, in each of which the desk posts a table.
     listing = newsroom.command("list", "--timeout", "8")
     assert "make room" in refusal(["timeout", "90", *NO_ROOM, *listing])
+
+
+def test_an_export_that_may_lack_a_follow_up_is_written_and_exits_1(newsroom: Newsroom) -> None:
+    word = newsroom.tips(1)
+    export = newsroom.command("--timeout", "1", "export", *newsroom.find(word))
+    with newsroom.outage():
+        ended = subprocess.run(export, capture_output=True, text=True, check=False)
+    assert ended.returncode == 1 and word in ended.stdout and "may lack some tips" in ended.stderr

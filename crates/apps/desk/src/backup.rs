@@ -46,8 +46,18 @@ impl Begun {
 impl Desk {
     /// Fails unless the desk has recorded that it must leave its later keys for this backup.
     pub fn backup(&mut self, login: &Login, io: &mut Io) -> Result<Vec<u8>, Error> {
+        self.backup_dated(login, Some(self.today), io)
+    }
+
+    /// With what then counts as the day of the last backup.
+    pub(crate) fn backup_dated(
+        &mut self,
+        login: &Login,
+        day: Option<Day>,
+        io: &mut Io,
+    ) -> Result<Vec<u8>, Error> {
         let (backup, recovery) = self.seal_backup(login, io)?;
-        self.commit(io, |desk| desk.note_backup(login, recovery)).map(|()| backup)
+        self.commit(io, |desk| desk.note_backup(login, recovery, day)).map(|()| backup)
     }
 
     /// Has the desk leave its later keys for a backup that is safely written. If its disk refuses
@@ -59,7 +69,7 @@ impl Desk {
         io: &mut Io,
     ) -> Result<(), Error> {
         self.note_keys();
-        self.note_backup(login, backup.clone())?;
+        self.note_backup(login, backup.clone(), Some(self.today))?;
         self.end_backup(&backup);
         self.settings.give_keys_to(&mut self.inbox);
         // The file exists, so a refusal undoes none of that.
@@ -82,10 +92,15 @@ impl Desk {
         self.settings_mut().later.0.begun.0.take_if(|begun| begun.backup == Begun::name(backup));
     }
 
-    fn note_backup(&mut self, login: &Login, backup: Recovery) -> Result<(), Error> {
+    fn note_backup(
+        &mut self,
+        login: &Login,
+        backup: Recovery,
+        day: Option<Day>,
+    ) -> Result<(), Error> {
         self.check_may(login, Act::BackedUp)?;
         self.settings_mut().keys.record(backup)?;
-        self.settings.backed_up = Some(self.today);
+        self.settings.backed_up = day;
         self.record(login, Act::BackedUp, &self.store.ids(|_| true))
     }
 

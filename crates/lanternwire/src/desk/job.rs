@@ -183,7 +183,7 @@ impl Action {
             }
         };
         let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver);
-        let shows_tips = matches!(self, Self::List(..) | Self::Read(_));
+        let shows_tips = matches!(self, Self::List(..) | Self::Read(_) | Self::Export(..));
         // Whoever won't wait at all has asked for just what the desk has.
         let wants_all = shows_tips && timeout > 0;
         // A desk that is served follows the directory by itself.

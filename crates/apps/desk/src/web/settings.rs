@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use axum::Form;
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::{Markup, html};
 
@@ -55,6 +55,7 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
                 Ok(file) => return Ok(file),
                 Err(error) => visit.once(&form, HERE.into(), || Err(error)),
             },
+            "downloaded" => return note_download(&visit),
             _ => visit.once(&form, HERE.into(), || {
                 apply(&visit, &form).inspect_err(|_| {
                     let (verb, name) = (form.text("verb"), form.text("name"));
@@ -76,9 +77,21 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
 
 fn make_backup(visit: &Visit, form: &Fields) -> Result<Response, Error> {
     visit.check(form.get("current"))?;
-    visit.with(|desk, login, io| {
-        Ok(download(&format!("desk-{}.backup", desk.today), desk.backup(login, io)?))
+    // The page's script says when it has the whole file. Without one, the browser shows a failure.
+    let confirms = form.has("confirms");
+    visit.with(move |desk, login, io| {
+        let day = if confirms { desk.settings.backed_up } else { Some(desk.today) };
+        Ok(download(&format!("desk-{}.backup", desk.today), desk.backup_dated(login, day, io)?))
     })
+}
+
+fn note_download(visit: &Visit) -> Result<Response, Error> {
+    visit.with(|desk, login, io| {
+        desk.check_admin(login)?;
+        let today = desk.today;
+        desk.change_settings(io, |new| new.backed_up = Some(today))
+    })?;
+    Ok(StatusCode::NO_CONTENT.into_response())
 }
 
 fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {

@@ -25,6 +25,8 @@ const turns = (() => {
   const [DOUBLE_MS, DOUBLE_PX] = [500, 4];
   const CHANGED = "The page changed before that could be done, so nothing was. Look, and try again.";
   const UNSEEN = "A draft or a colleague's reply came as you pressed, so nothing was sent. Read it, and click Send reply.";
+  const DOWNLOADING = "Downloading. Keep this page open until the file is saved.";
+  const CUT_SHORT = "The download was cut short, so no file was saved. Try again.";
   const [held, whenIdle] = [[], []];
   let address = location.href, turning = null, count = 0, beforeQuestion = null;
   // The rows that were below the last one to have the focus. If it leaves the list, they keep its place.
@@ -113,33 +115,57 @@ const turns = (() => {
     });
   }
 
-  function refuse(textContent) {
-    say(Object.assign(document.createElement("p"), { id: "flash", className: "notice bad", role: "alert", textContent }));
+  function notice(tone, role, textContent) {
+    return Object.assign(document.createElement("p"), { id: "flash", className: `notice ${tone}`, role, textContent });
   }
 
-  async function download(response) {
+  const refuse = (words) => say(notice("bad", "alert", words));
+
+  // A file may take any time, so only a silence ends it.
+  async function receive(response, patiently) {
+    const [reader, parts] = [response.body.getReader(), []];
+    for (let next; !(next = await patiently(reader.read())).done; ) parts.push(new Blob([next.value]));
+    return new Blob(parts, { type: response.headers.get("content-type") });
+  }
+
+  async function download(response, form, patiently) {
     const [, name] = response.headers.get("content-disposition").split('"');
-    const href = URL.createObjectURL(await response.blob());
+    const waiting = notice("warn", "status", DOWNLOADING);
+    const telling = setTimeout(() => say(waiting), 1000);
+    const file = await receive(response, patiently).catch(() => null);
+    clearTimeout(telling);
+    if (one("#flash.bad") || waiting.isConnected) one("#flash").remove();
+    if (!file) return refuse(CUT_SHORT);
+    if (response.headers.has("x-notice")) refuse(response.headers.get("x-notice"));
+    if (form.id === "backup") {
+      form.reset();
+      // If this is lost, the desk only goes on asking for a backup.
+      const body = new URLSearchParams({ verb: "downloaded" });
+      await patiently(session.ask("./settings", { method: "POST", body })).catch(() => null);
+    }
+    const href = URL.createObjectURL(file);
     Object.assign(document.createElement("a"), { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), 10_000);
   }
 
   async function turn(cause, to, form, body) {
     if (!(await session.mayLeave(form))) return;
-    const signal = AbortSignal.timeout(PATIENCE_MS);
-    const response = await session.ask(to, { method: form ? "POST" : "GET", body, signal });
+    const request = new AbortController();
+    const patiently = (step) => new Promise((resolve, reject) => {
+      const timer = setTimeout(() => reject(request.abort()), PATIENCE_MS);
+      step.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
+    if (form?.id === "backup") body.append("confirms", "yes");
+    const response = await patiently(session.ask(to, { method: form ? "POST" : "GET", body, signal: request.signal }));
     if (isLockScreen(response)) {
       held.length = 0;
       return void session.end();
     } else if (response.headers.has("content-disposition")) {
-      if (form.id === "backup") form.reset();
-      if (one("#flash.bad")) one("#flash").remove();
-      if (response.headers.has("x-notice")) refuse(response.headers.get("x-notice"));
-      return download(response).then(() => true);
+      return download(response, form, patiently).then(() => true);
     } else if (!response.ok) {
-      return refuse(await response.text());
+      return refuse(await patiently(response.text()));
     }
-    const page = await parse(response);
+    const page = await patiently(parse(response));
     if (form?.closest("#settings") && one("#flash.bad", page)) {
       // No page holds a passphrase, so only this form has the new ones that were typed in it.
       say(one("#flash", page));
