@@ -2,7 +2,8 @@
 //!
 //! Its faults are those of the proof in `journal/vote-recovery.md`. The silent seats, the most liars and
 //! one more make a quorum, and an honest seat starts both its servers afresh when it could have voted on
-//! the next epoch. For that epoch's deadline alone, the seat then counts as down until the liars speak.
+//! the next epoch. For that epoch's deadline and repairs alone, the seat then counts as down until the
+//! liars speak.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +13,8 @@ use lanternwire_trial::{Behaviour, Cast, FaultKind, Node, Report, Role, Run};
 
 use crate::Simulation;
 
-const OVERRUN: &str = "epochs that ran over";
+/// What is broken by the lack of a document.
+const STALLS: [&str; 2] = ["epochs that ran over", "cascades that stayed closed"];
 
 /// A witness that starts has heard from its authority within this many rounds.
 const GREETING_ROUNDS: u64 = 2;
@@ -80,8 +82,12 @@ impl Simulation {
 
     /// Takes that stall out of what a report lists as broken, and notes it.
     pub(crate) fn excuse_kept_out(&self, report: &mut Report) {
-        let is_overrun = |one: &String| Report::kind_of(one) == OVERRUN;
-        let (Some(seats), Some(at)) = (&self.seats, report.broken.iter().position(is_overrun))
+        STALLS.into_iter().for_each(|kind| self.excuse_stall(kind, report));
+    }
+
+    fn excuse_stall(&self, kind: &str, report: &mut Report) {
+        let is_stall = |one: &String| Report::kind_of(one) == kind;
+        let (Some(seats), Some(at)) = (&self.seats, report.broken.iter().position(is_stall))
         else {
             return;
         };
@@ -93,7 +99,7 @@ impl Simulation {
                     record.outage(*seat, FaultKind::Partition, out.start, Some(out.end));
                 }
             }
-            Run::new(run.cast, &record, run.zero_ms).check().broken.into_iter().find(is_overrun)
+            Run::new(run.cast, &record, run.zero_ms).check().broken.into_iter().find(is_stall)
         });
         if left.as_ref() != Some(&report.broken[at]) {
             report

@@ -196,3 +196,27 @@ fn drains_while_a_mailbox_is_down_cut_no_link() {
     let report = Simulation::of(include_str!("../../../../../scenarios/drain-cuts.toml")).finish();
     assert!(report.passed() && report.sanctions.cuts.is_empty(), "{report:#?}");
 }
+
+/// With four seats, one that restarts both its servers needs the liar's answer, so there is no quorum.
+#[test]
+fn a_cascade_waits_for_its_repair_only_while_a_silent_liar_keeps_a_restarted_seat_out() {
+    let stayed_closed = |liar: &str| {
+        let report = Simulation::of(&format!(
+            "name = 'no quorum'
+            seed = 1
+            duration_s = 160
+            network = {{ relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 60 }}
+            traffic = {{ phones = 12, rate = 1 }}
+            params = {{ relay_loops = 0, witness_loops = 1 }}
+            adversary = [{{ role = 'authority', behaviour = '{liar}', count = 1 }}]
+            fault = [
+                {{ at_s = 12, kind = 'kill', role = 'authority', count = 1, for_s = 4 }},
+                {{ at_s = 40, kind = 'wipe_disk', role = 'relay', count = 1 }},
+            ]"
+        ))
+        .finish();
+        report.assert_passed();
+        report.notes.iter().any(|note| note.contains("seat out; cascades that stayed closed"))
+    };
+    assert_eq!(["silent", "censor"].map(stayed_closed), [true, false]);
+}
