@@ -66,7 +66,7 @@ impl Placement {
         self.admission.end_at(starts, cx);
         // It held its drain back, if it started without its key while its epoch might have been over.
         let first = self.place.roster.starts.max(cx.round);
-        if !self.place.has_key(cx) && self.place.hop != Hop::ENTRY && self.admission.runs(first) {
+        if !self.place.has_key(cx) && self.admission.runs(first) {
             self.admission.begin_drain(first, cx);
         }
     }

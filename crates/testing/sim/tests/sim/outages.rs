@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lanternwire_machine::{Duration, Input, Machine as _};
+use lanternwire_machine::{Disk as _, Duration, Input, Machine as _};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Epoch, HOPS, NodeId, bulk};
 use lanternwire_sim::Simulation;
@@ -243,6 +243,53 @@ fn a_cascade_is_repaired_though_the_relay_that_lost_its_key_had_a_batch_out() {
         network.wipe(relay);
         network.run(10);
         network.assert_one_lapse_was_all(relay);
+    }
+}
+
+/// A plea for the repair's place would hold back its disputes there, and answer for any against it.
+#[test]
+fn a_stop_that_a_repair_has_settled_is_not_pleaded_for_the_repairs_place() {
+    for is_wiped in [false, true] {
+        let mut network = Network::new(10, "");
+        let relay = network.cascades[0][1];
+        let (pleaded, epochs) = std::sync::mpsc::channel();
+        network.simulation.watch(move |passing| {
+            if let Ok(Message::Ping(ping)) = bulk::decode(passing.bytes)
+                && let Some(setback) = ping.pleas.setback.filter(|_| passing.from == relay)
+            {
+                pleaded.send(setback.body.batch.epoch).unwrap();
+            }
+            Fate::Pass
+        });
+        match is_wiped {
+            true => network.wipe(relay),
+            false => network.kill_for(relay, 0),
+        }
+        network.run(12);
+        network.assert_one_lapse_was_all(relay);
+        assert_eq!(BTreeSet::from_iter(epochs.try_iter()), [Epoch(1)].into(), "{is_wiped}");
+    }
+}
+
+/// It hears of that directory before it holds it, so for all it knows its own epoch is over.
+#[test]
+fn a_relay_that_loses_its_key_just_before_the_next_epoch_drains_in_any_position() {
+    for hop in 0..HOPS {
+        let mut network = Network::new(11, "");
+        let relay = network.cascades[0][hop];
+        let copy = network.simulation.world.disk(relay).clone();
+        network.simulation.world.kill(network.cascades[1][2]);
+        while network.lapses().is_empty() {
+            network.simulation.step();
+        }
+        network.simulation.world.kill(relay);
+        *network.simulation.world.disk(relay) = copy;
+        network.simulation.world.disk(relay).remove("mix-keys").unwrap();
+        network.simulation.world.start(relay).unwrap();
+        network.run_until(move |passing, message| {
+            passing.from == relay
+                && matches!(message, Message::Drain(one) if one.body.batch.epoch == Epoch(1))
+        });
     }
 }
 
