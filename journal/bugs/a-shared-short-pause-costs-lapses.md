@@ -1,8 +1,20 @@
-# A short pause that three relays share costs each a lapse
+# A short pause that three relays shared cost each a lapse
 
 - **Found by** a model tester of the path, on real processes.
 - **How it showed.** Three relays of 18 were paused together for 2.7 rounds. Each lost its place and a free lapse, where one alone loses nothing.
-- **Cause.** Witnesses find relays that fall silent together gone after a round and a half, so that all the rest carry within four rounds of a site's failure. The repair charges each as absent.
-- **Fix.** None yet. A repair that carries within four rounds needs its reports two rounds into the silence, and nothing tells a stalled host from a failed one by then. Waiting for three rounds would break that bound, which a fault test holds. Charging nobody would let a twentieth of the relays break their cascades for free, as often as they liked, and would need a new version of the rules. Raising the least number from three would only hide the case.
-- **Test.** `a_pause_of_under_three_rounds_costs_nothing_though_three_relays_share_it` is expected to fail.
-- **Cost.** None.
+- **Cause.** Witnesses found relays that fell silent together gone after a round and a half, so that all the rest carry within four rounds of a site's failure. The repair charged each as absent.
+- **Fix.** A witness already called each late relay, to see whether its host refuses. The driver now also says when the host has taken the connection. Such a relay is no part of a mass failure, and gets the same three rounds as one that is silent alone.
+- **Tests.** `a_pause_of_under_three_rounds_costs_nothing_though_three_relays_share_it`, and for the driver `a_host_confirms_a_call_that_its_server_never_reads_and_none_that_it_refuses`. The test of four rounds is unchanged.
+- **Cost.** Relays that hang together on running hosts are left out about two rounds later. So are those of a partition in the lab, which cuts them off within their processes. The simulator hides the host of a relay that is cut off or frozen.
+- **Wrong guess.** We first wrote that nothing tells a pause from a failure so early. The kernel of a paused process still completes a handshake.
+
+## Hosts that freeze whole
+
+If the kernels stop too, for over a round and a half (6 s), three relays still lose a lapse each. `nor_do_hosts_that_freeze_together_for_under_three` is expected to fail, and its twin shows that 2 s and 5.9 s cost nothing.
+Until they wake, such hosts send exactly what failed ones do. A repair that carries within four rounds must be reported before the third is over. So one of three things must give:
+
+| Give up | What follows |
+| --- | --- |
+| The repair within four rounds | After every site's failure, its cascades stay closed for about two rounds more. A fault test forbids that |
+| The charge, or give it back to a relay that returns soon | A twentieth of the relays can hide for two rounds and have a repair for nothing, as often as they like. [An enemy with free damage](../fishing.md) holds whole cascades five times as often as chance |
+| **The free pause, for frozen hosts** | Each uses one of its three free lapses. None is suspended or rests for it |

@@ -56,6 +56,8 @@ struct Line {
     unsealed: Option<(NodeId, Bytes)>,
     /// What it fails of if it ends now. `None` once it has brought a response.
     failure: Option<Failure>,
+    /// Whether its machine has asked to hear that it has connected, and has yet to.
+    is_awaited: bool,
     readable: bool,
     hung_up: bool,
     listed: bool,
@@ -114,6 +116,12 @@ impl Calls {
         let slot = self.lines.insert(Line::new(call, to, channel, allowed));
         self.calls.insert(call, slot);
         self.list(slot);
+    }
+
+    pub fn confirm(&mut self, call: CallId) {
+        if let Some(&slot) = self.calls.get(&call) {
+            self.lines[slot].is_awaited = true;
+        }
     }
 
     pub fn hang_up(&mut self, call: CallId, net: &mut Net) {
@@ -223,6 +231,9 @@ impl Calls {
         net.hand().write(stream, &mut line.channel.writer, false)?;
         if !line.has_unsent() {
             line.failure = line.failure.and(Some(Failure::NoAnswer));
+            if std::mem::take(&mut line.is_awaited) {
+                net.inputs.push(Input::Reply { call: line.call, bytes: Bytes::new() });
+            }
         }
         if !line.readable {
             return Ok(Served::Partly);
@@ -290,6 +301,7 @@ impl Line {
             allowed,
             unsealed: None,
             failure: Some(Failure::NoName),
+            is_awaited: false,
             readable: false,
             hung_up: false,
             listed: false,

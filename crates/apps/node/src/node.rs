@@ -372,6 +372,7 @@ impl<M: Machine + 'static> Node<M> {
                     public.respond(request, bytes, Then::Listen, net);
                 }
                 (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
+                (Action::Confirm(call), _, _) => self.calls.confirm(call),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
                 (Action::GoOn { call, server, bytes }, _, _) => {
                     self.calls.go_on(call, server, bytes, net)

@@ -123,6 +123,9 @@ pub enum Action {
     Respond { request: RequestId, bytes: Bytes, last: bool },
     /// Makes a public request on a new connection. The machine keeps its own time limit.
     Call { call: CallId, to: Address, bytes: Bytes },
+    /// Has a new call bring an empty [`Input::Reply`] once its server's host has taken the
+    /// connection. A host does that even while the server's process stands still.
+    Confirm(CallId),
     /// Abandons a call.
     HangUp(CallId),
     /// Sends a response that lets the caller make one more request on the same call. That comes as

@@ -1,13 +1,13 @@
 //! Which relays a witness takes to be live. See "Liveness" in `docs/spec/documents.md`.
 //!
 //! Silence may be only a pause, so it is borne for three rounds. A relay is **gone** sooner if its
-//! host refuses a call, or if many fall silent together. Invariant: relays that fail together are
-//! found gone together, so that one repair leaves them all out.
+//! host refuses a call, or if many hosts fall silent together. Invariant: relays that fail together
+//! are found gone together, so that one repair leaves them all out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanternwire_machine::{Awake, CallId, Io, Now};
+use lanternwire_machine::{Action, Awake, CallId, Io, Now};
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{NodeId, Roster, Round, codec};
 
@@ -41,6 +41,8 @@ struct Offer {
     since: Option<Round>,
     /// Since when none of its offers has been missed.
     steady: Awake,
+    /// When its host last took a call.
+    reached: Option<Awake>,
     is_gone: bool,
 }
 
@@ -65,7 +67,8 @@ impl Liveness {
             |eighths| self.offers.get(&relay).filter(|one| !self.is_silent(one, eighths, now));
         let since = within(8 * LIVE_ROUNDS).and_then(|last| last.since).or(round);
         let steady = within(PAUSED).map_or(now.awake, |last| last.steady);
-        self.offers.insert(relay, Offer { at: now.awake, since, steady, is_gone: false });
+        self.offers
+            .insert(relay, Offer { at: now.awake, since, steady, reached: None, is_gone: false });
         self.roll_call.refused.remove(&relay);
     }
 
@@ -94,14 +97,20 @@ impl Liveness {
     }
 
     /// Takes a response to any call, or the end of one.
-    pub fn hear(&mut self, call: CallId, is_response: bool, io: &mut Io) {
-        match self.roll_call.open.remove(&call) {
-            Some(_) if is_response => {
+    pub fn hear(&mut self, call: CallId, response: Option<&[u8]>, io: &mut Io) {
+        let Some(&relay) = self.roll_call.open.get(&call) else { return };
+        match response {
+            Some([]) => {
+                self.offers.entry(relay).and_modify(|offer| offer.reached = Some(io.now.awake));
+                return;
+            }
+            Some(_) => {
                 self.roll_call.is_answered = true;
                 io.hang_up(call);
             }
-            relay => self.roll_call.refused.extend(relay),
+            None => _ = self.roll_call.refused.insert(relay),
         }
+        self.roll_call.open.remove(&call);
     }
 
     /// Returns whether it has just found relays gone, and the time until it looks again.
@@ -138,6 +147,7 @@ impl Liveness {
                 self.calls_made += 1;
                 let call = CallId(FIRST_CALL + self.calls_made);
                 io.call(call, endpoint.public(), codec::encode(&Request::Status));
+                io.actions.push(Action::Confirm(call));
                 self.roll_call.open.insert(call, relay);
             }
         }
@@ -150,6 +160,7 @@ impl Liveness {
         let live = roster.relays().filter(|(relay, _)| self.since(*relay, now).is_some());
         let (silent, heard): (Vec<_>, Vec<_>) = live
             .map(|(relay, _)| (relay, &self.offers[&relay]))
+            .filter(|(_, offer)| !self.may_be_paused(offer, now))
             .partition(|(_, offer)| self.is_silent(offer, PAUSED, now));
         let many = MASS.0.max((silent.len() + heard.len()) / MASS.1);
         let first = silent.iter().map(|(_, offer)| *offer).min_by_key(|offer| offer.at);
@@ -158,6 +169,11 @@ impl Liveness {
             self.is_silent(first, PAUSED + 8, now) && silent.len().min(steady.count()) >= many
         });
         silent.into_iter().filter(|_| is_mass).map(|(relay, _)| relay).collect()
+    }
+
+    fn may_be_paused(&self, offer: &Offer, now: Now) -> bool {
+        self.is_silent(offer, PAUSED, now)
+            && offer.reached.is_some_and(|at| now.awake - at <= self.round / 2)
     }
 
     fn is_silent(&self, offer: &Offer, eighths: u32, now: Now) -> bool {

@@ -74,6 +74,9 @@ impl Simulation {
     fn apply(&mut self, step: Step, index: usize, node: Node) {
         let (cast, handle) = (self.stage.cast.clone(), self.nodes[&node]);
         let fault = &cast.plan.faults[index];
+        if step == Step::Begin && (fault.kind.parts() || fault.kind == FaultKind::Freeze) {
+            self.world.hide_host(handle, fault.end.map_or(Duration::MAX, |end| end - fault.start));
+        }
         match (step, fault.kind) {
             (Step::CopyDisk, _) => {
                 self.faults.copies.insert((index, node), self.world.disk(handle).clone());

@@ -87,8 +87,7 @@ impl Simulation {
 
     fn excuse_stall(&self, kind: &str, report: &mut Report) {
         let is_stall = |one: &String| Report::kind_of(one) == kind;
-        let (Some(seats), Some(at)) = (&self.seats, report.broken.iter().position(is_stall))
-        else {
+        let (Some(seats), Some(at)) = (&self.seats, report.broken.iter().position(is_stall)) else {
             return;
         };
         let left = self.read(|run| {

@@ -104,6 +104,7 @@ impl Afflictions {
             Action::Admit(_)
             | Action::Reserve(_)
             | Action::Expect { .. }
+            | Action::Confirm(_)
             | Action::HangUp(_)
             | Action::Keep(_)
             | Action::KeepFor(_)

@@ -97,6 +97,12 @@ impl World {
         self.wake(node, until);
     }
 
+    /// Has a node's host confirm no connection for this long, as when it is frozen whole or cut off.
+    pub fn hide_host(&mut self, node: impl Into<Node>, time: Duration) {
+        let until = &mut self.servers[node.into().0].hidden_until;
+        *until = self.now.saturating_add(time).max(*until);
+    }
+
     /// Makes each of a node's syncs, renames and removals take this long. What a call sends leaves
     /// when the call has ended, and a job's result comes when the job has. The node must not run apart.
     pub fn slow_disk(&mut self, node: impl Into<Node>, time: Duration) {

@@ -39,6 +39,8 @@ pub struct Server {
     pub stalled: Duration,
     /// The side of a partition that it is on.
     pub side: u32,
+    /// Its host confirms no connection before this time.
+    pub hidden_until: Duration,
     pub clocks: Clocks,
     pub is_crowd: bool,
     pub portable: Option<Portable>,
@@ -77,6 +79,7 @@ impl Server {
             sync_time: Duration::ZERO,
             stalled: Duration::ZERO,
             side: 0,
+            hidden_until: Duration::ZERO,
             clocks: Clocks::default(),
             is_crowd: false,
             portable: None,

@@ -179,6 +179,7 @@ impl World {
             }
             Action::Send { to, bytes } => self.send(node, to, bytes),
             Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
+            Action::Confirm(call) => self.confirm(node, call),
             Action::Respond { request, bytes, last } => {
                 self.respond(node, request, bytes, if last { Then::Close } else { Then::Hold });
             }
@@ -261,6 +262,20 @@ impl World {
             },
             Order::Call,
         );
+    }
+
+    /// A handshake takes the longest delay each way, and holds up nothing else.
+    fn confirm(&mut self, caller: Node, call: CallId) {
+        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
+        if let Some(&Call { server: Some(server), .. }) = self.traffic.requests.get(&id)
+            && self.server(server).hidden_until <= self.now
+        {
+            let at = self.tick_after(self.now + *self.traffic.delay.end() * 2);
+            let lives = (self.server(server).life, self.server(caller).life);
+            let input = Input::Reply { call, bytes: Bytes::new() };
+            let arrival = Arrival { from: server, lives, request: Some(id), input };
+            self.due.entry(at).or_default().push((caller, Some(arrival)));
+        }
     }
 
     /// As the driver does, it ends a call unless that very server has invited a request on it.

@@ -9,7 +9,7 @@ use lanternwire_node::{Options, ask, raise_descriptor_limit};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Params, codec};
 use rand::SeedableRng;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{Probe, address, any_port, options};
 
@@ -34,6 +34,23 @@ fn a_phone_s_server_sends_it_no_packet_over_1280_bytes() {
     phone.act(Action::Call { call: CallId(1), to, bytes: "hello".into() });
     let headers = 60;
     assert!(SockRef::from(&server.accept().unwrap().0).tcp_mss().unwrap() + headers <= 1280);
+}
+
+#[test]
+fn a_host_confirms_a_call_that_its_server_never_reads_and_none_that_it_refuses() {
+    let paused = TcpListener::bind(any_port().unwrap()).unwrap();
+    let closed = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    closed.bind(&any_port().unwrap().into()).unwrap();
+    let witness = Probe::start(options());
+    let ask = |call, to| {
+        let actions = [Action::Call { call, to, bytes: "?".into() }, Action::Confirm(call)];
+        witness.node.with(|_, io| io.actions.extend(actions)).unwrap();
+        witness.next()
+    };
+    let heard = ask(CallId(1), address(paused.local_addr().ok()));
+    assert!(matches!(heard, Input::Reply { bytes, .. } if bytes.is_empty()));
+    let heard = ask(CallId(2), address(closed.local_addr().unwrap().as_socket()));
+    assert!(matches!(heard, Input::Ended { call: CallId(2) }));
 }
 
 #[test]

@@ -306,14 +306,37 @@ fn witnesses_that_wake_to_a_backlog_of_pings_tell_no_relay_that_it_was_cut_off()
     }
 }
 
-/// Silence may be a failure, which a repair must leave out within four rounds.
 #[test]
-#[should_panic(expected = "the pause cost 3 lapses")]
 fn a_pause_of_under_three_rounds_costs_nothing_though_three_relays_share_it() {
-    let mut network = Network::new(18, "");
-    for five in network.cascades.clone() {
-        network.simulation.world.pause(five[2], ROUND * 27 / 10);
+    for quarters in 0..4 {
+        let mut network = Network::new(18, "");
+        network.simulation.world.run_for(ROUND * quarters / 4);
+        for five in network.cascades.clone() {
+            network.simulation.world.pause(five[2], ROUND * 27 / 10);
+        }
+        network.run(10);
+        assert_eq!((network.lapses().len(), network.rested().len()), (0, 0), "{quarters}");
     }
+}
+
+/// The lapses that so many relays are charged for hosts that freeze together.
+fn lapses_for_a_freeze(count: u32, for_s: f64) -> usize {
+    let fault =
+        format!("at_s = 30, kind = 'freeze', role = 'relay', count = {count}, for_s = {for_s}");
+    let mut network = Network::new(18, &format!("fault = [{{ {fault} }}]"));
     network.run(10);
-    assert!(network.lapses().is_empty(), "the pause cost {} lapses", network.lapses().len());
+    network.lapses().len()
+}
+
+#[test]
+fn hosts_that_freeze_together_for_under_a_round_and_a_half_lose_nothing() {
+    assert_eq!([2.0, 5.9].map(|for_s| lapses_for_a_freeze(6, for_s)), [0; 2]);
+}
+
+/// They look just like hosts that are cut off, which a repair must leave out within four rounds.
+#[test]
+#[should_panic(expected = "the freeze cost 3 lapses")]
+fn nor_do_hosts_that_freeze_together_for_under_three() {
+    let lapses = lapses_for_a_freeze(3, 10.8);
+    assert!(lapses == 0, "the freeze cost {lapses} lapses");
 }
