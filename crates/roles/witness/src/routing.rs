@@ -100,6 +100,7 @@ impl Witness {
             Message::Dispute(dispute) if accounts.allow(from, Spending::Statements, station) => {
                 station.liaison.note_dispute(*dispute);
             }
+            Message::Steps(none) if none.steps() == 0 => cases.hear_denial(from, &none.batch),
             // Its statements count at once. Its lists are checked when their turn comes.
             Message::Trail(trail) => {
                 station.note_answer(from, &trail);

@@ -114,6 +114,21 @@ impl Ledger {
         self.with_pages(number, disk, |pages| pages.get(batch).cloned().unwrap_or_default())
     }
 
+    /// Whether it is sure to have signed nothing for a batch whose page has just been read: one process
+    /// has left receipts from before that round and after it. A new disk or an old copy has no such pair.
+    pub fn rules_out(&self, batch: &BatchId) -> bool {
+        let passes_over = |pages: &Pages| {
+            let receipts = pages.values().filter_map(|page| Some(&page.receipt.as_ref()?.body));
+            let earlier = receipts.clone().filter(|one| one.batch.round < batch.round);
+            let boots = BTreeSet::from_iter(earlier.map(|one| one.boot));
+            receipts.clone().all(|one| one.batch != *batch)
+                && receipts
+                    .clone()
+                    .any(|one| one.batch.round > batch.round && boots.contains(&one.boot))
+        };
+        lock(&self.volumes).open.get(&self.number(batch)).is_some_and(passes_over)
+    }
+
     /// Whether reading this batch's page costs no visit to the disk.
     pub fn is_at_hand(&self, batch: &BatchId) -> bool {
         lock(&self.volumes).is_at_hand(self.number(batch))

@@ -19,7 +19,7 @@ use lanternwire_protocol::{BatchId, Evidence, Lists, Params, Schedule, Step, Tra
 use self::lookup::{
     Asker, Lookup, Placements, READ_DISCOUNT, in_hand, own_statements, recent_steps, trail, visits,
 };
-use self::produce::no_record;
+use self::produce::{deny, no_record};
 pub use self::produce::{recall, recall_return, serve as produce};
 use crate::door::Caller;
 use crate::node::Cx;
@@ -144,6 +144,7 @@ impl Queries {
         if is_bare && (cx.node.signer.ledger().is_at_hand(&batch) || self.lane.take(from, 1)) {
             // What can clear the relay goes at once, since its trail may wait behind large ones.
             if !show_own(from, &batch, 0, cx) {
+                deny(from, &batch, cx);
                 no_record(from, &batch, cx);
             }
         }

@@ -140,6 +140,14 @@ pub fn recall_return(own: Signed<Return>, cx: &mut Cx) {
     }
 }
 
+/// Tells a witness that it never took an old batch, if it can be sure of that.
+pub fn deny(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+    let is_old = cx.round > batch.round + Schedule::PROMPT_ROUNDS;
+    if is_old && cx.is_witness(to) && cx.node.signer.ledger().rules_out(batch) {
+        cx.send(to, &Message::Steps(Box::new(Trail { batch: *batch, ..Trail::default() })));
+    }
+}
+
 /// A sign of life for a witness.
 pub fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
     cx.send(to, &Message::Trail(Box::new(Trail { batch: *batch, ..Trail::default() })));

@@ -100,14 +100,15 @@ impl Case {
     }
 
     /// Whether an old batch's step may have been signed after all. By then each relay keeps only its
-    /// own, and some have gone. So those that show the batch went further must be outnumbered by those
-    /// that answer and show no such step. An entry's word alone would hide any batch.
+    /// own, and some have gone or have new disks. So those that show the batch went further must be
+    /// outnumbered by those that deny it. An entry's word alone would hide any batch.
     fn may_be_forgotten(&self, missing: Step, outlook: &Outlook) -> bool {
         let (further, others): (Vec<_>, Vec<_>) =
             Hop::all().partition(|hop| self.dossier.last_step_of(*hop) >= Some(missing));
-        let against = others.iter().filter(|hop| self.standstill.heard[hop.index()]).count();
+        let against = others.iter().filter(|hop| self.denials.contains(hop)).count();
         further.contains(&missing.signer())
-            || further.len() >= against
+            || further.len() >= against.max(1)
+            || !self.standstill.heard.contains(&true)
             || outlook.round >= self.dossier.batch.round + self.roster.params.keep_rounds
     }
 

@@ -63,6 +63,8 @@ pub struct Case {
     was_overdue: bool,
     /// The hops that say that their link had too little time for a step.
     pub waivers: BTreeSet<(Step, Hop)>,
+    /// The hops that are sure that they never took the batch.
+    pub denials: BTreeSet<Hop>,
     standstill: Standstill,
     canvass: Canvass,
     errands: BTreeMap<MailboxId, Errand>,
@@ -101,6 +103,7 @@ impl Case {
             was_overdue: false,
             standstill: Standstill { step: Some(Step::FIRST), ..Standstill::default() },
             waivers: BTreeSet::new(),
+            denials: BTreeSet::new(),
             canvass: Canvass::default(),
             errands: BTreeMap::new(),
             reported: BTreeSet::new(),

@@ -50,6 +50,13 @@ impl Cases {
         outcome.is_err().then_some(Event::Forged(from))
     }
 
+    /// A relay's word that it never took a batch.
+    pub fn hear_denial(&mut self, from: NodeId, batch: &BatchId) {
+        if let Some(case) = self.open.get_mut(batch) {
+            case.denials.extend(case.hop_of(from));
+        }
+    }
+
     /// A relay's word that its link had too little time for a step.
     pub fn hear_waiver(
         &mut self,

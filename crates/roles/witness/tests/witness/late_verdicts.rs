@@ -4,7 +4,7 @@ use lanternwire_evidence::{Blame, Outcome, batch_of};
 use lanternwire_machine::{Duration, Input, Machine as _};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Evidence, Hop, Proof, Receipt, Schedule, Signed, Trail, Verdict, codec,
+    BatchId, Evidence, Hop, Proof, Receipt, Return, Schedule, Signed, Trail, Verdict, codec,
 };
 use lanternwire_sim::Simulation;
 use lanternwire_store::MemoryDisk;
@@ -130,9 +130,8 @@ fn two_liars_of_one_cascade_are_both_expelled_though_no_witness_heard_of_them_at
     assert_eq!(net.sanctioned(), [net.id(3), net.id(4)].into());
 }
 
-#[test]
-fn an_old_batch_that_came_back_names_no_link_though_its_entry_has_gone() {
-    let mut net = forgetful();
+/// The entry's two steps of a batch that has just come back.
+fn returned(net: &mut Net) -> (Signed<Receipt>, Signed<Return>) {
     let batch = net.batch();
     net.run(3);
     let Response::Verdict(Verdict::Returned(pair)) =
@@ -140,9 +139,56 @@ fn an_old_batch_that_came_back_names_no_link_though_its_entry_has_gone() {
     else {
         panic!("the batch came back");
     };
+    *pair
+}
+
+#[test]
+fn an_old_batch_that_came_back_names_no_link_though_its_entry_has_gone() {
+    let mut net = forgetful();
+    let (receipt, _) = returned(&mut net);
     net.run(120);
     net.sim.world.kill(net.relay(0));
-    assert_eq!(net.outcome(&Request::Inquire(Box::new(pair.0)), 20), None);
+    assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None);
+}
+
+#[test]
+fn nor_does_one_whose_other_relays_have_had_new_or_older_disks_since() {
+    for is_new in [true, false] {
+        let mut net = forgetful();
+        let others = [1, 2, 3, 4].map(|hop| net.relay(hop));
+        let copies = others.map(|relay| net.sim.world.disk(relay).clone());
+        net.run(1);
+        let (receipt, _) = returned(&mut net);
+        net.run(120);
+        for (relay, copy) in others.into_iter().zip(copies) {
+            net.sim.world.kill(relay);
+            *net.sim.world.disk(relay) = if is_new { MemoryDisk::default() } else { copy };
+            net.sim.world.start(relay).unwrap();
+        }
+        net.run(6);
+        assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None, "{is_new}");
+    }
+}
+
+/// The round has only one part, so the other four know of no second.
+#[test]
+fn an_entry_cannot_hide_an_old_batch_by_signing_that_it_came_back() {
+    let mut net = forgetful();
+    net.run(2);
+    let (receipt, back) = returned(&mut net);
+    let batch = BatchId { part: 1, ..receipt.body.batch };
+    let receipt = Signed::new(Receipt { batch, ..receipt.body }, &net.identity(0));
+    let back =
+        Signed::new(Return { batch, receipt: receipt.digest(), ..back.body }, &net.identity(0));
+    let (inquiry, claim) =
+        (Request::Inquire(Box::new(receipt)), Message::Evidence(Evidence::Return(Box::new(back))));
+    hide(&mut net, batch);
+    net.run(120);
+    for witness in 0..4 {
+        net.ask(Role::Witness.node(witness), &inquiry);
+        net.tell_witnesses(net.id(0), &claim);
+    }
+    assert_eq!(net.outcome(&inquiry, 20), naming_the_first_link(&net, batch));
 }
 
 #[test]
