@@ -65,7 +65,7 @@ Settling is still slow. Eight times a round the conductor builds the checker's v
 ## `siege-long`, twice, with no report
 
 Both runs had a hundredth of the siege's load, and finished its 1,100 rounds. We stopped them while they waited for five cheats to be punished, the first after two draws and the second after one.
-We don't know which five, nor whether the checker or the product is wrong. These figures are from the progress lines, so the final check of the promises never ran.
+We [later traced them](bugs/a-withholders-link-was-never-cut.md). These figures are from the progress lines, so the final check of the promises never ran.
 
 | | With the first of these changes | `67a82209` |
 | --- | --- | --- |

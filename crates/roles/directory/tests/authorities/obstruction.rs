@@ -262,6 +262,28 @@ fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_ep
     );
 }
 
+/// Only the cuts of links that repairs made need end so soon.
+#[test]
+#[should_panic(expected = "the draw takes no evidence of the loss")]
+fn a_drawn_link_that_failed_in_an_early_repair_is_cut_however_many_follow() {
+    let mut chain = Chain::new(0);
+    let repair = |chain: &mut Chain| {
+        chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &BTreeSet::new());
+        chain.ledger.roster().clone()
+    };
+    let early = repair(&mut chain);
+    let seen = seen(&chain.coalition, 1, early.batch(0, early.starts), Hop::ENTRY);
+    let loss = vec![Item::Loss(Loss { seen, heirs: Vec::new() })];
+    assert!(chain.check(early.due(), loss.clone()).is_ok());
+    (0..Cut::EPOCHS).for_each(|_| drop(repair(&mut chain)));
+    assert!(
+        chain.check(early.due(), loss.clone()).is_ok(),
+        "the draw takes no evidence of the loss"
+    );
+    chain.agree(early.due(), loss, &BTreeSet::new());
+    assert_eq!(chain.ledger.record().cuts.len(), 1);
+}
+
 #[test]
 fn nothing_that_hostile_relays_sign_or_leave_unsaid_raises_their_share_of_those_that_can_serve() {
     let mut chain = Chain::new(RELAYS / 3);
