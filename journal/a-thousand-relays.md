@@ -32,4 +32,4 @@ By these sums no role's thread does: a witness's is the fullest, at about two fi
 
 - **Mailboxes' hosts.** All slices come at once, so replicas that share a few cores finish together, and late: 1.2 s where the lines allow 0.4. A replica needs a core in that moment, not on average.
 - **A witness's line under a flood.** One took in 833 MB in ten seconds, against its usual 140, while it began 33 fetches of trails. When an entry's trail is slow, a witness asks the other four relays
-  for theirs, and its budget is not charged for copies that come after the first. So a slow line is given five times as much. We read that from the code, and have not mended it.
+  for theirs, and its budget is not charged for copies that come after the first. So a slow line is given five times as much. We read that from the code. The copies have since been charged, as they are asked for.

@@ -101,9 +101,10 @@ These were found by reading, and none has a behaviour.
 
 - An entry may lose up to a third of its packets for ever. It may lose more if it fills its batches to half of the room with its own, since a full round excuses missing receipts.
 - Only hop 2 judges an entry, so two hostile relays in those places starve their cascade until the draw.
-- An entry that gives answers only to hostile doors, which give them only to witnesses, passes if a third of the doors are hostile.
+- An entry that gives answers only to hostile doors, which give them only to witnesses, seemed to pass if a third of the doors are hostile. It doesn't: in three deals it rested after 10 to 14 rounds, and
+  `an_entry_that_answers_only_through_a_third_of_the_doors_rests` holds that.
 - Phones that follow one entry from lane to lane, take its doors' invitations and upload nothing, make it seem neglectful without filling its line. They need half again as many calls as
-  the whole room, for 24 rounds. We didn't let an entry plead that it was full, since three hostile doors of one lane can bring that about.
+  the whole room, for 24 rounds. We didn't let an entry plead that it was full, since three hostile doors of one lane can bring that about. [The doors now say so](bugs/idle-callers-rested-a-sound-entry.md).
 - After a mishap of its own, a hop may go on pleading for 64 rounds while its neighbour obstructs, and so dispute nobody for 96.
 - While a relay's real trouble lasts into the next epoch, or its neighbour gives it bad rounds soon after, it pleads afresh. A hostile neighbour can then bring it a short rest at no cost.
 

@@ -89,7 +89,8 @@ siege's epoch is 50 rounds, so the run without repairs is rescued 25 rounds late
 
 With a fifth, the only repair was agreed two rounds after the kill, before the dead had been missed, and placed them
 again. The next would have been allowed ten rounds later, too near the draw. That can happen at any threshold, and
-then costs ten rounds, or up to a sixth of a term if repairs have been frequent. We have not fixed it.
+then costs ten rounds, or up to a sixth of a term if repairs have been frequent. Repairs can now follow each other two rounds apart:
+`a_relay_that_dies_as_a_repair_is_agreed_is_left_out_of_the_next_within_six_rounds`.
 
 The run with a tenth failed one check. A relay that garbled answers sat beside one that filed false notices, and was
 not expelled. Five relays with those two cheats fail in the same way with repairs turned off. The garbled batches

@@ -40,7 +40,9 @@ use lanternwire_machine::{
     Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady, Worker,
 };
 use lanternwire_protocol::wire::{Decline, Message, Request};
-use lanternwire_protocol::{BatchId, Epoch, Evidence, Lists, Params, Round, Schedule, bulk, codec};
+use lanternwire_protocol::{
+    BatchId, Epoch, Evidence, Hop, Lists, Params, Round, Schedule, bulk, codec,
+};
 
 pub use blame::{Ground, Plea, Tally, Trouble};
 pub use lanternwire_signer::{Honest, Load, Mixed, Mixer, Wiring};
@@ -275,6 +277,11 @@ impl Relay {
         match (&signal.body, self.placements.get_mut(&batch.epoch)) {
             (Body::Terms(..) | Body::Responses(_) | Body::Moved, _) => {
                 return self.door.hear(from, signal, cx);
+            }
+            (Body::Requests(_), Some(Placement { place, .. }))
+                if place.carries(&batch) && place.hop.previous() == Some(Hop::ENTRY) =>
+            {
+                return self.blame.note_full_door(from, batch.round, cx.round);
             }
             // Each door sends these at every step, and they concern only the entry's next.
             (Body::Requests(_), Some(placement)) if placement.place.carries(&batch) => {

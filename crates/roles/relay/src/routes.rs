@@ -27,3 +27,11 @@ pub fn batches_of(
     let groups = lanes.iter().flat_map(|lane| Group::all_of(*lane));
     groups.map(|group| order.route(roster, group, news)).collect()
 }
+
+/// The doors of the lanes whose own cascade is this batch's.
+pub fn doors_of(batch: &BatchId, roster: &Roster) -> BTreeSet<NodeId> {
+    let Some(order) = Order::new(roster, batch.round) else { return BTreeSet::new() };
+    let is_own = |&lane: &u16| order.cascade(Group { lane, index: 0 }, 0) == batch.cascade;
+    let lanes = (0..roster.params.lanes).filter(is_own);
+    lanes.flat_map(|lane| roster.doors().of(lane)).map(|(id, _)| *id).collect()
+}

@@ -27,7 +27,7 @@ pub enum Body {
     Knock,
     /// From the entry to a door: a placard, and the packets that this door may take in the round.
     Terms(Box<Signed<Placard>>, u32),
-    /// From a door to the entry.
+    /// From a door to the entry. An empty one tells the second hop that the door has run out of places.
     Requests(Requests),
     /// From the entry to a door.
     Responses(Responses),

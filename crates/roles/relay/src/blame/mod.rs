@@ -36,6 +36,7 @@ use self::vitals::Vitals;
 pub use self::waits::Spent;
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
+use crate::routes::doors_of;
 use crate::{admission, pipeline};
 
 #[derive(Default)]
@@ -421,7 +422,15 @@ impl Blame {
             Some((_, then)) if then > cx.io.now.steady => cx.node.follower.ping_by(then),
             Some((against, _)) => {
                 self.company.turn = None;
-                self.dispute(place, against, cx.round, cx);
+                // A setback answers only for the epoch that it troubled, and a tally may fill in the next.
+                let last = self.company.tallies[Side::of(against, place.hop) as usize].newest();
+                let past = last.filter(|last| *last < place.roster.starts).and_then(|last| {
+                    Some((Place::of(cx.node.follower.running(last), cx.node.signer.id())?, last))
+                });
+                match past.filter(|(then, _)| then.ids() == place.ids()) {
+                    Some((then, last)) => self.dispute(&then, against, last, cx),
+                    None => self.dispute(place, against, cx.round, cx),
+                }
             }
             None => {}
         }
@@ -438,8 +447,15 @@ impl Blame {
             *neglect = Neglect::of(entry);
         }
         // What the entry offers is its own word. This hop would offer about as much as an honest one.
-        let has_room = |round, packets| {
-            2 * packets < cx.node.room.packets(params) && company.rounds.was_clear(round)
+        let has_room = |round, packets, full: &BTreeSet<NodeId>| {
+            // Callers can take a door's places and bring no packet.
+            let were_crowded = || {
+                let doors = doors_of(&place.batch(round), &place.roster);
+                3 * doors.intersection(full).count() > doors.len()
+            };
+            2 * packets < cx.node.room.packets(params)
+                && company.rounds.was_clear(round)
+                && (full.is_empty() || !were_crowded())
         };
         neglect.follow(batches, has_room, (params, round, now.steady));
         if vitals.was_swamped(round) || vitals.is_unsure() {
@@ -455,6 +471,13 @@ impl Blame {
 
     pub fn hear_pong(&mut self, witness: NodeId, pong: &Pong) {
         self.vitals.hear(witness, pong);
+    }
+
+    /// A door has told the second hop that it has run out of places.
+    pub fn note_full_door(&mut self, door: NodeId, round: Round, now: Round) {
+        if round.0.abs_diff(now.0) <= 1 {
+            self.neglect.note_full_door(door, round);
+        }
     }
 
     /// A mate has asked for something that it is owed.

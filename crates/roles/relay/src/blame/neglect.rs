@@ -4,7 +4,7 @@
 //! entry. It compares the entry with the others, so that a crowded network or a witness's own line
 //! frames nobody. An entry has other doors in each round, so that one lane's can't either.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, NodeId, Now, Steady};
@@ -44,6 +44,8 @@ pub struct Neglect {
 struct Carried {
     /// The packets of each part, and whether it has gone back.
     parts: BTreeMap<u8, (usize, bool)>,
+    /// The doors that say that they ran out of places.
+    full: BTreeSet<NodeId>,
     back: Option<Back>,
 }
 
@@ -61,11 +63,12 @@ impl Neglect {
         Self { entry, ..Self::default() }
     }
 
-    /// Notes where the batches stand. `has_room` says whether a round could take more than so many packets.
+    /// Notes where the batches stand. `has_room` says whether a round could take more than so many
+    /// packets, though some doors were full.
     pub fn follow(
         &mut self,
         batches: impl Iterator<Item = Sighting>,
-        has_room: impl Fn(Round, usize) -> bool,
+        has_room: impl Fn(Round, usize, &BTreeSet<NodeId>) -> bool,
         (params, round, now): (&Params, Round, Steady),
     ) {
         let first = self.first.max(round - Schedule::JOURNEY_ROUNDS);
@@ -77,14 +80,18 @@ impl Neglect {
                 (carried.back, self.came) = (None, now);
             }
         }
-        for (round, Carried { parts, back }) in self.rounds.range_mut(first..) {
-            if back.is_none() && parts.values().all(|(_, is_back)| *is_back) {
+        for (round, Carried { parts, full, back }) in self.rounds.range_mut(first..) {
+            if back.is_none() && !parts.is_empty() && parts.values().all(|(_, is_back)| *is_back) {
                 let packets = parts.values().map(|(packets, _)| packets).sum();
                 let due = now + allowance(params, packets, 0);
-                *back = Some(Back { at: now, due, had_room: has_room(*round, packets) });
+                *back = Some(Back { at: now, due, had_room: has_room(*round, packets, full) });
             }
         }
         self.rounds.retain(|one, _| *one + Schedule::SERVED_ROUNDS >= round);
+    }
+
+    pub fn note_full_door(&mut self, door: NodeId, round: Round) {
+        self.rounds.entry(round).or_default().full.insert(door);
     }
 
     /// Leaves out these rounds, and any earlier ones that it has yet to see.

@@ -43,6 +43,10 @@ impl Tally {
         self.points.retain(|round, _| *round + Self::ROUNDS > now);
     }
 
+    pub fn newest(&self) -> Option<Round> {
+        self.points.keys().next_back().copied()
+    }
+
     pub fn points(&self) -> u32 {
         self.points.values().sum()
     }

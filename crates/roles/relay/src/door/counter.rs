@@ -32,6 +32,9 @@ pub struct Counter {
     invited: u32,
     /// Whether it has had no room for a slot's first try.
     has_refused_slots: bool,
+    /// Whether the second hop has been told of that, and the share by which that is judged.
+    has_told: bool,
+    fair: Option<usize>,
     /// How often it has invited each address, never iterated, and the most for any.
     origins: HashMap<Origin, u32>,
     heaviest: u32,
@@ -80,6 +83,8 @@ impl Counter {
             reported: 0,
             invited: 0,
             has_refused_slots: false,
+            has_told: false,
+            fair: None,
             origins: HashMap::new(),
             heaviest: 0,
             expected: HashSet::new(),
@@ -202,7 +207,19 @@ impl Counter {
         has_room
     }
 
-    /// The same for one that has guessed the round's parts. A refusal counts only when its hello comes.
+    /// True once, when callers have taken a share that is at least half of a `fair` one. A burst
+    /// that only runs ahead of the pace doesn't count.
+    pub fn has_just_run_out(&mut self, fair: impl FnOnce() -> usize) -> bool {
+        let is_news = !self.has_told
+            && self.has_refused_slots
+            && self.invited >= self.share / 4
+            && 2 * self.share as usize >= *self.fair.get_or_insert_with(fair);
+        self.has_told |= is_news;
+        is_news
+    }
+
+    /// Like [`Self::admit`], for one that has guessed the round's parts. A refusal counts only
+    /// when its hello comes.
     pub fn admit_guess(&mut self, caller: Caller, parts: u8, cx: &Cx) -> bool {
         self.offer().is_some_and(|offer| offer.parts == parts)
             && self.has_room(caller, cx)

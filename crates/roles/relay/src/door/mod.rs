@@ -18,8 +18,9 @@ use lanternwire_protocol::{
 use self::counter::Counter;
 pub use self::counter::{first_timers_room, most_answers};
 use crate::node::Cx;
-use crate::routes::{batches_of, lanes_of};
-use crate::signal::{Body, Signal};
+use crate::room::{one_lanes_room, usual_room};
+use crate::routes::{batches_of, doors_of, lanes_of};
+use crate::signal::{Body, Requests, Signal};
 
 /// The calls that it holds until it can invite them.
 const MOST_HELD: usize = 4096;
@@ -146,8 +147,9 @@ impl Door {
         let batch = way(news).ok_or(Decline::WrongRound)?;
         let is_listed = news.is_some_and(|news| news.lists(&batch));
         let has_moved = Some(batch) != way(None);
-        let entry =
-            duty.roster.relay(&batch, Hop::ENTRY).expect("the order is that directory's").id;
+        let [entry, second, ..] =
+            duty.roster.cascade(&batch).expect("the order is that directory's");
+        let (entry, second) = (entry.id, second.id);
         // Most rounds have no rides, so their terms are asked for only when one comes.
         if hello.ride.is_some() && hello.round <= cx.round + 1 {
             let counter = self.counters.entry(batch);
@@ -161,6 +163,9 @@ impl Door {
             return Ok(false);
         };
         let is_invited = counter.admit(caller, hello.ride.is_some(), cx);
+        if !is_invited && counter.has_just_run_out(|| fair_share(&batch, cx)) {
+            cx.signal(second, batch, Body::Requests(Requests::default()));
+        }
         let is_full = !is_invited && (counter.is_open() || counter.is_full());
         // A phone that meets a closed cascade calls a second door, and both calls are new.
         self.refused += u64::from(!is_invited) * if is_full { 1 } else { 2 };
@@ -302,4 +307,10 @@ impl Door {
             counter.give_up(cx);
         }
     }
+}
+
+/// What a door has when an entry divides the usual room equally.
+fn fair_share(batch: &BatchId, cx: &Cx) -> usize {
+    let (params, doors) = (cx.params(), doors_of(batch, cx.node.follower.running(batch.round)));
+    one_lanes_room(usual_room(&params), &params) / doors.len().max(1)
 }

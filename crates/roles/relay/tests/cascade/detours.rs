@@ -35,6 +35,22 @@ fn a_path_that_stays_broken_loses_no_batch_and_brings_no_dispute() {
     });
 }
 
+/// A strained relay sends no second copies, which would fill its line. So that link really fails.
+#[test]
+fn a_broken_path_between_strained_relays_costs_no_other_relay_anything() {
+    let mut rig = long_term();
+    let ends = [1, 2].map(|hop| (rig.id(hop), rig.at(hop)));
+    break_path(&mut rig, 1, 10);
+    for _ in 0..10 * 8 {
+        ends.iter().for_each(|(_, relay)| rig.world.hinder(*relay, ROUND / 32));
+        rig.run_for(ROUND / 8);
+    }
+    rig.run(14);
+    let resting = Vec::from_iter(rig.document().record.rests.relays());
+    assert!(resting.iter().all(|relay| ends.iter().any(|(id, _)| id == relay)));
+    rig.assert_blame_stops_at(&[1, 2]);
+}
+
 #[test]
 fn a_mate_that_spoils_what_it_carries_brings_no_refusal() {
     let mut rig = long_term();

@@ -166,6 +166,32 @@ fn an_outage_that_has_been_answered_for_brings_no_second_dispute() {
     }
 }
 
+/// The exit counts a missing round eight later, and by then a repair has kept the five together.
+#[test]
+fn an_outage_of_four_hops_rests_no_exit_that_disputes_it_in_the_next_epoch() {
+    for rounds in [12, 15] {
+        let mut network = Network::new(10, "");
+        let site = [&network.cascades[0][..4], &network.cascades[1][3..]].concat();
+        network.simulation.world.partition(site.clone());
+        network.run(rounds);
+        network.simulation.world.heal();
+        network.run(24);
+        assert!(network.rested().iter().all(|relay| site.contains(relay)), "{rounds}");
+    }
+}
+
+#[test]
+fn a_relay_that_dies_as_a_repair_is_agreed_is_left_out_of_the_next_within_six_rounds() {
+    for halves in 2..6 {
+        let mut network = Network::new(12, "");
+        network.simulation.world.kill(network.cascades[0][2]);
+        network.simulation.world.run_for(ROUND * halves / 2);
+        network.simulation.world.kill(network.cascades[1][2]);
+        network.run(6 + 2);
+        assert_eq!((network.lapses().len(), network.rested().len(), network.carrying()), (2, 0, 2));
+    }
+}
+
 #[test]
 fn a_partition_that_leaves_neither_side_a_quorum_rests_nobody() {
     let mut network = Network::with_seats(9, 20, "");

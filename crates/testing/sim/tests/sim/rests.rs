@@ -1,8 +1,11 @@
 //! Obstruction costs the obstructors their places, and honest trouble makes no pair rest.
 
-use lanternwire_machine::{Duration, Input, Machine};
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Directory, Doors, Drain, Epoch, Hop, NodeId, Signed, codec};
+use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
+use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::{
+    Directory, Doors, Drain, Epoch, Group, Hop, NodeId, Order, Signed, bulk, codec,
+};
+use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Behaviour, HostileRole, Report, Sanctions, Scenario};
 use lanternwire_world::{Fate, Node};
@@ -153,6 +156,78 @@ fn a_lane_of_hostile_doors_cannot_get_an_honest_entry_disputed() {
             && !first.cascades[0][..2].iter().any(|relay| is_hostile(relay.id))
     });
     assert_eq!(finish(scenario).sanctions.rested.len(), 0);
+}
+
+/// A door can tell witnesses by their addresses, and they call up to three for an answer.
+#[test]
+fn an_entry_that_answers_only_through_a_third_of_the_doors_rests() {
+    let text = network(15) + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3 }";
+    let mut simulation = Simulation::new(scenario("choosy", 18, &text)).unwrap();
+    simulation.run_to(Duration::from_secs(1));
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let relays = first.directory.cascades.iter().flatten();
+    let hostile =
+        Vec::from_iter(relays.step_by(3).map(|one| simulation.world.node_of(one.id).unwrap()));
+    simulation.watch(move |passing| {
+        if passing.from == hostile[0]
+            && !hostile.contains(&passing.to)
+            && let Ok(Message::Private(signal)) = bulk::decode(passing.bytes)
+            && let Ok(Signal { body: Body::Responses(all), .. }) = codec::decode(&signal)
+            && all
+                .each(usize::MAX)
+                .any(|(_, one)| matches!(codec::decode(&one), Ok(Response::Answered(_))))
+        {
+            return Fate::Lose;
+        }
+        Fate::Pass
+    });
+    simulation.run_to(Duration::from_secs(64));
+    let rests = simulation.read(|run| run.record.epochs()[&Epoch(2)].resting.clone());
+    assert!(rests.iter().any(|pair| pair.contains(&first.directory.cascades[0][0].id)));
+}
+
+/// They follow it from lane to lane, and keep so many of each lane's five doors out of places.
+#[test]
+fn callers_that_take_an_entrys_places_and_upload_nothing_cannot_get_it_disputed() {
+    let rests = |doors: &usize| {
+        let text = network(15)
+            + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3, max_batch = 200 }";
+        let mut simulation = Simulation::new(scenario("hogs", 34, &text)).unwrap();
+        simulation.run_to(Duration::from_secs(8));
+        let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+        let roster = first.verify(simulation.cast().network()).unwrap();
+        let mut calls = (0..u64::MAX).rev();
+        for _ in 0..30 * 400 {
+            simulation.world.run_for(Duration::from_millis(10));
+            let round = simulation.cast().round_at(simulation.now_ms());
+            let order = Order::new(&roster, round).unwrap();
+            let mut groups = (0..3).map(|lane| Group { lane, index: 0 });
+            let group = groups.find(|group| order.cascade(*group, 0) == 0).unwrap();
+            let hello =
+                Request::Hello { epoch: roster.epoch, round, group, is_waking: false, ride: None };
+            for (door, _) in roster.doors().of(group.lane).take(*doors) {
+                let door = simulation.node(simulation.cast().node(*door).unwrap());
+                simulation.world.with(door, |relay, io| {
+                    for call in calls.by_ref().take(1) {
+                        let (request, origin, bytes) =
+                            (RequestId(call), Origin(call), codec::encode(&hello));
+                        relay.handle(
+                            Input::Request {
+                                request,
+                                origin,
+                                crowded: false,
+                                sealed: false,
+                                bytes,
+                            },
+                            io,
+                        );
+                    }
+                });
+            }
+        }
+        simulation.read(|run| run.record.epochs().len() > 1)
+    };
+    assert_eq!(Vec::from_iter([1, 2, 5].into_iter().filter(rests)), [0; 0]);
 }
 
 /// A full batch is out for over a round at the second hop, and for less at the fourth.
