@@ -94,8 +94,11 @@ impl Run<'_> {
             Withhold | DropNoAck | NoticeAndStall
                 if alone && self.kept_its_links(id, &place?.0) =>
             {
-                let is_due = self.draw_after(&place?.0).is_some();
-                Some(if is_due { "lost no link at the next draw" } else { AWAITS_A_DRAW })
+                Some(match self.draw_after(&place?.0) {
+                    Some(_) => "lost no link at the next draw",
+                    None if self.went_unnoticed(&place?.0) => "left no notice for the next draw",
+                    None => AWAITS_A_DRAW,
+                })
             }
             Withhold | FeignRestart
                 if alone && !suspended && self.could_suspend(node, cheat.first?) =>
@@ -152,7 +155,7 @@ impl Run<'_> {
     }
 
     /// Whether the entry signed for another batch once a sound neighbour's notice had to stand. A
-    /// strained one closes nothing, so a run with lines shows nothing here.
+    /// relay that is overloaded itself closes nothing.
     fn stayed_open(&self, node: Node, (batch, hop): (BatchKey, usize)) -> bool {
         let (plan, relays) = (&self.cast.plan, Vec::from_iter(self.relays_of(&batch)));
         let handed = |batch, [from, to]: [usize; 2]| {
@@ -166,11 +169,17 @@ impl Run<'_> {
         let rounds = batch.round..Schedule::limit(batch.round, Step::FIRST);
         let mut later = (rounds.start.0..rounds.end.0)
             .filter_map(|round| handed(BatchKey { round: Round(round), ..batch }, [0, 1]));
-        plan.hostile[&node].share >= 1.0
-            && plan.scenario.limits.is_none()
-            && !self.starved().any(|((node, _), _)| relays.contains(node))
+        let due = came + halves * plan.params.round_ms / 2;
+        let before = self.cast.start_of(batch.round)..due;
+        !relays.iter().any(|one| self.was_swamped(*one, &before) || self.was_busy(*one, &before))
             && self.is_alone(node, &batch, rounds)
-            && later.any(|ms| ms > came + halves * plan.params.round_ms / 2)
+            && later.any(|ms| ms > due)
+    }
+
+    /// Whether the witnesses have had no notice of a lost batch, or a later one, though it is due.
+    fn went_unnoticed(&self, batch: &BatchKey) -> bool {
+        let later = BatchKey { round: told_by(batch), ..*batch };
+        self.end() > later.round && self.record.noticed.range(*batch..later).next().is_none()
     }
 
     fn draw_after(&self, batch: &BatchKey) -> Option<Epoch> {

@@ -95,17 +95,31 @@ impl Run<'_> {
     }
 
     /// Each second in which a node waited long for a core.
-    pub(super) fn starved(&self) -> impl Iterator<Item = (&(Node, u64), &Usage)> + Clone {
+    fn starved(&self) -> impl Iterator<Item = (&(Node, u64), &Usage)> + Clone {
         let during = self.record.usage.iter().filter(|(key, _)| key.1 >= self.zero_ms / 1000);
         during.filter(|(_, used)| used.starved_us > self.starved_us())
     }
 
-    /// Whether a node's line dropped a packet in a span, or it waited long for a core. The
-    /// simulator dates each round's use by the round's start.
+    /// Whether a node's line dropped a packet in a span, or it waited long for a core.
     pub(super) fn was_swamped(&self, node: Node, span: &Range<u64>) -> bool {
+        self.used(node, span).any(|used| used.dropped > 0) || self.was_starved(node, span)
+    }
+
+    pub(super) fn was_starved(&self, node: Node, span: &Range<u64>) -> bool {
+        self.used(node, span).any(|used| used.starved_us > self.starved_us())
+    }
+
+    /// Whether a node computed for over half of a span.
+    pub(super) fn was_busy(&self, node: Node, span: &Range<u64>) -> bool {
+        let ms = span.end.saturating_sub(span.start) + self.cast.plan.params.round_ms;
+        2 * self.used(node, span).map(|used| used.cpu_us).sum::<u64>() > ms.max(1000) * 1000
+    }
+
+    /// The simulator dates each round's use by the round's start.
+    fn used(&self, node: Node, span: &Range<u64>) -> impl Iterator<Item = &Usage> {
         let from = span.start.saturating_sub(self.cast.plan.params.round_ms) / 1000;
-        let mut seconds = self.record.usage.range((node, from)..=(node, from.max(span.end / 1000)));
-        seconds.any(|(_, used)| used.dropped > 0 || used.starved_us > self.starved_us())
+        let seconds = self.record.usage.range((node, from)..=(node, from.max(span.end / 1000)));
+        seconds.map(|(_, used)| used)
     }
 
     pub(super) fn starved_us(&self) -> u64 {

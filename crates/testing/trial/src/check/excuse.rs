@@ -121,7 +121,7 @@ impl Run<'_> {
     }
 
     /// Whether a node was honest, and had no outage in these rounds.
-    pub(super) fn is_sound(&self, node: Node, rounds: Range<Round>) -> bool {
+    pub fn is_sound(&self, node: Node, rounds: Range<Round>) -> bool {
         !self.is_fair_game(node, &self.span(rounds))
     }
 

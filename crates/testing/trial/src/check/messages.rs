@@ -1,13 +1,18 @@
 //! What became of the messages: each confirmed one is shown, once, as it was written.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use lanternwire_protocol::{Digest, HOPS};
+use lanternwire_message::period_rounds;
+use lanternwire_protocol::{Digest, HOPS, Round};
 use serde::Serialize;
 
 use super::{Findings, Run, share};
 use crate::load::ERASED;
-use crate::{Fault, FaultKind, MessageId, Node, Role};
+use crate::{Fault, FaultKind, MessageId, Node, REPLICAS, Role};
+
+/// A stored tip's pool closes within one period, and a desk fetches it within two more.
+const FETCHING_PERIODS: u64 = 3;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Messages {
@@ -62,17 +67,32 @@ impl Run<'_> {
     }
 
     /// A desk that stops between marking a tip and storing it lists it as recovered when it is back.
-    /// So does one whose disk fails. No other desk has a reason to, nor has that one for a later tip.
+    /// So does one whose disk fails. No other desk has a reason to, nor has that one for a later tip,
+    /// or for one that it had had the time to show.
     pub fn recovered(&self) -> impl Iterator<Item = &(MessageId, Digest)> {
         let has_reason = |((id, _), desk): &(&(MessageId, Digest), &Node)| {
-            let written = self.record.messages.get(id).map_or(0, |tip| tip.written_ms);
+            let tip = self.record.messages.get(id).copied().unwrap_or_default();
             self.faults().any(|(node, kind, span)| {
                 node == **desk
-                    && (kind.stops() && written < span.start
-                        || kind.fails_disk() && written < span.end)
+                    && (kind.stops() && tip.written_ms < span.start
+                        || kind.fails_disk() && tip.written_ms < span.end)
+                    && !(tip.confirmed && self.could_fetch(node, tip.confirmed_ms..span.start))
             })
         };
         self.record.recovered.iter().filter(has_reason).map(|(tip, _)| tip)
+    }
+
+    /// Whether a desk and its replicas were sound for long enough in a span to show every stored tip.
+    fn could_fetch(&self, desk: Node, span: Range<u64>) -> bool {
+        let rounds = FETCHING_PERIODS * period_rounds(&self.cast.plan.params);
+        let replicas = (0..REPLICAS).map(|at| Role::Mailbox.node(desk.index * REPLICAS + at));
+        let is_calm = |first: u64| {
+            let spell = self.span(Round(first)..Round(first + rounds));
+            let mut nodes = replicas.clone().chain([desk]);
+            nodes.all(|node| !self.is_fair_game(node, &spell) && !self.was_swamped(node, &spell))
+        };
+        (self.cast.round_at(span.start).0 + 1..(self.cast.round_at(span.end) - rounds).0)
+            .any(is_calm)
     }
 
     /// Whether deaths and the loss of hostile relays have left too few for a cascade, and so for a read.

@@ -49,8 +49,7 @@ pub struct Report {
     pub broken: Vec<String>,
     /// What a reader should know, though it breaks no promise.
     pub notes: Vec<String>,
-    /// Blame that an overload brought on honest links which were not timely. In any other run it is
-    /// listed as broken.
+    /// Blame on honest links that an overload of their own ends had made untimely.
     pub untimely: Vec<String>,
     #[serde(flatten)]
     pub packets: Packets,
@@ -126,9 +125,6 @@ impl<'a> Run<'a> {
         };
         self.crashes(&mut findings);
         self.repairs(&mut findings);
-        if !self.is_overloaded() {
-            findings.broken.append(&mut findings.untimely);
-        }
         findings.notes.extend(self.starvation());
         self.bounds(&report, &mut findings);
         let Findings { broken, notes, untimely } = findings;
@@ -157,7 +153,7 @@ impl<'a> Run<'a> {
         document.certified.directory.cascades.get(usize::from(batch.cascade))
     }
 
-    fn relays_of(&self, batch: &BatchKey) -> impl Iterator<Item = Node> {
+    pub fn relays_of(&self, batch: &BatchKey) -> impl Iterator<Item = Node> {
         self.cascade(batch).into_iter().flatten().filter_map(|relay| self.cast.node(relay.id))
     }
 

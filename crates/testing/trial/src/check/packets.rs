@@ -6,6 +6,7 @@ use lanternwire_protocol::Schedule;
 use lanternwire_protocol::{NodeId, Round};
 use serde::Serialize;
 
+use super::timely::Pace;
 use super::{Findings, Run, list, share};
 use crate::fate::{Fate, gist};
 use crate::{BatchKey, Histogram, Named, Role};
@@ -155,7 +156,7 @@ impl Run<'_> {
     /// The tries that name a link with no hostile end and no outage: first those of timely links,
     /// then those of untimely ones, and last those that were only delivered late.
     fn named_without_fault(&self, findings: &mut Findings) -> [u64; 3] {
-        let (mut tries, mut cases) = ([0; 2], [Vec::new(), Vec::new()]);
+        let (mut tries, mut cases) = ([0; 2], [Vec::new(), Vec::new(), Vec::new()]);
         let mut late = 0;
         for ((batch, ends), named) in &self.record.verdicts {
             let (ends, before) = (self.nodes(ends), self.life_until(batch, named.first));
@@ -164,19 +165,21 @@ impl Run<'_> {
             } else if self.was_delivered_late(batch, &ends, named) {
                 late += named.tries;
             } else {
-                let kind = usize::from(self.is_untimely(&ends, batch, &before));
+                let pace = self.pace(&ends, batch, &before);
                 let (at, gist) = (self.seconds(batch.round), gist(&named.verdict));
-                tries[kind] += named.tries;
-                cases[kind].push(format!("{} in {batch}, at {at:.1} s ({gist})", names(ends)));
+                tries[usize::from(pace != Pace::Timely)] += named.tries;
+                cases[pace as usize]
+                    .push(format!("{} in {batch}, at {at:.1} s ({gist})", names(ends)));
             }
         }
         let note = || {
             format!("{late} of the named tries reached a sound mailbox after its exit had gone on")
         };
         findings.notes.extend((late > 0).then(note));
-        let [wrong, untimely] = cases;
+        let [wrong, untimely, overloaded] = cases;
         findings.broke("verdicts that name sound links", wrong);
-        findings.untimely.extend(list("verdicts that name untimely links", untimely));
+        findings.broke("verdicts that name untimely links", untimely);
+        findings.untimely.extend(list("verdicts that name overloaded links", overloaded));
         [tries[0], tries[1], late]
     }
 

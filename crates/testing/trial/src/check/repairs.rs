@@ -5,17 +5,15 @@ use std::ops::Range;
 use lanternwire_protocol::{Directory, Round};
 
 use super::{Findings, Run};
-use crate::{BatchKey, Node};
+use crate::{BatchKey, Node, Role};
 
 /// Seats find a relay absent or take its lapse, agree on a repair, and give notice of it.
 const REPAIRING_ROUNDS: u64 = 16;
 
 impl Run<'_> {
-    /// Only witnesses' loops show that a cascade carries. A run with lines may be too overloaded for them.
+    /// Only witnesses' loops show that a cascade carries.
     pub(super) fn repairs(&self, findings: &mut Findings) {
-        let plan = &self.cast.plan;
-        let is_calm = plan.scenario.limits.is_none() && self.starved().next().is_none();
-        if is_calm && plan.params.witness_loops > 0 {
+        if self.cast.plan.params.witness_loops > 0 {
             let directories = self.epochs.values().map(|one| &one.certified.directory);
             let closed = directories.flat_map(|one| self.left_closed(one));
             findings.broke("cascades that stayed closed", closed);
@@ -36,7 +34,8 @@ impl Run<'_> {
         (0..directory.cascades.len() as u16).filter_map(first_closed).collect()
     }
 
-    /// A relay that comes and goes closes its cascade afresh each time.
+    /// A relay that comes and goes closes its cascade afresh each time. Loops and repairs may
+    /// not get through a relay or a seat that is swamped.
     fn stayed_closed(&self, first: BatchKey) -> bool {
         let rounds = first.round..first.round + REPAIRING_ROUNDS;
         let (batches, span) =
@@ -48,9 +47,12 @@ impl Run<'_> {
             });
             self.is_ready(relay, rounds.clone()) || outages.any(|(.., out)| covers(&out))
         };
+        let seats = [Role::Authority, Role::Witness].map(|role| self.cast.plan.nodes_of(role));
+        let seats = seats.into_iter().flatten();
         self.record.returned.range(batches.clone()).next().is_none()
             && self.record.batches.range(batches).all(|(_, tries)| tries.delivered == 0)
             && self.relays_of(&first).all(is_steady)
             && self.can_agree(rounds)
+            && !seats.chain(self.relays_of(&first)).any(|node| self.was_swamped(node, &span))
     }
 }

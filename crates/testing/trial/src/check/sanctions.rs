@@ -10,8 +10,12 @@ use serde::Serialize;
 use super::cheats::AWAITS_A_DRAW;
 use super::excuse::overlap;
 use super::packets::names;
+use super::timely::Pace;
 use super::{Caught, Findings, Run, list};
 use crate::{Charge, ChargeKind, Document, Fault, FaultKind, Node, Role};
+
+/// A relay may learn of its own trouble this long after it has ended.
+const PLEADING_ROUNDS: u64 = 4;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Sanctions {
@@ -72,10 +76,12 @@ impl Run<'_> {
         findings.broke("documents that place a resting relay", self.epochs_where(places_resting));
         findings.broke("documents with a cut link in a cascade", self.epochs_where(keeps_a_cut));
         let faultless = cuts.iter().filter(honest).filter(|one| !self.is_cut_excused(one));
-        let (untimely, sound): (Vec<_>, Vec<_>) = faultless.partition(|one| self.was_untimely(one));
-        let (sound_links_cut, untimely_links_cut) = (sound.len(), untimely.len());
-        findings.broke("sound links cut", sound.into_iter().map(say));
-        findings.untimely.extend(list("untimely links cut", untimely.into_iter().map(say)));
+        let at = |pace| faultless.clone().filter(move |one| self.pace_when_cut(one) == pace);
+        let sound_links_cut = at(Pace::Timely).count();
+        let untimely_links_cut = faultless.clone().count() - sound_links_cut;
+        findings.broke("sound links cut", at(Pace::Timely).map(say));
+        findings.broke("untimely links cut", at(Pace::Untimely).map(say));
+        findings.untimely.extend(list("overloaded links cut", at(Pace::Overloaded).map(say)));
         findings.broke("expelled relays that came back", self.returned(&expelled));
         findings.broke("epochs with two documents", self.forks());
         if self.quorum_survives() {
@@ -208,16 +214,28 @@ impl Run<'_> {
         self.span(since - Schedule::RECENT_ROUNDS..self.epochs[&epoch].certified.directory.starts)
     }
 
+    /// The time in which a relay's trouble can account for its lone rest. A plea answers a dispute
+    /// of a round soon after it, however late that dispute is signed, but only once.
+    fn grounds_for(&self, one: &Sanction) -> Range<u64> {
+        let (document, news) = (self.epochs[&one.epoch], self.news_of(one.epoch));
+        let Some(id) = one.nodes.first().and_then(|node| self.cast.id(*node)) else { return news };
+        let is_charged = document.lapsed.contains(&id) || document.suspended.contains(&id);
+        let Some(disputed) = document.disputed.get(&id).filter(|_| !is_charged) else {
+            return news;
+        };
+        let earlier = self.epochs.range(..one.epoch).map(|(_, earlier)| earlier);
+        let answered = earlier.clone().zip(earlier.skip(1)).filter(|(last, next)| {
+            next.lapsed.contains(&id)
+                || next.resting_alone.contains(&id) && !last.resting_alone.contains(&id)
+        });
+        let since = answered.map(|(_, next)| next.reported);
+        let since = since.fold(*disputed - Schedule::RECENT_ROUNDS, Ord::max);
+        self.cast.start_of(since - PLEADING_ROUNDS)..news.end
+    }
+
     /// Whether a relay that rests alone had just had a fault of its own, waited for a core, or stood still.
-    /// A plea answers a dispute of a round soon after it, however late that dispute is signed.
     fn is_rest_excused(&self, one: &Sanction) -> bool {
-        let mut lately = self.news_of(one.epoch);
-        for (relay, round) in &self.epochs[&one.epoch].disputed {
-            if self.cast.node(*relay).is_some_and(|node| one.nodes == [node]) {
-                let before = self.span(*round - Schedule::RECENT_ROUNDS..*round);
-                lately.start = lately.start.min(before.start);
-            }
-        }
+        let lately = self.grounds_for(one);
         let had_fault = self.faults().any(|(node, kind, span)| {
             one.nodes == [node] && !kind.is_of_clock() && overlap(&span, &lately)
         });
@@ -254,11 +272,11 @@ impl Run<'_> {
         })
     }
 
-    /// Whether a link was untimely with a batch that it is cut for.
-    fn was_untimely(&self, one: &Sanction) -> bool {
-        self.charges(one).filter(|charge| charge.kind == ChargeKind::Link).any(|charge| {
-            self.is_untimely(&one.nodes, &charge.batch, &self.life_until(&charge.batch, one.starts))
-        })
+    /// A link's worst pace with a batch that it is cut for.
+    fn pace_when_cut(&self, one: &Sanction) -> Pace {
+        let batches = self.charges(one).filter(|it| it.kind == ChargeKind::Link).map(|it| it.batch);
+        let pace = |batch| self.pace(&one.nodes, &batch, &self.life_until(&batch, one.starts));
+        batches.map(pace).max().unwrap_or(Pace::Timely)
     }
 
     /// Whether the relay could not have answered for a batch that it is suspended for, for as long

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 
 use super::excuse::overlap;
+use super::timely::Pace;
 use super::{Run, Sanction};
 use crate::{BatchKey, Cargo, Fared, Leg, Node, Rode, SLOW_ROUNDS};
 
@@ -89,7 +90,7 @@ impl Run<'_> {
         let (ends, span, otherwise) = match named {
             Some(((_, ends), named)) => {
                 let (ends, life) = (self.nodes(ends), self.life_until(batch, named.first));
-                let is_untimely = self.is_untimely(&ends, batch, &life);
+                let is_untimely = self.pace(&ends, batch, &life) != Pace::Timely;
                 (ends, life, if is_untimely { "untimely link" } else { "sound link" })
             }
             None => match self.longest_stay(batch) {

@@ -1,7 +1,8 @@
 //! When a link between honest servers was not timely: it took over a round to serve a batch.
 //!
 //! Only the times that [`Record::crossings`](crate::Record::crossings) holds count, so a machine
-//! that sits on a batch makes no link untimely.
+//! that sits on a batch makes no link untimely. An overload excuses blame only on a link that it
+//! made untimely, and only while it did.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,8 +13,23 @@ use super::Run;
 use super::excuse::overlap;
 use crate::{BatchKey, Cargo, Crossing, Leg, Named, Node};
 
-/// By a link's ends, the lower first: each round that it served late, and when.
-pub(super) type Delays = BTreeMap<[Node; 2], Vec<(Round, Range<u64>)>>;
+/// By a link's ends, the lower first.
+pub(super) type Delays = BTreeMap<[Node; 2], Vec<Delay>>;
+
+/// A round that a link served late, and when.
+pub(super) struct Delay {
+    round: Round,
+    span: Range<u64>,
+    pace: Pace,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pace {
+    Timely,
+    /// With no overload to account for it, so the product may have filled the line itself.
+    Untimely,
+    Overloaded,
+}
 
 fn ends(one: Node, other: Node) -> [Node; 2] {
     [one.min(other), one.max(other)]
@@ -24,7 +40,10 @@ impl Run<'_> {
         let mut delays = Delays::new();
         for (leg, crossing) in &self.record.crossings {
             if let Some(span) = self.delay(leg, crossing) {
-                delays.entry(ends(leg.from, leg.to)).or_default().push((leg.batch.round, span));
+                let (link, round) = (ends(leg.from, leg.to), leg.batch.round);
+                let is_overloaded = self.was_overloaded(link, round, &span);
+                let pace = if is_overloaded { Pace::Overloaded } else { Pace::Untimely };
+                delays.entry(link).or_default().push(Delay { round, span, pace });
             }
         }
         delays
@@ -61,6 +80,26 @@ impl Run<'_> {
         (is_on_a_line || is_swamped()).then_some(span)
     }
 
+    /// Whether, for at least half of a delay, an end had no core, or a spike filled its line or its
+    /// own core.
+    fn was_overloaded(&self, link: [Node; 2], round: Round, span: &Range<u64>) -> bool {
+        let round_ms = self.cast.plan.params.round_ms;
+        let is_spiked = self.is_spiked(&(self.cast.start_of(round)..span.start + round_ms));
+        let is_loaded = |from: &u64| {
+            let part = *from..span.end.min(from + round_ms);
+            let is_full = |end| self.was_swamped(end, &part) || self.was_busy(end, &part);
+            link.into_iter().any(|end| self.was_starved(end, &part) || is_spiked && is_full(end))
+        };
+        let parts = span.clone().step_by(round_ms as usize);
+        2 * parts.clone().filter(is_loaded).count() >= parts.count()
+    }
+
+    fn is_spiked(&self, span: &Range<u64>) -> bool {
+        let at = |seconds: f64| self.zero_ms + (seconds * 1000.0) as u64;
+        let mut spikes = self.cast.plan.scenario.spikes.iter();
+        spikes.any(|spike| overlap(&(at(spike.at_s)..at(spike.at_s + spike.for_s)), span))
+    }
+
     /// Whether a verdict is the exit's word on a slice whose delivery was late, but made its limit.
     /// A trace finds those packets delivered, but the crowd makes do with that word, which needs no
     /// lists. A trace's own verdict is never excused, nor is a slice that no load made late.
@@ -80,29 +119,27 @@ impl Run<'_> {
             let left = self.record.crossings.get(&slice)?.handed_ms?;
             // An exit waits at least this long, even for a mailbox that failed last time.
             let wait = self.cast.plan.params.schedule().nudge().as_millis() as u64;
-            self.record.crossings.get(&leg)?.taken_ms.filter(|ms| *ms > left + wait)
+            let taken = self.record.crossings.get(&leg)?.taken_ms.filter(|ms| *ms > left + wait)?;
+            let had_cause = self.is_spiked(&(self.cast.start_of(batch.round)..left + wait))
+                || [exit, replica].iter().any(|end| self.was_starved(**end, &(left..taken)));
+            had_cause.then_some(taken)
         };
-        let had_cause = !self.cast.plan.scenario.spikes.is_empty() || self.is_overloaded();
         *is_untraced
-            && had_cause
             && matches!(**stall, Stall::Slice(..))
             && replicas.iter().filter_map(came).any(|ms| ms < limit)
     }
 
-    /// Whether links had cause to be untimely: a spike on lines with limits, or a lack of cores.
-    pub(super) fn is_overloaded(&self) -> bool {
-        let scenario = &self.cast.plan.scenario;
-        scenario.limits.is_some() && !scenario.spikes.is_empty() || self.starved().next().is_some()
-    }
-
-    /// Whether the link between these ends was untimely with this batch or one before it, at some
-    /// time in a span. An exit's link to a newsroom is untimely only if that to two replicas is.
-    pub(super) fn is_untimely(&self, link: &[Node], batch: &BatchKey, span: &Range<u64>) -> bool {
-        let Some((first, others)) = link.split_first() else { return false };
-        let is_late = |other: &&Node| {
-            let mut delays = self.delays.get(&ends(*first, **other)).into_iter().flatten();
-            delays.any(|(round, delay)| *round <= batch.round && overlap(delay, span))
+    /// How the link between these ends served this batch and those before it, at its worst in a span.
+    /// An exit's link to a newsroom is only as slow as that to two replicas.
+    pub(super) fn pace(&self, link: &[Node], batch: &BatchKey, span: &Range<u64>) -> Pace {
+        let Some((first, others)) = link.split_first() else { return Pace::Timely };
+        let worst = |other: &Node| {
+            let delays = self.delays.get(&ends(*first, *other)).into_iter().flatten();
+            let delays = delays.filter(|one| one.round <= batch.round && overlap(&one.span, span));
+            delays.map(|one| one.pace).max().unwrap_or(Pace::Timely)
         };
-        others.iter().filter(is_late).count() > others.len() / 2
+        let mut paces = Vec::from_iter(others.iter().map(worst));
+        paces.sort_unstable();
+        paces.into_iter().nth_back(others.len() / 2).unwrap_or(Pace::Timely)
     }
 }

@@ -50,7 +50,7 @@ impl Run<'_> {
     }
 
     /// The last round that the record tells of.
-    fn end(&self) -> Round {
+    pub(super) fn end(&self) -> Round {
         self.record.backlog.values().map(|one| one.as_of.0).max().unwrap_or_default()
     }
 

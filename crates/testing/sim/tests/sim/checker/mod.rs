@@ -1,14 +1,17 @@
 //! The promise checker can fail. Each test doctors the record of one run that passed, in which one
 //! relay dropped packets and another was killed.
 
+mod closing;
+mod overload;
+
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lanternwire_protocol::{Digest, Epoch, Hop, MailboxId, NodeId, Stall, Verdict};
+use lanternwire_protocol::{Digest, Epoch, Hop, NodeId, Verdict};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{
-    BatchKey, Cargo, Cast, Charge, ChargeKind, Cheat, Document, FaultKind, Leg, MessageId, Named,
-    Node, Plan, Record, Report, Role, Run, Scenario, Showing, Slots, millis,
+    BatchKey, Cast, Charge, ChargeKind, Cheat, Document, FaultKind, MessageId, Node, Plan, Record,
+    Report, Role, Run, Showing, Slots, millis,
 };
 
 const SCENARIO: &str = r#"
@@ -127,85 +130,6 @@ fn naming_a_relay_is_wrong_if_it_was_not_down_or_only_drifted_or_briefly_paused(
     }
 }
 
-/// The report with no fault planned, if each cargo took this long and each line dropped so many.
-fn crossing(takes: impl Fn(Cargo) -> Option<u64>, dropped: u64, more: &str) -> Report {
-    let Scenario { limits, spikes, .. } = Scenario::parse(&format!("{SCENARIO}{more}")).unwrap();
-    let doctor = |plan: &mut Plan| {
-        plan.faults.clear();
-        (plan.scenario.limits, plan.scenario.spikes) = (limits, spikes);
-    };
-    check_both(doctor, |record| {
-        record.usage.values_mut().for_each(|used| used.dropped = dropped);
-        for (leg, crossing) in &mut record.crossings {
-            crossing.taken_ms = crossing.handed_ms.zip(takes(leg.cargo)).map(|(at, ms)| at + ms);
-        }
-    })
-}
-
-const LINES: &str = "limits = { relay_mbit_s = 10 }\n";
-
-fn is_untimely(takes: impl Fn(Cargo) -> Option<u64>, dropped: u64, more: &str) -> bool {
-    let packets = crossing(takes, dropped, more).packets;
-    assert!(packets.wrongly_named + packets.untimely_named > 0);
-    packets.untimely_named > 0
-}
-
-#[test]
-fn a_link_is_untimely_only_if_a_batch_and_its_receipt_took_over_a_round_together() {
-    let only = |slow, ms| move |cargo| Some(if cargo == slow { ms } else { 0 });
-    assert_eq!([150, 151].map(|ms| is_untimely(|_| Some(ms), 0, LINES)), [false, true]);
-    assert_eq!([300, 301].map(|ms| is_untimely(only(Cargo::Batch, ms), 1, LINES)), [false, true]);
-    assert!(!is_untimely(only(Cargo::Slice, 900), 1, LINES));
-}
-
-#[test]
-fn a_crossing_that_nothing_outside_the_product_held_up_makes_no_link_untimely() {
-    assert_eq!([0, 1].map(|dropped| is_untimely(|_| None, dropped, LINES)), [false, true]);
-    assert_eq!([0, 1].map(|dropped| is_untimely(|_| Some(900), dropped, "")), [false, true]);
-}
-
-#[test]
-fn blame_on_an_untimely_link_fails_any_run_that_was_not_overloaded() {
-    let blame = "verdicts that name untimely links";
-    assert_broke(&crossing(|_| Some(900), 1, LINES), blame);
-    let spike = format!("{LINES}spike = [{{ at_s = 1, for_s = 1, rate = 160 }}]");
-    let Report { broken, untimely, .. } = crossing(|_| Some(900), 1, &spike);
-    assert!(untimely[0].contains(blame) && !broken.iter().any(|one| one.contains(blame)));
-}
-
-/// The tries counted as delivered late, and those wrongly named, if one names a slice whose delivery
-/// took so many rounds.
-fn late_slice(rounds: u64, is_untraced: bool, more: &str) -> [u64; 2] {
-    let (cast, spikes) = (&PASSED.0, Scenario::parse(&format!("{SCENARIO}{more}")).unwrap().spikes);
-    let doctor = |plan: &mut Plan| {
-        (plan.faults, plan.scenario.spikes) = (Vec::new(), spikes);
-    };
-    let report = check_both(doctor, |record| {
-        let is_delivery = |leg: &Leg| leg.cargo == Cargo::Delivery && cast.plan.is_honest(leg.to);
-        let (leg, crossing) = record.crossings.iter_mut().find(|one| is_delivery(one.0)).unwrap();
-        crossing.taken_ms = crossing.taken_ms.map(|ms| ms + rounds * cast.plan.params.round_ms);
-        let returned = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..]).unwrap();
-        let stall = Box::new(Stall::Slice(returned, MailboxId(0)));
-        let (verdict, at) = (Verdict::Stalled { receipts: Vec::new(), stall }, leg.batch.round + 3);
-        let named = Named { tries: 1, first: at, last: at, is_untraced, verdict };
-        record.verdicts =
-            [((leg.batch, [leg.to, leg.from].map(|end| cast.id(end).unwrap()).into()), named)]
-                .into();
-    });
-    [report.packets.delivered_late, report.packets.wrongly_named]
-}
-
-#[test]
-fn a_late_slice_is_excused_only_under_load_within_its_limit_and_if_no_trace_named_it() {
-    let spike = "spike = [{ at_s = 1, for_s = 1, rate = 160 }]";
-    assert_eq!(late_slice(2, true, spike), [1, 0]);
-    for (rounds, is_untraced, more) in
-        [(0, true, spike), (12, true, spike), (2, false, spike), (2, true, "")]
-    {
-        assert_eq!(late_slice(rounds, is_untraced, more), [0, 1], "{rounds} {is_untraced} {more}");
-    }
-}
-
 #[test]
 fn a_confirmed_message_must_be_shown_once_and_as_written() {
     let last_showing = |record: &Record| *record.shown.keys().next_back().unwrap();
@@ -255,6 +179,25 @@ fn a_desk_has_no_reason_to_recover_a_tip_that_was_written_after_its_fault() {
         });
         assert_broke(&report, "confirmed and never shown");
     }
+}
+
+#[test]
+fn a_desk_has_no_reason_to_recover_a_tip_that_it_had_long_had_the_time_to_show() {
+    let is_lost = |rounds_later: u64, was_cut_off: bool| {
+        let report = check(|record, cast| {
+            let desk = Role::Desk.node(0);
+            let tip = unshow_first_tip(record);
+            record.recovered.insert(tip, desk);
+            let stored = record.messages[&tip.0].confirmed_ms;
+            let stop = stored + rounds_later * cast.plan.params.round_ms;
+            record.outage(desk, FaultKind::Restart, stop, Some(stop + 1));
+            if was_cut_off {
+                record.outage(desk, FaultKind::Partition, stored, Some(stop));
+            }
+        });
+        report.broken.concat().contains("confirmed and never shown")
+    };
+    assert_eq!([is_lost(10, false), is_lost(60, false), is_lost(60, true)], [false, true, false]);
 }
 
 #[test]
@@ -495,6 +438,27 @@ fn only_a_relay_that_had_trouble_of_its_own_may_rest_alone() {
     };
     assert!(is_wrong(sound_relay));
     assert!(!is_wrong(|cast| cast.id(*cast.plan.faults[0].nodes.iter().next().unwrap()).unwrap()));
+}
+
+#[test]
+fn a_fault_excuses_a_lone_rest_only_for_a_dispute_soon_after_it_and_only_once() {
+    let is_wrong = |rounds_later: u64, has_lapsed: bool| {
+        let report = check(|record, cast| {
+            let (relay, cut_off) = (sound_relay(cast), record.epochs()[&Epoch(2)].reported - 6);
+            let [from, to] = [cut_off, cut_off + 1].map(|round| cast.start_of(round));
+            record.outage(cast.node(relay).unwrap(), FaultKind::Partition, from, Some(to));
+            for one in record.documents.values_mut() {
+                let is_second = one.certified.directory.epoch == Epoch(2);
+                one.lapsed.extend((has_lapsed && is_second).then_some(relay));
+                one.reported = one.reported.min(cut_off + 6);
+            }
+            let last = last_document(record);
+            last.resting_alone.insert(relay);
+            last.disputed.insert(relay, cut_off + rounds_later);
+        });
+        report.broken.concat().contains("sound relays that rested alone")
+    };
+    assert_eq!([is_wrong(30, false), is_wrong(40, false), is_wrong(30, true)], [false, true, true]);
 }
 
 #[test]
