@@ -11,7 +11,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_founding::Spec;
-use lanternwire_node::{Home, LocalCoalition, files};
+use lanternwire_node::{Home, LocalCoalition, Role, files};
 use lanternwire_protocol::{HOPS, Params};
 use lanternwire_source::{Progress, Route, Source, new_passphrase};
 use rand::SeedableRng;
@@ -105,6 +105,11 @@ fn spec() -> Spec {
     spec
 }
 
+fn is_placed(relay: &Path) -> bool {
+    let status = Process::find(relay).ok().flatten().and_then(|process| process.status().ok());
+    status.is_some_and(|status| status["cascades"][0].is_object())
+}
+
 impl Demo {
     fn say(&self, text: impl std::fmt::Display) {
         if self.json { eprintln!("{text}") } else { println!("{text}") }
@@ -128,6 +133,11 @@ impl Demo {
         let newsroom = self.fleet.wait_for("the first epoch", |_| {
             let open = phone.newsrooms()?.into_iter().find(|newsroom| newsroom.open);
             Ok(open.filter(|_| phone.status().is_ok_and(|status| status.ready)))
+        })?;
+        // A relay that was slow to start has missed that epoch, which then has one cascade.
+        let relays = || local.homes.iter().filter(|home| home.settings.role == Role::Relay);
+        self.fleet.wait_for("every relay to have a place", |_| {
+            Ok(relays().all(|home| is_placed(&home.path)).then_some(()))
         })?;
         self.step("The authorities have agreed on two cascades of five relays.");
 

@@ -1,8 +1,11 @@
 //! The program as its users run it: the demo, and a volunteer's commands on the demo's network.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
 
 use crate::support::{Running, demo, eventually, fails, lanternwire, passes, run};
 use nix::sys::signal::{Signal, kill};
@@ -34,12 +37,39 @@ fn the_demo_runs_though_another_program_takes_a_port_that_it_drew() {
         assert!(demo.0.try_wait().unwrap().is_none());
         match lanternwire_node::Home::open(&folder.path().join("authority-0")) {
             Ok(home) => break home.settings,
-            Err(_) => std::thread::sleep(std::time::Duration::from_micros(200)),
+            Err(_) => std::thread::sleep(Duration::from_micros(200)),
         }
     };
     // On a very busy machine the server may come first, and then this is a plain run.
     let _taken = std::net::TcpListener::bind(settings.listen);
     assert!(demo.0.wait().unwrap().success());
+}
+
+#[test]
+fn the_demo_tells_of_two_cascades_only_once_a_slow_relay_has_its_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, mut command) = (folder.path(), lanternwire(folder.path(), "demo --dir ."));
+    let mut demo = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let run_file = folder.join("relay-9/run.json");
+    let pid = loop {
+        assert!(demo.0.try_wait().unwrap().is_none());
+        match serde_json::from_slice::<Value>(&fs::read(&run_file).unwrap_or_default()) {
+            Ok(announced) => break Pid::from_raw(announced["pid"].as_i64().unwrap() as i32),
+            Err(_) => std::thread::sleep(Duration::from_millis(1)),
+        }
+    };
+    kill(pid, Signal::SIGSTOP).unwrap();
+    let has_epoch = || {
+        let said = run(folder, "status --json --home witness-0").stdout;
+        serde_json::from_slice::<Value>(&said)
+            .is_ok_and(|it| it["node"]["epoch"].as_u64() > Some(0))
+    };
+    let agreed = std::panic::catch_unwind(|| eventually("the first epoch is agreed", has_epoch));
+    kill(pid, Signal::SIGCONT).unwrap();
+    agreed.unwrap();
+    let mut story = BufReader::new(demo.0.stdout.as_mut().unwrap()).lines();
+    assert!(story.any(|line| line.unwrap().contains("two cascades")));
+    assert!(passes(folder, "status --home relay-9").contains("of 5;"));
 }
 
 #[test]
@@ -62,8 +92,7 @@ fn a_volunteer_checks_drains_and_restarts_a_relay() {
         serde_json::from_slice::<Value>(&output.stdout).unwrap()
     };
     assert_eq!(status()["listing"]["standing"], "good");
-    // The demo's round trip needs only one of the two cascades.
-    eventually("it is placed", || passes(folder, "status --home relay-0").contains("of 5;"));
+    assert!(passes(folder, "status --home relay-0").contains("of 5;"));
     assert!(passes(folder, "doctor --home relay-0").contains("4 of 4 answer"));
     let (run_file, mut announced) =
         (folder.join("relay-0/run.json"), crate::support::announced(&folder.join("relay-0")));
