@@ -205,8 +205,13 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, mut setup: Setup) ->
     if setup.forces_rides {
         assert_many_rides(&all_sent);
     }
-    assert!(late_tips <= 2 + samples.len() / 40, "{late_tips} tips missed their windows");
+    assert_few_late(late_tips, samples.len());
     samples
+}
+
+/// A source whose tip misses its window sends only cover there, which flatters the defence.
+fn assert_few_late(tips: usize, samples: usize) {
+    assert!(tips <= 1 + samples / 2000, "{tips} tips missed their windows");
 }
 
 /// Adds how far each measure is from its mean over a window's phones, which cancels whatever they
@@ -287,4 +292,13 @@ fn follow(
         [1, packets.len()].map(|first| packets.iter().take(first).filter(there).count() as f64)
     };
     (0..3).flat_map(counts).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_game_in_which_one_tip_in_a_thousand_is_late_is_not_scored() {
+        let is_scored = |late| std::panic::catch_unwind(|| super::assert_few_late(late, 15_000));
+        assert!(is_scored(8).is_ok() && is_scored(15).is_err());
+    }
 }

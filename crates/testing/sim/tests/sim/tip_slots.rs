@@ -28,12 +28,13 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     let share = report.carriage.hostile_placed_share;
     let figures = format!("{behaviours:?}: {slots:?}, {shown} shown, {share:.3} of places");
     println!("{figures}");
-    let holds = slots.p50 <= 3.0 && shown >= 48 && share <= 0.334;
+    let holds = slots.p50 <= 3.0 && slots.p99 <= 24.0 && shown >= 48 && share <= 0.334;
     let slowest = (slots.p99 > 12.0).then(|| format!("{SLOWEST} {figures}"));
     report.broken.into_iter().chain((!holds).then_some(figures)).chain(slowest).collect()
 }
 
-/// Every deal must keep the promises and the median. About one in four misses the p99.
+/// Every deal must keep the promises and the median. About one in four misses the p99, and none may
+/// double it.
 #[test]
 #[should_panic(expected = "the slowest tips took too many slots")]
 fn tips_get_past_relays_that_answer_only_witnesses() {
