@@ -57,6 +57,8 @@ pub struct Record {
     pub agreement_ms: BTreeMap<(Epoch, u32), u64>,
     /// What each hostile relay says that it did.
     pub cheats: BTreeMap<Node, Cheat>,
+    /// The rounds of the batches in which it did so.
+    pub offences: BTreeSet<(Node, Round)>,
     /// When each honest witness first held a proof against a relay, by relay and witness.
     pub proofs: BTreeMap<(Node, Node), u64>,
     /// The ground on which each honest relay pleaded a setback for a round.
@@ -304,6 +306,7 @@ impl Record {
         merge(&mut self.counts, other.counts, |held, new| *held += new);
         merge(&mut self.arrived, other.arrived, |held, new| *held = new.min(*held));
         merge(&mut self.filed, other.filed, |held, new| *held = new.min(*held));
+        self.offences.extend(other.offences);
         self.setbacks.extend(other.setbacks);
         self.noticed.extend(other.noticed);
         self.returned.extend(other.returned);

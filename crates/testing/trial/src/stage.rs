@@ -150,7 +150,10 @@ impl Stage {
                     offences: offences - told.offences,
                     first,
                 };
-                stage.recorder.with(|record| record.cheats.entry(node).or_default().merge(more));
+                stage.recorder.with(|record| {
+                    record.cheats.entry(node).or_default().merge(more);
+                    record.offences.extend(relay.take_offences().iter().map(|at| (node, *at)));
+                });
                 told = all;
             }
         })

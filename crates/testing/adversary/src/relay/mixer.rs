@@ -17,6 +17,8 @@ const MAX_KEPT: usize = 4096;
 pub struct Cheat {
     pub plan: Plan,
     pub score: Score,
+    /// The rounds of the offences that nobody has been told of.
+    pub untold: BTreeSet<Round>,
     /// The packets that came from the chosen phones.
     pub marked: BTreeSet<Digest>,
     /// The last batch in which it harmed a packet.
@@ -42,6 +44,7 @@ impl Cheat {
         Self {
             plan,
             score: Score::default(),
+            untold: BTreeSet::new(),
             marked: BTreeSet::new(),
             harmed_in: None,
             stalled: BTreeSet::new(),
@@ -70,6 +73,7 @@ impl Cheat {
         self.score.harmed += harmed as u64;
         self.score.offences += 1;
         self.score.first.get_or_insert(round);
+        self.untold.insert(round);
     }
 
     /// Draws its share of the candidates, and counts them as harmed.

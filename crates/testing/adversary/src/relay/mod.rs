@@ -112,6 +112,11 @@ impl HostileRelay {
         self.cheat().score
     }
 
+    /// The rounds of the batches in which it has cheated since the last call.
+    pub fn take_offences(&mut self) -> BTreeSet<Round> {
+        std::mem::take(&mut self.cheat().untold)
+    }
+
     /// It must be let go before the next call.
     fn cheat(&self) -> MutexGuard<'_, Cheat> {
         lock(&self.cheat)

@@ -26,3 +26,4 @@ mod seeds;
 mod sizing;
 mod threads;
 mod tip_slots;
+mod waivers;

@@ -1,7 +1,8 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
 use lanternwire_sim::{FIRST_WITH_SITES, Simulation, draw, run_seeds, threads};
-use lanternwire_trial::Report;
+
+use crate::waivers::broken_but_for;
 
 #[test]
 fn drawn_scenarios_keep_every_promise() {
@@ -20,19 +21,16 @@ fn run_drawn(seeds: std::ops::Range<u64>) {
     assert!(failures.is_empty(), "{}\n{replay}", failures.join("\n"));
 }
 
-/// Runs each scenario in a folder. None may break a promise for which `may_break` is false, given
-/// its text and that promise's kind.
-fn run_folder(folder: &str, may_break: fn(&str, &str) -> bool) {
+fn broken(scenario: &str) -> Vec<String> {
+    Simulation::of(scenario).finish().broken
+}
+
+fn run_folder(folder: &str, broken: fn(&str) -> Vec<String>) {
     let folder =
         std::fs::read_dir(format!("{}/tests/{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
     let files: Vec<_> =
         folder.map(|file| file.unwrap().path()).filter(|one| one.is_file()).collect();
-    let run = |at| {
-        let text = std::fs::read_to_string(&files[at as usize]).unwrap();
-        let mut broken = Simulation::of(&text).finish().broken;
-        broken.retain(|one| !may_break(&text, Report::kind_of(one)));
-        broken
-    };
+    let run = |at| broken(&std::fs::read_to_string(&files[at as usize]).unwrap());
     let failures = run_seeds(0..files.len() as u64, threads(), run);
     let failures =
         Vec::from_iter(failures.iter().map(|one| (&files[one.seed as usize], &one.broken)));
@@ -42,23 +40,22 @@ fn run_folder(folder: &str, may_break: fn(&str, &str) -> bool) {
 /// Each is kept as a scenario, so that a change to what seeds draw doesn't lose it.
 #[test]
 fn every_seed_that_has_been_mended_still_passes() {
-    run_folder("seeds", |_, _| false);
+    run_folder("seeds", broken);
 }
 
 /// In each, one seat of four is silent and another restarts, so most end in the stall that can't be mended.
 #[test]
 fn a_seed_that_keeps_a_restarted_seat_out_breaks_no_other_promise() {
-    run_folder("seeds/kept-out", |_, _| false);
+    run_folder("seeds/kept-out", broken);
 }
 
-/// On some deals each meets a known issue, or one of the checker's two false alarms: see
-/// `journal/bugs/seeds-that-passed-by-luck.md`. Any change of a digest deals it anew, so it can be
-/// expected neither to pass nor to fail.
+/// On some deals each meets the limit or known issue that its first line names. Any change of a digest
+/// deals it anew, so it can be expected neither to pass nor to fail.
 #[test]
-fn a_seed_that_meets_a_known_issue_by_chance_breaks_no_other_promise() {
-    run_folder("seeds/chancy", |text, kind| {
-        let kinds = text.lines().next().and_then(|first| first.strip_prefix("# It may break: "));
-        kinds.unwrap().split("; ").any(|one| one == kind)
+fn a_seed_that_meets_a_known_issue_by_chance_fails_for_no_other_cause() {
+    run_folder("seeds/chancy", |text| {
+        let cause = text.lines().next().and_then(|first| first.strip_prefix("# It may meet: "));
+        broken_but_for(cause.unwrap(), &mut Simulation::of(text))
     });
 }
 
