@@ -182,6 +182,25 @@ def test_an_app_that_only_listens_follows_a_tip_its_reply_and_a_lock(app, demo):
     assert told.events.empty()
 
 
+def test_an_unlock_tells_of_a_reply_that_came_while_no_event_could(app, demo):
+    source, words = app.source, new_passphrase()
+    source.resume()
+    source.create(words)
+    until(lambda: any(one.open for one in source.newsrooms()))
+    source.send(source.newsrooms()[0].id, "An unheeded tip")
+    answer(demo, "unheeded", "Go on")
+    until(lambda: source.threads()[0].unseen or source.check_now())
+    for is_unseen in (True, False):
+        source.lock()
+        told = Told(source)
+        told.wait_for(Event.STATUS_CHANGED())
+        source.unlock(words)
+        told.wait_for(Event.THREAD_CHANGED(1))
+        source.mark_seen(1, 1)
+        source.lock()
+        assert (told.events.get(timeout=60) == Event.REPLY_ARRIVED(1)) == is_unseen
+
+
 def test_a_listener_that_has_raised_is_told_of_later_changes(app):
     class Careless(Told):
         def on_event(self, event):

@@ -39,7 +39,7 @@ pub enum Event {
     ThreadChanged {
         thread: u32,
     },
-    /// It follows that conversation's `ThreadChanged`.
+    /// It follows that conversation's `ThreadChanged`. An unlock brings one if any reply is unseen.
     ReplyArrived {
         thread: u32,
     },
@@ -57,8 +57,8 @@ pub trait Listener: Send + Sync {
 struct Seen {
     status: u64,
     newsrooms: u64,
-    /// Each with its count of replies. `None` while locked.
-    threads: Option<BTreeMap<u32, (u64, u32)>>,
+    /// Each with its counts of replies and of unseen ones. `None` while locked.
+    threads: Option<BTreeMap<u32, (u64, u32, u32)>>,
 }
 
 /// Ends once the phone has stopped, or has another listener.
@@ -123,7 +123,7 @@ impl Seen {
         let newsroom = |one: Newsroom| Newsroom { mailbox_down: news(one.mailbox_down), ..one };
         let thread = |one: Thread| {
             let one = Thread { mailbox_down: news(one.mailbox_down), ..one };
-            (one.id, (hash(key, &one), one.cleared_replies + one.replies()))
+            (one.id, (hash(key, &one), one.cleared_replies + one.replies(), one.unseen))
         };
         Self {
             status: hash(key, &Status { slots: 0, answered: 0, ..status }),
@@ -141,7 +141,8 @@ impl Seen {
         for (&thread, now) in threads {
             let old = gone.remove(&thread);
             events.extend((old != Some(*now)).then_some(Event::ThreadChanged { thread }));
-            events.extend(old.filter(|old| old.1 < now.1).map(|_| Event::ReplyArrived { thread }));
+            let has_arrived = old.map_or(now.2 > 0, |old| old.1 < now.1);
+            events.extend(has_arrived.then_some(Event::ReplyArrived { thread }));
         }
         events.extend(gone.into_keys().map(|thread| Event::ThreadChanged { thread }));
         events
