@@ -25,7 +25,7 @@ generate() {
   cargo run "${options[@]}" --features bindgen --bin uniffi-bindgen -- \
     generate "$own" --language "$1" --no-format --out-dir "$2"
   [[ $1 == python ]] || return 0
-  # Python loads the library from beside its module, and must not be called while it closes.
+  # Python loads the library from beside its module.
   cp "$own" "$2"
-  printf '\nimport atexit\natexit.register(end_events)\n' >> "$2/lanternwire.py"
+  { echo; cat bindings/listening.py; } >> "$2/lanternwire.py"
 }

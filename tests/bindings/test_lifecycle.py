@@ -1,7 +1,6 @@
 """A phone as an app runs it: on screen, suspended, in the background and between networks."""
 
 import queue
-import signal
 import subprocess
 import sys
 import time
@@ -246,9 +245,7 @@ sys.modules["last"] = Last()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exit waits only five seconds")
 def test_a_program_ends_cleanly_though_its_listener_stays_busy(demo, tmp_path):
     busy = LISTENING.replace("range(200)", "range(60_000)") + SLOW_TO_CLOSE
     program = [sys.executable, "-c", busy, tmp_path, demo["genesis"]]
-    done = subprocess.run(program, cwd=Path(lanternwire.__file__).parent, check=False)
-    assert done.returncode != -signal.SIGABRT
+    subprocess.run(program, cwd=Path(lanternwire.__file__).parent, check=True)
