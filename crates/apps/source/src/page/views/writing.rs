@@ -22,10 +22,7 @@ pub fn compose(
         form #editor method="post" action="./editor" {
             (told(t, notice.as_ref(), true))
             label for="newsroom" { (t.say("newsroom")) }
-            select #newsroom name="newsroom" required autocomplete="off" {
-                option value="" disabled selected[chosen.is_none()] { (t.say("choose")) }
-                (choices(t, &newsrooms, chosen))
-            }
+            (chooser(t, &newsrooms, chosen))
             (editor(t, &status, &t.say("your-tip"), sheet, 11))
         }
         (below_editor(t, sheet, "write", html! { p.muted.small { (t.say("tip-advice")) } }))
@@ -47,6 +44,17 @@ fn outlook(t: Words, status: &Status, newsrooms: &[Newsroom]) -> Markup {
     html! {
         (health_when_open(t, status))
         @for one in newsrooms.iter().filter(|one| one.mailbox_down == Some(true)) { (mailbox_down(t, &one.name)) }
+    }
+}
+
+/// If nothing were selected, a browser would choose the first newsroom.
+fn chooser(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
+    let is_listed = newsrooms.iter().any(|one| chosen == Some(one.id));
+    html! {
+        select #newsroom name="newsroom" required autocomplete="off" {
+            option value="" disabled selected[!is_listed] { (t.say("choose")) }
+            (choices(t, newsrooms, chosen))
+        }
     }
 }
 
@@ -128,4 +136,20 @@ pub(super) fn draft_card(t: Words, name: &str, place: &str, draft: &Draft) -> Ma
 
 pub(super) fn preview(text: &str) -> Markup {
     html! { span.muted dir="auto" { (inert::line(text, 90)) } }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::page::words::LANGUAGES;
+
+    #[test]
+    fn a_draft_whose_newsroom_is_no_longer_listed_opens_with_none_chosen() {
+        let listed = [Newsroom { id: 1, name: "Herald".into(), open: true, mailbox_down: None }];
+        let asks = |chosen| {
+            let list = chooser(Words(&LANGUAGES[0]), &listed, chosen).into_string();
+            list.contains(r#"value="" disabled selected"#)
+        };
+        assert_eq!([None, Some(1), Some(2)].map(asks), [true, false, true]);
+    }
 }
