@@ -8,7 +8,7 @@ from playwright.sync_api import Page, expect
 
 from screens import Screens
 from support import until
-from terminal import Demo, Phone, answer, frozen
+from terminal import Demo, Phone, answer, at_desk, found, frozen
 
 from .source_steps import SMALL, address, begin_conversation, expect_draft, second_tab, unlock
 from .steps import Visit, press, send, settle, shoot, start, type_phrase, words, write
@@ -321,6 +321,23 @@ def test_without_scripts_only_the_reply_that_a_screen_opened_at_is_seen_unasked(
         expect(page.locator("[data-unseen]")).to_have_count(2)
         press(page, "I have read these replies")
         expect(page.locator("[data-unseen]")).to_have_count(0)
+
+
+@pytest.mark.parametrize("scripts", [False])
+def test_without_scripts_an_answer_has_seen_the_reply_that_its_screen_opened_at(
+    visit: Visit, owner: Phone, demo: Demo, scripts: bool
+) -> None:
+    word = owner.passphrase.replace(" ", "")
+    owner.json("send", "--to", demo["newsroom"], word)
+    answer(demo, word, "May we print your name?")
+    with owner.serving() as url:
+        page = unlock(visit(url, viewport=SMALL, java_script_enabled=scripts), owner)
+        until(lambda: "your name" in page.request.get(address(page, "live-1")).text())
+        page.click("a.thread")
+        page.fill("#text", "Gladly")
+        press(page, "Send")
+        until(lambda: found(demo, f"{word} Gladly"))
+    assert "before the source had" not in at_desk(demo, "export", found(demo, word)[0]["id"])
 
 
 def test_sending_a_text_leaves_an_equal_draft_elsewhere(page: Page, demo: Demo) -> None:

@@ -344,8 +344,13 @@ impl Source {
     /// made changes nothing. It waits for the disk.
     #[cfg(feature = "page")]
     pub(crate) fn mark_seen_through(&self, thread: u32, reply: u32) -> Result<(), SourceError> {
-        self.with(move |phone, _| phone.mark_seen(id(thread), reply))?;
-        self.await_kept()
+        self.note_seen_through(thread, reply).and_then(|()| self.await_kept())
+    }
+
+    /// The same, without that wait.
+    #[cfg(feature = "page")]
+    pub(crate) fn note_seen_through(&self, thread: u32, reply: u32) -> Result<(), SourceError> {
+        self.with(move |phone, _| phone.mark_seen(id(thread), reply))
     }
 
     fn with<R: Send + 'static>(

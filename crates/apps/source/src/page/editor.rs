@@ -520,6 +520,10 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
     let Some(mut editor) = editors.find(written, signed_in) else {
         return Ok(refused("unsent-wiped"));
     };
+    // This comes first, since a message names the replies that had been seen.
+    let seen = if written.then == Then::Seen { written.last_reply } else { written.opened_at };
+    let seen = editor.thread.zip(seen).filter(|_| signed_in);
+    seen.inspect(|(thread, reply)| _ = page.source.note_seen_through(*thread, *reply));
     if let Err(why) = page.keep(&mut editors, &mut editor, written) {
         // A message needs no place among the drafts.
         let is_send = signed_in && written.then == Then::Send;
@@ -587,7 +591,6 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         Then::Clear => about("clear"),
         Then::Delete => about("delete"),
     };
-    let seen = if written.then == Then::Seen { written.last_reply } else { written.opened_at };
     let has_sent = written.then == Then::Send && editor.sent == Some(written.mark());
-    Ok(Outcome { next, notice, draft: editor.draft, has_sent, seen: editor.thread.zip(seen) })
+    Ok(Outcome { next, notice, draft: editor.draft, has_sent, seen })
 }
