@@ -115,6 +115,7 @@ def test_only_the_picture_on_the_screen_is_sent_and_a_lock_forgets_it(
     source = page.locator("#picture img").evaluate("it => it.src")
     press(page, "Lock")
     assert unlock(page, owner).request.get(source).status == 404
+    assert "add it again" in page.inner_text("main")
 
 
 def test_both_pages_show_one_code_with_the_newsrooms_words(

@@ -109,6 +109,7 @@ picture-enlarge = Show the picture at full size
 picture-result = This is just what the newsroom will see. Tap it to check that it can be read. If the page locks before you send it, you must add it again.
 picture-wait = It takes { $size } KiB, and about { $count } min to send while this program runs.
 picture-risk = What a picture shows can identify you: a name, a watermark, a reflection or a room. It also hides among far fewer phones than a short text, if someone both watches the network and has broken into the newsroom's mailbox. Typing out what matters is safer.
+picture-dropped = The page locked before your picture was sent, and did not keep it; add it again.
 picture-remove = Remove the picture
 unsent-picture = Nothing was sent, because the picture on that screen is no longer attached; look again.
 hand-over = Larger files

@@ -111,6 +111,7 @@ picture-enlarge = Mostrar la imagen a tamaño completo
 picture-result = Esto es exactamente lo que verá la redacción. Tócala para comprobar que se puede leer. Si la página se bloquea antes de enviarla, tendrás que añadirla de nuevo.
 picture-wait = Ocupa { $size } KiB y tarda unos { $count } min en enviarse mientras este programa esté en marcha.
 picture-risk = Lo que muestra una imagen puede identificarte: un nombre, una marca de agua, un reflejo o una habitación. Además, se oculta entre muchos menos teléfonos que un texto corto, si alguien vigila la red y también ha entrado en el buzón de la redacción. Es más seguro escribir lo que importa.
+picture-dropped = La página se bloqueó antes de enviar tu imagen y no la conservó; añádela de nuevo.
 picture-remove = Quitar la imagen
 unsent-picture = No se envió nada, porque la imagen de esa pantalla ya no está adjunta; vuelve a mirar.
 hand-over = Archivos más grandes

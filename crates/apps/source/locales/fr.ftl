@@ -111,6 +111,7 @@ picture-enlarge = Afficher l’image en taille réelle
 picture-result = Voici exactement ce que verra la rédaction. Touchez l’image pour vérifier qu’elle est lisible. Si la page se verrouille avant l’envoi, il faudra l’ajouter de nouveau.
 picture-wait = Elle pèse { $size } Kio, et son envoi prend environ { $count } min de fonctionnement de ce programme.
 picture-risk = Ce que montre une image peut vous identifier : un nom, un filigrane, un reflet ou une pièce. Elle se cache aussi parmi bien moins de téléphones qu’un texte court, si quelqu’un surveille le réseau et s’est introduit dans la boîte de la rédaction. Il est plus sûr de recopier l’essentiel.
+picture-dropped = La page s’est verrouillée avant l’envoi de votre image et ne l’a pas conservée. Ajoutez-la de nouveau.
 picture-remove = Retirer l’image
 unsent-picture = Rien n’a été envoyé, car l’image de cet écran n’est plus jointe ; vérifiez de nouveau.
 hand-over = Fichiers plus gros

@@ -68,7 +68,7 @@ pub async fn home(State(page): Shared, t: Words, headers: HeaderMap) -> Screen {
         }
         Some(list) => {
             page.take_word_of_sending();
-            Ok(views::home(t, list?, page.take_notice()))
+            Ok(views::home(t, list?, page.take_notice().or_else(|| page.take_word_of_a_picture())))
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct Editors {
     pub attached: Attachments,
     /// A message has been sent, and no screen has shown it yet.
     has_unshown: bool,
+    /// A lock has dropped a picture, and no screen has said so yet.
+    has_dropped: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -168,6 +170,11 @@ impl Page {
         has_unshown.then(|| Notice::done("sent"))
     }
 
+    pub(super) fn take_word_of_a_picture(&self) -> Option<Notice> {
+        let has_dropped = block_in_place(|| std::mem::take(&mut held(&self.editors).has_dropped));
+        has_dropped.then(|| Notice::refused("picture-dropped"))
+    }
+
     /// The longest text that an editor could send now.
     pub(super) fn room(&self, Showing { ticket }: Showing) -> Result<u32, SourceError> {
         let editors = block_in_place(|| held(&self.editors));
@@ -178,7 +185,7 @@ impl Page {
     /// Closes the vault. A locked phone takes any text as a draft, sealed until the next unlock.
     pub(super) fn close_vault(&self, editors: &mut Editors) -> Result<(), SourceError> {
         let locked = self.source.lock();
-        editors.attached.clear();
+        editors.has_dropped |= !std::mem::take(&mut editors.attached).is_empty();
         editors.has_unshown = false;
         editors.all.iter_mut().for_each(|editor| editor.chosen = None);
         for (draft, replaces) in editors.returned.take_all() {
@@ -314,7 +321,14 @@ impl Page {
 impl Default for Editors {
     fn default() -> Self {
         let (all, returned, attached) = Default::default();
-        Self { vault: rand::random(), all, returned, attached, has_unshown: false }
+        Self {
+            vault: rand::random(),
+            all,
+            returned,
+            attached,
+            has_unshown: false,
+            has_dropped: false,
+        }
     }
 }
 
