@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from PIL import Image
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 from founders import Coalition
 from terminal import Demo, Phone
@@ -50,11 +50,33 @@ def test_the_form_stays_shut_and_says_why_however_long_a_send_takes(page: Page) 
     settle(page)
     # A browser lets no test look at a page that is waiting for its next, so this answer never comes.
     page.evaluate("addEventListener('submit', (event) => event.preventDefault())")
+    # Its live part hears what it would while the program was saving.
+    page.route("**/live-write*", lambda it: it.fulfill(response=it.fetch(), status=204, body=""))
     press(page, "Send")
     page.clock.fast_forward("02:00")
     assert not page.locator("#text").is_editable()
     assert page.locator("#newsroom").evaluate("it => it.inert")
     expect(page.get_by_text("is being saved")).to_be_visible()
+    page.unroute_all(behavior="ignoreErrors")
+
+
+@pytest.mark.parametrize("has_arrived", [False, True])
+def test_a_send_that_is_stopped_in_the_browser_leaves_no_form_shut(
+    page: Page, has_arrived: bool
+) -> None:
+    type_tip(page, "Post", "Second thoughts")
+    settle(page)
+
+    def stop(route: Route) -> None:
+        if has_arrived:
+            route.fetch(max_redirects=0)
+        route.abort("aborted")
+
+    page.route("**/editor", stop)
+    page.click("#send", no_wait_after=True)
+    expect(page.locator("#text")).to_be_editable()
+    assert page.input_value("#text") == ("" if has_arrived else "Second thoughts")
+    assert page.locator("article.mine").count() == has_arrived
 
 
 def test_a_reload_during_a_send_says_that_it_is_under_way_and_then_that_it_went(

@@ -175,6 +175,13 @@ impl Page {
         has_dropped.then(|| Notice::refused("picture-dropped"))
     }
 
+    /// The screen that follows an editor's Send, if it has sent.
+    pub(super) fn sequel(&self, Showing { ticket }: Showing) -> Option<String> {
+        let editors = block_in_place(|| held(&self.editors));
+        let editor = editors.all.iter().find(|one| Some(one.ticket) == ticket)?;
+        editor.sent.map(|_| editor.place())
+    }
+
     /// The longest text that an editor could send now.
     pub(super) fn room(&self, Showing { ticket }: Showing) -> Result<u32, SourceError> {
         let editors = block_in_place(|| held(&self.editors));

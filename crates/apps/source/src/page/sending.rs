@@ -6,7 +6,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -33,11 +33,15 @@ impl Drop for Sending<'_> {
     }
 }
 
-/// Stands in for a screen that shows messages or drafts. A live part is told to stay as it is.
+/// Stands in for a screen that shows messages or drafts. A live part is told to stay as it is,
+/// and afterwards where its editor's Send led, in case the browser was stopped on the way there.
 pub async fn guard(State(page): Shared, t: Words, request: Request, next: Next) -> Response {
     let visit = SignedIn::of(&page, page.sessions.peek(request.headers()));
-    if visit.is_none() || page.sends.0.load(SeqCst) == 0 {
+    if visit.is_none() {
         next.run(request).await
+    } else if page.sends.0.load(SeqCst) == 0 {
+        let sequel = Query::try_from_uri(request.uri()).ok().and_then(|it| page.sequel(it.0));
+        (sequel.map(|screen| [("x-sequel", screen)]), next.run(request).await).into_response()
     } else if super::is_live(request.uri()) {
         StatusCode::NO_CONTENT.into_response()
     } else {

@@ -3,6 +3,7 @@
 
 const REFRESH_MS = 700;
 const REFUSAL_MS = 20_000;
+const STOPPED_REFRESHES = 7;
 
 function duration(ms) {
   const seconds = Math.ceil(ms / 1000);
@@ -60,6 +61,19 @@ function renewChoices() {
   }
 }
 
+// A press that has led to no new screen, though the program is at work on none, was stopped.
+let awaited = null;
+
+function mindPress({ status, headers }) {
+  if (!awaited) return;
+  awaited.refreshes = status === 200 ? awaited.refreshes + 1 : 0;
+  if (awaited.refreshes < STOPPED_REFRESHES) return;
+  awaited.refreshes = 0;
+  if (headers.has("x-sequel")) return location.replace(`./${headers.get("x-sequel")}`);
+  awaited.giveUp();
+  awaited = null;
+}
+
 async function refresh(part, last) {
   if (session.ended) return;
   let shown = last;
@@ -67,6 +81,7 @@ async function refresh(part, last) {
   const address = part.dataset.live + (field ? `?ticket=${field.form.ticket.value}` : "");
   const response = document.hidden ? null : await session.ask(address).catch(() => null);
   if (response?.redirected) return session.end();
+  if (response) mindPress(response);
   if (response?.status === 200) shown = await response.text().catch(() => last);
   else if (response && !response.ok) shown = `<p class="notice bad">${say("deleted")}</p>`;
   if (shown !== last) {
@@ -108,13 +123,14 @@ addEventListener("click", async ({ target }) => {
     if (choice) choice.inert = isHeld;
   }
   hold(true);
+  awaited = null;
   await session.save();
   // Any other press ends on a new screen, but a form that is too large to read stays where it is.
   if (!session.reachable) hold(false);
   else if (send.disabled) {
     sign.hidden = true;
     setTimeout(hold, REFUSAL_MS, false);
-  }
+  } else awaited = { refreshes: 0, giveUp: () => hold(false) };
 });
 addEventListener("scroll", reportSeen, { passive: true });
 // By the second frame the screen has opened at its `autofocus`.
