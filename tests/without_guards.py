@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Takes each safety rule out of a copy of the code, and checks that a test then fails.
 
-Arguments choose the rules whose names contain them. `--find` only looks for each rule's text.
+Arguments choose the rules whose names contain them. Those of "a phone's" take minutes each, and run
+only if chosen. `--find` only looks for each rule's text.
 """
 
 import argparse
@@ -26,6 +27,8 @@ class Guard:
     symptom: str
     """What the failing test, or the compiler, must say."""
 
+
+LIVES = "-p lanternwire-source --lib lives::"
 
 GUARDS = [
     Guard(
@@ -111,6 +114,55 @@ GUARDS = [
         "--workspace --test authorities an_authority_that_forgot_its_votes",
         "two documents",
     ),
+    Guard(
+        "a phone's survey on waking",
+        [("roles/client/src/view.rs", "self.note_waking(now);", "")],
+        LIVES,
+        "short runs carry too few pieces",
+    ),
+    Guard(
+        "a phone's refusal of old cards and dates",
+        [
+            (
+                "roles/client/src/view.rs",
+                "round - self.network.genesis().params.keep_rounds",
+                "Round(0)",
+            ),
+            ("roles/client/src/mail/mod.rs", "era.plus(Tip::LIFE / 2)", "era.plus(Tip::LIFE << 9)"),
+        ],
+        LIVES,
+        "given up early",
+    ),
+    Guard(
+        "a phone's note of a withdrawn tip",
+        [
+            (
+                "roles/client/src/outbox/mod.rs",
+                "if self.drop_where(is_it) {",
+                "if self.queue.extract_if(.., |one| is_it(one)).count() > 0 {",
+            )
+        ],
+        LIVES,
+        "it never arrived",
+    ),
+    Guard(
+        "a phone's spare vault",
+        [("apps/source/src/vault.rs", "StorageFull | QuotaExceeded", "QuotaExceeded")],
+        LIVES,
+        "only full takes every change",
+    ),
+    Guard(
+        "a phone's look for a tip that may have left",
+        [("roles/client/src/mail/tips.rs", "self.is_opened || self.is_busy()", "false")],
+        LIVES,
+        "a look has missed the reply",
+    ),
+    Guard(
+        "a phone's new key for each state of its outbox",
+        [("roles/client/src/outbox/state.rs", "shuts_the_old && !self.may_be_old", "false")],
+        LIVES,
+        "its outbox proves a tip",
+    ),
 ]
 
 
@@ -175,6 +227,7 @@ def main() -> int:
         parser.error("no rule's name contains those words")
     if lost := [line for guard in guards for line in lost_texts(guard)]:
         sys.exit("\n".join(lost))
+    guards = [one for one in guards if args.words or one.test != LIVES]
     missed = [] if args.find else [guard for guard in guards if not is_caught(guard)]
     return 1 if missed else 0
 

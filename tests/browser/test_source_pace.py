@@ -1,5 +1,6 @@
 """The source's page with the default 48 s between slots, where a long text takes a minute to save."""
 
+import os
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
@@ -12,6 +13,7 @@ from founders import Coalition
 from terminal import Demo, Phone
 
 from .source_steps import attach, expect_draft, second_tab, unlock
+from .source_walk import Walk
 from .steps import press, settle
 from .timing import slow_answers
 
@@ -158,3 +160,11 @@ def test_a_picture_goes_only_with_its_own_draft(page: Page, tmp_path: Path, capt
     press(page, "Send")
     expect(page.locator("article.mine .badge")).to_have_count(1)
     expect(page.locator("h1")).to_contain_text("Gazette")
+
+
+@pytest.mark.parametrize("seed", os.environ.get("LANTERNWIRE_LIVES", "7").split())
+def test_each_text_goes_once_to_its_own_newsroom_whatever_is_pressed_meanwhile(
+    page: Page, owner: Phone, tmp_path: Path, seed: str
+) -> None:
+    Image.new("RGB", (60, 40), "blue").save(picture := tmp_path / "small.png")
+    Walk(page, owner, picture, ["Gazette", "Post"]).take(int(seed))

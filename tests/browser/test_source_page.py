@@ -337,7 +337,7 @@ def test_without_scripts_an_answer_has_seen_the_reply_that_its_screen_opened_at(
         page.fill("#text", "Gladly")
         press(page, "Send")
         until(lambda: found(demo, f"{word} Gladly"))
-    assert "before the source had" not in at_desk(demo, "export", found(demo, word)[0]["id"])
+    assert b"before the source had" not in at_desk(demo, "export", found(demo, word)[0]["id"])
 
 
 def test_sending_a_text_leaves_an_equal_draft_elsewhere(page: Page, demo: Demo) -> None:

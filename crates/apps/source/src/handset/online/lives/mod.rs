@@ -3,6 +3,7 @@
 
 mod days;
 mod owner;
+mod seizure;
 
 use self::owner::Owner;
 use super::*;

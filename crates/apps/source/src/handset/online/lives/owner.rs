@@ -6,6 +6,7 @@ use lanternwire_machine::WatchedDisk;
 use lanternwire_message::Body;
 
 use super::days::{Fault, LAST_DAY, Step, draw};
+use super::seizure::proves_a_tip;
 use super::{ERA, *};
 use crate::hosted::Hosted;
 
@@ -121,6 +122,7 @@ impl Owner {
     pub fn act(&mut self, rig: &mut Rig, record: &Record, now: u64, goes_on: bool) -> bool {
         loop {
             self.glance(rig, record, now);
+            assert!(!proves_a_tip(rig.world.disk(self.app)), "its outbox proves a tip");
             if self.steps.is_empty() && !self.is_last_day {
                 self.steps = if goes_on { draw(&mut self.rng) } else { LAST_DAY.into() }.into();
                 self.is_last_day = !goes_on;
@@ -179,10 +181,13 @@ impl Owner {
             Step::Confirm => return self.confirm(),
             Step::Look => _ = self.with(rig, |app, _| app.phone.check_now()),
             Step::Leave => {
-                self.with(rig, |app, io| {
+                let saved = self.with(rig, |app, io| {
                     app.is_resumed = false;
-                    app.phone.lock(io).and_then(|()| app.phone.save(io)).ok();
+                    app.phone.lock(io).and_then(|()| app.phone.save(io))
                 });
+                if let (Some(saved), Some(App(_, None))) = (saved, rig.world.get(self.app)) {
+                    saved.expect("a disk that is only full takes every change");
+                }
             }
             Step::Kill => rig.world.kill(self.app),
             Step::Cut(steps) => rig.world.crash_after(self.app, steps),
