@@ -312,8 +312,13 @@ pub(super) fn behind(
 
 /// Writes the genesis together with the newest directory.
 pub fn export(network: &Network, out: &Path) -> Result<()> {
-    let newest = Witnesses::find(network)?.newest;
     let held = files::read_genesis(out).ok().filter(|held| held.id() == network.id());
+    ensure!(
+        held.is_some() || !out.metadata().is_ok_and(|file| file.len() > 0),
+        "{} already exists, and is not this network's genesis; choose a new file",
+        out.display()
+    );
+    let newest = Witnesses::find(network)?.newest;
     if let Some(better) = held.as_ref().and_then(|held| held.checkpoint_after(&newest)) {
         bail!(
             "{} already holds epoch {}, and the witnesses that were found are behind that; give it \

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use lanternwire_crypto::Secret;
 use lanternwire_directory::{Authority, Ledger};
 use lanternwire_founding::{BeaconShare, Petition};
@@ -234,16 +234,38 @@ fn authority_key(root: &Identity, serial: u32, salt: u16) -> Identity {
     Identity::from_seed(Digest::of("lanternwire/1/authority-key", &parts).0)
 }
 
+/// What a command is making. It is removed if the command fails, so that it can be run again.
+struct Unfinished(Vec<PathBuf>);
+
+impl Unfinished {
+    fn new<const N: usize>(paths: [PathBuf; N]) -> Result<Self> {
+        if let Some(folder) =
+            paths.iter().find(|path| path.symlink_metadata().is_ok()).and_then(|it| it.parent())
+        {
+            bail!("{} is in use; choose a new folder", folder.display());
+        }
+        Ok(Self(paths.into()))
+    }
+
+    fn keep(mut self) {
+        self.0.clear();
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        for path in &self.0 {
+            std::fs::remove_file(path).or_else(|_| std::fs::remove_dir_all(path)).ok();
+        }
+    }
+}
+
 impl NewSeat {
     pub fn run(self) -> Result<()> {
         let (keys, network) = (Keys(&self.keys), self.genesis.read()?);
-        for (folder, made) in [(&self.keys, Keys::SEAT), (&self.out, "authority")] {
-            ensure!(
-                !folder.join(made).exists(),
-                "{} is in use; choose a new folder",
-                folder.display()
-            );
-        }
+        let made =
+            [self.keys.join(Keys::SEAT), self.out.join("authority"), self.out.join("witness")];
+        let unfinished = Unfinished::new(made)?;
         let root = keys.first_root()?;
         let witness = Endpoint { peers: self.witness, public_port: self.public_port };
         let seat = keys.seat(0, self.name, self.authority, witness)?;
@@ -251,6 +273,7 @@ impl NewSeat {
         keys.write_homes(&self.out, Some(&network), &seat)?;
         let petition = self.out.join("seat.petition");
         files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
+        unfinished.keep();
         println!("Your root key is {}. Read it to the other seats.", root.id());
         println!("Start both servers from {} now. They wait for their seat.", self.out.display());
         println!(
@@ -270,14 +293,18 @@ impl StandIn {
         let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
             .with_context(|| format!("this seat has no keys number {}", self.number))?;
         ensure!(
-            self.out.read_dir().map_or(true, |mut entries| entries.next().is_none()),
+            self.out
+                .read_dir()
+                .map_or(self.out.symlink_metadata().is_err(), |mut it| it.next().is_none()),
             "{} is in use; choose a new folder",
             self.out.display()
         );
+        let unfinished = Unfinished(vec![self.out.clone()]);
         keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), Some(&network), &key)?;
         let data = self.out.join("data");
         files::claim_folder(&data)?;
         files::write(&data.join(Authority::stand_in_file(key.id())), b"")?;
+        unfinished.keep();
         println!(
             "Wrote {}. Run it only if the old authority is gone for good,",
             self.out.display()
@@ -299,11 +326,7 @@ impl Rekey {
              If seats have been added, put the genesis.bin of `coalition export` in {}",
             self.keys.display()
         );
-        ensure!(
-            !self.out.join("authority").exists(),
-            "{} is in use; choose a new folder",
-            self.out.display()
-        );
+        let unfinished = Unfinished::new(["authority", "witness"].map(|it| self.out.join(it)))?;
         let old = keys.last_seat(&known)?;
         let witness = Endpoint {
             peers: self.witness.unwrap_or(old.witness_address.peers),
@@ -315,6 +338,7 @@ impl Rekey {
         let petition = self.out.join("seat.petition");
         let at = whereabouts(&seat);
         files::write(&petition, &codec::encode(&Petition::Seat(Signed::new(seat, &root))))?;
+        unfinished.keep();
         println!("Wrote new folders for both servers in {}.", self.out.display());
         println!("They are for {at}.");
         println!("Next: `lanternwire coalition submit --wait {}`,", petition.display());

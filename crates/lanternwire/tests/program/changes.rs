@@ -191,6 +191,36 @@ fn a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address() {
 }
 
 #[test]
+fn a_slip_in_a_name_destroys_no_key_and_a_command_that_failed_can_be_run_again() {
+    let it = found(0);
+    let root = || fs::read(it.path().join("keys-ada/root.key")).unwrap();
+    let before = root();
+    it.refused(&format!("coalition export {GENESIS} --out keys-ada/root.key"), "already exists");
+    let stand_in = "coalition stand-in --keys keys-ada --number 0 --out";
+    it.refused(&format!("{stand_in} keys-ada/root.key"), "in use");
+    it.refused("coalition rekey --keys keys-ada --out ben", "in use");
+    assert!(root() == before && it.path().join("ben/witness").exists());
+
+    let eve = "--name eve --authority localhost:1 --witness localhost:2 --public-port 3";
+    for (command, out) in [
+        ("coalition rekey --keys keys-ada".to_owned(), "again"),
+        (format!("coalition new-seat {GENESIS} --keys keys-eve {eve}"), "eve"),
+    ] {
+        let (command, last) =
+            (format!("{command} --out {out}"), it.path().join(out).join("seat.petition"));
+        fs::create_dir_all(&last).unwrap();
+        it.refused(&command, "seat.petition");
+        fs::remove_dir(&last).unwrap();
+        passes(it.path(), &command);
+    }
+    let [share, aside] = ["keys-ada/beacon.key", "aside"].map(|name| it.path().join(name));
+    fs::rename(&share, &aside).unwrap();
+    it.refused(&format!("{stand_in} stand-in"), "beacon.key");
+    fs::rename(&aside, &share).unwrap();
+    passes(it.path(), &format!("{stand_in} stand-in"));
+}
+
+#[test]
 fn doctor_looks_at_the_data_folder_and_at_every_port() {
     let mut it = found(0);
     it.stop("dev/");
