@@ -149,14 +149,15 @@ fn a_charts_pale_grid_does_not_put_its_black_print_on_black() {
 
 #[test]
 fn labels_show_if_they_are_faint_or_share_a_chart_with_lines_of_every_shade() {
-    let charts: [&[[u8; 2]]; 3] = [
+    let charts: [&[[u8; 2]]; 4] = [
+        &[[38, 255], [255, 255], [110, 255], [147, 255]],
         &[[0, 115], [255, 255]],
         &[[255, 255], [105, 255], [50, 255]],
         &[[255, 255], [128, 255], [0, 255]],
     ];
     for inks in charts {
         let ink = |x: u32| inks.get(x as usize / 32).filter(|_| x % 32 >= 16).unwrap_or(&[0, 0]);
-        let chart = image::GrayAlphaImage::from_fn(112, 16, |x, _| image::LumaA(*ink(x)));
+        let chart = image::GrayAlphaImage::from_fn(144, 16, |x, _| image::LumaA(*ink(x)));
         let shown = at_the_desk(&saved(chart, ImageFormat::Png));
         let stands_out = |stripe| shown[(32 * stripe + 24, 8)][1].abs_diff(shown[(8, 8)][1]) > 40;
         assert!((0..inks.len() as u32).all(stands_out), "{inks:?}");
