@@ -147,18 +147,35 @@ fn nor_does_it_send_one_that_was_waiting_to_be_sealed() {
     put_back_after_half_a_year(written_after(21, true));
 }
 
-#[test]
-fn a_tip_arrives_though_a_date_that_had_been_lost_is_put_right_after_its_writing() {
+/// A phone has been away for 38 eras. Its date is `slow` by so many when its source writes offline,
+/// and is put right as it connects.
+fn written_before_the_date_is_set(slow: u64) -> Rig {
     let mut rig = Rig::new(Params { epoch_rounds: 50, keep_rounds: 6 * SHORT_ERA, ..params() });
     rig.run(3 * SHORT_ERA);
     rig.stop();
     rig.run(38 * SHORT_ERA);
-    let behind = rig.world.elapsed().as_millis() as i64;
+    let behind = (slow * SHORT_ERA * rig.params.round_ms) as i64;
     rig.world.skew(rig.phone, -behind);
     rig.set_offline(true);
     rig.start();
     rig.send("late");
     rig.restart_online();
     rig.world.skew(rig.phone, behind);
-    rig.unlock_and_see_it_arrive();
+    rig
+}
+
+#[test]
+fn a_tip_arrives_though_a_date_that_had_been_lost_is_put_right_after_its_writing() {
+    written_before_the_date_is_set(41).unlock_and_see_it_arrive();
+}
+
+/// That phone can't be told from a copy that is put back.
+#[test]
+#[should_panic(expected = "it has failed")]
+fn a_tip_arrives_though_the_date_had_stood_still_for_half_a_year_until_after_its_writing() {
+    let mut rig = written_before_the_date_is_set(38);
+    rig.unlock();
+    rig.run(60);
+    assert!(rig.state() != Progress::Failed, "it has failed");
+    assert_eq!(rig.tips(), ["late"]);
 }
