@@ -4,6 +4,6 @@
 - **How it showed.** Every server was put back to a backup, and the seats signed the lost epochs' numbers again. A phone that held the abandoned ones reported an outage.
 - **Cause.** While the network was behind it, the phone asked for nothing, and would have taken nothing. Once the network had passed it, every delta was from another directory of the same number. None fitted, and relays keep a base for 30 days.
 - **Fix.** Bulletins of an epoch that should be over make the phone ask for that server's directory. It starts again from one that a quorum has signed later, under no older keys. After a delta that doesn't fit, it asks for the whole.
-- **What failed.** With five relays the second half didn't show, since two draws of one cascade can be alike.
+- **What failed.** At first the second half didn't show. The same relays give the same draw for an epoch, so the test has some of them down in the abandoned ones.
 - **Cost.** A server that lies can make a phone fetch one whole directory in a survey, as it could before.
 - **Test.** Those of `phone::rollbacks`.

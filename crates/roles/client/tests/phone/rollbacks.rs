@@ -15,6 +15,8 @@ fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
     servers.extend(rig.authorities.iter().chain(&rig.replicas));
     rig.world.kill(rig.desks[0]);
     let copies = Vec::from_iter(servers.iter().map(|one| rig.world.disk(*one).clone()));
+    // So that the abandoned directories differ from those that take their numbers.
+    servers[..6].iter().for_each(|relay| rig.world.kill(*relay));
     rig.run(lost * EPOCH);
     servers.iter().chain(away.map(|_| &phone.0)).for_each(|one| rig.world.kill(*one));
     for (server, copy) in servers.into_iter().zip(copies) {
@@ -33,7 +35,7 @@ fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
 
 #[test]
 fn a_phone_follows_a_network_that_was_put_back_and_has_passed_its_epoch() {
-    sends_after_a_rollback(2, Some(6));
+    sends_after_a_rollback(3, Some(7));
 }
 
 #[test]
