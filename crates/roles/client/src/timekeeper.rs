@@ -91,6 +91,10 @@ impl Timekeeper {
         self.survey.is_some()
     }
 
+    pub fn has_an_answer(&self) -> bool {
+        self.survey.as_ref().is_some_and(|survey| survey.answers() > 0)
+    }
+
     /// Whether no survey is running, or waiting for its time.
     pub fn is_settled(&self) -> bool {
         self.trusted.is_some() && !self.wanted && self.contrary < CONTRARY && !self.is_surveying()

@@ -38,6 +38,9 @@ const SILENT_SLOTS: u64 = 4;
 /// More than the three keys and the card of one mailbox take.
 const MAILBOX_BYTES: usize = 6 << 10;
 
+/// A path that has never been timed is given so many times the usual patience for its first answer.
+const FIRST_PATIENCE: u32 = 3;
+
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -83,6 +86,8 @@ pub struct View {
     /// The first slot since a door last gave its status.
     silent_since: Option<Steady>,
     surveyed: Vec<Surveyed>,
+    /// When the first survey began, until it is over.
+    first_survey: Option<Steady>,
     /// A delta has not fitted its directory, which the network may have abandoned.
     lacks_base: bool,
 }
@@ -165,6 +170,7 @@ impl View {
             polled: io.now.steady,
             silent_since: None,
             surveyed: Vec::new(),
+            first_survey: None,
             lacks_base: false,
         })
     }
@@ -415,7 +421,7 @@ impl View {
         let is_over =
             self.time.note(reading, self.newest().thresholds().some_honest, io.now.steady);
         if is_over {
-            self.clock = self.time.trusted.or(self.clock);
+            (self.clock, self.first_survey) = (self.time.trusted.or(self.clock), None);
             let most = SURVEYED.max(self.newest().seats.len());
             (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
         }
@@ -469,6 +475,9 @@ impl View {
         self.confirmed = Confirmed::by_directory(self.newest()).later(since);
         self.age(io.now);
         self.note_waking(now);
+        while self.first_survey_ends().is_some_and(|end| now >= end) {
+            self.note_time((None, None), io);
+        }
         self.survey_time(io);
         if let Some(clock) = self.time.trusted {
             self.fast_by = self.by_device.0.saturating_sub(clock.round(now).0);
@@ -492,7 +501,7 @@ impl View {
                 self.note_time((None, None), io);
             }
         }
-        self.errands.wake()
+        self.errands.wake().into_iter().chain(self.first_survey_ends()).min()
     }
 
     fn survey_time(&mut self, io: &mut Io) {
@@ -513,9 +522,17 @@ impl View {
         self.time.begin(asked, servers.len(), &params, io);
         let unheard = |server| Surveyed { server, signers: Vec::new(), is_set_back: false };
         self.surveyed = servers.iter().cloned().map(unheard).collect();
+        self.first_survey =
+            (self.clock.is_none() && self.time.path.is_zero()).then_some(io.now.steady);
+        let patience = self.patience() * self.first_survey.map_or(1, |_| FIRST_PATIENCE);
         for (index, server) in servers.into_iter().enumerate() {
-            self.errands.start(Need::Time(index), &Request::Time, vec![server], self.patience());
+            self.errands.start(Need::Time(index), &Request::Time, vec![server], patience);
         }
+    }
+
+    /// Once an answer has timed the path, the first survey's other servers get no more time than is usual.
+    fn first_survey_ends(&self) -> Option<Steady> {
+        Some(self.first_survey.filter(|_| self.time.has_an_answer())? + self.patience())
     }
 
     fn fetch_directory(&mut self, io: &mut Io) {

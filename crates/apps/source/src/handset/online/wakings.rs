@@ -105,9 +105,7 @@ fn a_run_of_a_minute_from_a_cold_start_carries_a_packet_whenever_it_begins() {
     }
 }
 
-/// Its survey and its early call take more than a minute has beyond a slot and an answer.
 #[test]
-#[should_panic(expected = "a minute has had no slot")]
 fn so_it_does_on_a_path_that_takes_four_seconds() {
     assert_eq!(cold_runs(60, 4000), 24, "a minute has had no slot");
 }
