@@ -173,9 +173,9 @@ impl Conversation {
         Heading { rank, ..self.next_heading(written, rng.random_range(1..=u64::MAX)) }
     }
 
-    /// The `seconds` with which a tip was begun, or 0 if an earlier release noted none.
-    pub fn began(&self, heading: &Heading) -> u64 {
-        self.ranking.seconds(heading.rank)
+    /// The `seconds` with which a tip was begun. An announcement has none, nor has an earlier release's tip.
+    pub fn began(&self, heading: &Heading) -> Option<u64> {
+        (heading.rank > 0).then(|| self.ranking.seconds(heading.rank))
     }
 
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {

@@ -82,9 +82,10 @@ impl<'a> Context<'a> {
     /// The era in which a tip was written. A later one would outlast its desk's memory of it, and a
     /// copy of the phone could then have it shown again.
     fn era_of(&self, heading: &Heading, conversation: &Conversation) -> Era {
-        let (params, then) = (self.view.params(), Duration::from_secs(conversation.began(heading)));
+        let (params, then) =
+            (self.view.params(), conversation.began(heading).map(Duration::from_secs));
         let earliest = Era(heading.written.0.saturating_sub(1)).start(params);
-        let round = self.view.when(Wall(then), earliest, self.round);
+        let round = then.and_then(|then| self.view.when(Wall(then), earliest, self.round));
         Era::of(params, round.unwrap_or(self.view.latest(self.round))).max(heading.written)
     }
 
