@@ -8,4 +8,4 @@
 - **Cost.** While a peer lists something that it won't hand over, the others serve but are not ready. Stopping that peer ends it.
 - **Two more ways,** from a model tester of the core. A replica whose disk had been full lacked the present period's cells, which no listing shows, so it now has its peers pool those first. One on an empty disk went by one peer while the other was silent, though a tip may be on that one alone. It now needs both, also across a restart.
 - **What the fix broke.** A model tester of the fix found that two dead replicas could no longer be replaced: neither the survivor nor the first new one ever counted as caught up. Silent peers now count against being ready alone: `with_two_replicas_gone_the_survivor_and_the_first_new_one_have_caught_up`.
-- **What is left.** So a silent replica can be moved with no `--lost`, as on 0.5.0, though after another's lost disk it may hold a tip's only copy. A replica would have to be told which peer has been given up. The expected failure is `an_emptied_replica_has_not_caught_up_while_…`.
+- **What is left.** So a silent replica can be moved with no `--lost`, as on 0.5.0, though after another's lost disk it may hold a tip's only copy. That was [mended later](a-silent-replica-was-moved-with-the-only-copy.md).

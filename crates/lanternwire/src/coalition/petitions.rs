@@ -239,7 +239,7 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
 /// What `submit` does only if it is told to.
 #[derive(clap::Args)]
 pub struct Consent {
-    /// A replica that stays listed and is gone for good, with any mail that only it held
+    /// A replica that is gone for good, with any mail that only it held
     #[arg(long, value_name = "HOST:PORT")]
     lost: Vec<Address>,
     /// Switch a version on though some servers don't speak it. They stop until they are upgraded

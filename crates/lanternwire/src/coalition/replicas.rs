@@ -54,6 +54,7 @@ pub fn renew_one(places: &mut [Place]) {
 
 /// Another move may have taken effect since a petition was made, and its replica may not have caught
 /// up. Nothing tells a replica that is gone from one that is late, so the operator names the `lost`.
+/// To replace one of those strands nothing, whatever the others hold.
 pub fn check_move(
     listed: &[Replica],
     new: &[Replica],
@@ -63,15 +64,17 @@ pub fn check_move(
     let staying = Vec::from_iter(listed.iter().filter(|one| new.contains(one)));
     keeps_its_mail(listed, staying.len())?;
     let is_in_doubt = |one: &&&Replica| !is_caught_up(one.id) && !lost.contains(&one.address);
-    if staying.len() < listed.len()
+    let may_hold_mail = |one: &&Replica| is_caught_up(one.id) || !lost.contains(&one.address);
+    if let Some(leaving) = listed.iter().find(|one| !new.contains(one)).filter(may_hold_mail)
         && let Some(doubtful) = staying.iter().find(is_in_doubt)
     {
-        let at = super::quoted(&doubtful.address.to_string());
+        let [at, old] = [*doubtful, leaving].map(|one| super::quoted(&one.address.to_string()));
         bail!(
             "the replica at {at} doesn't answer the witnesses, or has yet to catch up, so the one \
-             that this replaces may hold mail that it lacks. Start or restart it, and wait until \
-             `lanternwire status` calls it ready. If it is gone for good, replace it first, or add \
-             `--lost {at}`"
+             that this replaces may hold mail that it lacks. Start every replica, that one too, and \
+             wait until `lanternwire status` calls them ready. If any is gone for good, don't wait: \
+             replace it first, and give its address with `--lost`. For the one that this replaces, \
+             that is `--lost {old}`"
         );
     }
     Ok(())
@@ -83,7 +86,8 @@ fn keeps_its_mail(listed: &[Replica], staying: usize) -> Result<()> {
         staying + 1 >= listed.len(),
         "that would replace {} of the newsroom's replicas at once, and strand the tips that they \
          hold. They are now at {}. Move one at a time: make a petition with one new address, \
-         submit it, start that replica, and wait until `lanternwire status` calls it ready",
+         submit it, start that replica, and wait until `lanternwire status` calls it ready. If the \
+         next is gone for good, don't wait, and give its address with `--lost`",
         listed.len() - staying,
         at.join(", ")
     );
@@ -147,8 +151,15 @@ mod tests {
     #[test]
     fn a_move_that_nothing_can_check_is_refused_until_each_silent_replica_is_called_lost() {
         assert!(!may_move([1, 2, 3], &[], &[]));
-        assert!(!may_move([1, 2, 3], &[], &[1, 2]));
+        assert!(!may_move([1, 2, 3], &[], &[1]));
         assert!(may_move([1, 2, 3], &[], &[1, 3]));
         assert!(may_move([1, 5, 3], &[], &[]), "a new name moves nothing");
+    }
+
+    #[test]
+    fn a_replica_that_is_called_lost_is_replaced_at_once_unless_it_answers() {
+        assert!(may_move([1, 2, 3], &[3], &[2]));
+        assert!(may_move([1, 2, 3], &[], &[2]));
+        assert!(!may_move([1, 2, 3], &[2, 3], &[2]));
     }
 }

@@ -310,7 +310,8 @@ fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
     eventually("it has copied the mail and the keys", || {
         let status = it.own_status("mistake");
         assert_ne!(status["ready"], true);
-        status["caught_up"] == true && status["key_periods"].as_u64() > Some(0)
+        !status["problems"].to_string().contains("It is copying")
+            && status["key_periods"].as_u64() > Some(0)
     });
     assert_eq!(it.doctor("mistake", "ports")["result"], "fail");
     it.stop("mistake");

@@ -16,7 +16,7 @@ pub struct Status {
     pub epoch: Epoch,
     /// Whether it has caught up and holds a key and a card for the present.
     pub ready: bool,
-    /// Whether it holds all that the peers which answer it do.
+    /// Whether it holds all that the peers which answer it do, and has copied both since it last lost mail.
     pub caught_up: bool,
     /// Whether most witnesses have told it the time since it started.
     pub clock_locked: bool,
@@ -120,7 +120,8 @@ impl Replica {
             (
                 self.is_whole && !self.origin.is_refilled,
                 "It began on an empty or old disk, and can't reach a replica that may hold mail which \
-                 it lacks. It takes tips meanwhile. Start that replica, or replace it.",
+                 it lacks. It takes tips meanwhile. Start that replica. If it is gone for good, replace \
+                 it now, with `coalition submit --lost`. This one is ready only after that.",
             ),
             (
                 !self.is_whole || !self.is_current(),

@@ -15,8 +15,9 @@ impl Replica {
         !(write_failed || copy_failed || pooling_failed.is_some() || self.shelf.tables.is_failing())
     }
 
+    /// This lets a peer be moved, so after a loss it takes the silent ones too.
     pub(crate) fn has_caught_up(&self) -> bool {
-        self.is_whole && self.cut_off.is_none()
+        self.is_whole && self.origin.is_refilled && self.cut_off.is_none()
     }
 
     pub(crate) fn take_stock(&mut self, hears_witnesses: bool, io: &mut Io) {

@@ -187,9 +187,8 @@ fn two_replicas_answer_within_a_round_of_their_failing_disks_recovery() {
     }
 }
 
-/// Having caught up is what lets another replica be moved.
 #[test]
-fn with_two_replicas_gone_the_survivor_and_the_first_new_one_have_caught_up() {
+fn with_two_replicas_gone_the_first_new_one_says_not_to_wait_for_it() {
     let (mut rig, _desk) = with_mail();
     let [first, second, survivor] = rig.replicas[..] else { panic!() };
     rig.world.kill(first);
@@ -198,15 +197,15 @@ fn with_two_replicas_gone_the_survivor_and_the_first_new_one_have_caught_up() {
     assert_eq!(rig.world.status(survivor)["caught_up"], true);
     rig.wipe(first);
     rig.run(8);
-    assert!([first, survivor].iter().all(|one| rig.world.status(*one)["caught_up"] == true));
+    assert_eq!(rig.world.status(survivor)["caught_up"], true);
+    assert!(rig.world.status(first)["problems"].to_string().contains("replace it now"));
     rig.wipe(second);
     rig.run(8);
     assert!(rig.replicas.iter().all(|one| rig.world.status(*one)["ready"] == true));
 }
 
-/// A known issue. The silent replica may then be moved. Nothing tells it from one that is gone for good.
+/// Or the silent one could be moved with no `--lost`.
 #[test]
-#[should_panic(expected = "it says that it has caught up")]
 fn an_emptied_replica_has_not_caught_up_while_the_only_holder_of_its_tip_is_silent() {
     let (mut rig, _desk) = with_mail();
     let [behind, holder, emptied] = rig.replicas[..] else { panic!() };
@@ -216,4 +215,6 @@ fn an_emptied_replica_has_not_caught_up_while_the_only_holder_of_its_tip_is_sile
     rig.wipe(emptied);
     rig.world.start(behind).unwrap();
     assert!(!claims_all(&mut rig, 12), "it says that it has caught up");
+    rig.world.start(holder).unwrap();
+    assert!(claims_all(&mut rig, 12));
 }
