@@ -6,5 +6,5 @@
 - **Fix.** Writes are numbered from the present round, so a later one is higher on any disk. Witnesses of 0.5.0 compare those as they did counts. A damaged or missing `origin` is a loss. A witness warns until the replica has saved its record of the loss, and keeps what it has heard in a file.
 - **Test.** The first four tests of `losses.rs`.
 - **Cost.** Each witness saves one small file every two rounds, off its main thread.
-- **What is left.** If the witnesses' disks are put back with the replicas', no server remembers the later state. The phone sends the tip again after a week.
+- **What is left.** If the witnesses' disks are put back with the replicas', no server remembers the later state. [Relays now do](witnesses-were-put-back-with-the-replicas.md).
 - **A fifth way,** from a model tester of the core. The desk needed two replicas to tell of a loss, and one that stayed dead told nothing. One loss and one silence now suffice: `a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_…`.

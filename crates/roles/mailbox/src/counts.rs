@@ -1,4 +1,4 @@
-//! A witness's memory of the replicas' [`Writes`].
+//! A witness's or a relay's memory of the replicas' [`Writes`].
 
 use std::collections::BTreeMap;
 
@@ -43,7 +43,7 @@ impl Counts {
         }
         let talk = (private.len() <= MAX_LEN).then(|| Talk::decode(private));
         let Some(Some(Talk::Writes(writes))) = talk else { return true };
-        // The other witnesses make up for one whose file is lost.
+        // The others make up for one whose file is lost.
         let stored = || snapshot::salvage(io.disk, FILE, 1).ok().flatten().unwrap_or_default();
         let all = self.heard.get_or_insert_with(stored);
         if !all.contains_key(&from) {

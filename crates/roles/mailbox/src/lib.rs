@@ -357,7 +357,7 @@ impl Replica {
             keys,
             keys_digest: Digest::default(),
             ring_digest: Digest::default(),
-            rollback: Rollback::new(io.rng.random(), origin.round.map(|_| shelf.loose.writes)),
+            rollback: Rollback::new(me, io.rng.random(), origin.round.map(|_| shelf.loose.writes)),
             origin,
             listed_papers: papers.clone(),
             papers,

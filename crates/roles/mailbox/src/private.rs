@@ -1,5 +1,5 @@
 //! A replica's dealings with its peers and its desks. Nobody else is heard, but for a witness
-//! that warns it of an old disk.
+//! or a relay that warns it of an old disk.
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
@@ -26,7 +26,7 @@ impl Replica {
         io: &mut Io,
     ) {
         let peer = self.peers.iter().position(|one| one.peer == from);
-        if follower.newest().is_witness(from) && self.rollback.hear(from, private, follower) {
+        if self.rollback.hear(from, private, follower.newest()) {
             tracing::warn!("this replica's disk has been put back to an older copy");
             self.origin.note_loss(io.disk);
         }

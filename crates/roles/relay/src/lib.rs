@@ -39,6 +39,7 @@ use lanternwire_evidence::{accused, batch_of};
 use lanternwire_machine::{
     Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady, Worker,
 };
+use lanternwire_mailbox::counts::Counts;
 use lanternwire_protocol::wire::{Decline, Message, Request};
 use lanternwire_protocol::{
     BatchId, Epoch, Evidence, Hop, Lists, Params, Round, Schedule, bulk, codec,
@@ -74,6 +75,7 @@ pub struct Relay {
     placements: BTreeMap<Epoch, Placement>,
     blame: Blame,
     queries: Queries,
+    counts: Counts,
     /// How much of its share of this round each server has used.
     allowance: Allowance<NodeId>,
     /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
@@ -107,6 +109,7 @@ impl Relay {
             node,
             door: Door::default(),
             blame: Blame::default(),
+            counts: Counts::default(),
             placements: BTreeMap::new(),
             offered: None,
             withdrew: None,
@@ -180,6 +183,9 @@ impl Relay {
                 Ok(signal) => {
                     self.rest_at = rest_at;
                     self.take_signal(from, signal, io);
+                }
+                Err(_) if self.counts.hear(from, &signal, self.node.follower.newest(), io) => {
+                    self.rest_at = rest_at;
                 }
                 Err(_) => self.node.totals.bad_messages += 1,
             },

@@ -82,9 +82,9 @@ pub enum Talk {
     Table(Box<Signed<Edition>>),
     /// A replica to its desk and its peers: "I have synced another table, so list again."
     Tabled,
-    /// A replica to the witnesses, each round.
+    /// A replica to the witnesses and a few relays, each round.
     Writes(Writes),
-    /// A witness to a replica: "Before this run you had synced more than you found."
+    /// One of those to a replica: "Before this run you had synced more than you found."
     PutBack {
         run: u64,
     },

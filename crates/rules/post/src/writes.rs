@@ -1,7 +1,8 @@
 //! How a replica finds out that its disk has been put back to an older copy.
 //!
 //! Nothing on such a disk shows it, and if all replicas were put back, no peer can tell it. So each
-//! tells the witnesses the number of its last synced write, and they remember that across its restarts.
+//! tells the witnesses and a few relays the number of its last synced write, and they remember that
+//! across its restarts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

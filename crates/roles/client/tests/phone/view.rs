@@ -330,3 +330,26 @@ fn a_desk_learns_of_a_card_that_only_a_phone_still_holds() {
         rig.world.status(desk)["displaced"] == true
     });
 }
+
+#[test]
+fn restarted_relays_tell_replicas_that_were_put_back_with_the_witnesses() {
+    for is_put_back in [true, false] {
+        let mut rig = Rig::new(params(), 5);
+        let phone = rig.phones(1);
+        let [relays, witnesses] = [&rig.relays, &rig.witnesses]
+            .map(|ids| Vec::from_iter(ids.iter().map(|id| rig.world.node_of(*id).unwrap())));
+        let restored = [&witnesses[..], &rig.replicas].concat();
+        let copies = Vec::from_iter(restored.iter().map(|it| (*it, rig.world.disk(*it).clone())));
+        rig.run(12);
+
+        let all = [relays, restored].concat();
+        all.iter().for_each(|node| rig.world.kill(*node));
+        if is_put_back {
+            copies.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
+        }
+        all.iter().for_each(|node| rig.world.start(*node).unwrap());
+        rig.run(40);
+        let serial = rig.phone(phone).phones.card(rig.newsroom()).unwrap().serial;
+        assert_eq!(serial > 0, is_put_back);
+    }
+}

@@ -163,9 +163,7 @@ fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_
     assert!(recalls(&mut rig, &desk) && !recalls(&mut rig, &desk));
 }
 
-/// A known issue. No server is left that remembers the later state, so the tip goes again only after a week.
 #[test]
-#[should_panic(expected = "nobody noticed")]
 fn a_loss_is_noticed_though_the_witnesses_are_put_back_with_the_replicas() {
     let (mut rig, desk) = newsroom();
     rig.world.kill(desk.node);
@@ -175,4 +173,16 @@ fn a_loss_is_noticed_though_the_witnesses_are_put_back_with_the_replicas() {
     rig.run(4);
     put_back(&mut rig, old);
     assert!(recalls(&mut rig, &desk), "nobody noticed");
+}
+
+#[test]
+fn a_minority_of_its_relays_cannot_tell_a_replica_that_it_has_lost_mail() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let others = [rig.witness.0, rig.relays[1].0];
+    let old = copy(&mut rig, &others);
+    send(&mut rig, 0, "tip");
+    rig.run(4);
+    put_back(&mut rig, old);
+    assert!(!recalls(&mut rig, &desk));
 }
