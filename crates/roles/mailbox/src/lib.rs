@@ -443,7 +443,7 @@ impl Replica {
             self.date_writes();
         }
         self.flush(io);
-        self.rollback.tell(self.shelf.loose.writes, &self.origin, follower, io);
+        self.rollback.tell(&self.shelf.loose, &self.origin, follower, io);
         if self.depot.take_lost() | self.shelf.pools.take_lost() {
             self.origin.note_loss(io.disk);
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
@@ -521,10 +521,13 @@ impl Replica {
     }
 
     /// A disk's first dated write doesn't wait for a slice, since it also says that `origin` is there.
+    /// Nor does the first after a loss.
     fn date_writes(&mut self) {
         let round = self.totals.round;
         self.shelf.loose.keep_time(round);
-        if !self.shelf.loose.is_dated() && !self.disk.write_failed {
+        let is_due = !self.shelf.loose.is_dated()
+            || self.rollback.knows_of_a_loss() && !self.shelf.loose.is_dated_afresh();
+        if is_due && !self.disk.write_failed {
             self.write.lots.push((round, Vec::new()));
         }
     }

@@ -31,8 +31,9 @@ pub(crate) struct Loose {
     /// The number of its last synced write. Those are counted from the present round's first, so that
     /// a later write has a higher one on whatever disk it was made.
     pub(crate) writes: u64,
-    /// That first number.
+    /// That first number, and what it was when the time was first told after the start.
     floor: u64,
+    first_floor: Option<u64>,
     periods: BTreeMap<Span, BTreeSet<Cell>>,
     /// The period in which the journal was last begun afresh, unless it holds cells that are in pools.
     begun: Option<Span>,
@@ -55,6 +56,7 @@ impl Loose {
             journal,
             writes,
             floor: 0,
+            first_floor: None,
             periods,
             begun: None,
         })
@@ -63,6 +65,12 @@ impl Loose {
     /// Takes a round that witnesses have told.
     pub(crate) fn keep_time(&mut self, now: Round) {
         self.floor = (now.0 + 1).saturating_mul(ROUND_NUMBERS);
+        self.first_floor.get_or_insert(self.floor);
+    }
+
+    /// Whether its last write outnumbers those of the rounds before its start, on whatever disk.
+    pub(crate) fn is_dated_afresh(&self) -> bool {
+        self.first_floor.is_some_and(|first| self.writes >= first.min(self.floor))
     }
 
     /// Whether its last write was numbered by the round, as earlier releases' were not.

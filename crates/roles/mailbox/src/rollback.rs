@@ -10,6 +10,7 @@ use lanternwire_post::talk::Talk;
 use lanternwire_post::writes::Writes;
 use lanternwire_protocol::{Digest, Roster, Round};
 
+use crate::loose::Loose;
 use crate::origin::Origin;
 
 /// The relays that it tells. It takes most of them to feign a loss.
@@ -42,11 +43,23 @@ impl Rollback {
         }
     }
 
+    pub(crate) fn knows_of_a_loss(&self) -> bool {
+        self.is_warned || self.writes.found.is_none()
+    }
+
     /// Once a round. They go on warning it until its disk has a record of the loss.
-    pub(crate) fn tell(&mut self, synced: u64, origin: &Origin, follower: &Follower, io: &mut Io) {
-        self.writes.found.take_if(|_| self.is_warned && origin.is_saved);
+    /// They then forget their number for its own, so that must be as high.
+    pub(crate) fn tell(
+        &mut self,
+        loose: &Loose,
+        origin: &Origin,
+        follower: &Follower,
+        io: &mut Io,
+    ) {
+        let (synced, is_high) = (loose.writes, loose.is_dated_afresh());
+        self.writes.found.take_if(|_| self.is_warned && origin.is_saved && is_high);
         let (round, roster) = (follower.round(io.now), follower.newest());
-        if self.told.replace(round) != Some(round) {
+        if (self.writes.found.is_some() || is_high) && self.told.replace(round) != Some(round) {
             let bytes = Talk::Writes(Writes { synced, ..self.writes }).encode(&roster.params, 0);
             self.relays = relays_of(self.me, roster);
             let told = roster.witnesses().chain(self.relays.iter().copied());

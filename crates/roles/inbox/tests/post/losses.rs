@@ -186,3 +186,26 @@ fn a_minority_of_its_relays_cannot_tell_a_replica_that_it_has_lost_mail() {
     put_back(&mut rig, old);
     assert!(!recalls(&mut rig, &desk));
 }
+
+#[test]
+fn a_loss_is_noticed_though_each_replica_was_first_tried_on_its_backup_or_an_empty_disk() {
+    for is_empty in [false, true] {
+        let (mut rig, desk) = newsroom();
+        rig.world.kill(desk.node);
+        let old = copy(&mut rig, &[]);
+        send(&mut rig, 0, "tip");
+        rig.run(4);
+        old.iter().for_each(|(node, _)| rig.world.kill(*node));
+        for (node, disk) in old.clone() {
+            // An empty one is stopped before it has been told the time.
+            rig.world
+                .watch(move |it| if is_empty && it.to == node { Fate::Lose } else { Fate::Pass });
+            rig.restart_on(node, if is_empty { MemoryDisk::new() } else { disk });
+            rig.run(3);
+            rig.world.kill(node);
+        }
+        rig.world.watch(|_| Fate::Pass);
+        put_back(&mut rig, old);
+        assert!(recalls(&mut rig, &desk), "on an empty disk: {is_empty}");
+    }
+}
