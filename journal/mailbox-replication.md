@@ -51,3 +51,4 @@ tag for each of seven.
 
 If a phone has read a reply, both of its replicas lose it for good, and the desk is restored too, nothing
 shows that its slot was used. The desk's next letter in that era goes where the phone no longer looks.
+Tables have [since ended that](bugs/an-emptied-peer-hid-a-stored-reply.md).

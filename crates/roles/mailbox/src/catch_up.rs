@@ -7,7 +7,7 @@
 use lanternwire_machine::{Io, NodeId, Steady};
 use lanternwire_post::record::Key;
 use lanternwire_post::talk::{Cursor, Listing, MAX_WANTED, Talk};
-use lanternwire_protocol::{Digest, Params};
+use lanternwire_protocol::{Digest, Params, Round};
 use rand::Rng as _;
 
 use crate::copier::{Copied, Copier};
@@ -31,6 +31,10 @@ pub(crate) struct CatchUp {
     /// request that is out asks for that.
     pub(crate) has_listed_all: bool,
     asks_for_all: bool,
+    /// Whether it has listed anything since then.
+    pub(crate) has_listed: bool,
+    /// When it last began on an empty or an old disk, if it has said.
+    pub(crate) origin: Option<Round>,
     /// The peer has more to list than when it was last asked.
     is_hurried: bool,
     pub(crate) copier: Copier,
@@ -60,6 +64,8 @@ impl CatchUp {
             is_current: false,
             has_listed_all: false,
             asks_for_all: false,
+            has_listed: false,
+            origin: None,
             is_hurried: false,
             copier: Copier::new(peer),
             copied: Cursor::default(),
@@ -86,7 +92,8 @@ impl CatchUp {
         } else if self.is_current {
             self.due = now;
         }
-        (self.is_current, self.has_listed_all, self.asks_for_all) = (false, false, false);
+        (self.is_current, self.has_listed, self.has_listed_all, self.asks_for_all) =
+            Default::default();
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -139,6 +146,7 @@ impl CatchUp {
     pub(crate) fn listed(&mut self, listing: Listing, depot: &Depot, now: Steady) {
         if listing.id == self.asked && self.page.is_none() {
             self.has_listed_all |= self.asks_for_all;
+            (self.has_listed, self.origin) = (true, listing.origin);
             listing.index.into_iter().for_each(|index| self.copier.listed(index));
             let missing =
                 listing.rows.into_iter().map(|(key, _)| key).filter(|key| !depot.holds(key));

@@ -18,6 +18,7 @@ pub mod counts;
 pub mod dated;
 mod deliveries;
 mod depot;
+mod freshness;
 pub mod intake;
 mod kept;
 mod loose;
@@ -75,9 +76,6 @@ pub use whereabouts::Whereabouts;
 
 /// The rounds between checkpoints.
 const CHECKPOINT_ROUNDS: u64 = 16;
-
-/// The longest that a replica holds slices back for a table. After that, a read of it may miss.
-const BEHIND_ROUNDS: u64 = 4;
 
 /// The bytes that are decoded for a witness in a round, apart from slices. Any other server has only
 /// short things to say, and gets one part in [`OTHERS_SHARE`].
@@ -137,7 +135,7 @@ struct Replica {
     cut_off: Option<Steady>,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
-    /// Every peer that it hears, and that has caught up, has a later table, and so can answer in its place.
+    /// Two replicas may have stored a later table, and a peer that has it can answer in its place.
     is_outdated: bool,
     backlog: Backlog,
     write: Write,
@@ -482,32 +480,6 @@ impl Replica {
         // Until it has caught up, it would merge the same span again and again.
         self.caught_up
             && self.shelf.pools.merge(io.disk, &params, round.min(self.confirmed.round()))
-    }
-
-    fn tend_tables(&mut self, io: &mut Io) {
-        let (tables, time) = (&mut self.shelf.tables, (self.totals.round, self.confirmed.round()));
-        if tables.save(&self.params, io) {
-            let (told, tabled) =
-                (self.peers.iter().map(|one| one.peer), Talk::Tabled.encode(&self.params, 0));
-            told.chain([self.root]).for_each(|to| io.send(to, tabled.clone()));
-        }
-        tables.expire(io.disk, &self.params, self.confirmed);
-        let mut heard = self
-            .peers
-            .iter()
-            .filter(|it| it.is_whole && !it.is_silent(&self.params, io.now.steady))
-            .peekable();
-        self.is_outdated = heard.peek().is_some()
-            && heard.all(|it| {
-                self.table_copier
-                    .lacked(it.peer, tables, &self.params, time.1)
-                    .any(|one| tables.would_serve(one))
-            });
-        self.table_copier.poll(tables, (self.root, self.is_outdated), &self.params, time, io);
-        let (now, patience) = (io.now.steady, self.params.rounds(BEHIND_ROUNDS));
-        let is_copying = |since: &Steady| self.table_copier.is_busy() && now - *since < patience;
-        let has_listed = self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current);
-        self.behind = if has_listed { self.behind.filter(is_copying) } else { Some(now) };
     }
 
     /// After a failure it tries once a round.

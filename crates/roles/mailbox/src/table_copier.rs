@@ -100,13 +100,22 @@ impl TableCopier {
         offers.filter(move |one| tables.lacks(one) && !one.has_expired(params, confirmed))
     }
 
+    /// Of those that this server has named.
+    pub(crate) fn last_built(&self, from: NodeId) -> Option<Round> {
+        self.offers.get(&from)?.iter().map(|signed| signed.body.salt.round).max()
+    }
+
+    pub(crate) fn has_failed(&self, source: NodeId) -> bool {
+        self.failed.contains_key(&source)
+    }
+
     pub(crate) fn is_busy(&self) -> bool {
         self.coming.keys().any(|source| self.awaits(*source))
     }
 
     /// Whether one is coming from it. A server that failed it last time holds nothing up, and doesn't count.
     pub(crate) fn awaits(&self, source: NodeId) -> bool {
-        self.coming.contains_key(&source) && !self.failed.contains_key(&source)
+        self.coming.contains_key(&source) && !self.has_failed(source)
     }
 
     pub(crate) fn take(

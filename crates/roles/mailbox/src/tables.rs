@@ -9,7 +9,7 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Bytes, Disk, Io, Steady, Task, Worker};
 use lanternwire_message::{Answer, MessageId, Side, Tag};
 use lanternwire_post::edition::{Edition, Whole};
-use lanternwire_protocol::{Params, Signed};
+use lanternwire_protocol::{Params, Round, Signed};
 use lanternwire_store::{Error, snapshot};
 
 use crate::pools::disk_error;
@@ -55,6 +55,10 @@ impl Tables {
         };
         let whole = desks.nth(back).map(|editions| &editions[0]);
         whole.map_or(Answer::Stored, |whole| Answer::Found(whole.table.look_up(tag)))
+    }
+
+    pub(crate) fn last_built(&self) -> Option<Round> {
+        self.held.iter().map(|whole| whole.table.salt.round).max()
     }
 
     pub(crate) fn list(&self) -> Vec<Signed<Edition>> {

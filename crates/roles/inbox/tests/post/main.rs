@@ -10,6 +10,7 @@ mod readiness;
 mod sizes;
 mod slow_line;
 mod tables;
+mod wipes;
 
 use std::cell::RefCell;
 use std::rc::Rc;
