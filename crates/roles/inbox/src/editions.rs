@@ -46,6 +46,8 @@ pub(crate) struct Editions {
     failed: BTreeMap<NodeId, Steady>,
     /// The highest that it has seen.
     serial: u64,
+    /// The highest rank among those that it has found, for each desk.
+    ranks: BTreeMap<u32, (u32, u64, u64)>,
     building: Option<(u64, Task<Whole>)>,
     /// An edition that has the letters of that version.
     latest: Option<(u64, Edition)>,
@@ -79,6 +81,7 @@ impl Editions {
             reading,
             failed,
             serial,
+            ranks: BTreeMap::new(),
             building,
             latest,
             out,
@@ -133,6 +136,8 @@ impl Editions {
             let edition = &signed.body;
             if Edition::is_from(signed, config.signer()) {
                 self.serial = self.serial.max(edition.heading.name.serial);
+                let rank = self.ranks.entry(edition.desk).or_default();
+                *rank = edition.rank().max(*rank);
                 let blob = if self.shut.contains(&edition.heading.name) {
                     edition.rows
                 } else {
@@ -192,9 +197,10 @@ impl Editions {
         true
     }
 
-    /// The version of the letters that two replicas hold, and its edition.
+    /// The version of the letters that two replicas hold, and its edition, unless another answers in its place.
     pub(crate) fn stored(&self, feeds: &[Feed]) -> Option<&(u64, Edition)> {
-        let latest = self.latest.as_ref()?;
+        let answers = |own: &Edition| self.ranks.get(&own.desk) <= Some(&own.rank());
+        let latest = self.latest.as_ref().filter(|(_, own)| answers(own))?;
         if is_listed(feeds, |listed| *listed == latest.1) {
             return Some(latest);
         }

@@ -189,11 +189,13 @@ impl DeskKeys {
         changes
     }
 
-    /// Whether this is the key that sources should be writing to. An older one comes back if the
+    /// Whether it has the key that sources should be writing to. An older one comes back if the
     /// desk stops before it has published a card, or publishes it to replicas that know no other.
-    pub(crate) fn is_newest(&self, key: &HybridKey) -> bool {
-        let newest = self.ring.reading.last().and_then(ReadingKey::public);
-        self.ring.flags & ROTATE == 0 && newest.as_ref() == Some(key)
+    /// Only a thief would sign a key for longer than its first card did.
+    pub(crate) fn is_newest(&self, card: &NewsroomCard) -> bool {
+        let lasts = |key: &&ReadingKey| key.terms.is_none_or(|terms| card.lapses <= terms.lapses);
+        let newest = self.ring.reading.last().filter(lasts).and_then(ReadingKey::public);
+        self.ring.flags & ROTATE == 0 && newest.as_ref() == Some(&card.reading_key)
     }
 
     /// Whether it has no key but the one that it was made with, which every backup has too.

@@ -289,7 +289,7 @@ fn is_recall_due(
 
 /// Whether a card is as the desk's owner wants it.
 fn is_wanted(card: &NewsroomCard, config: &Config) -> bool {
-    config.keys.is_newest(&card.reading_key)
+    config.keys.is_newest(card)
         && card.work_bits == config.work_bits
         && card.hand_over == config.hand_over
 }

@@ -7,6 +7,7 @@ mod losses;
 mod mailbox;
 mod pools;
 mod readiness;
+mod rivals;
 mod sizes;
 mod slow_line;
 mod tables;
