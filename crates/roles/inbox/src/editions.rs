@@ -20,6 +20,7 @@ use crate::ancestry::Ancestry;
 use crate::bequest::Bequest;
 use crate::feed::{self, Feed};
 use crate::letters::Letters;
+use crate::own_tables::{Own, OwnTables};
 use crate::{Config, notes, sealed};
 
 const PURPOSE: &str = "letters";
@@ -35,6 +36,7 @@ pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
 
 pub(crate) struct Editions {
     ancestry: Ancestry,
+    pub(crate) own: OwnTables,
     /// Those whose letters none of its keys opens.
     shut: BTreeSet<NoteName>,
     /// Those of them whose rows it has.
@@ -73,6 +75,7 @@ impl Editions {
             (Ancestry::new(writer), Default::default());
         Self {
             ancestry,
+            own: OwnTables::default(),
             shut,
             inherited,
             is_heir,
@@ -182,10 +185,13 @@ impl Editions {
             return false;
         }
         let mut keys = config.keys.reading_secrets();
-        let Some(found) = keys.find_map(|key| sealed::open(key, PURPOSE, &sealed)) else {
+        let open = |key| Some((key, sealed::open::<Letters>(key, PURPOSE, &sealed)?));
+        let Some((key, found)) = keys.find_map(open) else {
             self.shut.insert(edition.heading.name);
             return false;
         };
+        let (desk, built, replies) = (edition.desk, edition.salt.round, found.replies());
+        self.own.add(edition.heading.name, Own { desk, key: key.clone(), built, replies });
         let is_first = letters.is_empty() && self.latest.is_none();
         letters.merge(found);
         // Even if it adds nothing, it may be answering in place of one that has more.
@@ -243,6 +249,9 @@ impl Editions {
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
         let names = |feed: &Feed| feed.index.tables.iter().map(|it| it.body.heading.name).collect();
         let heading = self.ancestry.next(self.serial, &Vec::from_iter(feeds.iter().map(names)));
+        let own = Own { desk, key: key.clone(), built: round, replies: letters.replies() };
+        self.own.forget_unlisted(feeds);
+        self.own.add(heading.name, own);
         let (params, root) = (config.network.genesis().params, config.keys.root());
         let (network, mailbox, mut rng) =
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));

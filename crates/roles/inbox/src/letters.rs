@@ -56,6 +56,18 @@ impl Item {
         matches!(self, Self::Reply { .. })
     }
 
+    /// For an inherited reply, a receipt that names no tip and that no erasure takes. While that waits,
+    /// the thread's phones leave the former desk's table alone.
+    pub(crate) fn stub(&self) -> Option<Self> {
+        let mut id = self.id();
+        id.0[..4].fill(0);
+        self.is_reply().then_some(Self::Receipt(id)).filter(|_| id != self.id())
+    }
+
+    fn is_stub(&self) -> bool {
+        matches!(self, Self::Receipt(id) if id.start() == [0; 4])
+    }
+
     pub(crate) fn is_seen(&self) -> bool {
         matches!(self, Self::Reply { is_seen: true, .. })
     }
@@ -99,6 +111,10 @@ impl Letters {
         }
     }
 
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &ThreadKey> {
+        self.threads.values().map(|thread| &thread.key)
+    }
+
     pub(crate) fn series(&self) -> impl Iterator<Item = (ThreadId, &[u16])> {
         self.threads.iter().map(|(id, thread)| (*id, &thread.series[..]))
     }
@@ -120,7 +136,7 @@ impl Letters {
 
     pub(crate) fn ids_in(&self, thread: ThreadId) -> Vec<MessageId> {
         let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
-        entries.map(|(_, item)| item.id()).collect()
+        entries.filter(|(_, item)| !item.is_stub()).map(|(_, item)| item.id()).collect()
     }
 
     pub(crate) fn posted_by(&self, thread: ThreadId, round: Round) -> Vec<MessageId> {

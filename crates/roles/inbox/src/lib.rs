@@ -20,6 +20,7 @@ mod keys;
 mod letters;
 mod notes;
 mod opening;
+mod own_tables;
 mod parcels;
 mod posting;
 mod progress;

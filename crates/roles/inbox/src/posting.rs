@@ -18,6 +18,7 @@ use crate::editions::{CAPACITY, Editions};
 use crate::feed::UP_ROUNDS;
 use crate::keys::Mark;
 use crate::letters::{Item, Letters};
+use crate::own_tables::Own;
 use crate::register::Name;
 use crate::{Event, Inbox};
 
@@ -139,6 +140,16 @@ impl Inbox {
         let stored = editions.stored(&self.feeds).map_or(0, |(version, _)| *version);
         self.author().is_some()
             && (stored != letters.version || !pending.is_empty() || !unconfirmed.is_empty())
+            || self.former_table_to_replace().is_some()
+    }
+
+    fn former_table_to_replace(&self) -> Option<&Own> {
+        if self.config.keys.is_on_trial() || self.posting.editions.is_heir {
+            return None;
+        }
+        let present = take_overs(self.publisher.papers.card.as_ref()?.body.serial);
+        let own = self.posting.editions.own.to_replace(&self.feeds, |id| self.is_erased(id));
+        own.filter(|own| own.desk < present)
     }
 
     /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.
@@ -164,6 +175,7 @@ impl Inbox {
         let series = self.posting.letters.series();
         let known = series.flat_map(|(id, all)| all.iter().rev().map(move |one| (id, *one)));
         self.posting.series.extend(known);
+        self.posting.letters.keys().for_each(|key| self.posting.bequest.learn(key));
         self.posting.expired = self.posting.expired.map(|_| Era(0));
         self.drop_erased();
     }
@@ -218,7 +230,9 @@ impl Inbox {
     fn inherit(&mut self, now: Era) {
         let mut bequest = std::mem::take(&mut self.posting.bequest);
         for (thread, posted, item) in bequest.search(&self.params, now, |id| self.served(id)) {
-            self.file(&thread, posted, item);
+            for item in item.stub().into_iter().chain([item]) {
+                self.file(&thread, posted, item);
+            }
         }
         self.posting.bequest = bequest;
     }
@@ -260,9 +274,19 @@ impl Inbox {
         true
     }
 
+    /// The new one has the old one's dates, and no new reply.
+    fn replace_former_table(&mut self, io: &mut Io) {
+        let Some(old) = self.former_table_to_replace() else { return };
+        let (author, built) = ((&self.config, old.desk, old.key.clone()), old.built);
+        let Posting { letters, editions, unconfirmed, .. } = &mut self.posting;
+        let mut rest = letters.clone();
+        rest.remove(|id| unconfirmed.contains_key(&id) && !editions.own.hold(id));
+        rest.version = 0;
+        editions.build(rest, author, &self.feeds, built, io);
+    }
+
     fn build_if_due(&mut self, round: Round, io: &mut Io) {
         let (params, now) = (self.params, io.now.steady);
-        let Some((desk, key)) = self.author() else { return };
         let Posting { editions, answered, .. } = &self.posting;
         let patience = params.rounds(period_rounds(&params));
         if editions.is_building()
@@ -270,6 +294,7 @@ impl Inbox {
         {
             return;
         }
+        let Some((desk, key)) = self.author() else { return self.replace_former_table(io) };
         // Open apps look in a period's first slot, so its table has the slot before to get there.
         let period = |round| Date::period(&params, round + params.slot_rounds);
         // Its round is its replicas', and may step back by one.

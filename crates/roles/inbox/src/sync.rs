@@ -37,7 +37,10 @@ impl Inbox {
             }
             Talk::WantPage { name, page } => self.feeds[feed].want_page(name, page),
             Talk::Tabled => self.feeds[feed].hurry(now),
-            Talk::Note(note) => self.notes.take(&note, &self.config, &mut self.register),
+            Talk::Note(note) => {
+                self.notes.take(&note, &self.config, &mut self.register);
+                self.drop_erased();
+            }
             Talk::Noted(name) => {
                 self.notes.synced(name, self.feeds[feed].replica, self.feeds.len());
                 self.offer_noted();

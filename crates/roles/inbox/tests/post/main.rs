@@ -12,6 +12,7 @@ mod sizes;
 mod slow_line;
 mod tables;
 mod wipes;
+mod withdrawals;
 
 use std::cell::RefCell;
 use std::rc::Rc;

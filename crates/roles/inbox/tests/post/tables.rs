@@ -122,7 +122,7 @@ fn a_desk_that_cannot_read_the_last_tables_letters_replaces_none_of_them() {
 }
 
 /// The desk is lost with its backups, and one with other keys takes the newsroom over.
-fn take_over(rig: &mut Rig, desk: &Desk) {
+pub fn take_over(rig: &mut Rig, desk: &Desk) {
     rig.wipe(desk.node);
     let mut keys = DeskKeys::generate(&rig.root(), &mut rig.rng);
     keys.take_over();
@@ -317,19 +317,4 @@ fn nothing_counts_as_unposted_while_a_table_with_no_news_is_on_its_way() {
     assert!(!rig.world.run_until(rig.params.rounds(20), |world| {
         world.get(desk.node).unwrap().inbox.has_unposted()
     }));
-}
-
-/// A known issue. No desk can change a former desk's table, so a phone that still reads that gets it.
-#[test]
-#[should_panic(expected = "the erased reply came")]
-fn an_erasure_withdraws_a_reply_from_a_former_desks_table() {
-    let (mut rig, desk) = newsroom_with(quick());
-    let mut source = rig.tip(0, "tip");
-    rig.run(2);
-    desk.reply(&mut rig, 1, "reply");
-    rig.run(2);
-    take_over(&mut rig, &desk);
-    rig.world.with(desk.node, |reader, _| reader.inbox.mark_deleted(MessageId([1; 16])));
-    rig.run(12);
-    assert!(rig.replies(0, &mut source).is_empty(), "the erased reply came");
 }

@@ -121,6 +121,19 @@ impl Reader {
     pub fn look(&mut self, side: Side, now: Round) {
         let chain = self.chains.entry(side).or_default();
         (chain.doubted, chain.missed) = (Some(now), BTreeSet::new());
+        self.drop_inherited();
+    }
+
+    /// A desk that tells of leaving phones out has a former desk's letters in every thread that it serves,
+    /// less any that it has erased.
+    fn is_inherited(&self) -> bool {
+        self.is_served() && !self.may_be_left_out()
+    }
+
+    fn drop_inherited(&mut self) {
+        if self.is_inherited() {
+            self.chains.entry(Side::Former).and_modify(|former| *former = Chain::default());
+        }
     }
 
     /// Wants it no more until the next look. An answer that is on its way still counts.
@@ -235,6 +248,7 @@ impl Reader {
         (params, round): (&Params, Round),
         is_shown: impl Fn(MessageId) -> bool,
     ) -> Learnt {
+        let was_inherited = self.is_inherited();
         let Some(chain) = self.chains.get_mut(&read.side) else { return Learnt::Nothing };
         let (salt, mut slip) = match answer {
             Answer::Found(lookup) => (lookup.salt, key.open(read.tag, lookup)),
@@ -267,13 +281,10 @@ impl Reader {
         if names_newest || was_checked {
             chain.doubted.take_if(|since| *since <= round);
         }
+        let mut is_new = false;
         match (slip, read.letter) {
             (Some(slip), _) => {
-                let is_new =
-                    self.keep(read.filed.index, slip, Era::of(params, salt.round), is_shown);
-                if is_new {
-                    return Learnt::Slip;
-                }
+                is_new = self.keep(read.filed.index, slip, Era::of(params, salt.round), is_shown);
             }
             (None, Some(name)) if counts && chain.under(name) == read.filed.under => {
                 chain.missed.insert(name);
@@ -283,7 +294,14 @@ impl Reader {
             }
             (None, _) => {}
         }
-        if counts || was_checked && read.letter.is_none() {
+        self.drop_inherited();
+        // Until a new desk has a table, the former one answers on both sides.
+        if was_inherited && !self.is_inherited() && self.has_former_desk() {
+            self.doubt(Side::Former, round);
+        }
+        if is_new {
+            Learnt::Slip
+        } else if counts || was_checked && read.letter.is_none() {
             Learnt::NoNews
         } else {
             Learnt::Nothing
@@ -313,9 +331,13 @@ impl Reader {
     /// short and older one that is on its way.
     pub(crate) fn collect(&mut self, is_patient: bool) -> Vec<(Letter, Era)> {
         let mut whole = Vec::new();
-        'chains: for chain in self.chains.values().rev() {
+        // The present desk may have erased what the former one's table still has.
+        let is_asking = self.chains.get(&Side::Present).is_some_and(|it| it.doubted.is_some());
+        'chains: for (side, chain) in self.chains.iter().rev() {
+            let must_wait = is_patient && is_asking && *side == Side::Former;
             for name in self.walk(chain).into_iter().rev() {
                 match self.letters.get_mut(&name) {
+                    Some(known) if known.count > 0 && must_wait => break 'chains,
                     Some(known) if known.is_whole() => {
                         let (slips, era) = (std::mem::take(&mut known.slips), known.era);
                         known.count = 0;
