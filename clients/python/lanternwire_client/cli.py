@@ -64,11 +64,13 @@ async def send(network: Network, arguments: Namespace) -> object:
                 stored.root = network.newest.newsroom_at[mailbox].root
             thread, number = replace(stored), stored.tips
             stored.tips += 1
+        phone = Phone(network, thread)
         try:
             try:
-                receipt = await Phone(network, thread).send(text)
+                receipt = await phone.send(text)
             finally:
                 with file.changing() as stored:
+                    stored.take(phone)
                     stored.nonce = max(stored.nonce, thread.nonce)
                     # A tip that was never sealed gives its number back, unless another has followed.
                     if stored.tips == number + 1:

@@ -5,8 +5,8 @@ from dataclasses import dataclass, field
 from random import SystemRandom
 
 from . import hpke
-from .codec import U64, digest, encode, require
-from .messages import MAX_TEXT, Cell, Tip
+from .codec import U64, digest, encode
+from .messages import Cell, Tip
 
 PIECE, MARKER, MOST_PIECES = 1152, 16, 64
 ROOM = PIECE - MARKER
@@ -59,8 +59,6 @@ def seal(plain: bytes, reading_key: bytes, newsroom: bytes) -> list[bytes]:
 
 
 def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes, stamp: int = 0) -> list[bytes]:
-    size = len(tip.text.encode())
-    require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
     # It has no former name or rank.
     return seal(encode(tip) + encode(stamp, U64) + bytes(9), reading_key, newsroom)
 

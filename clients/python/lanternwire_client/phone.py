@@ -2,16 +2,17 @@
 
 import os
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from . import envelopes
-from .codec import U16, U32, U64, Bytes16, Bytes32, Invalid, decode_padded, encode, require
+from .codec import U16, U32, U64, Bytes16, Bytes32, Invalid, decode_padded, digest, encode, require
 from .documents import NewsroomCard
 from .envelopes import Envelope
 from .letters import NEWEST, PERIOD_SLOTS, Calendar, LetterName, ReplyKey, Slip
 from .messages import (
     ERAS,
     MAX_SEEN,
+    MAX_TEXT,
     TAKE_OVER,
     Answer,
     Answered,
@@ -38,6 +39,10 @@ PACE = 40 / 49
 WALKS = 3
 # How often a tip is sent, if the newsroom's card changes each time before it is stored.
 SEALINGS = 3
+# How often a stored tip goes again for a new card of the same desk. Broken replicas can cause those.
+RESENDS = 3
+# The periods in which an open desk fetches a tip and builds a table.
+DESK_PERIODS = 3
 # How many tables a conversation remembers having read. Each replica may have two of its own.
 CHECKED = 6
 
@@ -59,6 +64,36 @@ class Place:
 
     reply: ReplyName
     after: U32
+
+
+@dataclass(frozen=True)
+class Addressee:
+    """Tells one card from another. A restored desk may use a lost card's serial again."""
+
+    serial: U32 = 0
+    key: Bytes16 = bytes(16)
+
+    @staticmethod
+    def of(card: NewsroomCard) -> "Addressee":
+        return Addressee(card.serial, digest("addressee", card.reading_key)[:16])
+
+    @property
+    def take_overs(self) -> int:
+        return self.serial // TAKE_OVER
+
+
+@dataclass(frozen=True)
+class Unread:
+    """A stored tip. It is kept until its receipt comes, since the replicas may yet lose it."""
+
+    tip: Tip
+    stamp: U64
+    to: Addressee
+    resends: U32 = 0
+
+    @property
+    def name(self) -> bytes:
+        return digest("tip-id", self.tip.key, encode(self.stamp, U64))[:4]
 
 
 @dataclass
@@ -85,15 +120,27 @@ class Thread:
     spent: list[Bytes16] = field(default_factory=list)
     # The salts of the last tables whose letters have all been read.
     checked: list[tuple[U64, U64]] = field(default_factory=list)
+    unread: list[Unread] = field(default_factory=list)
+    # The take-overs before the last desk that is known to have all of its letters.
+    heir: U32 = 0
+    # The salt of the last table of the present desk's that had any.
+    served: tuple[U64, U64] = (0, 0)
+    # The card to which it last sent an empty tip, and the round in which that was stored.
+    announced: tuple[Addressee, U64] = (Addressee(), 0)
 
     def take(self, phone: "Phone") -> None:
-        """Adds what a phone has read, to whatever other commands have saved meanwhile."""
+        """Adds what a phone has read and sent, to whatever other commands have saved meanwhile."""
+        unread = {each.stamp: each for each in self.unread} | phone.sent
+        self.unread = [each for each in unread.values() if each]
+        self.heir = max(self.heir, phone.thread.heir)
+        self.served, self.announced = phone.thread.served, phone.thread.announced
         for letter in phone.fetched:
             self.add_letter(letter)
         self.letters += [name for name in phone.thread.letters if name not in self.letters]
         self.checked = list(dict.fromkeys(self.checked + phone.thread.checked))[-CHECKED:]
 
     def add_letter(self, letter: Letter) -> None:
+        self.unread = [each for each in self.unread if each.name not in letter.opened]
         if posted := letter.posted:
             self.add(posted.reply, posted.earlier, posted.round, posted.answers)
 
@@ -144,33 +191,68 @@ class Phone:
         self._avoided: set[int] = set()
         self._outbox: list[Envelope] = []
         self.fetched: list[Letter] = []
+        # The tips that it has had stored, by their stamps, and `None` for those that have expired.
+        self.sent: dict[int, Unread | None] = {}
         # The salt of the table that last answered, for each desk that can be asked.
         self._salts: dict[int | None, tuple[int, int]] = {}
 
     async def send(self, text: str) -> ReceiptExhibit:
         """Sends a tip until it is stored, and gives the entry's receipt for its last packet."""
-        network, thread = self.network, self.thread
-        await network.refresh()
-        newsroom, number = self._name(thread.mailbox), thread.tips
-        era_length = era_rounds(network.params.keep_rounds)
-        era, stamp = int(network.now()) // era_length, random.randrange(1, 1 << 64)
+        thread, size = self.thread, len(text.encode())
+        require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
+        await self.network.refresh()
+        await self._send_again()
         seen = [reply.id[:4] for reply in thread.replies[-MAX_SEEN:]]
+        tip = Tip(thread.key, thread.nonce, self._era(), thread.tips, seen, text)
+        stamp = random.randrange(1, 1 << 64)
+        if tip.number == 0:
+            thread.heir = Addressee.of(self._own_card()).take_overs
+        self.sent[stamp] = unread = Unread(tip, stamp, await self._store(tip, stamp))
+        thread.unread = [*thread.unread, unread]
+        assert self.receipt
+        return self.receipt
+
+    async def _store(self, tip: Tip, stamp: int) -> Addressee:
+        thread, newsroom = self.thread, self._name(self.thread.mailbox)
         for _ in range(SEALINGS):
             card = self._own_card()
             thread.nonce = find_nonce(thread.key, newsroom, card.work_bits, thread.nonce)
-            tip = Tip(thread.key, thread.nonce, era, number, seen, text)
+            tip = replace(tip, nonce=thread.nonce)
             pieces = envelopes.seal_tip(tip, card.reading_key, newsroom, stamp)
             envelope = Envelope(thread.mailbox, pieces)
-            self._outbox, thread.tips = [envelope], number + 1
+            self._outbox, thread.tips = [envelope], max(thread.tips, tip.number + 1)
             while len(envelope.pieces) > envelope.padding:
-                require(network.now() < (era + ERAS) * era_length, "the tip expired on its way")
+                require(self._era() < tip.era + ERAS, "the tip expired on its way")
                 await self._pass_slot()
             # A new card may mean that the replicas have lost the pieces that came before it.
-            await network.refresh(keys=True)
-            if self._own_card().serial == card.serial:
-                assert self.receipt
-                return self.receipt
+            await self.network.refresh(keys=True)
+            if Addressee.of(self._own_card()) == Addressee.of(card):
+                return Addressee.of(card)
         raise Invalid("the newsroom's card keeps changing, so it may not have the tip")
+
+    async def _send_again(self) -> None:
+        """Sends the unread tips that were stored under an earlier card."""
+        thread = self.thread
+        for old in thread.unread:
+            if self._era() >= old.tip.era + ERAS:
+                self.sent[old.stamp] = None
+            elif (desk := self._desk()) and desk != old.to and desk.serial >= old.to.serial:
+                resends = old.resends + (desk.take_overs == old.to.take_overs)
+                if resends <= RESENDS:
+                    to = await self._store(old.tip, old.stamp)
+                    self.sent[old.stamp] = replace(old, to=to, resends=resends)
+        thread.unread = [new for old in thread.unread if (new := self.sent.get(old.stamp, old))]
+
+    def _era(self) -> int:
+        return int(self.network.now()) // era_rounds(self.network.params.keep_rounds)
+
+    def _desk(self) -> Addressee | None:
+        """The card that it may write to, if there is one."""
+        try:
+            is_closed = self.network.newest.is_closed(self.thread.mailbox)
+            return None if is_closed else Addressee.of(self._own_card())
+        except Invalid:
+            return None
 
     def _own_card(self) -> NewsroomCard:
         """Whoever took the desk of an earlier root has this conversation's key."""
@@ -188,22 +270,57 @@ class Phone:
         known = len(self.thread.replies)
         await self.network.refresh()
         while True:
-            card = self._card(self.thread.mailbox)
-            for side in (1, 0) if card and card.serial >= TAKE_OVER else (None,):
-                walks = 1
-                while not await self._walk(side, claim):
-                    require(walks < WALKS, "a reply has come only in part; read again")
-                    walks += 1
-            if not wait or len(self.thread.replies) > known:
+            is_complete = await self._look(claim)
+            await self._send_again()
+            if len(self.thread.replies) > known if wait else is_complete:
                 return
+            built, _ = self._salts.get(0, (0, 0))
+            require(
+                wait or self.network.now() < built + 2 * self._period(),
+                "the newsroom has changed desks, so more may wait; read again once it has been open",
+            )
             for _ in range(PERIOD_SLOTS):
                 await self._pass_slot()
+
+    async def _look(self, claim: Claim) -> bool:
+        """False if a former desk's letters can come only once the present one has filed them."""
+        thread, card = self.thread, self._card(self.thread.mailbox)
+        take_overs = Addressee.of(card).take_overs if card else 0
+        await self._read_chain(0 if take_overs else None, claim)
+        salt = self._salts.get(0, (0, 0))
+        inherits = salt[1] >> 48 == 0xFFFF
+        if take_overs <= thread.heir or (inherits and salt == thread.served):
+            return True
+        if take_overs == 1 or not inherits:
+            await self._read_chain(1, claim)
+        if take_overs == 1:
+            return True
+        # A tag can't choose between former tables. The new desk can, once it has the thread's key.
+        if thread.announced[0] != self._desk():
+            empty = Tip(thread.key, thread.nonce, self._era(), 0, [], "")
+            to = await self._store(empty, random.randrange(1, 1 << 64))
+            thread.announced = to, int(self.network.now())
+        has_had_time = salt[0] >= thread.announced[1] + DESK_PERIODS * self._period()
+        if has_had_time and inherits:
+            thread.heir = take_overs
+        return has_had_time
+
+    def _period(self) -> int:
+        return PERIOD_SLOTS * self.network.genesis.params.slot_rounds
+
+    async def _read_chain(self, side: int | None, claim: Claim) -> None:
+        for _ in range(WALKS):
+            if await self._walk(side, claim):
+                return
+        raise Invalid("a reply has come only in part; read again")
 
     async def _walk(self, side: int | None, claim: Claim) -> bool:
         """Reads from the newest letter back to a known one. False if a slip was not there."""
         thread, under, letters = self.thread, NEWEST, dict[bytes, Letter]()
         first = await self._read(under, 0, side, claim)
         salt = self._salts.get(side)
+        if first and salt and side == 0:
+            thread.served = salt
         while first and first.name not in thread.letters:
             data = first.data
             for index in range(1, first.count):

@@ -1,0 +1,100 @@
+"""The Python client, when the newsroom changes desks or loses a tip that it had stored."""
+
+import asyncio
+import io
+import json
+import os
+import subprocess
+import sys
+from argparse import Namespace
+from pathlib import Path
+
+import pytest
+from lanternwire_client import cli
+from lanternwire_client.codec import Invalid
+from lanternwire_client.messages import Cell, Stored
+from lanternwire_client.phone import Phone
+
+from support import PROGRAM, until
+from terminal import answer, at_desk, found
+
+
+def run(demo, command, **arguments):
+    network = cli.open_network(Path(demo["genesis"]))
+    return asyncio.run(asyncio.wait_for(command(network, Namespace(**arguments)), 120))
+
+
+def send(demo, file, text, monkeypatch):
+    monkeypatch.setattr(sys, "stdin", io.TextIOWrapper(io.BytesIO(text.encode())))
+    run(demo, cli.send, thread=file, to=demo["newsroom"], receipt=None)
+
+
+def read(demo, file, wait=False):
+    return run(demo, cli.read, thread=file, wait=wait, all=False)
+
+
+def test_a_tip_whose_loss_is_told_after_its_send_goes_again_until_it_is_read(
+    own_demo, tmp_path, monkeypatch
+):
+    demo, file, fill, lost = own_demo, tmp_path / "thread", Phone._fill, list[Cell]()
+
+    async def losing_the_opener(phone, mailbox, payload, again=()):
+        if isinstance(payload, Cell) and not lost:
+            lost.append(payload)
+            return Stored()
+        return await fill(phone, mailbox, payload, again)
+
+    monkeypatch.setattr(Phone, "_fill", losing_the_opener)
+    send(demo, file, "damson", monkeypatch)
+    at_desk(demo, "rotate")
+    until(lambda: read(demo, file) or found(demo, "damson"))
+    thread = json.loads(at_desk(demo, "read", "--json", found(demo, "damson")[0]["id"]))
+    assert [message["text"] for message in thread["messages"]] == ["damson"]
+    answer(demo, "damson", "Go on")
+    assert read(demo, file, wait=True) == ["Go on"] and b"damson" not in file.read_bytes()
+
+
+def test_no_read_ends_well_without_the_first_desks_reply_after_two_take_overs(
+    own_demo, tmp_path, monkeypatch
+):
+    demo, file, fill = own_demo, tmp_path / "thread", Phone._fill
+
+    def desk(name, *arguments):
+        command = [
+            PROGRAM,
+            "desk",
+            "--home",
+            tmp_path / name,
+            "--name",
+            demo["desk_name"],
+            *arguments,
+        ]
+        environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": demo["desk_passphrase"]}
+        subprocess.run(command, env=environment, check=True, capture_output=True)
+
+    async def missing_the_first_table(phone, mailbox, payload, again=()):
+        said = await fill(phone, mailbox, payload, again)
+        return said and (Stored() if payload.tag[15] & 1 else said)
+
+    def serial():
+        asyncio.run(network.refresh(keys=True))
+        return max(card.body.serial for card in network.ring.cards.values())
+
+    network = cli.open_network(Path(demo["genesis"]))
+    monkeypatch.setattr(cli, "open_network", lambda _: network)
+    at_desk(demo, "backup", str(tmp_path / "backup"))
+    at_desk(demo, "rotate", "--cut-off-backups")
+    until(serial)
+    send(demo, file, "sloe", monkeypatch)
+    answer(demo, "sloe", "Go on")
+    for name in ("second", "third"):
+        desk(name, "restore", tmp_path / "backup")
+    desk("second", "take-over")
+    desk("second", "rotate", "--cut-off-backups")
+    desk("third", "take-over")
+    until(lambda: serial() >> 16 == 2)
+    monkeypatch.setattr(Phone, "_fill", missing_the_first_table)
+    with pytest.raises(Invalid, match="has changed desks"):
+        read(demo, file)
+    desk("third", "list")
+    assert read(demo, file, wait=True) == ["Go on"]
