@@ -66,9 +66,23 @@ pub fn check(
 
 /// Why a running server's key seems to be listed for another. Servers call a key only at its listed
 /// address, so one call shows that this leads here, whatever routers lie between.
-pub fn misplaced(address: &Address, listen: SocketAddr, traffic: &Traffic) -> Option<String> {
-    let found = || lanternwire_node::resolve(address).unwrap_or_default();
-    (traffic.strain.dialled_in == 0 && !is_own(&found(), listen)).then(|| anothers(address, listen))
+/// But if its data was `last` at another address, a caller may not have heard of the move.
+pub fn misplaced(
+    address: &Address,
+    last: Option<&Address>,
+    listen: SocketAddr,
+    traffic: &Traffic,
+) -> Option<String> {
+    let why = match last.filter(|last| *last != address) {
+        Some(last) => format!(
+            "its key has moved from {last} to {address}, and it listens on {listen} of this machine. If \
+             this is the old server, stop it, and keep its folder until the new one is ready. If a \
+             router forwards the new address here, remove data/address and restart it"
+        ),
+        None if traffic.strain.dialled_in == 0 => anothers(address, listen),
+        None => return None,
+    };
+    (!is_own(&lanternwire_node::resolve(address).unwrap_or_default(), listen)).then_some(why)
 }
 
 fn is_own(found: &[SocketAddr], listen: SocketAddr) -> bool {
@@ -125,4 +139,21 @@ fn advertised(home: &Home, roster: &Roster) -> Vec<Address> {
         }
     };
     found.unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_does_not_show_that_a_server_has_moved_with_its_key() {
+        let [old, new]: [Address; 2] = ["127.0.0.1:1", "127.0.0.1:2"].map(|it| it.parse().unwrap());
+        let mut called = Traffic::default();
+        called.strain.dialled_in = 1;
+        let is_there =
+            |last, listen: &str| misplaced(&new, last, listen.parse().unwrap(), &called).is_none();
+        assert!(!is_there(Some(&old), "127.0.0.1:1"));
+        assert!(is_there(Some(&old), "127.0.0.1:2"));
+        assert!(is_there(None, "127.0.0.1:1") && is_there(Some(&new), "127.0.0.1:1"));
+    }
 }

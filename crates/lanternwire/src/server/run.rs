@@ -145,13 +145,23 @@ fn watch_whereabouts(
     pause: Duration,
 ) -> Result<(), Stopped> {
     let mut known = Whereabouts::Unknown;
+    let mut last = replica.with(|_, io| Whereabouts::load(io.disk))?;
     loop {
         known = match (replica.with(|one, _| one.listed_at().cloned())?, known) {
             (None, _) => Whereabouts::Unknown,
             (Some(listed), Whereabouts::At(here)) if listed == here => Whereabouts::At(here),
-            (Some(listed), _) => ports::misplaced(&listed, listen, &replica.traffic()?)
-                .map_or(Whereabouts::At(listed), Whereabouts::Elsewhere),
+            (Some(listed), _) => {
+                ports::misplaced(&listed, last.as_ref(), listen, &replica.traffic()?)
+                    .map_or(Whereabouts::At(listed), Whereabouts::Elsewhere)
+            }
         };
+        if let Whereabouts::At(here) = known.clone()
+            && last.as_ref() != Some(&here)
+        {
+            last = replica
+                .with(|_, io| Whereabouts::save(&here, io.disk).ok().map(|()| here))?
+                .or(last);
+        }
         let found = known.clone();
         replica.post(|one, _| one.set_whereabouts(found))?;
         std::thread::sleep(pause);

@@ -4,9 +4,12 @@
 //! a second process has the key, and catches up as well as the first. It must not call itself
 //! ready, or tell the witnesses that it has caught up: an operator takes both as leave to erase mail.
 
-use lanternwire_machine::Address;
+use lanternwire_machine::{Address, Disk};
+use lanternwire_store::{Error, snapshot};
 
 use crate::Mailbox;
+
+const FILE: &str = "address";
 
 /// What the replica's host has found, since only that knows its sockets.
 #[derive(Clone, PartialEq, Eq)]
@@ -17,6 +20,17 @@ pub enum Whereabouts {
     At(Address),
     /// With what its operator is told.
     Elsewhere(String),
+}
+
+impl Whereabouts {
+    /// Where this disk was last known to be.
+    pub fn load(disk: &mut dyn Disk) -> Option<Address> {
+        snapshot::salvage(disk, FILE, 1).ok().flatten()
+    }
+
+    pub fn save(address: &Address, disk: &mut dyn Disk) -> Result<(), Error> {
+        snapshot::save(disk, FILE, 1, address)
+    }
 }
 
 impl Mailbox {
