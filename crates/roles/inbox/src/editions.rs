@@ -212,7 +212,9 @@ impl Editions {
         }
         // A table that only keeps the schedule leaves nothing unposted while it is on its way.
         self.previous.as_ref().filter(|(version, own)| {
-            *version == latest.0 && is_listed(feeds, |listed| listed == own || *listed == latest.1)
+            *version == latest.0
+                && answers(own)
+                && is_listed(feeds, |listed| listed == own || *listed == latest.1)
         })
     }
 

@@ -40,12 +40,12 @@ fn post_a_rivals_table(rig: &mut Rig) {
 
 #[test]
 fn a_desk_is_not_done_while_a_rivals_table_answers_in_place_of_its_own() {
-    for is_tie in [true, false] {
+    for is_race in [true, false] {
         let (mut rig, desk) = newsroom();
         let mut source = rig.tip(0, "tip");
         rig.run(4);
         desk.reply(&mut rig, 1, "reply");
-        if !is_tie {
+        if !is_race {
             rig.run(2);
             desk.unlock(&mut rig, 0);
         }
@@ -55,7 +55,7 @@ fn a_desk_is_not_done_while_a_rivals_table_answers_in_place_of_its_own() {
         rig.world.kill(node);
         rig.run(2);
         assert_eq!(desk.replies_stored(), 1);
-        assert_eq!(rig.replies(0, &mut source), ["reply"], "a tie: {is_tie}");
+        assert_eq!(rig.replies(0, &mut source), ["reply"], "side by side: {is_race}");
     }
 }
 
