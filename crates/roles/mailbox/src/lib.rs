@@ -131,8 +131,6 @@ struct Replica {
     is_whole: bool,
     /// A peer lists something that it has failed to hand over.
     is_denied: bool,
-    /// When it lately heard neither a peer nor most witnesses.
-    cut_off: Option<Steady>,
     /// When it last may have missed a table, until it has copied any that it did.
     behind: Option<Steady>,
     /// Two replicas may have stored a later table, and a peer that has it can answer in its place.
@@ -371,7 +369,6 @@ impl Replica {
             caught_up: false,
             is_whole: false,
             is_denied: false,
-            cut_off: None,
             behind: Some(io.now.steady),
             is_outdated: false,
             backlog: Backlog::new(params),
@@ -453,7 +450,7 @@ impl Replica {
         for peer in &mut self.peers {
             wait = wait.min(peer.poll(&params, self.keys_digest, can_store, io) - now);
         }
-        self.take_stock(follower.hears_most_witnesses(io.now), io);
+        self.take_stock(io);
         self.commits.lapse(&params, now).iter().for_each(|slice| self.intake.forget(slice));
         wait = wait.min(self.commits.poll(&params, self.totals.round, io));
         let more = self.open_slices(follower, io);

@@ -5,7 +5,7 @@
 
 use lanternwire_machine::Io;
 
-use crate::catch_up::{CatchUp, SILENT_ROUNDS};
+use crate::catch_up::CatchUp;
 use crate::copier::Copied;
 use crate::{DiskHealth, Replica};
 
@@ -17,10 +17,10 @@ impl Replica {
 
     /// This lets a peer be moved, so after a loss it takes the silent ones too.
     pub(crate) fn has_caught_up(&self) -> bool {
-        self.is_whole && self.origin.is_refilled && self.cut_off.is_none()
+        self.is_whole && self.origin.is_refilled
     }
 
-    pub(crate) fn take_stock(&mut self, hears_witnesses: bool, io: &mut Io) {
+    pub(crate) fn take_stock(&mut self, io: &mut Io) {
         let (params, tables, now) = (&self.params, &self.shelf.tables, io.now.steady);
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
         self.caught_up |= self.behind.is_none()
@@ -42,17 +42,11 @@ impl Replica {
                     .is_none()
         };
         let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
-        // Something new is nearly always on its way, so only a failure or a return from silence ends it.
+        // Something new is nearly always on its way, so only a failure or the silence of both peers ends it.
         self.is_whole = self.caught_up
             && !has_failed
-            && match heard().count() {
-                0 if !self.peers.is_empty() => self.is_whole,
-                _ => self.is_current() && (self.is_whole || is_saved && heard().all(has_all_of)),
-            };
-        // Its peers count as gone only if it hears others meanwhile.
-        let cut_off = if hears_witnesses { self.cut_off } else { Some(now) };
-        self.cut_off =
-            cut_off.filter(|at| !self.is_current() && now - *at < params.rounds(SILENT_ROUNDS));
+            && self.is_current()
+            && (self.is_whole || is_saved && heard().all(has_all_of));
         // What it confirmed before a loss may be on a silent peer alone.
         if self.is_whole && self.peers.iter().all(has_all_of) {
             self.origin.note_refilled(io.disk);

@@ -194,7 +194,6 @@ fn with_two_replicas_gone_the_first_new_one_says_not_to_wait_for_it() {
     rig.world.kill(first);
     rig.world.kill(second);
     rig.run(8);
-    assert_eq!(rig.world.status(survivor)["caught_up"], true);
     rig.wipe(first);
     rig.run(8);
     assert_eq!(rig.world.status(survivor)["caught_up"], true);
@@ -216,5 +215,20 @@ fn an_emptied_replica_has_not_caught_up_while_the_only_holder_of_its_tip_is_sile
     rig.world.start(behind).unwrap();
     assert!(!claims_all(&mut rig, 12), "it says that it has caught up");
     rig.world.start(holder).unwrap();
+    assert!(claims_all(&mut rig, 12));
+}
+
+#[test]
+fn a_replica_that_hears_the_witnesses_and_neither_peer_has_not_caught_up() {
+    let (mut rig, _desk) = with_mail();
+    let [one, other, parted] = [0, 1, 2].map(|place| rig.replicas[place].0);
+    rig.world.watch(move |passing| {
+        let has = |end| [passing.from, passing.to].contains(&end);
+        if has(parted) && (has(one) || has(other)) { Fate::Lose } else { Fate::Pass }
+    });
+    rig.tip(0, "missed");
+    rig.run(4);
+    assert!(!claims_all(&mut rig, 12));
+    rig.world.watch(|_| Fate::Pass);
     assert!(claims_all(&mut rig, 12));
 }
