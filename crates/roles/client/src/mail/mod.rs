@@ -3,6 +3,7 @@
 //! This is the part of a phone that the vault keeps, so a locked phone has none of it. A tip leaves
 //! through the [`Outbox`], which needs nothing from here.
 
+mod addressee;
 mod allowance;
 mod reads;
 mod released;
@@ -15,12 +16,12 @@ use lanternwire_machine::{Duration, Rng, Wall};
 use lanternwire_message::{Conversation, Era, Heading, Side, Tip, take_overs};
 use lanternwire_protocol::{MailboxId, Params, Round};
 
+pub use self::addressee::Addressee;
 use self::allowance::Allowance;
 pub use self::reads::Looking;
 pub(crate) use self::reads::Occasion;
 use self::reads::Reads;
 pub use self::released::{ReleasedMail, ReleasedSealings};
-pub use self::tips::Addressee;
 use self::tips::Unread;
 use crate::outbox::{Outbox, PieceId, Stub};
 use crate::view::View;
@@ -299,6 +300,7 @@ impl Thread {
     /// A phone can't tell when a desk was replaced, so it counts from when it learns of that.
     fn meet(&mut self, desk: Addressee, era: Era, now: Round) {
         let old = std::mem::replace(&mut self.addressee, desk);
+        self.must_announce |= desk.is_rival_of(old) && self.arrived.is_some();
         if desk.has_replaced(old) {
             self.two_tables = (take_overs(desk.serial) > 0).then(|| era.plus(Era::LIFE + 1));
             self.was_served &= self.conversation.series() != 0;

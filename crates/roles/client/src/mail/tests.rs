@@ -9,6 +9,7 @@ use super::*;
 #[test]
 fn a_new_root_key_is_another_desk_though_its_cards_count_from_the_start() {
     let desk = |root, take_overs: u32| Addressee {
+        key: None,
         root: Some([root; 8]),
         serial: take_overs * lanternwire_message::TAKE_OVER,
     };
@@ -29,7 +30,7 @@ fn takes_letter(mail: &mut Mail, id: ThreadId, root: u8, key: &ThreadKey) -> boo
     // The newer desk's table need not be the newer.
     let (thread, now, built) =
         (mail.threads.get_mut(&id).unwrap(), Round(9), Round(9) - root.into());
-    thread.meet(Addressee { root: Some([root; 8]), serial: 0 }, Era(0), now);
+    thread.meet(Addressee { root: Some([root; 8]), ..Addressee::default() }, Era(0), now);
     let letters = [Letter { reply: None, read: vec![[root; 4]] }];
     let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
     let table = Table::build(&params, built, &[(key.reply_key(0), slips)], 0, rng);

@@ -6,10 +6,10 @@
 //! new cards out of their desk, so those hurry a tip only [`RESENDS`] times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Seen, Tip, take_overs};
-use lanternwire_protocol::{Directory, MailboxId, NewsroomCard, NodeId, Params, Round};
+use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Seen, Tip};
+use lanternwire_protocol::{NewsroomCard, Params, Round};
 
-use super::{Context, Mail};
+use super::{Addressee, Context, Mail};
 use crate::outbox::{Course, Outbox, Stub};
 use crate::{Event, MessageId, State, ThreadId};
 
@@ -21,15 +21,6 @@ const RESENDS: u8 = 3;
 
 /// The eras of a tip's life in which it may be sealed. The rest is the desk's time to look.
 const SEALING_ERAS: u64 = Tip::LIFE - 3;
-
-/// Tells a desk from one that has taken the newsroom over, or that has its next root key.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Addressee {
-    /// The start of the root key. Earlier releases stored none.
-    pub(super) root: Option<[u8; 8]>,
-    /// That of its card.
-    pub(super) serial: u32,
-}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Unread {
@@ -64,26 +55,6 @@ pub(super) enum Stage {
     Leaving,
     Stored,
     Dropped,
-}
-
-impl Addressee {
-    pub fn of(card: &NewsroomCard, directory: &Directory) -> Self {
-        Self { serial: card.serial, ..Self::at(card.mailbox, directory) }
-    }
-
-    /// By its root key alone.
-    pub(super) fn at(mailbox: MailboxId, directory: &Directory) -> Self {
-        Self::with(directory.mailbox_owner(mailbox))
-    }
-
-    pub(super) fn with(root: Option<NodeId>) -> Self {
-        Self { root: root.and_then(|root| root.0.first_chunk().copied()), serial: 0 }
-    }
-
-    pub(super) fn has_replaced(self, old: Self) -> bool {
-        let has_another_root = old.root.zip(self.root).is_some_and(|(old, new)| old != new);
-        take_overs(self.serial) > take_overs(old.serial) || has_another_root
-    }
 }
 
 /// Seven of the 30 days for which a mailbox keeps what it is sent.
@@ -162,7 +133,7 @@ impl Unread {
         cx: &mut Context,
     ) {
         let (params, now) = (*cx.view.params(), cx.view.confirmed.round());
-        let is_replaced = desk.is_some_and(|desk| desk.has_replaced(self.addressee));
+        let is_replaced = desk.is_some_and(|desk| desk.strands(self.addressee));
         let has_new_card = desk.is_some_and(|desk| desk.serial > self.addressee.serial);
         // Marks don't outlast the program, and even padding needs one, to give way to a new tip.
         let course = self.stub.map(|stub| outbox.follow(id, &stub));
@@ -264,7 +235,7 @@ impl Unread {
         };
         let Some(sealed) = sealed else { return self.tip.bytes.clear() };
         let desk = Addressee::of(card, cx.view.newest());
-        let is_replaced = desk.has_replaced(std::mem::replace(&mut self.addressee, desk));
+        let is_replaced = desk.strands(std::mem::replace(&mut self.addressee, desk));
         if is_replaced && self.state > State::Queued {
             // What the mailbox has is of no use to this desk.
             self.state = State::Queued;
@@ -308,7 +279,7 @@ impl Mail {
 
     /// Whether it is sealed to a key that this desk may lack.
     pub fn is_stranded(&self, thread: ThreadId, number: u32, desk: Addressee) -> bool {
-        self.find(thread, number).is_some_and(|tip| desk.has_replaced(tip.addressee))
+        self.find(thread, number).is_some_and(|tip| desk.strands(tip.addressee))
     }
 }
 

@@ -617,3 +617,42 @@ fn a_tip_that_the_outbox_has_no_room_for_says_that_it_may_need_an_unlock() {
     let messages = rig.thread(0).messages;
     assert!(why(messages.first()).is_none() && why(messages.last()).unwrap().contains("unlock"));
 }
+
+#[test]
+fn a_tip_goes_again_if_a_restored_desk_signs_another_key_under_its_cards_serial() {
+    for wait in 0..30 {
+        let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+        let card = |rig: &Rig| rig.phone().phones.card(NEWSROOM).unwrap().clone();
+        let relays = rig.coalition.relays.iter().map(|it| rig.world.node_of(it.id()).unwrap());
+        let servers = Vec::from_iter(relays.chain([rig.witness.0]));
+        let newsroom = Vec::from_iter(rig.replicas.iter().map(|it| it.0).chain([rig.desk.0]));
+        let copies = Vec::from_iter(newsroom.iter().map(|it| (*it, rig.world.disk(*it).clone())));
+        rig.run(wait);
+        rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+        rig.until(40, "the new card comes", |rig| card(rig).serial == 1);
+        rig.world.kill(rig.desk);
+        rig.send("tip");
+        rig.until(40, "it is stored", |rig| rig.state() == Progress::Stored);
+        let lost = card(&rig);
+        rig.stop();
+
+        let all = [&servers[..], &newsroom].concat();
+        all.iter().for_each(|node| rig.world.kill(*node));
+        for (node, file) in servers.iter().flat_map(|it| [(it, "key-ring"), (it, "replica-writes")])
+        {
+            lanternwire_machine::Disk::remove(rig.world.disk(*node), file).unwrap();
+        }
+        copies.into_iter().for_each(|(node, disk)| *rig.world.disk(node) = disk);
+        all.iter().for_each(|node| rig.world.start(*node).unwrap());
+        rig.world.with(rig.desk, |desk, _| desk.0.rotate());
+        rig.run(40);
+        rig.start();
+        rig.run(100);
+        // If the lost card wins the tie, the desk says that it must take over.
+        if rig.world.status(rig.desk)["displaced"] == false {
+            assert!(card(&rig).serial == lost.serial && card(&rig) != lost);
+            return assert_eq!(rig.tips(), ["tip"]);
+        }
+    }
+    panic!("the new card never won the tie");
+}
