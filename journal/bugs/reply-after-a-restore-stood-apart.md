@@ -8,6 +8,8 @@
 
 **Fix.** The desk also goes by the tips that the mailbox's letters answer.
 
-**Cost.** None. The ends can still differ if that letter has expired, or the desk has not yet read the mailbox.
+That left a desk that replied before it had read the mailbox, or after that letter had expired. It now moves its reply down when it learns of the earlier one or of its tip, and its notes mark each tip that has been answered.
 
-**Test.** `a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has`.
+**Cost.** A command that replies sends one more note.
+
+**Test.** `a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has`, and the three after it.

@@ -5,6 +5,7 @@
 //! desk, so their replies need never cross: the second waits until its writer has seen the first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{Answered, MessageId};
@@ -98,16 +99,16 @@ impl Thread {
     }
 
     /// Puts a reply after the last tip that its writer has seen, and after every other reply.
-    /// A restored desk knows some of those only by the tips that they `answered`.
+    /// A restored desk knows some of those only by the tips that they answered.
     pub(crate) fn add_reply(
         &mut self,
         reply: Message,
         seen: Option<MessageId>,
-        answered: &[Answered],
+        is_answered: impl Fn(Answered) -> bool,
     ) {
         let is_known = |one: &Message| match one.from {
             Author::Source(number) => {
-                Some(one.id) == seen || answered.contains(&Answered::tip(number, one.id))
+                Some(one.id) == seen || is_answered(Answered::tip(number, one.id))
             }
             Author::Staff(_) => true,
         };
@@ -115,6 +116,24 @@ impl Thread {
         self.crossings.blind.extend(self.messages[place..].iter().map(|one| one.id));
         self.messages.insert(place, reply);
         self.replied_last = true;
+    }
+
+    /// The places from a reply to the last of these tips, if that is below it.
+    pub(crate) fn span_to(
+        &self,
+        reply: MessageId,
+        tips: &[Answered],
+    ) -> Option<RangeInclusive<usize>> {
+        let is_one = |one: &Message| matches!(one.from, Author::Source(number) if tips.contains(&Answered::tip(number, one.id)));
+        let from = self.messages.iter().position(|one| one.id == reply)?;
+        Some(from..=from + self.messages[from..].iter().rposition(is_one)?)
+    }
+
+    /// Puts the tips in these places above the replies.
+    pub(crate) fn lift_tips(&mut self, span: RangeInclusive<usize>) {
+        self.messages[span.clone()].sort_by_key(|one| !one.is_tip());
+        self.messages[span].iter().for_each(|one| _ = self.crossings.blind.remove(&one.id));
+        self.replied_last |= self.messages.last().is_some_and(|one| !one.is_tip());
     }
 
     /// Marks a tip that has just come, unless it names the reply above it as received. That reply

@@ -405,6 +405,9 @@ impl Desk {
             match event {
                 Event::Tip(tip) => self.take_tip(tip),
                 Event::ReplyStored(id) => {
+                    if let Some(&source) = self.queued.get(id) {
+                        self.follow_earlier_replies(source);
+                    }
                     let part =
                         |source| Some(self.store.of_source(source).find(|it| it.has(*id))?.id);
                     let thread = self.queued.remove(id).and_then(part);

@@ -54,7 +54,8 @@ impl Desk {
             (thread.order, thread.replied_last) = (self.order, false);
             thread.turns.extend(turn);
             thread.add_tip(message, tip.number, written);
-            return thread.mark_if_blind(tip.id, elsewhere.as_ref(), has_seen);
+            thread.mark_if_blind(tip.id, elsewhere.as_ref(), has_seen);
+            return self.follow_earlier_replies(source);
         }
         let part = self.parts(source).max_by_key(|one| one.order);
         let mut thread = Thread {
@@ -83,6 +84,25 @@ impl Desk {
         };
         thread.mark_if_blind(tip.id, elsewhere.as_ref(), has_seen);
         self.store.insert(thread);
+    }
+
+    /// A phone puts no reply above an earlier one. A restored desk may learn of that one, or of the tip
+    /// that it answered, only after it has replied.
+    pub(crate) fn follow_earlier_replies(&mut self, source: ThreadId) {
+        let letters = self.inbox.letters_to(source);
+        for part in Vec::from_iter(self.store.of_source(source).map(|part| part.id)) {
+            let thread = self.store.get(part).expect("it was just found");
+            let waiting = thread.messages.iter().filter(|one| {
+                one.state == State::Queued
+                    || one.state == State::Stored && letters.contains(&one.id)
+            });
+            for reply in Vec::from_iter(waiting.map(|one| one.id)) {
+                let tips = self.inbox.answered_before(source, reply);
+                if let Some(span) = self.store.get(part).and_then(|it| it.span_to(reply, &tips)) {
+                    self.store.get_mut(part).expect("it was just found").lift_tips(span);
+                }
+            }
+        }
     }
 
     /// The latest in any of a source's threads, and that thread.

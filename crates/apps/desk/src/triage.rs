@@ -159,9 +159,11 @@ impl Desk {
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned().into());
                 let (source, seen) = (open.key.id(), sight.unwrap_or(open.sight()).tip);
                 let (turn, answered) =
-                    (desk.next_turn(source, thread), desk.inbox.answered_in(source));
+                    (desk.next_turn(source, thread), desk.inbox.answered_before(source, id));
+                let is_answered =
+                    |tip| answered.contains(&tip) || desk.inbox.was_answered(source, tip);
                 let open = desk.store.get_mut(thread).expect("it was just found");
-                open.add_reply(Message { id, day, from, state, text }, seen, &answered);
+                open.add_reply(Message { id, day, from, state, text }, seen, is_answered);
                 open.turns.extend(turn.map(|turn| (id, turn)));
                 open.junk = false;
                 also(open);

@@ -78,6 +78,7 @@ pub(crate) enum Mark {
     Shown,
     Deleted,
     Phone,
+    Answered,
 }
 
 impl DeskKeys {

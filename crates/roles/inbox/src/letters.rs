@@ -146,13 +146,18 @@ impl Letters {
         entries.map(|(_, item)| item).filter(is_posted).map(Item::id).collect()
     }
 
-    pub(crate) fn answered_in(&self, thread: ThreadId) -> Vec<Answered> {
-        let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
-        entries
-            .filter_map(
-                |(_, item)| if let Item::Reply { reply, .. } = item { reply.answers } else { None },
-            )
-            .collect()
+    /// What the replies that were posted before this one answer. A recalled reply's turn is not known.
+    pub(crate) fn answered_before(&self, thread: ThreadId, id: MessageId) -> Vec<Answered> {
+        let mut answered = Vec::new();
+        for (_, item) in self.threads.get(&thread).into_iter().flat_map(|it| &it.entries) {
+            match item {
+                Item::Receipt(_) => {}
+                Item::Reply { reply, .. } if reply.id != id => answered.extend(reply.answers),
+                Item::Reply { reply, .. } if reply.posted == Round(0) => return Vec::new(),
+                Item::Reply { .. } => break,
+            }
+        }
+        answered
     }
 
     pub(crate) fn replies(&self) -> BTreeSet<MessageId> {

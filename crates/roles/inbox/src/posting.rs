@@ -11,7 +11,7 @@ use lanternwire_message::{
     Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
     take_overs,
 };
-use lanternwire_protocol::Round;
+use lanternwire_protocol::{Round, codec};
 
 use crate::bequest::Bequest;
 use crate::editions::{CAPACITY, Editions};
@@ -94,9 +94,18 @@ impl Inbox {
         self.posting.pending.push((thread.clone(), Some(era), item));
     }
 
-    /// The tips that the replies among them answer.
-    pub fn answered_in(&self, source: ThreadId) -> Vec<Answered> {
-        self.posting.letters.answered_in(source)
+    /// The tips that are answered by the replies which wait ahead of this one.
+    pub fn answered_before(&self, source: ThreadId, reply: MessageId) -> Vec<Answered> {
+        self.posting.letters.answered_before(source, reply)
+    }
+
+    /// Whether any copy of the desk has noted a reply to this tip, which may since have expired.
+    pub fn was_answered(&self, source: ThreadId, tip: Answered) -> bool {
+        self.register.has(Name::Mark(self.answer_mark(source, tip)))
+    }
+
+    fn answer_mark(&self, source: ThreadId, tip: Answered) -> MessageId {
+        self.config.keys.mark(Mark::Answered, MessageId::of(&codec::bare(&(source, tip))))
     }
 
     /// Takes all of [`Inbox::letters_to`] a source out of later tables.
@@ -241,6 +250,11 @@ impl Inbox {
         let id = item.is_reply().then(|| item.id());
         if let Item::Reply { reply, .. } = &mut item {
             reply.posted = round;
+            if let Some(tip) = reply.answers {
+                self.register.add_mark(self.answer_mark(thread.id(), tip), self.era().plus(1));
+                // An open desk's next note comes anyway, and an early one would show that it had replied.
+                self.notes.is_due |= self.beat.is_none();
+            }
         }
         if self.file(thread, self.era(), item) {
             self.posting.unconfirmed.extend(id.map(|id| (id, self.posting.letters.version)));

@@ -109,7 +109,6 @@ fn a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mai
 }
 
 #[test]
-#[should_panic(expected = "the phone puts it last")]
 fn so_does_one_that_replies_before_it_has_read_the_mailboxs_letters() {
     reply_after_a_restore(false);
 }
@@ -127,4 +126,34 @@ fn reply_after_a_restore(has_read_letters: bool) {
     }
     office.reply(thread, "answer");
     assert_eq!(office.texts(thread), ["first", "second", "answer"], "the phone puts it last");
+}
+
+#[test]
+fn so_does_one_that_replies_before_it_has_fetched_the_tip_that_was_answered() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    let mut disk = MemoryDisk::new();
+    Desk::unpack(&office.backup(), &mut disk).unwrap();
+    office.follow_up(&mut source, "second");
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "lost with the desk");
+    office.follow_up(&mut source, "third");
+    office.rig.restart_on(office.desk, disk);
+    office.reply(thread, "answer");
+    assert_eq!(office.texts(thread), ["first", "second", "answer", "third"]);
+    assert_eq!(crossed(&mut office, thread), [false, false, false, true]);
+}
+
+#[test]
+fn so_does_one_that_replies_after_the_lost_desks_reply_has_expired() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.follow_up(&mut source, "second");
+    let backup = office.backup();
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "lost with the desk");
+    office.rig.sleep(37 * DAY, office.desk);
+    office.restore(&backup);
+    office.reply(thread, "answer");
+    assert_eq!(office.texts(thread), ["first", "second", "answer"]);
 }
