@@ -199,7 +199,8 @@ impl Links {
     }
 
     /// While too much is half received, cuts off the peer whose unfinished message is the oldest.
-    /// To go by size would let many peers park a little each, and so pick an honest batch.
+    /// To go by size would let many peers park a little each, and so pick an honest batch. But half the
+    /// room is split evenly among the senders, so that no flood costs a slice its place.
     pub(super) fn shed(&mut self, net: &mut Net) {
         while self.held > 2 * net.options.limits.message {
             let held = |peer: &Admitted| {
@@ -210,10 +211,15 @@ impl Links {
             if shared <= 2 * net.options.limits.message {
                 return;
             }
-            let ages = self.sharers(held, net).filter_map(|(id, peer, _)| {
-                let frames = peer.slots().filter_map(|slot| self.links[slot].unfinished_since());
-                Some((frames.chain(peer.incoming.unfinished_since()).min()?, id))
-            });
+            let senders = self.sharers(held, net).filter(|(.., bytes)| *bytes > 0).count();
+            let share = net.options.limits.message / senders;
+            let ages = self.sharers(held, net).filter(|(.., bytes)| *bytes > share).filter_map(
+                |(id, peer, _)| {
+                    let frames =
+                        peer.slots().filter_map(|slot| self.links[slot].unfinished_since());
+                    Some((frames.chain(peer.incoming.unfinished_since()).min()?, id))
+                },
+            );
             let Some((_, id)) = ages.min() else { return };
             self.held -= self.peer(id).incoming.held();
             self.peer(id).incoming.abandon();

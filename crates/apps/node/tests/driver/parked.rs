@@ -17,11 +17,11 @@ const PARKED: usize = 800 << 10;
 
 /// A path to `node` that takes one connection, and loses all but its first [`PARKED`] bytes.
 fn dead_end(node: &Probe) -> SocketAddr {
-    held_up(node, mpsc::channel().1)
+    held_up(node, PARKED, mpsc::channel().1)
 }
 
 /// The same, except that the rest passes if `go_on` says so.
-fn held_up(node: &Probe, go_on: mpsc::Receiver<()>) -> SocketAddr {
+fn held_up(node: &Probe, first: usize, go_on: mpsc::Receiver<()>) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (at, to) = (listener.local_addr().unwrap(), node.node.listening.peers.unwrap());
     thread::spawn(move || {
@@ -29,7 +29,7 @@ fn held_up(node: &Probe, go_on: mpsc::Receiver<()>) -> SocketAddr {
         drop(listener);
         let (mut from, mut back) = (node.try_clone()?, caller.try_clone()?);
         thread::spawn(move || std::io::copy(&mut from, &mut back));
-        std::io::copy(&mut (&caller).take(PARKED as u64), &mut node)?;
+        std::io::copy(&mut (&caller).take(first as u64), &mut node)?;
         node.flush()?;
         if go_on.recv().is_ok() {
             return std::io::copy(&mut &caller, &mut node);
@@ -79,10 +79,34 @@ fn no_flood_of_unfinished_messages_costs_a_neighbour_its_own() {
         sender
     };
     let (go_on, waiting) = mpsc::channel();
-    let _neighbour = begin(2, held_up(&node, waiting));
+    let _neighbour = begin(2, held_up(&node, PARKED, waiting));
     let _hostile: Vec<_> = (3..13).map(|seed| begin(seed, dead_end(&node))).collect();
     go_on.send(()).unwrap();
     assert!(node.message(2) == long(2 << 20));
+}
+
+#[test]
+fn no_flood_of_unfinished_messages_costs_a_peer_one_that_is_within_its_share() {
+    let patient = |seed| Options { round: PATIENCE, ..server(seed) };
+    let mut tight = patient(1);
+    tight.limits.message = 2 << 20;
+    let (node, slice) = (Probe::start(tight), Bytes::from(vec![7; 150 << 10]));
+    node.act(Action::Admit((2..13).map(|seed| Peer { id: id(seed), address: None }).collect()));
+    let begin = |seed, path, message: Bytes| {
+        let sender = Probe::start(patient(seed));
+        sender.act(Action::Admit(vec![Peer { id: id(1), address: Some(address(Some(path))) }]));
+        sender.send(1, message);
+        node.until(|traffic| {
+            traffic.link_bytes_received >= 90_000 + u64::from(seed - 2) * (PARKED as u64 - 10_000)
+        });
+        sender
+    };
+    let (go_on, waiting) = mpsc::channel();
+    let _exit = begin(2, held_up(&node, 100_000, waiting), slice.clone());
+    let _hostile: Vec<_> =
+        (3..13).map(|seed| begin(seed, dead_end(&node), long(2 << 20))).collect();
+    go_on.send(()).unwrap();
+    assert!(node.message(2) == slice);
 }
 
 #[test]
