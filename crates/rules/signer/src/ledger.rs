@@ -19,6 +19,8 @@ use lanternwire_protocol::{
 use lanternwire_store::{Error, Journal, snapshot};
 
 const PREFIX: &str = "signed-";
+/// Ends the name of a file that marks a volume as holding receipts which others have handed back.
+const COPIES: &str = "-copies";
 const VERSION: u16 = 1;
 const MAX_VOLUME_ROUNDS: u64 = 256;
 const MAX_OPEN: usize = 4;
@@ -38,6 +40,7 @@ pub struct Ledger {
 #[derive(Default)]
 struct Volumes {
     on_disk: BTreeSet<u64>,
+    with_copies: BTreeSet<u64>,
     /// One may be open before its file exists, so that a full disk doesn't lose what is only noted.
     open: BTreeMap<u64, Pages>,
     /// The sound records of the damaged volume that was last asked about. Nothing is signed by them.
@@ -73,13 +76,17 @@ impl Ledger {
         files: &[String],
         disk: &mut dyn Disk,
     ) -> Result<Self, Error> {
+        let marks = files.iter().filter(|file| file.ends_with(COPIES));
+        let with_copies = marks.filter_map(|file| volume_of(file)).collect();
         // A draft is no volume: opening it would need room.
         let files = files.iter().filter(|file| file.ends_with(".log"));
         let on_disk = BTreeSet::from_iter(files.filter_map(|file| volume_of(file)));
         let ledger = Self {
             span: params.list_rounds.min(MAX_VOLUME_ROUNDS),
             journals: Arc::default(),
-            volumes: Arc::new(Volumes { on_disk: on_disk.clone(), ..Volumes::default() }.into()),
+            volumes: Arc::new(
+                Volumes { on_disk: on_disk.clone(), with_copies, ..Volumes::default() }.into(),
+            ),
         };
         for number in on_disk.into_iter().rev().take(2) {
             ledger.with_pages(number, disk, |_| ())?;
@@ -115,7 +122,8 @@ impl Ledger {
     }
 
     /// Whether it is sure to have signed nothing for a batch whose page has just been read: one process
-    /// has left receipts from before that round and after it. A new disk or an old copy has no such pair.
+    /// has left receipts from before that round and after it. A new disk or an older one has such a
+    /// pair only if it was handed them back.
     pub fn rules_out(&self, batch: &BatchId) -> bool {
         let passes_over = |pages: &Pages| {
             let receipts = pages.values().filter_map(|page| Some(&page.receipt.as_ref()?.body));
@@ -126,7 +134,8 @@ impl Ledger {
                     .clone()
                     .any(|one| one.batch.round > batch.round && boots.contains(&one.boot))
         };
-        lock(&self.volumes).open.get(&self.number(batch)).is_some_and(passes_over)
+        let (volumes, number) = (lock(&self.volumes), self.number(batch));
+        !volumes.with_copies.contains(&number) && volumes.open.get(&number).is_some_and(passes_over)
     }
 
     /// Whether reading this batch's page costs no visit to the disk.
@@ -146,18 +155,28 @@ impl Ledger {
             journal.append(disk, &record)?;
             journal.sync(disk)
         })?;
-        self.show(record, disk)?;
+        self.with_pages(self.number(&record.batch()), disk, |pages| record.enter(pages))?;
         Ok(Durable(statement))
     }
 
     /// Puts a record that is safe to lose on its page, but never in place of a receipt or a return.
     pub fn show(&self, record: Record, disk: &mut dyn Disk) -> Result<(), Error> {
-        self.with_pages(self.number(&record.batch()), disk, |pages| record.enter(pages))
+        let number = self.number(&record.batch());
+        if let Record::Receipt(_) = record {
+            lock(&self.volumes).with_copies.insert(number);
+        }
+        self.with_pages(number, disk, |pages| record.enter(pages))
     }
 
     /// Writes such a record, which the next [`Self::flush`] syncs.
     pub fn append(&self, record: &Record, disk: &mut dyn Disk) -> Result<(), Error> {
         let number = self.number(&record.batch());
+        let mark = name(number) + COPIES;
+        if matches!(record, Record::Receipt(_))
+            && snapshot::salvage::<()>(disk, &mark, VERSION)?.is_none()
+        {
+            snapshot::save(disk, &mark, VERSION, &())?;
+        }
         self.with_journal(number, disk, |journal, disk| journal.append(disk, record).map(drop))
     }
 
@@ -181,6 +200,7 @@ impl Ledger {
         // What could not be read then may be readable now.
         volumes.salvaged = None;
         volumes.open.retain(|number, _| *number >= first);
+        volumes.with_copies.retain(|number| *number >= first);
         if volumes.on_disk.first().is_none_or(|oldest| *oldest >= first) {
             return Ok(());
         }

@@ -106,9 +106,13 @@ impl Case {
         let (further, others): (Vec<_>, Vec<_>) =
             Hop::all().partition(|hop| self.dossier.last_step_of(*hop) >= Some(missing));
         let against = others.iter().filter(|hop| self.denials.contains(hop)).count();
+        // A relay that is off may hold any step, so a few empty answers show nothing.
+        let is_borne_out = against > 0
+            || self.dossier.account(&self.roster).is_some_and(|so_far| so_far.word.is_some())
+            || self.standstill.heard[1..].iter().all(|has_answered| *has_answered);
         further.contains(&missing.signer())
             || further.len() >= against.max(1)
-            || !self.standstill.heard.contains(&true)
+            || !is_borne_out
             || outlook.round >= self.dossier.batch.round + self.roster.params.keep_rounds
     }
 

@@ -170,6 +170,42 @@ fn nor_does_one_whose_other_relays_have_had_new_or_older_disks_since() {
     }
 }
 
+fn wipe(net: &mut Net, hop: usize) {
+    net.sim.world.kill(net.relay(hop));
+    *net.sim.world.disk(net.relay(hop)) = MemoryDisk::default();
+    net.sim.world.start(net.relay(hop)).unwrap();
+    net.run(4);
+}
+
+#[test]
+fn nor_does_one_whose_relays_have_fetched_the_batches_around_it_onto_new_disks() {
+    let mut net = forgetful();
+    let [before, receipt, after] = [(); 3].map(|()| returned(&mut net).0);
+    for hop in [1, 3, 4] {
+        wipe(&mut net, hop);
+        let relay = net.sim.cast().node(net.id(hop)).unwrap();
+        for question in [&before, &after].map(|one| Request::Statements(one.body.batch)) {
+            net.ask(relay, &question);
+            net.run(1);
+            assert!(matches!(net.ask(relay, &question), Response::Trail(_)));
+        }
+        net.sim.world.kill(net.relay(hop));
+        net.sim.world.start(net.relay(hop)).unwrap();
+    }
+    net.run(100);
+    assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None);
+}
+
+#[test]
+fn nor_does_one_for_which_only_a_relay_with_a_new_disk_answers() {
+    let mut net = forgetful();
+    let (receipt, _) = returned(&mut net);
+    net.run(120);
+    wipe(&mut net, 4);
+    (0..4).for_each(|hop| net.sim.world.kill(net.relay(hop)));
+    assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None);
+}
+
 /// The round has only one part, so the other four know of no second.
 #[test]
 fn an_entry_cannot_hide_an_old_batch_by_signing_that_it_came_back() {
