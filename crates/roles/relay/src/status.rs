@@ -137,7 +137,7 @@ impl Relay {
             Standing::Resting { with, until } => resting(with, until),
             _ if node.disk_failed => {
                 "The disk takes no writes, so batches are refused. Free some space; the relay \
-                 resumes by itself."
+                 resumes by itself. If its data folder has been removed, restart it."
                     .into()
             }
             _ if node.follower.pongs(self.now).next().is_none() => {

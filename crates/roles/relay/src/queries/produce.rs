@@ -41,7 +41,10 @@ pub fn serve(placements: &mut Placements, from: NodeId, batch: &BatchId, owed: O
     if let Some(placement) = &mut placement {
         if placement.pipeline.holds(batch) {
             return placement.pipeline.resend(from, *batch, owed, cx);
-        } else if !witness && place.hop == Hop::ENTRY && cx.page(batch).receipt.is_none() {
+        }
+        let shown = placement.pipeline.steps(batch).filter(|_| !witness);
+        shown.into_iter().for_each(|steps| recall_newest(&steps, place.hop, cx));
+        if !witness && place.hop == Hop::ENTRY && cx.page(batch).receipt.is_none() {
             return placement.admission.retract(*batch, cx);
         }
     }
@@ -137,6 +140,16 @@ pub fn recall_return(own: Signed<Return>, cx: &mut Cx) {
         && own.check().is_ok()
     {
         cx.note(Record::Return(own));
+    }
+}
+
+/// Takes back its own steps from those that mates have shown it, if the batch waits for what it sent.
+/// It can then refuse the batch, where a notice would keep the link shut long after the repair.
+fn recall_newest(steps: &Trail, hop: Hop, cx: &mut Cx) {
+    if steps.newest().is_some_and(|newest| newest.signer() == hop) {
+        steps.receipts.iter().filter(|one| one.body.hop == hop).for_each(|own| recall(own, cx));
+        let returns = steps.back.returns.iter().filter(|one| one.body.hop == hop);
+        returns.for_each(|own| recall_return(own.clone(), cx));
     }
 }
 

@@ -366,3 +366,38 @@ fn nor_do_hosts_that_freeze_together_for_under_three() {
     let lapses = lapses_for_a_freeze(3, 10.8);
     assert!(lapses == 0, "the freeze cost {lapses} lapses");
 }
+
+#[test]
+fn an_entry_that_is_wiped_as_its_second_hop_restarts_rests_nobody() {
+    let mut network = Network::new(10, "");
+    let [entry, second, ..] = network.cascades[0];
+    network.wipe(entry);
+    network.kill_for(second, 0);
+    network.run(24);
+    assert_eq!((network.rested().len(), network.carrying()), (0, 2));
+}
+
+/// Its mates have its receipt or its return, and the neighbour that was to get the cargo doesn't.
+#[test]
+fn a_relay_that_loses_its_disk_with_cargo_unsent_shuts_no_link_in_the_next_epoch() {
+    for (hop, is_back) in [(0, false), (2, false), (2, true)] {
+        let mut network = Network::new(10, "");
+        let (relay, (lost, losses)) = (network.cascades[0][hop], std::sync::mpsc::channel());
+        network.simulation.watch(move |passing| match bulk::decode(passing.bytes) {
+            Ok(cargo @ (Message::Batch(_) | Message::Answers(_)))
+                if passing.from == relay && matches!(cargo, Message::Answers(_)) == is_back =>
+            {
+                lost.send(()).unwrap();
+                Fate::Lose
+            }
+            _ => Fate::Pass,
+        });
+        assert!(network.simulation.world.run_until(ROUND, |_| losses.try_recv().is_ok()));
+        network.simulation.watch(|_| Fate::Pass);
+        network.wipe(relay);
+        for rounds in [8, 20] {
+            network.run(rounds);
+            network.assert_one_lapse_was_all(relay);
+        }
+    }
+}
