@@ -342,6 +342,10 @@ RESPONSE = choice(
     CaughtUp=many(KEY),
     Versions=many(record(server=KEY, version=U8)),
     Stopped=None,
+    SignedTime=record(
+        reading=signed("reading", network=fixed(32), nonce=fixed(16), status=STATUS),
+        bulletins=BULLETINS,
+    ),
 )
 
 # The start of a document: all that comes before its reports.

@@ -288,13 +288,11 @@ pub fn show(network: &Network) -> Result<()> {
     let expiry = charters::date(network, expires);
     println!("Charter {serial}, until {expiry}, with version {version} of the protocol");
     if version < Version::NEWEST {
-        let behind =
-            charters::behind(ledger.latest(), &witnesses.versions(network), Version::NEWEST);
-        println!(
-            "Running servers that don't speak version {} yet: {}",
-            Version::NEWEST,
-            behind.len()
-        );
+        let spoken = witnesses.versions(network);
+        for later in (version.0 + 1..=Version::NEWEST.0).map(Version) {
+            let behind = charters::behind(ledger.latest(), &spoken, later).len();
+            println!("Running servers that don't speak version {later} yet: {behind}");
+        }
     }
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);

@@ -9,10 +9,11 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady, Wall};
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Bundle, Consensus, Epoch, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params, Roster,
-    Round, Schedule,
+    Bulletin, Bundle, Consensus, Epoch, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params,
+    Roster, Round, Schedule, Signed, Version,
 };
 use lanternwire_store::snapshot;
+use rand::Rng as _;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::clock::Clock;
@@ -95,6 +96,8 @@ pub struct View {
 /// A server of the last survey, and what its bulletins showed.
 struct Surveyed {
     server: Address,
+    /// Who must sign its reading, and with which nonce, if the network's version has that.
+    challenge: Option<(NodeId, [u8; 16])>,
     signers: Vec<NodeId>,
     /// They name an earlier epoch than the phone's directories have running then.
     is_set_back: bool,
@@ -263,16 +266,21 @@ impl View {
     }
 
     pub fn witnesses(&self, rng: &mut Rng) -> Vec<Address> {
-        let seats = self.newest().seats.iter();
-        let mut all: Vec<_> = seats.map(|seat| seat.body.witness_address.public()).collect();
+        self.seated(rng).into_iter().map(|(_, address)| address).collect()
+    }
+
+    fn seated(&self, rng: &mut Rng) -> Vec<(NodeId, Address)> {
+        let seats = self.newest().seats.iter().map(|seat| &seat.body);
+        let mut all =
+            Vec::from_iter(seats.map(|seat| (seat.witness, seat.witness_address.public())));
         all.shuffle(rng);
         all
     }
 
-    fn relays(&self, count: usize, rng: &mut Rng) -> Vec<Address> {
+    fn relays(&self, count: usize, rng: &mut Rng) -> Vec<(NodeId, Address)> {
         let mut some = self.newest().relays().choose_multiple(rng, count);
         some.shuffle(rng);
-        some.into_iter().map(|(_, endpoint)| endpoint.public()).collect()
+        some.into_iter().map(|(id, endpoint)| (id, endpoint.public())).collect()
     }
 
     /// Takes a time that witnesses have signed.
@@ -397,7 +405,7 @@ impl View {
         now: Steady,
     ) -> (Option<u64>, Option<u64>) {
         let mut reading = (None, None);
-        if let Some(Response::Time(status, shown)) = response {
+        if let Some((status, shown, is_fresh)) = response.and_then(|it| self.open_time(index, it)) {
             let signers = shown.iter().map(|bulletin| bulletin.signer).collect();
             let news = checks.bulletins(shown, self.directories.newest());
             let is_set_back =
@@ -405,15 +413,35 @@ impl View {
             if let Some(one) = self.surveyed.get_mut(index) {
                 (one.signers, one.is_set_back) = (signers, is_set_back);
             }
-            reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
             // Witnesses may sign with keys that only a newer directory lists.
             let said = (self.time.asked != Asked::Relays).then_some(status.epoch);
-            let epoch = news.map(|news| news.epoch()).or(said);
+            let epoch = news.as_ref().map(Consensus::epoch).or(said);
             self.directory.wanted |= epoch > Some(self.newest().epoch);
-            self.hear_of_keys(&status);
-            self.currency.hear(status.keys, self.longest_silence(), now);
+            if is_fresh {
+                reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
+                self.hear_of_keys(&status);
+                self.currency.hear(status.keys, self.longest_silence(), now);
+            }
         }
         reading
+    }
+
+    /// Also says whether its time may be believed. Any other can still show that a directory was missed.
+    fn open_time(
+        &self,
+        index: usize,
+        response: Response,
+    ) -> Option<(Status, Vec<Signed<Bulletin>>, bool)> {
+        let challenge = self.surveyed.get(index)?.challenge;
+        match response {
+            Response::Time(status, shown) => Some((status, shown, challenge.is_none())),
+            Response::SignedTime(reading, shown) => {
+                let is_fresh = challenge == Some((reading.signer, reading.body.nonce))
+                    && reading.check().is_ok_and(|it| it.network == self.network.id());
+                Some((reading.body.status, shown, is_fresh))
+            }
+            _ => None,
+        }
     }
 
     /// Returns whether the survey is over.
@@ -511,7 +539,7 @@ impl View {
         };
         let mut servers = match asked {
             Asked::Relays => self.relays(SURVEYED, io.rng),
-            Asked::SomeWitnesses | Asked::AllWitnesses => self.witnesses(io.rng),
+            Asked::SomeWitnesses | Asked::AllWitnesses => self.seated(io.rng),
         };
         if asked == Asked::SomeWitnesses {
             servers.truncate(2 * self.newest().thresholds().liars + 1);
@@ -520,13 +548,22 @@ impl View {
             self.currency.doubt();
         }
         self.time.begin(asked, servers.len(), &params, io);
-        let unheard = |server| Surveyed { server, signers: Vec::new(), is_set_back: false };
-        self.surveyed = servers.iter().cloned().map(unheard).collect();
+        self.surveyed.clear();
         self.first_survey =
             (self.clock.is_none() && self.time.path.is_zero()).then_some(io.now.steady);
         let patience = self.patience() * self.first_survey.map_or(1, |_| FIRST_PATIENCE);
-        for (index, server) in servers.into_iter().enumerate() {
-            self.errands.start(Need::Time(index), &Request::Time, vec![server], patience);
+        let is_signed = self.newest().version() >= Version::SIGNED_TIME;
+        for (index, (id, server)) in servers.into_iter().enumerate() {
+            // Each has a nonce of its own, or two servers could match a phone's calls through Tor.
+            let challenge = is_signed.then(|| (id, io.rng.random()));
+            let request = challenge.map_or(Request::Time, |(_, nonce)| Request::SignedTime(nonce));
+            self.errands.start(Need::Time(index), &request, vec![server.clone()], patience);
+            self.surveyed.push(Surveyed {
+                server,
+                challenge,
+                signers: Vec::new(),
+                is_set_back: false,
+            });
         }
     }
 
@@ -590,7 +627,7 @@ impl View {
 
     /// Some relays, then enough witnesses to include an honest one. With no relays, every witness.
     fn sources(&self, rng: &mut Rng) -> Vec<Address> {
-        let mut servers = self.relays(FETCHED_FROM, rng);
+        let mut servers = Vec::from_iter(self.relays(FETCHED_FROM, rng).into_iter().map(|it| it.1));
         let witnesses =
             if servers.is_empty() { usize::MAX } else { self.newest().thresholds().some_honest };
         servers.extend(self.witnesses(rng).into_iter().take(witnesses));

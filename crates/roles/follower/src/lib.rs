@@ -19,7 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_machine::{
     Action, Address, Allowance, Bytes, CallId, Duration, Io, NodeId, Now, Peer, Steady,
 };
-use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
+use lanternwire_protocol::wire::{
+    Decline, Message, Ping, Pong, Reading, Request, Response, Status,
+};
 use lanternwire_protocol::{
     BadDirectory, BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Replica,
     Roster, Round, Schedule, Signed, Standing, Version, codec,
@@ -350,6 +352,20 @@ impl Follower {
     pub fn update(&mut self, epoch: Epoch, round: Round, now: Now) -> Option<Bytes> {
         let round = round.clamp(self.round(now), self.round(now) + Schedule::EARLY_ROUNDS);
         (self.running(round).epoch > epoch).then(|| self.shelf.after(epoch, round))?
+    }
+
+    /// The encoded response to [`Request::SignedTime`].
+    pub fn signed_time(
+        &mut self,
+        nonce: [u8; 16],
+        sign: impl FnOnce(Reading) -> Signed<Reading>,
+        now: Now,
+    ) -> Bytes {
+        if !self.clock.is_settled(now) {
+            return self.decline(Decline::Busy, now);
+        }
+        let reading = sign(Reading { network: self.network.id(), nonce, status: self.status(now) });
+        codec::encode(&Response::SignedTime(Box::new(reading), self.bulletins(now).to_vec()))
     }
 
     /// The encoded response to a request for the time, a directory or keys, and `None` for any other.

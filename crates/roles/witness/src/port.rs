@@ -11,7 +11,7 @@ use lanternwire_machine::{
     Bytes, Duration, FairQueue, Io, Metered, Origin, Rate, RequestId, Steady,
 };
 use lanternwire_protocol::wire::{Decline, Request};
-use lanternwire_protocol::{Evidence, Hop, codec};
+use lanternwire_protocol::{Evidence, Hop, Signed, codec};
 
 use crate::BURST;
 use crate::station::Station;
@@ -123,6 +123,10 @@ impl Port {
             && let Some(response) = station.follower.answer(&request, io.now)
         {
             return io.finish(id, response);
+        }
+        if let Request::SignedTime(nonce) = request {
+            let sign = |reading| Signed::new(reading, &station.identity);
+            return io.finish(id, station.follower.signed_time(nonce, sign, io.now));
         }
         let copies = &self.counters[Kind::Copy as usize];
         let may_copy = copies.queue.is_empty() && copies.rate.has_room(io.now.steady);

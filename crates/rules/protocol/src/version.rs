@@ -24,7 +24,9 @@ impl Version {
     pub const FIRST: Self = Self(1);
     /// From this one on, a [delta](crate::Delta) leaves out the mailboxes' holders if they are unchanged.
     pub const LEAN_DELTAS: Self = Self(2);
-    pub const NEWEST: Self = Self::LEAN_DELTAS;
+    /// From this one on, a phone believes only a [`Reading`](crate::wire::Reading) of the time.
+    pub const SIGNED_TIME: Self = Self(3);
+    pub const NEWEST: Self = Self::SIGNED_TIME;
 }
 
 impl Default for Version {

@@ -193,6 +193,8 @@ pub enum Request {
     Versions,
     /// Hands back a few keys that a server's ring lacked. Answered as `Keys` is.
     KeysWith(Bundle),
+    /// With a nonce. Answered by [`Response::SignedTime`].
+    SignedTime([u8; 16]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -221,6 +223,20 @@ pub enum Response {
     Versions(Vec<(NodeId, Version)>),
     /// A door's word that the packet's batch has stopped moving. The call goes on.
     Stopped,
+    /// Like `Time`, but no recording can stand in for it.
+    SignedTime(Box<Signed<Reading>>, Vec<Signed<Bulletin>>),
+}
+
+/// A server's status, at some time after a caller drew this nonce.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reading {
+    pub network: Digest,
+    pub nonce: [u8; 16],
+    pub status: Status,
+}
+
+crate::statements! {
+    Reading => "reading",
 }
 
 /// What a door and an entry need to know of an upload. The entry is given only the stamp.

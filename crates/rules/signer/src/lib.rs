@@ -51,6 +51,7 @@ use lanternwire_crypto::merkle::Tree;
 use lanternwire_crypto::{MixKey, Rng};
 use lanternwire_machine::{Bytes, Disk, Io, Task, Worker, lock};
 use lanternwire_protocol::packet::{Layer, answer_digests, answer_len};
+use lanternwire_protocol::wire::Reading;
 use lanternwire_protocol::{
     BootId, Descriptor, Digest, Dispute, Drain, Endpoint, Epoch, Grant, Identity, MailboxId,
     NodeId, Notice, Params, Placard, Receipt, Refusal, Return, Round, Setback, Signed, Statement,
@@ -130,7 +131,7 @@ mod sealed {
 macro_rules! harmless {
     ($($name:ty),*) => { $(impl sealed::Sealed for $name {} impl Harmless for $name {})* };
 }
-harmless!(Notice, Refusal, Drain, Dispute, Setback, Grant, Placard);
+harmless!(Notice, Refusal, Drain, Dispute, Setback, Grant, Placard, Reading);
 
 impl Signer {
     /// `files` are the disk's.

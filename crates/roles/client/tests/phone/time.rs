@@ -1,14 +1,16 @@
 //! Relays that lie about the time, and what it takes for a phone to trouble the witnesses.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
 use lanternwire_machine::{CallId, Duration, Machine as _, NodeId};
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
-use lanternwire_protocol::{Bulletin, Epoch, Params, Signed, codec};
+use lanternwire_protocol::wire::{Decline, Reading, Request, Response, Status};
+use lanternwire_protocol::{Bulletin, Epoch, Identity, Params, Signed, Version, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
+use crate::charters::amend;
 use crate::rig::{Phone, Rig, params};
 
 const TEN_DAYS_MS: i64 = 10 * 86_400_000;
@@ -107,9 +109,73 @@ fn a_phone_that_every_relay_has_fooled_is_put_right_by_witnesses() {
     assert_eq!(seen.asked[1].get(), before + 3);
 }
 
+/// What an enemy makes of a recorded reading, given the server's key, another's, and the phone's nonce.
+type Forgery = fn(Signed<Reading>, [&Identity; 2], [u8; 16], Vec<Signed<Bulletin>>) -> Response;
+
+/// The enemy answers in the place of every server, with what that said 20 rounds before.
+fn believes_an_old_time(forge: Forgery) -> bool {
+    let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
+    let phone = rig.phones(1);
+    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
+    let (record, recorded) = std::sync::mpsc::channel();
+    rig.world.watch(move |passing| {
+        if let (Via::Response(_), Ok(Response::SignedTime(reading, shown))) =
+            (passing.via, codec::decode(passing.bytes))
+        {
+            record.send((reading.signer, (*reading, shown))).ok();
+        }
+        Fate::Pass
+    });
+    restart(&mut rig, phone);
+    rig.run(20);
+    let (old, keys) = (BTreeMap::from_iter(recorded.try_iter()), rig.coalition.relays.clone());
+    assert_eq!(old.len(), 5);
+    rig.lie(move |node, request| {
+        let nonce = match request {
+            Request::SignedTime(nonce) => *nonce,
+            Request::Time => [0; 16],
+            _ => return None,
+        };
+        let own = keys.iter().position(|key| key.id() == node).unwrap_or(0);
+        let (reading, shown) = old[&keys[own].id()].clone();
+        Some(forge(reading, [&keys[own], &keys[(own + 1) % 5]], nonce, shown))
+    });
+    restart(&mut rig, phone);
+    rig.run(20);
+    let is_believed = rig.phone(phone).phones.round(Default::default()).is_some();
+    rig.lie(|_, _| None);
+    rig.until(60, "the phone recovers", |rig| !rig.phone(phone).waits().is_empty());
+    is_believed
+}
+
+#[test]
+fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time() {
+    let forgeries: [Forgery; 4] = [
+        |old, _, _, shown| Response::Time(old.body.status, shown),
+        |old, _, _, shown| Response::SignedTime(old.into(), shown),
+        |mut old, _, nonce, shown| {
+            old.body.nonce = nonce;
+            Response::SignedTime(old.into(), shown)
+        },
+        |old, [_, other], nonce, shown| {
+            Response::SignedTime(Signed::new(Reading { nonce, ..old.body }, other).into(), shown)
+        },
+    ];
+    assert_eq!(forgeries.map(believes_an_old_time), [false; 4]);
+}
+
+#[test]
+#[should_panic(expected = "an old time was believed")]
+fn nor_can_one_who_has_relays_keys_too() {
+    let is_believed = believes_an_old_time(|old, [own, _], nonce, shown| {
+        Response::SignedTime(Signed::new(Reading { nonce, ..old.body }, own).into(), shown)
+    });
+    assert!(!is_believed, "an old time was believed");
+}
+
 #[test]
 #[should_panic(expected = "a replayed time was believed")]
-fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time() {
+fn no_replayed_time_is_believed_before_the_network_signs_its_time() {
     let (mut rig, phone, seen) = started(5);
     rig.run(20);
     let (all, old) = ([&rig.relays[..], &rig.witnesses[..]].concat(), seen.bulletins.take());
@@ -120,6 +186,16 @@ fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time() {
     rig.run(2);
     let has_clock = rig.phone(phone).phones.round(Default::default()).is_some();
     assert!(!has_clock || has_the_round(&rig, phone), "a replayed time was believed");
+}
+
+#[test]
+fn witnesses_sign_the_time_for_a_phone_that_no_relay_answers() {
+    let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
+    let phone = rig.phones(1);
+    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
+    rig.relays.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
+    restart(&mut rig, phone);
+    rig.until(15, "the phone has the time", |rig| has_the_round(rig, phone));
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl Queries {
         cx: &mut Cx,
     ) {
         let kind = match &request {
-            Request::Status | Request::Time => None,
+            Request::Status | Request::Time | Request::SignedTime(_) => None,
             Request::Verdict(batch) | Request::Statements(batch) => {
                 recent_steps(placements, batch).is_none().then_some(STATEMENTS)
             }
@@ -266,6 +266,9 @@ fn answer_public(
                 cx.io.respond(id, update);
             }
             Err(Decline::WrongEpoch)
+        }
+        Request::SignedTime(nonce) => {
+            Ok(cx.node.follower.signed_time(*nonce, |it| cx.node.signer.sign(it), cx.io.now))
         }
         other => cx.node.follower.answer(other, cx.io.now).ok_or(Decline::Invalid),
     };

@@ -9,7 +9,7 @@ use lanternwire_directory::talk::Talk;
 use lanternwire_machine::{Bytes, Disk, Duration};
 use lanternwire_node::{Home, Settings, files};
 use lanternwire_post::talk::Talk as Post;
-use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::wire::{Message, Reading, Request, Response};
 use lanternwire_protocol::*;
 use lanternwire_relay::signal::Signal;
 use lanternwire_sim::Simulation;
@@ -107,6 +107,7 @@ impl Samples {
             Request::Collect { batch, packet: batch.directory },
             Request::Directory(Some(batch.epoch)),
             Request::Status,
+            Request::SignedTime([7; 16]),
             Request::KeysSince(batch.round),
             Request::KeysWith(Default::default()),
             Request::Verdict(batch),
@@ -124,11 +125,14 @@ impl Samples {
         self.add("request", codec::encode(&Request::Announce(Box::new(last.clone()))));
         self.add("request", codec::encode(&Request::Versions));
         self.add("request", codec::encode(&Request::CaughtUp(MailboxId(4))));
+        let reading =
+            Reading { network: batch.network, nonce: [7; 16], status: Default::default() };
         let responses = [
             Response::CaughtUp(Vec::new()),
             Response::Versions(Vec::new()),
             Response::Done,
             Response::Stopped,
+            Response::SignedTime(Box::new(Signed::new(reading, relay)), Vec::new()),
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
             Response::Verdict(Verdict::Steps(account)),
