@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import zlib
 from pathlib import Path
 
 import pytest
@@ -88,3 +89,21 @@ def test_a_new_phone_writes_over_no_file_that_has_the_name_of_one_of_its_own(
         (phone.home / name).write_text("mine")
         assert "another --home" in phone.error("init", "--genesis", demo["genesis"])
         assert (phone.home / name).read_text() == "mine"
+
+
+def test_no_phone_is_left_whose_passphrase_could_not_be_shown(demo: Demo, tmp_path: Path) -> None:
+    phone = Phone(demo, tmp_path / "phone")
+    phone.home, init = tmp_path / "another", ["init", "--genesis", demo["genesis"]]
+    assert phone.run(*init, under=["sh", "-c", '"$@" > /dev/full', "-"]).returncode == 1
+    assert phone.json(*init)["passphrase"]
+
+
+@pytest.mark.parametrize("is_sound", [True, False])
+def test_keys_in_an_older_form_are_not_blamed_on_the_disk(
+    demo: Demo, tmp_path: Path, is_sound: bool
+) -> None:
+    phone = Phone(demo, tmp_path / "phone")
+    old = (phone.home / "cohorts").read_bytes()[:8] + b"another form"
+    checksum = zlib.crc32(old) if is_sound else 0
+    (phone.home / "keys").write_bytes(old + checksum.to_bytes(4, "little"))
+    assert ("check the disk" in phone.run("list").stderr) != is_sound

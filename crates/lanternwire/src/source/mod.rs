@@ -285,13 +285,13 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
         let written = disk.write(GENESIS, 0, &signed).and_then(|()| disk.sync(GENESIS));
         written.with_context(|| format!("can't write in {}", home.display()))?;
         let source = Source::open_on(disk, &signed, Route::Offline)?;
-        anyhow::Ok(source.create(passphrase.clone()).and_then(|()| source.save())?)
+        source.create(passphrase.clone()).and_then(|()| source.save())?;
+        eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
+        output.print(&json!({ "passphrase": passphrase }), &passphrase)
     };
     // Or a second try would take the half-made folder for a phone.
     let made = file_names().chain([GENESIS.to_owned()]);
-    make().inspect_err(|_| made.for_each(|name| drop(own.remove(&name))))?;
-    eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
-    output.print(&json!({ "passphrase": passphrase }), &passphrase)
+    make().inspect_err(|_| made.for_each(|name| drop(own.remove(&name))))
 }
 
 fn serve(source: Source, listen: SocketAddr, idle_limit: Duration, output: Output) -> Result<()> {

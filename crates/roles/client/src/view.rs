@@ -140,7 +140,12 @@ impl View {
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
         let directories = Directories::open(&network, phones, io.disk)?;
-        let stored_keys: Option<Bundle> = snapshot::salvage(io.disk, KEYS_FILE, VERSION)?;
+        let stored_keys: Option<Bundle> = match snapshot::load(io.disk, KEYS_FILE, VERSION) {
+            Ok(stored) => stored,
+            // Its checksum holds, so it is the first release's, whose cards had another form.
+            Err(lanternwire_store::Error::Damaged { offset: 1.., .. }) => None,
+            Err(_) => snapshot::salvage(io.disk, KEYS_FILE, VERSION)?,
+        };
         // Which keys are current depends on the time, and which cards doesn't.
         let cards = stored_keys.iter().flat_map(|stored| stored.cards.clone()).collect();
         let mut keys = KeyRing::default();

@@ -422,7 +422,9 @@ impl Handset {
         &mut self,
         thread: ThreadId,
     ) -> Result<mpsc::Receiver<Option<Trace>>, SourceError> {
-        let nothing = SourceError::NoTrace("no packet of this conversation has been accepted yet");
+        let nothing = SourceError::NoTrace(
+            "this phone holds no packet of this conversation that can be traced",
+        );
         let sent = self.record(thread)?.last_packet.clone().ok_or(nothing)?;
         // It would otherwise be made whenever and wherever a network next appeared.
         if !self.phones.ready() {

@@ -59,6 +59,13 @@ fn every_releases_vault_opens_whole_and_again_once_it_has_been_rewritten() {
     }
 }
 
+#[test]
+fn a_trace_does_not_deny_that_an_earlier_releases_tip_was_accepted() {
+    let (mut world, phone, _) = sample(4);
+    let why = world.with(phone, |phone, _| phone.trace(ThreadId(0))).unwrap().unwrap_err();
+    assert!(why.to_string().contains("holds no packet"), "{why}");
+}
+
 /// The sample's contents move to a phone whose newsroom has the same number, and another root key.
 /// A receipt counts only if it names the id that the old vault had.
 #[test]
