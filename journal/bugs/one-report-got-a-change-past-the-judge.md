@@ -19,9 +19,13 @@ Proposers leave such reports out, and voters back no new proposal that has one, 
 | Never vote for a report that one objects to | Honest seats differ when rivals reach two witnesses at once, and a seat of 0.5.0 judges nothing. Documents would stop |
 | **That for a stale petition in at most *f* reports, and otherwise only in the first views and while the rest are enough** | Chosen. All seats judge staleness by one archive, and it can bring a thief back, so it is worth a wait |
 
+**A bug that the fix made.** A model tester of the fix asked for a newsroom's first name back with the tools of 0.5.0, while one seat of four still ran that. Its witness confirmed the petition, the others called it stale, and with one of them down no document came.
+We had taken every such petition for a late one. Among servers, only one that brings back a key is stale now. So a liar can use an endorsed petition to bring back a name or an address, as it can [a mistyped one](a-superseded-petition-took-effect.md).
+The test is `one_such_seat_brings_back_an_earlier_name_that_it_has_confirmed_even_with_a_seat_down`.
+
 **What is left.** A seat of 0.5.0 that reports a stuck charter still keeps a later one out if the quorum needs that seat, since its builder and its report are both fixed. Upgrading it ends that.
 A liar whose report the quorum needs can still push a rival through, though not a stale petition. It could as well stop all documents then.
 
-**Cost.** A bad proposal costs a view. If the quorum needs a seat that reports a stale petition, documents wait, and `status` names it.
+**Cost.** A bad proposal costs a view. If the quorum needs a seat that reports a stale petition, documents wait until the seat that is down returns, and `status` names it.
 
 **Tests.** `vetting.rs` in the authorities' tests pushes each lie by gossip, by a report and by a proposal. Six of its tests fail without the fix, and two hold that documents go on beside seats that disagree.

@@ -78,7 +78,7 @@ impl Newsroom {
         };
         let is_return = as_held.map(admit).is_some_and(|one| {
             ledger.has_applied(&one) && !ledger.roster().newsrooms.contains(&one.newsroom)
-                || past.returns_in(&one.newsroom)
+                || past.return_in(&one.newsroom).is_some()
         });
         if is_return {
             replicas::renew_one(&mut places);
@@ -334,7 +334,7 @@ fn check_move(
         return Ok(());
     }
     let (past, roster) = (witnesses.past_of(&ledger, new.root)?, ledger.roster());
-    ensure!(!past.returns_in(new), BadChange::Replaced);
+    ensure!(past.return_in(new).is_none(), BadChange::Replaced);
     ensure!(
         listings_before.is_none_or(|then| then >= past.listings())
             || roster.newsrooms.contains(new),

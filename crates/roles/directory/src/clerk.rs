@@ -19,7 +19,7 @@ use crate::pool::{Pool, Unwanted, WaitingCharter};
 use crate::search::Search;
 use crate::seconding::Seconding;
 use crate::talk::{Hello, Talk};
-use crate::{Archive, BadChange, BadDocument, Document, Item, Ledger, Obstacle};
+use crate::{Archive, BadChange, BadDocument, Comeback, Document, Item, Ledger, Obstacle};
 
 const POOL_FILE: &str = "pool";
 const VERSION: u16 = 1;
@@ -46,8 +46,8 @@ pub(crate) struct Clerk {
     pub search: Search,
     /// A version that the next document switches on, and that this program lacks.
     pub lacks: Option<Version>,
-    /// Whether each endorsed admission would undo a later one, so that the archive is read once for it.
-    pub overtaken: BTreeMap<Digest, bool>,
+    /// What each endorsed admission would bring back, so that the archive is read once for it.
+    pub comebacks: BTreeMap<Digest, Option<Comeback>>,
     pub seconding: Seconding,
 }
 
@@ -99,7 +99,7 @@ impl Clerk {
             source: None,
             search: Search::new(network, me, io.now),
             lacks: None,
-            overtaken: BTreeMap::new(),
+            comebacks: BTreeMap::new(),
             seconding: Seconding::default(),
         };
         clerk.drop_overtaken(io);

@@ -13,6 +13,15 @@ pub struct Past {
     earlier: Vec<Newsroom>,
 }
 
+/// What a petition would list again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comeback {
+    /// A root's or a replica's, which may have been replaced because it was stolen.
+    Key,
+    /// With no new key to show that this is meant. The tools of 0.5.0 don't always give one.
+    AddressOrName,
+}
+
 impl Ledger {
     /// For a root key that isn't listed, it is the past of every newsroom that has replaced one.
     pub fn past_of<E>(
@@ -61,19 +70,20 @@ impl Past {
         1 + self.earlier.iter().filter(|old| old.root == present.root && *old != present).count()
     }
 
-    /// Whether this brings back a key that has been replaced or, with no new key, an address or a name.
-    pub fn returns_in(&self, new: &Newsroom) -> bool {
+    /// The worst that this would bring back.
+    pub fn return_in(&self, new: &Newsroom) -> Option<Comeback> {
         let Some(present) = &self.present else {
-            return self.earlier.iter().any(|old| old.root == new.root);
+            return self.earlier.iter().any(|old| old.root == new.root).then_some(Comeback::Key);
         };
         let earlier = || self.earlier.iter().flat_map(|old| &old.replicas);
         let is_listed = |one: &Replica| present.replicas.iter().any(|other| other.id == one.id);
-        let is_back = |one: &Replica| match is_listed(one) {
-            true => !present.replicas.contains(one) && earlier().any(|old| old == one),
-            false => earlier().any(|old| old.id == one.id),
-        };
+        if new.replicas.iter().any(|one| !is_listed(one) && earlier().any(|old| old.id == one.id)) {
+            return Some(Comeback::Key);
+        }
+        let is_back = |one| !present.replicas.contains(one) && earlier().any(|old| old == one);
         let had_name =
             new.name != present.name && self.earlier.iter().any(|old| old.name == new.name);
-        new.replicas.iter().any(is_back) || had_name && new.replicas.iter().all(is_listed)
+        (new.replicas.iter().any(is_back) || had_name && new.replicas.iter().all(is_listed))
+            .then_some(Comeback::AddressOrName)
     }
 }

@@ -13,14 +13,14 @@ use crate::change::admission_digest;
 use crate::clerk::Clerk;
 use crate::item::Subject;
 use crate::pool::{Unwanted, WaitingCharter};
-use crate::{BadChange, Basis, Checked, Item};
+use crate::{BadChange, Basis, Checked, Comeback, Item};
 
 /// Why an authority would rather do without a report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Objection {
     /// Its change could take the place of one that waits. Honest seats may differ on that.
     Rival,
-    /// Its change may undo a later one, by the archive that all seats share.
+    /// Its change may bring back a replaced key, by the archive that all seats share.
     Stale,
 }
 
@@ -29,7 +29,9 @@ impl Clerk {
     /// A charter that is held up stands in no other's way.
     pub fn vet(&mut self, change: &Change, io: &mut Io) -> Result<(), BadChange> {
         self.ledger.check_new(change)?;
-        self.check_not_overtaken(change, io)?;
+        if self.comeback(change, io)? == Some(Comeback::Key) {
+            return Err(BadChange::Replaced);
+        }
         let is_expected = |one: &WaitingCharter| {
             one.tries.all == 0 && self.obstacle(one.change, io.now).is_none()
         };
@@ -60,25 +62,29 @@ impl Clerk {
 
     /// Drops the admissions that a change of the newsrooms has overtaken, or that an earlier release took.
     pub fn drop_overtaken(&mut self, io: &mut Io) {
-        self.overtaken.clear();
+        self.comebacks.clear();
         let pooled = Vec::from_iter(self.pool.changes().map(|(subject, it)| (subject, it.clone())));
         for (subject, item) in pooled {
             if let Item::Change(change) = item
-                && self.check_not_overtaken(&change, io) == Err(BadChange::Replaced)
+                && self.comeback(&change, io) == Ok(Some(Comeback::Key))
             {
                 self.pool.remove(&subject);
             }
         }
     }
 
-    fn check_not_overtaken(&mut self, change: &Change, io: &mut Io) -> Result<(), BadChange> {
-        let Change::Newsroom(sponsors) = change else { return Ok(()) };
+    pub fn comeback(
+        &mut self,
+        change: &Change,
+        io: &mut Io,
+    ) -> Result<Option<Comeback>, BadChange> {
+        let Change::Newsroom(sponsors) = change else { return Ok(None) };
         let (digest, new) = (admission_digest(&sponsors[0].body), &sponsors[0].body.newsroom);
-        if !self.overtaken.contains_key(&digest) {
+        if !self.comebacks.contains_key(&digest) {
             let past = self.ledger.clone().past_of(new.root, |epoch| self.recall(epoch, io))?;
-            self.overtaken.insert(digest, past.returns_in(new));
+            self.comebacks.insert(digest, past.return_in(new));
         }
-        (!self.overtaken[&digest]).then_some(()).ok_or(BadChange::Replaced)
+        Ok(self.comebacks[&digest])
     }
 
     /// The items of a vetted report or proposal that it objects to, by their places.
@@ -105,7 +111,10 @@ impl Clerk {
             }
             _ if self.pool.holds(&self.ledger, change) => None,
             Change::Newsroom(all)
-                if self.overtaken.get(&admission_digest(&all[0].body)) != Some(&false) =>
+                if matches!(
+                    self.comebacks.get(&admission_digest(&all[0].body)),
+                    None | Some(Some(Comeback::Key))
+                ) =>
             {
                 Some(Objection::Stale)
             }

@@ -153,7 +153,8 @@ fn stale_reports(Authority { clerk, agreement, now, .. }: &Authority) -> Vec<Str
         |report| clerk.objections(report, *now).iter().any(|(_, why)| *why == Objection::Stale);
     let seats = agreement.reports.iter().filter(|(_, report)| is_stale(report));
     let names = seats.map(|(seat, _)| &clerk.ledger.roster().seats[usize::from(*seat)].body.name);
-    let told = |name| format!("{name} reports a petition that may undo a later change; upgrade it");
+    let told =
+        |name| format!("{name} reports a petition that may bring back an old key; upgrade it");
     names.map(told).collect()
 }
 

@@ -134,6 +134,26 @@ fn seats_that_are_yet_to_be_upgraded_stop_no_document_with_a_stale_petition() {
     assert_eq!(rig.next().record.basis.reports.len(), 4);
 }
 
+/// The tools of 0.5.0 make such a petition afresh, and its witness confirms it.
+#[test]
+fn one_such_seat_brings_back_an_earlier_name_that_it_has_confirmed_even_with_a_seat_down() {
+    for is_one_down in [false, true] {
+        let mut rig = started(4);
+        let root = Identity::generate(rig.world.rng()).id();
+        for (name, port) in [("Post", 1), ("Gazette", 2)] {
+            let change = admission(&rig, name, root, port);
+            enact(&mut rig, 0, change);
+        }
+        let back = admission(&rig, "Post", root, 2);
+        assert!(rig.hand_in(0, back.clone()).is_err());
+        rig.crash(is_one_down.then(|| proposer_in(&rig, 2)));
+        assert_eq!(
+            pushed(&mut rig, Way::Report, &back, None).directory().newsrooms[1].name,
+            "Post"
+        );
+    }
+}
+
 #[test]
 fn a_witness_that_can_not_read_its_archive_takes_no_stale_petition() {
     let (mut rig, stale) = with_a_stale_petition();
