@@ -233,3 +233,15 @@ def test_a_backup_that_cannot_be_written_is_not_logged(scene: Scene) -> None:
     for file in (trial.newsroom.passphrase, trial.folder / "missing/backup"):
         assert trial.run("backup", file).returncode == 1
     assert trial.run("log").stdout == before
+
+
+def test_a_restore_that_a_full_disk_has_stopped_can_be_done_again(scene: Scene) -> None:
+    trial = Trial(scene.newsroom)
+    trial.newsroom.home = trial.folder / "restored"
+    restore = trial.newsroom.command("restore", scene.newsroom.folder / "second backup")
+    for write in count(1):
+        full = ["strace", "--trace=pwrite64", f"--inject=pwrite64:error=ENOSPC:when={write}"]
+        ended = subprocess.run([*full, *restore], capture_output=True, text=True, check=False)
+        if "INJECTED" not in ended.stderr:
+            break
+    assert write > 1 and ended.returncode == 0 and "held" in trial.run("list").stdout

@@ -159,7 +159,7 @@ impl Desk {
 
 /// Makes a desk in `home` from a backup. Tips that came later return from the mailbox, for 30 days.
 pub fn restore(home: &Path, backup: &[u8]) -> Result<(), Error> {
-    Desk::unpack(backup, &mut service::empty_disk(home)?)
+    service::furnish(home, |disk| Desk::unpack(backup, disk))
 }
 
 fn files(backup: &[u8]) -> Result<Files, Error> {

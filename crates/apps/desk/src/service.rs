@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Io, Now, Rng};
+use lanternwire_machine::{Disk as _, Io, Now, Rng};
 use lanternwire_node::{Handle, Node, Options, Running, files};
 use lanternwire_protocol::{GenesisFile, Network, Roster};
 use lanternwire_store::{Access, FileDisk, Folder};
@@ -41,21 +41,33 @@ pub struct Service {
 /// Makes a desk in `home`, with `name` as its administrator.
 pub fn create(home: &Path, setup: Setup, name: &str, passphrase: &str) -> Result<(), Error> {
     let founder = Member::new(name, passphrase, true)?;
-    let (disk, rng) = (&mut empty_disk(home)?, &mut Rng::from_os_rng());
-    Desk::create(
-        setup,
-        founder,
-        &mut Io { now: Now::default(), disk, rng, actions: &mut Vec::new() },
-    )
+    let (now, rng) = (Now::default(), &mut Rng::from_os_rng());
+    furnish(home, |disk| {
+        Desk::create(setup, founder, &mut Io { now, disk, rng, actions: &mut Vec::new() })
+    })
 }
 
-/// It deletes nothing, since what is there may be all that is left of a desk.
-pub(crate) fn empty_disk(home: &Path) -> Result<FileDisk, Error> {
+/// Has `write` put a desk in a folder that has none, and takes its files out again if that fails.
+/// It deletes nothing else, since what is there may be all that is left of a desk.
+pub(crate) fn furnish(
+    home: &Path,
+    write: impl FnOnce(&mut FileDisk) -> Result<(), Error>,
+) -> Result<(), Error> {
     let folder = files::claim_folder(home).map_err(std::io::Error::other)?;
-    if files_in(&folder)?.iter().any(|name| is_a_desks(name)) {
-        return Err(Error::Exists(home.to_owned()));
-    }
-    Ok(FileDisk::in_home(&folder)?)
+    let check_empty = || match files_in(&folder)?.iter().any(|name| is_a_desks(name)) {
+        true => Err(Error::Exists(home.to_owned())),
+        false => Ok(()),
+    };
+    check_empty()?;
+    let mut disk = FileDisk::in_home(&folder)?;
+    // Only now is any other program shut out.
+    check_empty()?;
+    write(&mut disk).inspect_err(|_| {
+        let names = disk.list().unwrap_or_default().into_iter();
+        for name in names.filter(|name| is_a_desks(name) || name == crate::backup::RESTORED) {
+            disk.remove(&name).ok();
+        }
+    })
 }
 
 fn files_in(home: &Folder) -> Result<Vec<String>, Error> {
