@@ -10,4 +10,6 @@
 
 **Wrong guess.** Dating it when the server has sent the last byte looks simpler. But a tunnel's buffers hold a few megabytes, which is all of most backups.
 
+**What the fix broke.** A model tester of it cut the backups off during a download, and the script's word then dated a backup that opened no later tip. The word now says how many cut-offs the download had seen. `test_nor_does_a_backup_count_that_is_cut_off_…` shows that.
+
 **Tests.** `test_a_backup_that_takes_minutes_to_come_is_saved` and `test_a_backup_that_is_cut_short_says_so_and_does_not_count`.

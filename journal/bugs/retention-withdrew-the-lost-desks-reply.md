@@ -6,6 +6,8 @@
 
 **Cause.** Erasing a thread by time withdrew every letter to its source. The restored desk judged the thread's age without the lost desk's replies. An earlier fix had seen that, but only for as long as the desk was on trial.
 
-**Fix.** Time withdraws only the desk's own letters. When someone deletes a thread, the desk notes which other letters wait then, since the question tells of them, and those go with the thread.
+**Fix.** Time withdraws only the desk's own letters. When someone deletes a thread, the desk notes the round, and other copies' replies from before it go with the thread.
+
+**First try.** It noted the letters themselves. A model tester of the fix deleted a thread while the mailbox was away, when the desk knows of none, and the reply was never withdrawn. `a_deletion_while_the_mailbox_is_away_…` shows that.
 
 **Test.** `a_restored_desk_withdraws_the_lost_desks_reply_only_if_someone_has_deleted_its_thread_since`.

@@ -171,3 +171,13 @@ def test_a_backup_that_is_cut_short_says_so_and_does_not_count(
     downloading.clock.fast_forward("03:00")
     expect(downloading.locator("#flash.bad")).to_contain_text("cut short")
     assert newsroom.run("status")["backed_up"] is None
+
+
+def test_nor_does_a_backup_count_that_is_cut_off_while_it_comes(
+    downloading: Page, newsroom: Newsroom
+) -> None:
+    newsroom.run("rotate", "--cut-off-backups")
+    downloading.evaluate("slow.open()")
+    expect(downloading.locator("body[aria-busy]")).to_have_count(0)
+    assert newsroom.run("status")["backed_up"] is None
+    expect(downloading.locator("#flash.bad")).to_contain_text("Download another")

@@ -65,7 +65,7 @@ impl Deletion {
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
             undelivered: doomed
                 .iter()
-                .filter(|one| has_own(one) || has_others(one.key.id()))
+                .filter(|one| has_own(one) || desk.is_latest(one) && has_others(one.key.id()))
                 .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
@@ -187,9 +187,7 @@ impl Desk {
     ) -> Result<usize, Error> {
         let doomed = self.those(threads, |one| !one.held && !one.deleted);
         self.record(login, Act::Deleted, &doomed)?;
-        for id in &doomed {
-            self.condemn_other_letters(self.store.get(*id).expect("it was just found").key.id());
-        }
+        doomed.iter().for_each(|id| self.condemn_other_letters(*id));
         self.store.edit(&doomed, |one| (one.deleted, one.grace) = (true, Grace::Granted));
         Ok(doomed.len())
     }

@@ -62,6 +62,8 @@ pub struct Desk {
     pub(crate) holds_back: bool,
     /// When it last looked for replies that another copy of the desk has erased.
     pub(crate) withdrawals_noted: Option<Round>,
+    /// How often its backups have been cut off since it was unlocked.
+    pub(crate) cut_offs: u64,
     pub(crate) order: u64,
     /// What `order` was before this desk had fetched anything.
     pub(crate) order_at_unlock: u64,
@@ -202,6 +204,7 @@ impl Desk {
             owed,
             order,
             order_at_unlock: order,
+            cut_offs: 0,
             certain: None,
             now: Round(0),
             today: Day::of(io.now.wall.0.as_millis() as u64),

@@ -188,6 +188,7 @@ impl Desk {
     /// Rotates, to a key that no backup made so far will get.
     pub fn cut_off_backups(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_may_rotate(login)?;
+        self.cut_offs += 1;
         self.change_settings(io, |new| {
             new.keys.cut_off_backups();
             new.backed_up = None;

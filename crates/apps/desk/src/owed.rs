@@ -21,8 +21,8 @@ pub(crate) struct Owed {
     /// The sources of erased threads, to whom other copies of the desk may have written, each with
     /// the round of its erasure.
     withdrawn: Later<BTreeMap<ThreadId, Round>>,
-    /// Other copies' letters that were waiting for a source when someone deleted its thread.
-    condemned: Later<BTreeMap<ThreadId, Vec<MessageId>>>,
+    /// The same for threads that are only deleted so far.
+    condemned: Later<BTreeMap<ThreadId, Round>>,
 }
 
 /// What the inbox is handed once an act is durable.
@@ -76,21 +76,19 @@ impl Desk {
     }
 
     /// Within an act, takes threads out of every file. Their tips won't come back out of the
-    /// mailbox, and their letters are withdrawn. So are those of other copies of the desk: all that were
-    /// `posted_by` a round, and otherwise those that [`Desk::condemn_other_letters`] found.
-    pub(crate) fn forget(&mut self, threads: &[ThreadId], posted_by: Option<Round>) {
-        for thread in Vec::from_iter(threads.iter().filter_map(|id| self.store.remove(*id))) {
+    /// mailbox, and their letters are withdrawn. So are those that other copies of the desk had posted
+    /// when someone `erased` or deleted them.
+    pub(crate) fn forget(&mut self, threads: &[ThreadId], erased: Option<Round>) {
+        let mut gone = Vec::from_iter(threads.iter().filter_map(|id| self.store.remove(*id)));
+        gone.sort_by_key(|thread| std::cmp::Reverse(thread.order));
+        for thread in gone {
             let (ids, source) = (thread.messages.iter().map(|one| one.id), thread.key.id());
             self.owed.deleted.extend(ids.clone());
             self.untold.extend(ids.map(Word::Erased));
-            let may_have_letters =
-                !self.inbox.knows_its_letters() || !self.inbox.letters_to(source).is_empty();
-            if self.store.of_source(source).next().is_none() {
-                let until = posted_by.filter(|_| may_have_letters);
+            if self.is_latest(&thread) {
+                let deleted = self.owed.condemned.0.remove(&source).filter(|_| thread.deleted);
+                let until = erased.or(deleted).filter(|_| self.may_have_other_letters(source));
                 self.owed.withdrawn.0.extend(until.map(|round| (source, round)));
-                let condemned = self.owed.condemned.0.remove(&source).filter(|_| thread.deleted);
-                self.owed.deleted.extend(condemned.iter().flatten());
-                self.untold.extend(condemned.into_iter().flatten().map(Word::Erased));
             }
             self.unsaved.owed = true;
         }
@@ -98,13 +96,22 @@ impl Desk {
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
     }
 
-    /// Within the act that deletes a thread of this source.
-    pub(crate) fn condemn_other_letters(&mut self, source: ThreadId) {
-        let letters = self.other_letters(source);
-        if !letters.is_empty() {
-            self.owed.condemned.0.insert(source, letters);
+    /// Within the act that deletes this thread.
+    pub(crate) fn condemn_other_letters(&mut self, id: ThreadId) {
+        let thread = self.store.get(id).expect("it was just found");
+        if self.is_latest(thread) && self.may_have_other_letters(thread.key.id()) {
+            self.owed.condemned.0.insert(thread.key.id(), self.now);
             self.unsaved.owed = true;
         }
+    }
+
+    /// Whether its source has no later thread. Other copies' letters count as that thread's.
+    pub(crate) fn is_latest(&self, thread: &Thread) -> bool {
+        self.store.of_source(thread.key.id()).all(|one| one.order <= thread.order)
+    }
+
+    fn may_have_other_letters(&self, source: ThreadId) -> bool {
+        !self.inbox.knows_its_letters() || !self.other_letters(source).is_empty()
     }
 
     /// What other copies of the desk have left at the mailbox for a source.

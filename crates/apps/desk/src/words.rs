@@ -67,6 +67,8 @@ fn pattern(word: &str) -> String {
     if !is_letter(first) || !is_letter(end) {
         return literal;
     }
+    // Phone numbers are grouped in every way, and Indian amounts in pairs.
+    let is_long_number = word.len() > 5 && word.bytes().all(|one| one.is_ascii_digit());
     let (mut loose, mut last) = (String::from(first), first);
     for (at, letter) in word.char_indices().skip(1) {
         // Elsewhere a point or a stroke would make it another amount or date.
@@ -74,7 +76,7 @@ fn pattern(word: &str) -> String {
         if is_letter(letter) {
             loose += match last {
                 _ if !is_letter(last) => FOR_A_SIGN,
-                '0'..='9' if digits_left % 3 > 0 => IN_A_NUMBER,
+                '0'..='9' if digits_left % 3 > 0 && !is_long_number => IN_A_NUMBER,
                 '0'..='9' if digits_left > 0 => AT_THOUSANDS,
                 _ => IN_A_WORD,
             };

@@ -55,7 +55,7 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
                 Ok(file) => return Ok(file),
                 Err(error) => visit.once(&form, HERE.into(), || Err(error)),
             },
-            "downloaded" => return note_download(&visit),
+            "downloaded" => return note_download(&visit, &form),
             _ => visit.once(&form, HERE.into(), || {
                 apply(&visit, &form).inspect_err(|_| {
                     let (verb, name) = (form.text("verb"), form.text("name"));
@@ -81,17 +81,24 @@ fn make_backup(visit: &Visit, form: &Fields) -> Result<Response, Error> {
     let confirms = form.has("confirms");
     visit.with(move |desk, login, io| {
         let day = if confirms { desk.settings.backed_up } else { Some(desk.today) };
-        Ok(download(&format!("desk-{}.backup", desk.today), desk.backup_dated(login, day, io)?))
+        let mut file =
+            download(&format!("desk-{}.backup", desk.today), desk.backup_dated(login, day, io)?);
+        file.headers_mut().insert("x-cut-offs", desk.cut_offs.into());
+        Ok(file)
     })
 }
 
-fn note_download(visit: &Visit) -> Result<Response, Error> {
-    visit.with(|desk, login, io| {
+fn note_download(visit: &Visit, form: &Fields) -> Result<Response, Error> {
+    let cut_offs = form.parse("cut_offs");
+    visit.with(move |desk, login, io| {
         desk.check_admin(login)?;
+        if cut_offs != Some(desk.cut_offs) {
+            return Ok(StatusCode::CONFLICT.into_response());
+        }
         let today = desk.today;
-        desk.change_settings(io, |new| new.backed_up = Some(today))
-    })?;
-    Ok(StatusCode::NO_CONTENT.into_response())
+        desk.change_settings(io, |new| new.backed_up = Some(today))?;
+        Ok(StatusCode::NO_CONTENT.into_response())
+    })
 }
 
 fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {

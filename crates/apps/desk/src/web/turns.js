@@ -27,6 +27,7 @@ const turns = (() => {
   const UNSEEN = "A draft or a colleague's reply came as you pressed, so nothing was sent. Read it, and click Send reply.";
   const DOWNLOADING = "Downloading. Keep this page open until the file is saved.";
   const CUT_SHORT = "The download was cut short, so no file was saved. Try again.";
+  const CUT_OFF = "Someone cut the backups off while this one was coming, so it was not saved. Download another.";
   const [held, whenIdle] = [[], []];
   let address = location.href, turning = null, count = 0, beforeQuestion = null;
   // The rows that were below the last one to have the focus. If it leaves the list, they keep its place.
@@ -128,21 +129,24 @@ const turns = (() => {
     return new Blob(parts, { type: response.headers.get("content-type") });
   }
 
+  // If this is lost, the desk only goes on asking for a backup.
+  function confirmBackup({ headers }) {
+    const body = new URLSearchParams({ verb: "downloaded", cut_offs: headers.get("x-cut-offs") });
+    return session.ask("./settings", { method: "POST", body });
+  }
+
   async function download(response, form, patiently) {
+    if (form.id === "backup") form.reset();
     const [, name] = response.headers.get("content-disposition").split('"');
     const waiting = notice("warn", "status", DOWNLOADING);
     const telling = setTimeout(() => say(waiting), 1000);
     const file = await receive(response, patiently).catch(() => null);
+    const isCutOff = file && form.id === "backup" && (await patiently(confirmBackup(response)).catch(() => null))?.status === 409;
     clearTimeout(telling);
     if (one("#flash.bad") || waiting.isConnected) one("#flash").remove();
     if (!file) return refuse(CUT_SHORT);
+    if (isCutOff) return refuse(CUT_OFF);
     if (response.headers.has("x-notice")) refuse(response.headers.get("x-notice"));
-    if (form.id === "backup") {
-      form.reset();
-      // If this is lost, the desk only goes on asking for a backup.
-      const body = new URLSearchParams({ verb: "downloaded" });
-      await patiently(session.ask("./settings", { method: "POST", body })).catch(() => null);
-    }
     const href = URL.createObjectURL(file);
     Object.assign(document.createElement("a"), { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), 10_000);

@@ -170,3 +170,39 @@ fn a_restored_desk_keeps_what_was_set_before_it_heard_its_card_and_takes_the_res
         assert_eq!(office.report().hand_over, words);
     }
 }
+
+#[test]
+fn a_deletion_while_the_mailbox_is_away_withdraws_the_lost_desks_reply_with_its_thread() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    let backup = office.backup();
+    office.reply(thread, "the lost desk's");
+    office.restore(&backup);
+    office.with(|desk, _, _| desk.put_to_use());
+    office.settle();
+    while_the_mailbox_is_away(&mut office, |office| office.delete(thread));
+    office.pass(GRACE_DAYS + 1);
+    office.settle();
+    assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
+}
+
+#[test]
+fn the_lost_desks_reply_goes_with_its_sources_latest_thread_and_not_with_an_older_one() {
+    for folder in [Folder::All, Folder::Deleted] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("deleted");
+        office.delete(thread);
+        let backup = office.backup();
+        office.follow_up(&mut source, "later");
+        office.reply(thread, "the lost desk's");
+        office.restore(&backup);
+        office.with(|desk, _, _| desk.put_to_use());
+        office.settle();
+        let erased = office.list(folder, "").threads[0].id;
+        let plan = office.with(|desk, ada, _| desk.plan_deletion(ada, &[erased])).unwrap();
+        office.erase(erased);
+        office.settle();
+        let (goes, left) = (folder == Folder::All, office.rig.replies(0, &mut source));
+        assert_eq!((plan.undelivered == 1, left.is_empty()), (goes, goes));
+    }
+}

@@ -1,0 +1,13 @@
+# Search missed phone numbers with points or strokes
+
+**Found by** a model tester of the desk's fixes.
+
+**How it showed.** 2025550123 didn't find 202.555.0123, nor 100000 find 1,00,000.
+
+**Cause.** A point was overlooked only at the thousands, so that 50000 wouldn't find 500.00.
+
+**Fix.** In a search for six or more bare digits, any one sign may stand between them.
+
+**Cost.** 100000 now finds 1000.00 too. The tester also saw "1.5 million" find "15 million". We left both, since search promises to ignore punctuation, and a miss does more harm than an extra row.
+
+**Test.** `search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side`.
