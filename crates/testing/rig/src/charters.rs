@@ -20,8 +20,8 @@ pub fn newcomer(n: usize, rng: &mut Rng) -> (AuthorityKeys, Signed<Seat>) {
     (AuthorityKeys { root, authority, witness, beacon: None, earlier: Vec::new() }, seat)
 }
 
-/// Passes a proposal round these seats until enough have dealt, and has them all sign it.
-/// They don't each check every deal again, which takes half a minute with the most seats.
+/// Passes a proposal round these seats until enough have dealt. Then each checks every deal and signs,
+/// side by side, since that takes half a minute in turn with the most seats.
 pub fn ratify(
     network: &Network,
     base: &Roster,
@@ -30,12 +30,19 @@ pub fn ratify(
     rng: &mut Rng,
 ) -> Change {
     let mut motion = Motion::new(base, proposal).unwrap();
-    let is_dealt = seats.iter().any(|keys| {
+    let endorse = |motion: &mut Motion, keys: &AuthorityKeys, rng: &mut Rng| {
         let online = [&keys.earlier[..], std::slice::from_ref(&keys.authority)].concat();
         motion.endorse(network, (&keys.root, &online), rng).unwrap()
-    });
+    };
+    _ = seats.iter().any(|keys| endorse(&mut motion, keys, rng));
     let (mut amendment, digest) = (motion.amendment().unwrap(), motion.charter().digest());
-    let roots = seats.iter().filter(|_| is_dealt).map(|keys| &keys.root);
-    amendment.signed.signatures = roots.map(|root| (root.id(), root.sign(&digest))).collect();
+    let sign = &|keys| {
+        endorse(&mut motion.clone(), keys, &mut rng.clone())
+            .then(|| (keys.root.id(), keys.root.sign(&digest)))
+    };
+    amendment.signed.signatures = std::thread::scope(|scope| {
+        let signers = Vec::from_iter(seats.iter().map(|keys| scope.spawn(move || sign(keys))));
+        signers.into_iter().filter_map(|signer| signer.join().unwrap()).collect()
+    });
     Change::Charter(Box::new(amendment))
 }
