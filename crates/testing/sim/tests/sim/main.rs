@@ -21,6 +21,7 @@ mod returning;
 mod room;
 mod rough_hosts;
 mod samples;
+mod scenarios;
 mod seats;
 mod seeds;
 mod sizing;
