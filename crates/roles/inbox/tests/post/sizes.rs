@@ -32,8 +32,8 @@ fn a_table_is_built_well_within_its_period() {
     }
 }
 
+/// It takes 3 GB of memory.
 #[test]
-#[ignore = "it takes 3 GB of memory"]
 fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
     let (mut rig, desk) = newsroom();
     let mut sources = Vec::from_iter((0..130).map(|_| rig.tip(0, "tip")));

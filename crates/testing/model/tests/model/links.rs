@@ -22,13 +22,12 @@ fn three_hops_with_one_crash_keep_the_promises() {
 }
 
 #[test]
-#[ignore = "takes about two core-minutes"]
 fn three_hops_with_two_crashes_keep_the_promises() {
     holds(3, 2);
 }
 
 #[test]
-#[ignore = "takes about 50 core-minutes"]
+#[ignore = "takes over a core-minute"]
 fn five_hops_with_one_crash_keep_the_promises() {
     holds(5, 1);
 }

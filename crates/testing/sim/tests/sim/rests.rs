@@ -335,6 +335,18 @@ fn a_pause_of_all_witnesses_lets_no_false_dispute_rest_a_sound_relay_alone() {
     }
 }
 
+#[test]
+fn nor_does_it_if_two_false_disputers_are_neighbours() {
+    let more = "fault = [{ at_s = 6, kind = 'pause', role = 'authority', count = 4, for_s = 10 }]
+        adversary = [{ role = 'relay', behaviour = 'quarrel', count = 2, from_s = 6 }]";
+    let report =
+        finish(placed(scenario("neighbours", 20, &(light(10) + more)), |first, is_hostile| {
+            let mut links = first.cascades.iter().flat_map(|one| one.windows(2));
+            links.any(|ends| ends.iter().all(|relay| is_hostile(relay.id)))
+        }));
+    assert!((1..=2).contains(&report.sanctions.resting_honest));
+}
+
 /// A plea answers for a dispute alone, and nobody can tell a false dispute from a true one.
 #[test]
 #[should_panic(expected = "the dispute was free")]
