@@ -259,3 +259,27 @@ def test_a_conversation_does_not_go_on_under_another_root(demo, client, tmp_path
     assert any(load(file).root)
     save(file, replace(load(file), root=bytes([1] * 32)))
     assert "new root key" in client(*send, text=b"For a thief", fails=True)
+
+
+def test_a_tip_names_no_reply_that_has_not_been_printed(demo, client, tmp_path, monkeypatch):
+    send = ("send", file := tmp_path / "thread", "--to", demo["newsroom"])
+    client(*send, text=b"About the mirabelle")
+    answer(demo, "mirabelle", "May we print your name?")
+    fetch, thread = Phone.fetch, found(demo, "mirabelle")[0]["id"]
+
+    async def timing_out(phone, wait, claim):
+        await fetch(phone, wait, claim)
+        raise TimeoutError
+
+    def state_after(word):
+        client(*send, text=word.encode())
+        until(lambda: found(demo, word))
+        return json.loads(at_desk(demo, "read", "--json", thread))["messages"][1]["state"]
+
+    monkeypatch.setattr(Phone, "fetch", timing_out)
+    network = cli.open_network(Path(demo["genesis"]))
+    with pytest.raises(TimeoutError):
+        asyncio.run(cli.read(network, Namespace(thread=file, wait=True, all=False)))
+    assert state_after("whitebeam") == "stored"
+    assert client("read", file) == ["May we print your name?"]
+    assert state_after("hornbeam") == "seen"

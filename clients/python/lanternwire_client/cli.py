@@ -84,6 +84,7 @@ async def send(network: Network, arguments: Namespace) -> object:
 
 
 async def read(network: Network, arguments: Namespace) -> object:
+    """It prints the replies itself, since only then may a tip name them as seen."""
     with ThreadFile(arguments.thread) as file:
         thread = file.load()
 
@@ -101,8 +102,17 @@ async def read(network: Network, arguments: Namespace) -> object:
         finally:
             with file.changing() as stored:
                 stored.take(phone)
+        said = listing(stored, arguments.all)
+        print(json.dumps(said), flush=True)
+        if printed := stored.unprinted:
+            with file.changing() as stored:
+                stored.unprinted = [name for name in stored.unprinted if name not in printed]
+    return said
+
+
+def listing(stored: Thread, has_tips: bool) -> object:
     arranged = stored.arranged()
-    if arguments.all:
+    if has_tips:
         return [each if isinstance(each, int) else each.text for each in arranged]
     if stored.replies and isinstance(last := arranged[-1], int):
         print(f"No reply answers your message {last} yet. See --all.", file=sys.stderr)
@@ -168,7 +178,9 @@ def main() -> None:
         parser().error(f"unrecognized arguments: {' '.join(rest)}")
     try:
         work = arguments.run(open_network(arguments.genesis), arguments)
-        print(json.dumps(asyncio.run(asyncio.wait_for(work, arguments.timeout))))
+        said = asyncio.run(asyncio.wait_for(work, arguments.timeout))
+        if arguments.run is not read:
+            print(json.dumps(said))
     except TimeoutError:
         sys.exit(f"error: not done after {arguments.timeout:g} s; is the network running?")
     except (Invalid, OSError) as error:

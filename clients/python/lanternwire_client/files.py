@@ -31,8 +31,8 @@ class ThreadFile:
             with self._open(self._path.name, "rb") as file:
                 data = file.read()
             require(data[:1] == VERSION, "it doesn't start with version 1")
-            # A file of an earlier release ends before its last eleven fields.
-            thread: Thread = decode_padded(data[1:] + bytes(108), Thread)
+            # A file of an earlier release ends before its last twelve fields.
+            thread: Thread = decode_padded(data[1:] + bytes(112), Thread)
         except Invalid as error:
             raise Invalid(f"{self._path} is not a conversation's file: {error}") from None
         if self._key not in (None, thread.key):

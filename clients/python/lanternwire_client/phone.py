@@ -127,6 +127,8 @@ class Thread:
     served: tuple[U64, U64] = (0, 0)
     # The card to which it last sent an empty tip, and the round in which that was stored.
     announced: tuple[Addressee, U64] = (Addressee(), 0)
+    # The replies that have been saved, and that its source has yet to be shown.
+    unprinted: list[ReplyName] = field(default_factory=list)
 
     def take(self, phone: "Phone") -> None:
         """Adds what a phone has read and sent, to whatever other commands have saved meanwhile."""
@@ -169,6 +171,7 @@ class Thread:
         while place and self.times[place - 1] > posted > 0 and held[place - 1] not in earlier:
             place -= 1
         self.replies.insert(place, reply)
+        self.unprinted.append(reply.id[:4])
         seen = answers.number + 1 if answers else self.tips
         self.places.append(Place(reply.id[:4], seen))
         self.times.insert(place, min([posted, *self.times[place : place + 1]]))
@@ -202,7 +205,8 @@ class Phone:
         require(0 < size <= MAX_TEXT, f"the text is {size} bytes long, and must be 1 to {MAX_TEXT}")
         await self.network.refresh()
         await self._send_again()
-        seen = [reply.id[:4] for reply in thread.replies[-MAX_SEEN:]]
+        held = [reply.id[:4] for reply in thread.replies]
+        seen = [name for name in held if name not in thread.unprinted][-MAX_SEEN:]
         tip = Tip(thread.key, thread.nonce, self._era(), thread.tips, seen, text)
         stamp = random.randrange(1, 1 << 64)
         if tip.number == 0:
