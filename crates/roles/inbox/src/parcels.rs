@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use lanternwire_crypto::{Digest, aead};
-use lanternwire_message::{Era, MessageId, Reply, ThreadKey, check_text, unpad};
-use lanternwire_protocol::{Params, codec};
+use lanternwire_message::{Earlier, Era, MessageId, Reply, ThreadKey, check_text, unpad};
+use lanternwire_protocol::{Params, Round, codec};
 use zeroize::Zeroizing;
 
 use crate::letters::Item;
@@ -44,7 +44,20 @@ impl Parcels {
                 items.extend(opened.flatten().map(|item| (era, item)));
             }
         }
+        name_earlier(&mut items);
         items
+    }
+}
+
+/// The first releases' replies had no order but that of their places.
+fn name_earlier(items: &mut [(Era, Item)]) {
+    let mut ids = Vec::new();
+    for (_, item) in items {
+        let Item::Reply { reply, .. } = item else { continue };
+        if reply.posted == Round(0) && reply.earlier == Earlier::default() {
+            reply.earlier = Earlier::of(ids.iter().rev().copied());
+        }
+        ids.push(reply.id);
     }
 }
 

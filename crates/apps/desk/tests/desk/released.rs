@@ -243,3 +243,16 @@ fn a_desk_and_a_backup_of_format_5_open_whole_and_take_a_change() {
         assert!(report.hand_over == "By post." && !report.members[1].may.export);
     }
 }
+
+/// Otherwise a long one, which a phone fetches last, would stand last.
+#[test]
+fn a_reply_that_waited_across_an_upgrade_names_the_one_before_it() {
+    for format in 1..=4 {
+        let desk = sample(&format!("{format}/newsroom/desk"));
+        let (mut office, source) =
+            if format == 1 { (upgraded(desk), source()) } else { later(format, desk) };
+        let letters = office.rig.letters(0, &mut source.clone());
+        let replies = Vec::from_iter(letters.into_iter().filter_map(|one| one.reply));
+        assert_ne!(replies[1].earlier, Default::default(), "format {format}");
+    }
+}
