@@ -33,3 +33,7 @@ two replicas sync, and it fetches nothing more in any case.
 
 What remains: if two replicas fail in the half round before a tip is shown, and the desk and the
 third replica both lose their disks before those two return, the tip is shown again.
+
+Notes have since ended that: a tip now waits for its mark to be on two replicas. A restored desk can still call it new if
+one of those has lost its disk and the other is down. We found no fix. Its replicas then hold just what they do in
+`a_desk_on_an_old_or_empty_disk_…`, where the tip is new and must be shown so.

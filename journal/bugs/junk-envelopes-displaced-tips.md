@@ -13,4 +13,5 @@
 | Fetch everything again each day, into one spool | The work grows with the square of the flood's length |
 | Check the files only against days' pools | It needs a second fetch, and delays tips by two days. A desk that falls behind comes to read hours' and days' pools anyway |
 
-A flood of days was not run. Its cost in time for each pool is only argued.
+A flood of days was not run. On a disk in memory, 1,100 to 4,400 long envelopes took 80 to 296 MB, and 133 to 360 ms for each later pool against 4 ms with none.
+At 1.2 ms for each MB, a day at the ration adds 64 s to a pool. After three such days a desk would fall back on hours' pools.

@@ -56,3 +56,26 @@ fn a_phone_gets_the_next_reply_though_the_replicas_and_the_desk_have_lost_the_on
     rig.run(12);
     assert_eq!(rig.replies(0, &mut source), ["next"]);
 }
+
+/// A limit. The two replicas that are left hold just what they would if the desk had been locked.
+#[test]
+fn a_restored_desk_calls_a_tip_new_again_only_if_both_copies_of_its_mark_are_out_of_reach() {
+    for is_reachable in [true, false] {
+        let (mut rig, desk) = newsroom_with(quick());
+        let [emptied, holder, away] = rig.replicas[..] else { panic!() };
+        rig.world.kill(desk.node);
+        rig.tip(0, "tip");
+        rig.run(4);
+        rig.world.kill(away);
+        desk.unlock(&mut rig, 8);
+        [desk.node.0, holder.0].into_iter().for_each(|node| rig.world.kill(node));
+        rig.wipe(emptied);
+        rig.world.start(away).unwrap();
+        if is_reachable {
+            rig.world.start(holder).unwrap();
+        }
+        rig.wipe(desk.node);
+        rig.run(16);
+        assert_eq!(desk.shown().len(), if is_reachable { 1 } else { 2 });
+    }
+}
