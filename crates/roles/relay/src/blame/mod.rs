@@ -137,7 +137,8 @@ impl Blame {
         let may_wait = cx.node.is_overloaded() && left > length / 8;
         let grace = if may_wait { length } else { Duration::ZERO };
         let by = Awake(cx.io.now.awake.0.saturating_sub(grace));
-        let mut named = self.spells.named_by(by).filter_map(|with| place.hop_of(with));
+        let mut named =
+            self.spells.named_by(by, place.roster.starts).filter_map(|with| place.hop_of(with));
         named.find(|hop| hop.index().abs_diff(place.hop.index()) == 1)
     }
 
@@ -193,6 +194,7 @@ impl Blame {
         } else if let Some((_, other)) = other {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
+            self.spells.lose(batch, cx.round);
             self.note_trouble(place.relay(other), cx);
             if let Some(ground) = self.excuses.for_lateness(place.relay(other), &self.vitals, cx) {
                 self.befall(cx.round, ground);

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Awake, Duration, NodeId};
 use lanternwire_protocol::{BatchId, Round, Schedule};
 
+use super::pleas::AFTERMATH_ROUNDS;
 use super::tally::Tally;
 
 /// A link that is catching up may be late again. Within this many rounds, that is the same spell.
@@ -19,6 +20,8 @@ const MOST: usize = 2;
 pub struct Spells {
     /// Each with the neighbour that it names, and since when it has stood.
     standing: BTreeMap<BatchId, (NodeId, Awake)>,
+    /// The round in which each of those was lost, if it has been.
+    lost: BTreeMap<BatchId, Round>,
     /// For each neighbour, the last round of each spell and how long notices stood in it.
     spells: BTreeMap<NodeId, Vec<(Round, Duration)>>,
     read: Awake,
@@ -27,6 +30,10 @@ pub struct Spells {
 impl Spells {
     pub fn stand(&mut self, batch: BatchId, with: NodeId, now: Awake) {
         self.standing.entry(batch).or_insert((with, now));
+    }
+
+    pub fn lose(&mut self, batch: BatchId, now: Round) {
+        self.lost.insert(batch, now);
     }
 
     pub fn void(&mut self, batch: &BatchId) {
@@ -38,9 +45,16 @@ impl Spells {
         self.standing.iter().map(|(batch, (with, _))| (*batch, *with))
     }
 
-    /// The neighbours against which a notice has stood since this time or before.
-    pub fn named_by(&self, then: Awake) -> impl Iterator<Item = NodeId> {
-        self.standing.values().filter(move |(_, since)| *since <= then).map(|(with, _)| *with)
+    /// The neighbours against which a notice has stood since this time or before, for an epoch that
+    /// `starts` in that round. A loss shuts no epoch that a setback for its cause wouldn't reach.
+    pub fn named_by(&self, then: Awake, starts: Round) -> impl Iterator<Item = NodeId> {
+        let reaches =
+            move |batch| self.lost.get(batch).is_none_or(|at| starts < *at + AFTERMATH_ROUNDS);
+        let due = self
+            .standing
+            .iter()
+            .filter(move |(batch, (_, since))| *since <= then && reaches(*batch));
+        due.map(|(_, (with, _))| *with)
     }
 
     /// What it held against its neighbours may have been its own doing.
@@ -58,6 +72,7 @@ impl Spells {
     ) -> Vec<(BatchId, NodeId)> {
         // The notice of a lost batch stands until its relays let that go.
         self.standing.retain(|batch, _| round <= Schedule::last_held(batch.round));
+        self.lost.retain(|batch, _| self.standing.contains_key(batch));
         self.spells.retain(|_, spells| {
             spells.retain(|(last, _)| *last + Tally::ROUNDS > round);
             !spells.is_empty()

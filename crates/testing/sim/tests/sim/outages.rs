@@ -180,6 +180,46 @@ fn an_outage_of_four_hops_rests_no_exit_that_disputes_it_in_the_next_epoch() {
     }
 }
 
+/// The seats are away, so no repair takes the exit out, and hop 4's own setback keeps it from
+/// disputing. The repair for another cascade then leaves them as neighbours.
+#[test]
+fn a_batch_that_was_lost_in_an_outage_shuts_no_epoch_that_begins_well_after_it() {
+    let mut network = Network::new(11, "");
+    let [.., fourth, exit] = network.cascades[0];
+    network.simulation.world.pause(fourth, ROUND);
+    network.run(6);
+    for seat in network.all(Role::Authority) {
+        network.simulation.world.pause(seat, ROUND * 11);
+    }
+    network.simulation.world.kill(network.cascades[1][2]);
+    network.simulation.world.partition([exit]);
+    network.run(10);
+    network.simulation.world.heal();
+    network.run(10);
+    network.simulation.read(|run| {
+        let starts = run.record.epochs()[&Epoch(2)].certified.directory.starts;
+        assert_eq!(run.record.returned.iter().filter(|one| one.round == starts).count(), 2);
+    });
+}
+
+/// Its setback would answer for its own dispute, so it signs none, and the hop before disputes it.
+#[test]
+#[should_panic(expected = "the paused relay rests")]
+fn a_relay_that_has_just_paused_does_not_rest_for_a_neighbour_that_no_repair_takes_out() {
+    let mut network = Network::new(11, "");
+    let [.., fourth, exit] = network.cascades[0];
+    network.simulation.world.pause(fourth, ROUND);
+    network.run(6);
+    for seat in network.all(Role::Authority) {
+        network.simulation.world.pause(seat, ROUND * 11);
+    }
+    network.simulation.world.partition([exit]);
+    network.run(10);
+    network.simulation.world.heal();
+    network.run(20);
+    assert!(!network.rested().contains(&fourth), "the paused relay rests");
+}
+
 #[test]
 fn a_relay_that_dies_as_a_repair_is_agreed_is_left_out_of_the_next_within_six_rounds() {
     for halves in 2..6 {
