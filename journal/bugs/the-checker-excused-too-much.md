@@ -12,8 +12,8 @@
 | The same, if the scenario had lines and any spike | The batch met the spike, and an end's line or core was full | `a_spike_excuses_an_untimely_link_only_…`, `a_spike_excuses_no_link_…` |
 | A batch that never crossed, after one dropped packet | The line was full for half of the time | `a_line_that_dropped_packets_for_a_moment_…` |
 | A sound mailbox named for a late slice, if there was any spike | The slice met the spike, or an end lacked a core then | `a_late_slice_is_excused_only_…` |
-| A dropper's cascade that stayed open, on any lines, or if it let some batches by | A relay of that cascade was overloaded then | `a_droppers_cascade_must_close_…` |
-| An honest cascade that stayed closed, on any lines, or if any node ever lacked a core | One of its relays, or a seat, was swamped then | `only_its_own_relays_or_the_seats_…` |
+| A dropper's cascade that stayed open, on any lines, or if it let some batches by | An honest relay of that cascade was swamped then. A busy one has one round more | `a_droppers_cascade_must_close_…` |
+| An honest cascade that stayed closed, on any lines, or if any node ever lacked a core | One of its relays, or too many seats for a quorum, were swamped for half of that time | `only_its_own_relays_or_the_seats_…` |
 | A dropper that kept its links, if the run ended before a draw | The witnesses hold the notice for that draw | `a_run_that_ends_before_the_draw_…` |
 | A lone rest, after any fault since the last document | The fault is recent enough to plead for that dispute, and has not been answered for | `a_fault_excuses_a_lone_rest_only_…` |
 | A tip that was never shown as new, if its desk stopped at any later time | The desk had not had three calm periods to show it | `a_desk_has_no_reason_to_recover_a_tip_that_it_had_…` |
@@ -23,6 +23,9 @@ Eight of the sixteen have no waiver left. The expected failure on the slowest ti
 
 The observer's game let one tip in 40 miss its window, since a tip has only the slots that carry a piece. But four slots in five do, and we counted no late tip
 in 3,975 samples. Its bound is one in 2,000 again.
+
+**What went wrong.** A model reviewer ran doctored records through both checkers, and found our first version looser in two places. A dropper that was
+busy itself excused its open cascade, and a lone rest's window had grown by four rounds. One dropped packet at one witness also excused a closed cascade.
 
 ## Left as they were
 
@@ -34,4 +37,6 @@ in 3,975 samples. Its bound is one in 2,000 again.
 | A reply is not due once under five relays are left | The crowd looks for replies at the end, and needs a cascade for it |
 | A suspension has 26 rounds | A batch is held for 16, witnesses ask for 8, and their word takes 2 |
 | A silent liar that keeps a restarted seat out | It was already tied to that seat and epoch |
+| The dribbler's tests have ten relays, not five | With one cascade no packet is ever answered, so the run fails whatever the verdicts are |
+| A spike excuses a late slice without a full line or core | Without lines, the simulator measures neither. Those packets were delivered in time |
 | Large networks move in hundredths of a round | No drawn seed is that large, and `delay_ms` turns it off |

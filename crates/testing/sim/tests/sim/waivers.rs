@@ -13,17 +13,19 @@ const SITTING_OUT_ROUNDS: u64 = 8;
 /// Finishes a run, and gives the promises that it broke for any other cause than this.
 pub fn broken_but_for(cause: &str, simulation: &mut Simulation) -> Vec<String> {
     let mut broken = simulation.finish().broken;
-    let [with, without] = simulation.read(|run| {
+    let (kind, left) = simulation.read(|run| {
         let mut record = run.record.clone();
-        take_out(cause, run, &mut record);
-        [run.record, &record].map(|record| Run::new(run.cast, record, run.zero_ms).check().broken)
+        let kind = take_out(cause, run, &mut record);
+        (kind, Run::new(run.cast, &record, run.zero_ms).check().broken)
     });
-    let stays = |one: &str| without.iter().any(|it| Report::kind_of(it) == Report::kind_of(one));
-    broken.retain(|one| !with.contains(one) || stays(one));
+    if left.iter().all(|one| Report::kind_of(one) != kind) {
+        broken.retain(|one| Report::kind_of(one) != kind);
+    }
     broken
 }
 
-fn take_out(cause: &str, run: &Run, record: &mut Record) {
+/// Returns the kind of promise that the cause breaks.
+fn take_out(cause: &str, run: &Run, record: &mut Record) -> &'static str {
     let is_away = |node, batch: &BatchKey| {
         !run.is_sound(node, batch.round..batch.round + Schedule::DELIVERY_ROUNDS)
     };
@@ -63,7 +65,7 @@ fn pardon(
     run: &Run,
     record: &mut Record,
     is_hidden: impl Fn(Node, &BatchKey) -> bool,
-) {
+) -> &'static str {
     let batch = |cheat, round: Round| {
         let directory = &run.running(round)?.certified.directory;
         let (cascade, _) = directory.place_of(run.cast.id(cheat)?)?;
@@ -74,8 +76,10 @@ fn pardon(
         let mut batches = own.map(|(_, round)| batch(*cheat, *round));
         run.cast.plan.hostile[cheat].behaviour != behaviour
             || run.record.proofs.keys().any(|(relay, _)| relay == cheat)
+            || batches.clone().next().is_none()
             || !batches.all(|batch| batch.is_some_and(|batch| is_hidden(*cheat, &batch)))
     });
+    "cheats that escaped"
 }
 
 fn has_returned(run: &Run, batch: &BatchKey) -> bool {
@@ -85,7 +89,7 @@ fn has_returned(run: &Run, batch: &BatchKey) -> bool {
 }
 
 /// Forgets the packets without a fate whose five relays all lost their disks before a verdict was due.
-fn forget_lost_lists(run: &Run, record: &mut Record) {
+fn forget_lost_lists(run: &Run, record: &mut Record) -> &'static str {
     for (batch, tries) in &mut record.batches {
         let rounds = batch.round..batch.round + Schedule::VERDICT_ROUNDS;
         let has_lost = |relay| {
@@ -97,11 +101,12 @@ fn forget_lost_lists(run: &Run, record: &mut Record) {
             tries.accepted = tries.delivered;
         }
     }
+    "accepted packets lost without a verdict"
 }
 
 /// Counts a seat that has restarted as down while it sits out, which lasts until each seat that was
 /// down at its start is back.
-fn sit_out(run: &Run, record: &mut Record) {
+fn sit_out(run: &Run, record: &mut Record) -> &'static str {
     let all = run.record.outages.iter().map(|((node, kind, from), to)| (*node, *kind, *from..*to));
     let stops = all.filter(|(node, kind, _)| node.role == Role::Authority && kind.stops());
     for (seat, _, down) in stops.clone() {
@@ -110,6 +115,7 @@ fn sit_out(run: &Run, record: &mut Record) {
         let until = others.map(|other| other.end).fold(least, Ord::max);
         record.outage(seat, FaultKind::Partition, down.end, Some(until));
     }
+    "epochs that ran over"
 }
 
 #[test]

@@ -155,7 +155,7 @@ impl Run<'_> {
     }
 
     /// Whether the entry signed for another batch once a sound neighbour's notice had to stand. A
-    /// relay that is overloaded itself closes nothing.
+    /// busy relay on lines has one round more, and word of the notice may not pass one that is swamped.
     fn stayed_open(&self, node: Node, (batch, hop): (BatchKey, usize)) -> bool {
         let (plan, relays) = (&self.cast.plan, Vec::from_iter(self.relays_of(&batch)));
         let handed = |batch, [from, to]: [usize; 2]| {
@@ -169,11 +169,15 @@ impl Run<'_> {
         let rounds = batch.round..Schedule::limit(batch.round, Step::FIRST);
         let mut later = (rounds.start.0..rounds.end.0)
             .filter_map(|round| handed(BatchKey { round: Round(round), ..batch }, [0, 1]));
-        let due = came + halves * plan.params.round_ms / 2;
-        let before = self.cast.start_of(batch.round)..due;
-        !relays.iter().any(|one| self.was_swamped(*one, &before) || self.was_busy(*one, &before))
+        let round_ms = plan.params.round_ms;
+        let before = self.cast.start_of(batch.round)..came + halves * round_ms / 2;
+        let mut others = relays.iter().filter(|one| **one != node);
+        let is_busy = plan.scenario.limits.is_some()
+            && others.clone().any(|one| self.was_busy(*one, &before));
+        !others.any(|one| self.was_swamped(*one, &before))
+            && !self.was_starved(relays[0], &before)
             && self.is_alone(node, &batch, rounds)
-            && later.any(|ms| ms > due)
+            && later.any(|ms| ms > before.end + u64::from(is_busy) * round_ms)
     }
 
     /// Whether the witnesses have had no notice of a lost batch, or a later one, though it is due.

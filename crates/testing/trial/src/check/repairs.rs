@@ -35,7 +35,7 @@ impl Run<'_> {
     }
 
     /// A relay that comes and goes closes its cascade afresh each time. Loops and repairs may
-    /// not get through a relay or a seat that is swamped.
+    /// not get through if a relay, or too many seats for a quorum, are swamped for half of the time.
     fn stayed_closed(&self, first: BatchKey) -> bool {
         let rounds = first.round..first.round + REPAIRING_ROUNDS;
         let (batches, span) =
@@ -47,12 +47,18 @@ impl Run<'_> {
             });
             self.is_ready(relay, rounds.clone()) || outages.any(|(.., out)| covers(&out))
         };
-        let seats = [Role::Authority, Role::Witness].map(|role| self.cast.plan.nodes_of(role));
-        let seats = seats.into_iter().flatten();
+        let is_swamped = |round: &u64| {
+            let was = |node| self.was_swamped(node, &self.span(Round(*round)..Round(round + 1)));
+            let seats = self.cast.plan.nodes_of(Role::Authority);
+            let calm = seats.filter(|seat| !was(*seat) && !was(Role::Witness.node(seat.index)));
+            calm.count() < self.cast.network().genesis().thresholds().quorum
+                || self.relays_of(&first).any(was)
+        };
+        let swamped = (rounds.start.0..rounds.end.0).filter(is_swamped);
         self.record.returned.range(batches.clone()).next().is_none()
             && self.record.batches.range(batches).all(|(_, tries)| tries.delivered == 0)
             && self.relays_of(&first).all(is_steady)
             && self.can_agree(rounds)
-            && !seats.chain(self.relays_of(&first)).any(|node| self.was_swamped(node, &span))
+            && 2 * (swamped.count() as u64) < REPAIRING_ROUNDS
     }
 }

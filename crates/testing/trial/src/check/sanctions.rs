@@ -230,7 +230,8 @@ impl Run<'_> {
         });
         let since = answered.map(|(_, next)| next.reported);
         let since = since.fold(*disputed - Schedule::RECENT_ROUNDS, Ord::max);
-        self.cast.start_of(since - PLEADING_ROUNDS)..news.end
+        let earliest = news.start.min(self.cast.start_of(*disputed - Schedule::RECENT_ROUNDS));
+        self.cast.start_of(since - PLEADING_ROUNDS).max(earliest)..news.end
     }
 
     /// Whether a relay that rests alone had just had a fault of its own, waited for a core, or stood still.

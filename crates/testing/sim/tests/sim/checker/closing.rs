@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternwire_protocol::{HOPS, Round};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::{Cargo, Cast, Leg, Record, Report, Role, Run, Usage};
+use lanternwire_trial::{Cargo, Cast, Leg, Record, Report, Role, Run};
 
 use super::assert_broke;
 
@@ -35,17 +35,21 @@ fn doctored(simulation: &Simulation, doctor: impl FnOnce(&mut Record, &Cast)) ->
 #[test]
 fn only_its_own_relays_or_the_seats_being_swamped_excuses_a_cascade_that_stays_closed() {
     let (simulation, _) = finished(1, "");
-    let is_refused = |starved: Role| {
+    let zero_s = simulation.read(|run| run.zero_ms / 1000);
+    let is_refused = |role: Role, nodes: u32, seconds: u64| {
         let report = doctored(&simulation, |record, _| {
             record.returned.clear();
             record.batches.clear();
-            for (_, used) in record.usage.iter_mut().filter(|((node, _), _)| node.role == starved) {
-                *used = Usage { starved_us: 1_000_000, ..*used };
+            for ((node, second), used) in &mut record.usage {
+                let is_then = second.abs_diff(zero_s + 40) <= seconds / 2;
+                used.dropped = (node.role == role && node.index < nodes && is_then).into();
             }
         });
         report.broken.concat().contains("cascades that stayed closed")
     };
-    assert_eq!([Role::Desk, Role::Relay, Role::Witness].map(is_refused), [true, false, false]);
+    assert!(!is_refused(Role::Relay, 8, 80) && !is_refused(Role::Witness, 2, 80));
+    assert!(is_refused(Role::Desk, 1, 80) && is_refused(Role::Witness, 1, 80));
+    assert!(is_refused(Role::Relay, 8, 8));
 }
 
 /// A relay in the middle that ignores nine batches in ten.
@@ -61,8 +65,10 @@ fn dropper() -> Simulation {
 }
 
 #[test]
-fn a_droppers_cascade_must_close_though_it_is_on_lines_and_lets_some_batches_by() {
+fn a_droppers_cascade_must_close_though_it_is_busy_on_a_full_line_and_lets_some_batches_by() {
     let report = doctored(&dropper(), |record, cast| {
+        let own = record.usage.iter_mut().filter(|((node, _), _)| !cast.plan.is_honest(*node));
+        own.for_each(|(_, used)| (used.cpu_us, used.dropped) = (4_000_000, 1));
         let first: Round = record.cheats.values().find_map(|cheat| cheat.first).unwrap();
         let is_lost = |leg: &&Leg| (leg.cargo, leg.batch.round) == (Cargo::Batch, first);
         for mut leg in Vec::from_iter(record.crossings.keys().filter(is_lost).copied()) {
