@@ -7,10 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, check_reports, judge};
 use lanternwire_protocol::{
     BatchId, ByRelay, Change, Charter, Descriptor, Digest, Dispute, Epoch, Evidence, Hop, NodeId,
-    Seat, Seen, Setback, Signed, Silence, Withdrawn, codec,
+    Seat, Seen, Setback, Signed, Silence, Version, Withdrawn, codec,
 };
 
 use crate::{Cut, Lapse, Late, Ledger, Snub};
+
+/// The first version in which a link that the draw made is cut for a loss in any repair.
+const LASTING_CUTS: Version = Version::SIGNED_TIME;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -199,10 +202,21 @@ impl Ledger {
         let (epoch, cuts) = (batch.epoch, &self.record().cuts);
         let cascade = self.roster_of(epoch)?.cascade(batch).ok()?;
         let ends = Cut::ends(cascade[one.index()].id, cascade[other?.index()].id);
+        // One subject for the whole term, or refusals in each repair could fill every report.
+        let epoch =
+            if self.lasts_the_term(ends, epoch) { self.record().term.first(epoch) } else { epoch };
         let listed = cuts.binary_search_by_key(&ends, |cut| cut.ends);
         let counts = self.is_recent(epoch) || !self.record().term.is_repair(epoch);
         (counts && !listed.is_ok_and(|at| cuts[at].epoch >= epoch))
             .then_some(Subject::Cut { ends, epoch })
+    }
+
+    /// Whether evidence against a link counts until the draw, however many repairs come first.
+    fn lasts_the_term(&self, ends: [NodeId; 2], epoch: Epoch) -> bool {
+        let mut drawn = self.record().term.drawn.iter().flat_map(|five| five.windows(2));
+        self.roster().version() >= LASTING_CUTS
+            && self.rulebook.is_of_last_draw(self, epoch)
+            && drawn.any(|two| Cut::ends(two[0], two[1]) == ends)
     }
 
     fn evidence_subject(&self, evidence: &Evidence) -> Option<Subject> {

@@ -122,6 +122,8 @@ impl Pool {
             let kept = ledger.subject(&entry.item).filter(|now| match &entry.item {
                 // A charter can move a seat up the list.
                 Item::Change(_) => ledger.is_authentic(&entry.item),
+                // A draw can change the epoch under which a link's loss is filed.
+                _ if matches!((now, subject), (Subject::Cut { .. }, Subject::Cut { .. })) => true,
                 _ => *now == subject,
             });
             self.unsaved |= kept.is_none() && is_saved(&entry.item);
