@@ -207,13 +207,18 @@ impl Counter {
         has_room
     }
 
-    /// True once, when callers have taken a share that is at least half of a `fair` one. A burst
-    /// that only runs ahead of the pace doesn't count.
-    pub fn has_just_run_out(&mut self, fair: impl FnOnce() -> usize) -> bool {
+    /// True once, when callers have taken a quarter of a `fair` share, at half of its pace or more.
+    /// The entry's terms play no part, or it could make any door say so.
+    pub fn has_just_run_out(
+        &mut self,
+        fair: impl FnOnce() -> usize,
+        round: Round,
+        cx: &Cx,
+    ) -> bool {
+        let fair = *self.fair.get_or_insert_with(fair) as u32;
         let is_news = !self.has_told
             && self.has_refused_slots
-            && self.invited >= self.share / 4
-            && 2 * self.share as usize >= *self.fair.get_or_insert_with(fair);
+            && self.invited >= cx.let_in(fair / 2, round).max(fair / 4);
         self.has_told |= is_news;
         is_news
     }

@@ -163,7 +163,7 @@ impl Door {
             return Ok(false);
         };
         let is_invited = counter.admit(caller, hello.ride.is_some(), cx);
-        if !is_invited && counter.has_just_run_out(|| fair_share(&batch, cx)) {
+        if !is_invited && counter.has_just_run_out(|| fair_share(&batch, cx), batch.round, cx) {
             cx.signal(second, batch, Body::Requests(Requests::default()));
         }
         let is_full = !is_invited && (counter.is_open() || counter.is_full());

@@ -1,9 +1,10 @@
 //! Obstruction costs the obstructors their places, and honest trouble makes no pair rest.
 
-use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
+use lanternwire_machine::{Action, Duration, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
-    Directory, Doors, Drain, Epoch, Group, Hop, NodeId, Order, Signed, bulk, codec,
+    Directory, Doors, Drain, Epoch, Group, Hop, NodeId, Order, Placard, Round, Says, Signed, bulk,
+    codec,
 };
 use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_sim::{Simulation, run_seeds, threads};
@@ -203,31 +204,47 @@ fn callers_that_take_an_entrys_places_and_upload_nothing_cannot_get_it_disputed(
             let order = Order::new(&roster, round).unwrap();
             let mut groups = (0..3).map(|lane| Group { lane, index: 0 });
             let group = groups.find(|group| order.cascade(*group, 0) == 0).unwrap();
-            let hello =
-                Request::Hello { epoch: roster.epoch, round, group, is_waking: false, ride: None };
             for (door, _) in roster.doors().of(group.lane).take(*doors) {
                 let door = simulation.node(simulation.cast().node(*door).unwrap());
-                simulation.world.with(door, |relay, io| {
-                    for call in calls.by_ref().take(1) {
-                        let (request, origin, bytes) =
-                            (RequestId(call), Origin(call), codec::encode(&hello));
-                        relay.handle(
-                            Input::Request {
-                                request,
-                                origin,
-                                crowded: false,
-                                sealed: false,
-                                bytes,
-                            },
-                            io,
-                        );
-                    }
-                });
+                let hello = hello(calls.next().unwrap(), round, group);
+                simulation.world.with(door, |relay, io| relay.handle(hello, io));
             }
         }
         simulation.read(|run| run.record.epochs().len() > 1)
     };
     assert_eq!(Vec::from_iter([1, 2, 5].into_iter().filter(rests)), [0; 0]);
+}
+
+/// A fair share is 40 here. Late in the round the entry closes a door that has had 12 callers.
+#[test]
+fn an_entry_cannot_make_a_quiet_door_say_that_it_ran_out() {
+    let text = network(5)
+        + "traffic = { phones = 12, rate = 1 }\nparams = { witness_loops = 1, max_batch = 200 }";
+    let mut simulation = Simulation::new(scenario("closing", 10, &text)).unwrap();
+    simulation.run_to(Duration::from_secs(11));
+    let cast = simulation.stage.cast.clone();
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let (roster, round) =
+        (first.verify(cast.network()).unwrap(), cast.round_at(simulation.now_ms()));
+    let [entry, second, door, ..] = roster.cascades[0].each_ref().map(|one| one.id);
+    let closed = Placard { batch: roster.batch(0, round), says: Says::Closed };
+    let signed = Signed::new(closed, cast.identity(cast.node(entry).unwrap()).unwrap());
+    let bytes = Signal { batch: closed.batch, body: Body::Terms(Box::new(signed), 20) }.encode();
+    let hello = |call| hello(call, round, Group { lane: 0, index: 0 });
+    let is_told = simulation.world.with(simulation.node(cast.node(door).unwrap()), |relay, io| {
+        (1..=12).for_each(|call| relay.handle(hello(!call), io));
+        relay.handle(Input::Peer { from: entry, bytes }, io);
+        relay.handle(hello(!0), io);
+        io.actions.iter().any(|one| matches!(one, Action::Send { to, .. } if *to == second))
+    });
+    assert_eq!(is_told, Some(false));
+}
+
+/// A caller's greeting in the first epoch, from an address of its own.
+fn hello(call: u64, round: Round, group: Group) -> Input {
+    let hello = Request::Hello { epoch: Epoch(1), round, group, is_waking: false, ride: None };
+    let (request, origin, bytes) = (RequestId(call), Origin(call), codec::encode(&hello));
+    Input::Request { request, origin, crowded: false, sealed: false, bytes }
 }
 
 /// A full batch is out for over a round at the second hop, and for less at the fourth.
