@@ -15,12 +15,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use lanternwire_client::Notch;
 use lanternwire_crypto::{Rng, Secret, aead};
 use lanternwire_machine::Disk;
 use lanternwire_store::{Error, read_page};
 use rand::Rng as _;
 
-use crate::vault::{Key, Nonce};
+use crate::vault::{Key, Nonce, notched};
 
 pub const FILE: &str = "recent";
 
@@ -48,6 +49,8 @@ pub struct Recent {
     /// The vault that is on the disk, and the last change since.
     follows: Nonce,
     last: u64,
+    /// Of the notch that the vault has had since the first of those changes.
+    depth: u8,
 }
 
 /// Each change names the one before, so the pieces of one that a crash cut short are passed over.
@@ -90,8 +93,17 @@ impl Recent {
         rng.fill(&mut pages[..]);
         let unread = std::array::from_fn(|page| page < laid_out);
         let (needed, unwritten) = ([false; PLACES], VecDeque::new());
-        let mut recent =
-            Self { pages, laid_out, unread, needed, next: 0, unwritten, follows, last: 0 };
+        let mut recent = Self {
+            pages,
+            laid_out,
+            unread,
+            needed,
+            next: 0,
+            unwritten,
+            follows,
+            last: 0,
+            depth: 0,
+        };
         recent.read_the_rest(disk).map(|()| recent)
     }
 
@@ -118,6 +130,14 @@ impl Recent {
         self.follows
     }
 
+    pub fn depth(&self) -> u8 {
+        self.depth
+    }
+
+    fn secret(&self, key: &Key) -> Secret {
+        key.for_pages(notched(self.follows, self.depth))
+    }
+
     pub fn is_written(&self) -> bool {
         self.unwritten.is_empty()
     }
@@ -132,16 +152,21 @@ impl Recent {
         self.next = 0;
         if std::mem::replace(&mut self.follows, vault) != vault {
             (self.needed, self.unread, self.last) = ([false; PLACES], [false; PAGES], 0);
+            self.depth = 0;
             self.unwritten.clear();
         }
     }
 
     /// The changes that the file holds under this key, in order. Further ones will follow them.
     pub fn resume(&mut self, key: &Key) -> Vec<Vec<u8>> {
-        let secret = key.for_pages(self.follows);
-        let open = |(number, page)| Some((number % PLACES, Piece::open(page, &secret)?));
-        let pieces: Vec<(usize, _)> =
-            self.pages.chunks(PAGE).enumerate().filter_map(open).collect();
+        let found = (0..Notch::DEPTHS).find_map(|depth| {
+            let secret = key.for_pages(notched(self.follows, depth));
+            let open = |(number, page)| Some((number % PLACES, Piece::open(page, &secret)?));
+            let pieces = Vec::from_iter(self.pages.chunks(PAGE).enumerate().filter_map(open));
+            (!pieces.is_empty()).then_some((depth, pieces))
+        });
+        let pieces: Vec<(usize, Piece)>;
+        (self.depth, pieces) = found.unwrap_or_default();
         let whole = |first: &Piece| -> Option<Vec<_>> {
             let is = |one: &Piece, index| (one.change, one.index) == (first.change, index);
             (0..first.count).map(|index| pieces.iter().find(|one| is(&one.1, index))).collect()
@@ -163,7 +188,7 @@ impl Recent {
 
     /// Writes again each resumed piece that a crash or a bad sector has left without its twin.
     pub fn mend(&mut self, key: &Key, rng: &mut Rng) {
-        let secret = key.for_pages(self.follows);
+        let secret = self.secret(key);
         for place in (0..self.laid_out.saturating_sub(PLACES)).filter(|at| self.needed[*at]) {
             let opened = twins(place).map(|page| Piece::open(&self.pages[span(page)], &secret));
             if let [Some(piece), None] | [None, Some(piece)] = opened {
@@ -173,7 +198,7 @@ impl Recent {
     }
 
     pub fn add(&mut self, bytes: &[u8], key: &Key, rng: &mut Rng) {
-        let (secret, change) = (key.for_pages(self.follows), rng.random_range(1..=u64::MAX));
+        let (secret, change) = (self.secret(key), rng.random_range(1..=u64::MAX));
         let (after, count) =
             (std::mem::replace(&mut self.last, change), bytes.len().div_ceil(ROOM));
         for (index, bytes) in (0..).zip(bytes.chunks(ROOM)) {

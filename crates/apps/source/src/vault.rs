@@ -55,6 +55,12 @@ pub struct Vault {
 /// What a passphrase gives with one salt.
 pub struct Key(Secret, Salt);
 
+/// Cuts a [`Notch`] in a nonce, or undoes one.
+pub fn notched(mut nonce: Nonce, depth: u8) -> Nonce {
+    nonce[0] ^= depth % Notch::DEPTHS;
+    nonce
+}
+
 impl Key {
     /// Slow on purpose, so keep it off the thread that sends.
     pub fn derive(letters: &str, salt: Salt) -> Self {
@@ -157,10 +163,9 @@ impl Vault {
 
     /// The same, with the depth of its notch.
     pub fn open_and_measure(&self, key: &Key) -> Option<(Plain, u8)> {
-        let mut sealed = self.sealed.clone();
         (0..Notch::DEPTHS).find_map(|depth| {
-            sealed[0] = self.sealed[0] ^ depth;
-            let open = |end| aead::open(&key.0.0, &self.nonce, &self.salt, &sealed[..end]);
+            let nonce = notched(self.nonce, depth);
+            let open = |end| aead::open(&key.0.0, &nonce, &self.salt, &self.sealed[..end]);
             Some((Zeroizing::new(open(END).or_else(|| open(RELEASED_END))?), depth))
         })
     }
@@ -171,10 +176,6 @@ impl Vault {
             Err(Error::Newer { .. } | Error::Damaged { .. }) => Ok(false),
             loaded => Ok(loaded?.is_some()),
         }
-    }
-
-    pub fn cut_notch(&mut self, depth: u8) {
-        self.sealed[0] ^= depth % Notch::DEPTHS;
     }
 
     /// `None` if the contents don't fit.
@@ -190,6 +191,7 @@ impl Vault {
     pub fn postscript(&self, key: &Key) -> Option<Vec<u8>> {
         let (nonce, sealed) = self.sealed[RELEASED_END..].split_first_chunk()?;
         let key = Secret(Digest::of("lanternwire/1/postscript-key", &[&key.0.0]).0);
-        aead::open(&key.0, nonce, &self.nonce, sealed)
+        (0..Notch::DEPTHS)
+            .find_map(|depth| aead::open(&key.0, nonce, &notched(self.nonce, depth), sealed))
     }
 }

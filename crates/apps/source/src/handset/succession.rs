@@ -7,7 +7,8 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 
 use super::Handset;
-use crate::vault::{Key, Vault};
+use crate::recent::Recent;
+use crate::vault::{Key, Vault, notched};
 
 impl Handset {
     /// The outbox is written first, so a start that finds the work half done cuts the same notch.
@@ -16,7 +17,8 @@ impl Handset {
             let new = Notch { vault: self.name(), depth: io.rng.random_range(0..Notch::DEPTHS) };
             let notch = self.own_notch().unwrap_or(new);
             *self.phones.notch() = Some(notch);
-            self.vault.cut_notch(notch.depth);
+            self.vault.nonce = notched(self.vault.nonce, notch.depth);
+            self.recent = Recent::read(self.vault.nonce, io.disk, io.rng)?;
             // Later writes make up for these.
             self.phones.save_outbox(io).and_then(|()| self.vault.write(io.disk, io.rng)).ok();
         }
@@ -49,8 +51,10 @@ impl Handset {
     pub(super) fn is_replaced(&mut self, key: &Key, noted: Option<Tenure>) -> bool {
         match noted {
             Some(then) => self.phones.tenure().is_some_and(|now| now.has_replaced(then)),
-            None => (self.own_notch().zip(self.vault.open_and_measure(key)))
-                .is_some_and(|(notch, (_, depth))| notch.depth != depth),
+            None => {
+                let depth = self.vault.open_and_measure(key).map_or(self.recent.depth(), |it| it.1);
+                self.own_notch().is_some_and(|notch| notch.depth != depth)
+            }
         }
     }
 }

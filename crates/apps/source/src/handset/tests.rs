@@ -523,6 +523,25 @@ fn a_replaced_passphrase_opens_no_vault_that_an_earlier_release_last_opened() {
 }
 
 #[test]
+fn nor_does_it_open_one_that_such_a_release_had_written_only_as_changes() {
+    let (mut disk, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
+    let blank = Vault::blank(rng);
+    lanternwire_store::snapshot::save(&mut disk.disk, "vault", 3, &blank).unwrap();
+    let mut recent = Recent::read(blank.nonce, &mut disk.disk, rng).unwrap();
+    (0..20).try_for_each(|_| recent.beat(true, &mut disk.disk)).unwrap();
+    recent.add(&crate::patch::between(&[], &[0]), &Key::quick(blank.salt), rng);
+    recent.beat(true, &mut disk.disk).unwrap();
+    disk.unlocked();
+
+    let mut phone = disk.start();
+    begin_conversation(&mut disk, &mut phone);
+    disk.confirm(&mut phone);
+    let mut phone = disk.start();
+    assert!(disk.lend(|io| phone.unlock(Key::quick(blank.salt), io)).is_err());
+    assert_eq!(disk.after_power_cut(0).threads().unwrap().len(), 1);
+}
+
+#[test]
 fn an_earlier_releases_vault_opens_whichever_write_of_its_first_start_is_the_last() {
     let (mut sound, rng) = (Watched::default(), &mut Rng::seed_from_u64(1));
     let Handset { network, .. } = sound.start();

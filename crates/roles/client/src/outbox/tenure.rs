@@ -15,7 +15,7 @@ const MOST_PASSED: usize = 128;
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Tenure(pub(super) [u8; 8]);
 
-/// A random number that is added to a vault's ciphertext. Only the passphrase can measure it there,
+/// A random number that is added to a vault's nonce. Only the passphrase can measure it there,
 /// and a new one changes the outbox's record of it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Notch {
