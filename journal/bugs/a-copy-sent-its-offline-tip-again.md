@@ -7,4 +7,4 @@
 - **Also weighed.** A phone that slept for half a year and a copy that is put back have the same disk and the same clock. So only a desk that remembered every tip for ever, erased ones too, could take the one and refuse the other. Delivery may be refused, but never doubled.
 - **What failed.** At first an announcement, which has no rank, counted as written in 1970. On a simulated network that begins then, it failed and was made afresh without end, as `lives` showed.
 - **Cost.** An offline tip that is still unsent after 160 to 165 days shows as Failed. So does one whose device's date had stood still for that long, and was put right between the writing and the next unlock, as a model tester of the fix showed. We kept the fix: such a tip needs that unlock anyway, and its source then sees the failure and still has the text. If the date at the writing was impossible and has since been set, the tip is dated by the present, and a copy of it is not covered.
-- **Tests.** `a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again`, and the two after it. The expected failure after those shows the cost.
+- **Tests.** `a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again`, and the four after it. The expected failure after those shows the cost.

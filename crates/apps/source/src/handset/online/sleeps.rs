@@ -123,28 +123,38 @@ fn a_tip_is_held_back_though_its_locked_app_was_on_screen_with_the_newer_card() 
     assert!(is_held_back_after_two_cards(true), "it has left under an erased key");
 }
 
-/// The copy can't tell that its tip has left, and the desk has forgotten it.
-fn put_back_after_half_a_year(mut rig: Rig) {
+/// The copy can't tell that its tip has left, and the desk may have forgotten it.
+fn put_back_after(eras: u64, mut rig: Rig) -> Progress {
     rig.restart_online();
     let copy = rig.world.disk(rig.phone).clone();
     rig.unlock_and_see_it_arrive();
     rig.stop();
-    rig.run(45 * SHORT_ERA);
+    rig.run(eras * SHORT_ERA);
     *rig.world.disk(rig.phone) = copy;
     rig.start();
     rig.run(60);
     assert!(rig.tips().len() == 1, "it is shown twice");
-    assert_eq!(rig.state(), Progress::Failed);
+    rig.state()
 }
 
 #[test]
 fn a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again() {
-    put_back_after_half_a_year(written_after(0, true));
+    assert_eq!(put_back_after(45, written_after(0, true)), Progress::Failed);
 }
 
 #[test]
 fn nor_does_it_send_one_that_was_waiting_to_be_sealed() {
-    put_back_after_half_a_year(written_after(21, true));
+    assert_eq!(put_back_after(45, written_after(21, true)), Progress::Failed);
+}
+
+#[test]
+fn nor_one_that_was_written_by_a_wrong_date() {
+    assert_eq!(put_back_after(45, written_after(21, false)), Progress::Failed);
+}
+
+#[test]
+fn a_copy_that_is_put_back_after_five_months_sends_its_tip_to_a_desk_that_remembers_it() {
+    assert_eq!(put_back_after(30, written_after(0, true)), Progress::Stored);
 }
 
 /// A phone has been away for 38 eras. Its date is `slow` by so many when its source writes offline,
