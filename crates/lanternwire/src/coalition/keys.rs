@@ -1,6 +1,8 @@
 //! An authority's private folder, and the two servers' folders that are made from it.
 
+use std::fs::DirBuilder;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -239,6 +241,7 @@ struct Unfinished(Vec<PathBuf>);
 
 impl Unfinished {
     fn new<const N: usize>(paths: [PathBuf; N]) -> Result<Self> {
+        paths.iter().filter_map(|path| path.parent()).try_for_each(make_way)?;
         if let Some(folder) =
             paths.iter().find(|path| path.symlink_metadata().is_ok()).and_then(|it| it.parent())
         {
@@ -250,6 +253,15 @@ impl Unfinished {
     fn keep(mut self) {
         self.0.clear();
     }
+}
+
+/// Call it before looking at what is there. A path through a missing folder and `..` leads nowhere until then.
+fn make_way(folder: &Path) -> Result<()> {
+    if folder.symlink_metadata().is_err() {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        made.with_context(|| format!("can't make the folder {}", folder.display()))?;
+    }
+    Ok(())
 }
 
 impl Drop for Unfinished {
@@ -292,10 +304,9 @@ impl StandIn {
         let network = keys.genesis()?;
         let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
             .with_context(|| format!("this seat has no keys number {}", self.number))?;
+        make_way(&self.out)?;
         ensure!(
-            self.out
-                .read_dir()
-                .map_or(self.out.symlink_metadata().is_err(), |mut it| it.next().is_none()),
+            self.out.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
             "{} is in use; choose a new folder",
             self.out.display()
         );

@@ -199,6 +199,8 @@ fn a_slip_in_a_name_destroys_no_key_and_a_command_that_failed_can_be_run_again()
     let stand_in = "coalition stand-in --keys keys-ada --number 0 --out";
     it.refused(&format!("{stand_in} keys-ada/root.key"), "in use");
     it.refused("coalition rekey --keys keys-ada --out ben", "in use");
+    it.refused(&format!("{stand_in} typo/../ben/witness"), "in use");
+    it.refused("coalition rekey --keys keys-ada --out slip/../ben", "in use");
     assert!(root() == before && it.path().join("ben/witness").exists());
 
     let eve = "--name eve --authority localhost:1 --witness localhost:2 --public-port 3";
