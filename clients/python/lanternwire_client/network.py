@@ -8,7 +8,7 @@ from random import SystemRandom
 
 from . import wire
 from .channel import OtherRelease
-from .charters import Params, liars
+from .charters import SIGNED_TIME, Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing, Unusable
@@ -136,6 +136,9 @@ class Network:
                 self._failures and self.round_seconds * 2 ** min(self._failures - 2, 2)
             )
             await self._survey()
+            # Servers may sign with keys that only a newer directory lists.
+            if self._offset is None and self._needs_signed_time():
+                await self._fetch_directory()
         if (self._wants_time or self._contrary >= CONTRARY) and self._steady() >= self._rested:
             await self._survey()
         while not self.held and not await self._fetch_directory():
@@ -170,9 +173,25 @@ class Network:
         asks_all = self._failures > bool(relays) and not has_clock
         return self._witnesses()[: None if asks_all else 2 * self.liars + 1]
 
+    def _needs_signed_time(self) -> bool:
+        return bool(self.held) and self.newest.version >= SIGNED_TIME
+
+    async def _ask_time(self, server: Endpoint) -> wire.Time | None:
+        if not self._needs_signed_time():
+            return await self._ask(wire.Time, server, wire.TIME)
+        nonce = random.randbytes(16)
+        if not (told := await self._ask(wire.SignedTime, server, wire.signed_time_request(nonce))):
+            return None
+        listed = [(relay.id, relay.endpoint) for relay in self.newest.relays]
+        listed += [(seat.body.witness, seat.body.witness_address) for seat in self.newest.seats]
+        reading = told.reading
+        is_its_own = (reading.signer, server) in listed and reading.authentic
+        is_fresh = (reading.body.network, reading.body.nonce) == (self.genesis.id, nonce)
+        return wire.Time(reading.body.status, told.bulletins) if is_its_own and is_fresh else None
+
     async def _survey(self) -> None:
         async def read_clock(server: Endpoint) -> None:
-            if told := await self._ask(wire.Time, server, wire.TIME):
+            if told := await self._ask_time(server):
                 self._signers_shown.append((server, {one.signer for one in told.bulletins}))
                 news = self.believe(told.bulletins)
                 signed = news.time_ms / round_ms if news else None

@@ -28,6 +28,10 @@ def directory_after_request(epoch: int) -> bytes:
     return b"\x0e" + encode(epoch, U64)
 
 
+def signed_time_request(nonce: bytes) -> bytes:
+    return b"\x15" + encode(nonce, Bytes16)
+
+
 def hello_request(
     epoch: int, round: int, group: Group, is_waking: bool, ride: Ride | None
 ) -> bytes:
@@ -84,6 +88,19 @@ class Time:
 
 
 @dataclass(frozen=True)
+class Reading:
+    network: Bytes32
+    nonce: Bytes16
+    status: Status
+
+
+@dataclass(frozen=True)
+class SignedTime:
+    reading: Signed[Reading]
+    bulletins: list[Signed[Bulletin]]
+
+
+@dataclass(frozen=True)
 class Stopped:
     pass
 
@@ -106,7 +123,7 @@ class Declined:
 
 # The other responses answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time, 16: Stopped}
+RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time, 16: Stopped, 17: SignedTime}
 
 
 def read_response(body: bytes) -> object:
