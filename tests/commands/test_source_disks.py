@@ -91,10 +91,13 @@ def test_a_new_phone_writes_over_no_file_that_has_the_name_of_one_of_its_own(
         assert (phone.home / name).read_text() == "mine"
 
 
-def test_no_phone_is_left_whose_passphrase_could_not_be_shown(demo: Demo, tmp_path: Path) -> None:
+@pytest.mark.parametrize("output", ["> /dev/full", "> /dev/full 2>&1"])
+def test_no_phone_is_left_whose_passphrase_could_not_be_shown(
+    demo: Demo, tmp_path: Path, output: str
+) -> None:
     phone = Phone(demo, tmp_path / "phone")
     phone.home, init = tmp_path / "another", ["init", "--genesis", demo["genesis"]]
-    assert phone.run(*init, under=["sh", "-c", '"$@" > /dev/full', "-"]).returncode == 1
+    assert phone.run(*init, under=["sh", "-c", f'"$@" {output}', "-"]).returncode == 1
     assert phone.json(*init)["passphrase"]
 
 

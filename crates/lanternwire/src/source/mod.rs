@@ -3,6 +3,7 @@
 mod session;
 mod writing;
 
+use std::io::Write as _;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -286,7 +287,8 @@ fn init(home: &Path, genesis: &Path, output: Output) -> Result<()> {
         written.with_context(|| format!("can't write in {}", home.display()))?;
         let source = Source::open_on(disk, &signed, Route::Offline)?;
         source.create(passphrase.clone()).and_then(|()| source.save())?;
-        eprintln!("This passphrase is the only way back to your messages. Nobody can reset it.");
+        let warning = "This passphrase is the only way back to your messages. Nobody can reset it.";
+        writeln!(std::io::stderr(), "{warning}")?;
         output.print(&json!({ "passphrase": passphrase }), &passphrase)
     };
     // Or a second try would take the half-made folder for a phone.
