@@ -7,6 +7,7 @@
 - **Test.** The two in `withdrawals.rs`. The expected failure had a desk erase a reply of a thread whose key it had never had, which no real desk can. It now has the key, and failed as before.
 - **Cost.** The new desk keeps an erased thread's key, sealed at the mailbox, until the inherited reply would have expired.
 - **What is left.** If only the new desk erases it, a phone of 0.5.0 still reads the former table.
+- **And a model tester of the fix** found that the old desk's erasure doesn't reach a copy that the new desk has inherited, until that is next unlocked. The old desk now says so. We tried no fix, since a phone would have to read both tables at every look again. The expected failure is `so_it_does_while_the_heir_stays_locked`.
 
 | Rejected, on paper | Why |
 | --- | --- |

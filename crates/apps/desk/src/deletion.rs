@@ -38,6 +38,7 @@ pub struct Deletion {
     is_on_trial: bool,
     /// The mailbox has said which replies it holds.
     knows_letters: bool,
+    is_displaced: bool,
 }
 
 /// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
@@ -71,6 +72,7 @@ impl Deletion {
             held: spared.iter().filter(|one| one.held).count(),
             is_on_trial: desk.holds_back,
             knows_letters: live.is_some(),
+            is_displaced: desk.inbox.summary().displaced,
         }
     }
 
@@ -89,6 +91,7 @@ impl Deletion {
             return Some(ON_TRIAL);
         }
         (self.undelivered > 0).then_some(match for_good {
+            true if self.is_displaced => "A queued reply is not sent. The desk that has taken over may have posted a copy of one that waits at the mailbox, so its source may still get it until that desk is next unlocked.",
             true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too, as soon as the desk reaches that.",
             false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })

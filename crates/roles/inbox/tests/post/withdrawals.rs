@@ -48,3 +48,31 @@ fn a_displaced_desk_withdraws_a_reply_from_its_own_table_and_posts_no_new_one() 
     assert_eq!(rig.replies(0, &mut source), ["kept"]);
     assert_eq!(desk.replies_stored(), 2);
 }
+
+#[test]
+fn a_displaced_desks_erasure_withdraws_the_copy_that_its_heir_has_posted() {
+    erase_what_is_inherited(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the erased reply came")]
+fn so_it_does_while_the_heir_stays_locked() {
+    erase_what_is_inherited(false);
+}
+
+fn erase_what_is_inherited(is_heir_unlocked: bool) {
+    let (mut rig, desk, mut source) = with_replies(&["erased"]);
+    take_over(&mut rig, &desk);
+    rig.announce(&source);
+    rig.run(12);
+    let heir = desk.keys.borrow().stored.clone();
+    rig.wipe(desk.node);
+    erase_the_first(&mut rig, &desk);
+    if is_heir_unlocked {
+        desk.keys.borrow_mut().next = heir;
+        rig.wipe(desk.node);
+        rig.run(12);
+    }
+    assert!(rig.replies(0, &mut source).is_empty(), "the erased reply came");
+}
