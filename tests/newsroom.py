@@ -1,7 +1,6 @@
 """A desk that a test may lock, restart and cut off."""
 
 import json
-import os
 import secrets
 import signal
 import subprocess
@@ -13,7 +12,7 @@ from typing import Any
 from urllib.parse import urlencode
 from urllib.request import HTTPCookieProcessor, ProxyHandler, Request, build_opener
 
-from support import PROGRAM, until
+from support import PROGRAM, frozen, until
 from terminal import Demo, Phone
 
 COLLEAGUE = "Siobhán O'Brien"
@@ -97,13 +96,6 @@ class Newsroom:
     @contextmanager
     def outage(self) -> Iterator[None]:
         """Freezes every replica of the mailbox."""
-        runs = Path(self.demo["folder"]).glob("mailbox-*/run.json")
-        replicas = [json.loads(run.read_text())["pid"] for run in runs]
-        assert len(replicas) == 3
-        for replica in replicas:
-            os.kill(replica, signal.SIGSTOP)
-        try:
+        with frozen(self.demo, "mailbox-*") as replicas:
+            assert replicas == 3
             yield
-        finally:
-            for replica in replicas:
-                os.kill(replica, signal.SIGCONT)

@@ -1,8 +1,11 @@
-"""What the tests share: the program, an awkward text, and waiting."""
+"""What the tests share: the program, an awkward text, waiting, and freezing servers."""
 
+import json
 import os
+import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
@@ -25,3 +28,17 @@ def until(done: Callable[[], object], seconds: float = 60) -> None:
         if time.monotonic() > end:
             raise TimeoutError(f"not within {seconds} s")
         time.sleep(0.05)
+
+
+@contextmanager
+def frozen(demo: dict[str, str], homes: str) -> Iterator[int]:
+    """Stops a demo's servers whose folders match a pattern, and gives their number."""
+    runs = Path(demo["folder"]).glob(f"{homes}/run.json")
+    servers = [json.loads(run.read_text())["pid"] for run in runs]
+    for server in servers:
+        os.kill(server, signal.SIGSTOP)
+    try:
+        yield len(servers)
+    finally:
+        for server in servers:
+            os.kill(server, signal.SIGCONT)

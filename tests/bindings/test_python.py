@@ -12,7 +12,7 @@ from lanternwire import Connection, Draft, Picture, Progress, Source, SourceErro
 from PIL import Image
 
 from proxies import proxy
-from support import AWKWARD, PROGRAM, ROOT, until
+from support import AWKWARD, PROGRAM, ROOT, frozen, until
 from terminal import answer, at_desk, found
 
 
@@ -149,7 +149,7 @@ def test_an_app_gives_a_proxy_and_the_phone_stops_when_that_does(demo, tmp_path)
     until(lambda: source.status().connection == Connection.NO_PROXY)
 
 
-def test_the_guides_sample_runs_on_a_first_start_with_no_network(demo, tmp_path, capsys):
+def test_the_guides_sample_runs_on_a_first_start_with_no_network(own_demo, tmp_path, capsys):
     guide = (ROOT / "docs/guides/apps.md").read_text()
     [sample] = re.findall(r"```python\n(.*?)```", guide, re.DOTALL)
     ports = [socket.create_server(("127.0.0.1", 0)) for _ in range(3)]
@@ -160,7 +160,9 @@ def test_the_guides_sample_runs_on_a_first_start_with_no_network(demo, tmp_path,
         subprocess.run([PROGRAM, "coalition", *step.split()], cwd=tmp_path, check=True)
     # A founding ceremony's genesis lists no newsroom.
     founded = next(tmp_path.rglob("genesis.bin"))
-    for name, genesis in (("draft", founded), ("QUEUED", Path(demo["genesis"]))):
+    for name, genesis in (("draft", founded), ("QUEUED", Path(own_demo["genesis"]))):
         given = {"folder": str(tmp_path / name), "genesis_bytes": genesis.read_bytes()}
-        exec(sample, given)  # noqa: S102
+        with frozen(own_demo, "relay-*") as relays:
+            assert relays
+            exec(sample, given)  # noqa: S102
         assert name in capsys.readouterr().out
