@@ -8,4 +8,6 @@
 
 **Fix.** They count as the latest thread's, both in the question and in the erasure.
 
+**What that missed.** Another model tester had the source write again between a deletion and its erasure, so the thread was no longer the latest. A thread now keeps the claim that it had when it was deleted. `a_deletion_while_the_mailbox_is_away_…` has that case.
+
 **Test.** `the_lost_desks_reply_goes_with_its_sources_latest_thread_and_not_with_an_older_one`.

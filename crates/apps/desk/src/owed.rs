@@ -21,8 +21,8 @@ pub(crate) struct Owed {
     /// The sources of erased threads, to whom other copies of the desk may have written, each with
     /// the round of its erasure.
     withdrawn: Later<BTreeMap<ThreadId, Round>>,
-    /// The same for threads that are only deleted so far.
-    condemned: Later<BTreeMap<ThreadId, Round>>,
+    /// The same for threads that are only deleted so far, each by its last message.
+    condemned: Later<BTreeMap<MessageId, Round>>,
 }
 
 /// What the inbox is handed once an act is durable.
@@ -79,16 +79,16 @@ impl Desk {
     /// mailbox, and their letters are withdrawn. So are those that other copies of the desk had posted
     /// when someone `erased` or deleted them.
     pub(crate) fn forget(&mut self, threads: &[ThreadId], erased: Option<Round>) {
-        let mut gone = Vec::from_iter(threads.iter().filter_map(|id| self.store.remove(*id)));
-        gone.sort_by_key(|thread| std::cmp::Reverse(thread.order));
-        for thread in gone {
+        for thread in Vec::from_iter(threads.iter().filter_map(|id| self.store.remove(*id))) {
             let (ids, source) = (thread.messages.iter().map(|one| one.id), thread.key.id());
             self.owed.deleted.extend(ids.clone());
-            self.untold.extend(ids.map(Word::Erased));
-            if self.is_latest(&thread) {
-                let deleted = self.owed.condemned.0.remove(&source).filter(|_| thread.deleted);
-                let until = erased.or(deleted).filter(|_| self.may_have_other_letters(source));
-                self.owed.withdrawn.0.extend(until.map(|round| (source, round)));
+            self.untold.extend(ids.clone().map(Word::Erased));
+            let deleted = ids.filter_map(|id| self.owed.condemned.0.remove(&id)).max();
+            let until =
+                erased.filter(|_| self.is_latest(&thread)).or(deleted.filter(|_| thread.deleted));
+            if let Some(round) = until.filter(|_| self.may_have_other_letters(source)) {
+                let owed = self.owed.withdrawn.0.entry(source).or_insert(round);
+                *owed = round.max(*owed);
             }
             self.unsaved.owed = true;
         }
@@ -100,7 +100,7 @@ impl Desk {
     pub(crate) fn condemn_other_letters(&mut self, id: ThreadId) {
         let thread = self.store.get(id).expect("it was just found");
         if self.is_latest(thread) && self.may_have_other_letters(thread.key.id()) {
-            self.owed.condemned.0.insert(thread.key.id(), self.now);
+            self.owed.condemned.0.insert(thread.last().id, self.now);
             self.unsaved.owed = true;
         }
     }

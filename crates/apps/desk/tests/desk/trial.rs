@@ -173,17 +173,22 @@ fn a_restored_desk_keeps_what_was_set_before_it_heard_its_card_and_takes_the_res
 
 #[test]
 fn a_deletion_while_the_mailbox_is_away_withdraws_the_lost_desks_reply_with_its_thread() {
-    let mut office = office();
-    let (mut source, thread) = office.tip("tip");
-    let backup = office.backup();
-    office.reply(thread, "the lost desk's");
-    office.restore(&backup);
-    office.with(|desk, _, _| desk.put_to_use());
-    office.settle();
-    while_the_mailbox_is_away(&mut office, |office| office.delete(thread));
-    office.pass(GRACE_DAYS + 1);
-    office.settle();
-    assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
+    for writes_again in [false, true] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        let backup = office.backup();
+        office.reply(thread, "the lost desk's");
+        office.restore(&backup);
+        office.with(|desk, _, _| desk.put_to_use());
+        office.settle();
+        while_the_mailbox_is_away(&mut office, |office| office.delete(thread));
+        if writes_again {
+            office.follow_up(&mut source, "again");
+        }
+        office.pass(GRACE_DAYS + 1);
+        office.settle();
+        assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
+    }
 }
 
 #[test]
