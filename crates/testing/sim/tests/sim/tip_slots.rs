@@ -1,5 +1,8 @@
 //! What obstructors cost real phones' tips. `journal/obstruction.md` has larger runs.
 
+use std::time::Duration;
+
+use lanternwire_protocol::Epoch;
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Behaviour, HostileRole};
 
@@ -47,7 +50,33 @@ fn tips_get_past_relays_that_answer_only_witnesses() {
     assert!(misses.is_empty(), "the slowest tips took too many slots: {misses:?}");
 }
 
-/// It fails for the behaviour above, and on a deal in which every entry is hostile at once.
+/// An entry is compared with the others, so a second that skims makes the first seem less bad.
+#[test]
+#[should_panic(expected = "kept its place")]
+fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
+    for seed in 12..600 {
+        let mut simulation = Simulation::of(&format!(
+            r#"name = "skimmers"
+            seed = {seed}
+            duration_s = 26
+            network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 1000, epoch_rounds = 30 }}
+            traffic = {{ phones = 24, rate = 2 }}
+            params = {{ witness_loops = 1, relay_loops = 0 }}
+            adversary = [{{ role = "relay", behaviour = "skim", count = 5 }}]"#
+        ));
+        simulation.run_to(Duration::ZERO);
+        let skimming = simulation.read(|run| {
+            let cascades = run.record.epochs()[&Epoch(1)].certified.directory.cascades.iter();
+            let entries = cascades.filter_map(|five| run.cast.node(five[0].id));
+            entries.filter(|entry| !run.cast.plan.is_honest(*entry)).count()
+        });
+        if skimming == 2 {
+            simulation.finish().assert_passed();
+        }
+    }
+}
+
+/// It fails for the two behaviours above, and on a deal in which every entry is hostile at once.
 #[test]
 #[ignore = "takes about twelve core-minutes"]
 fn tips_get_past_every_obstructor() {
