@@ -249,6 +249,8 @@ impl Blame {
             self.excuses.note_own_dispute(cx.round);
             if self.company.relays == place.ids() {
                 self.company.disputed = Some(place.roster.epoch);
+                // The mates that it shows write these off, and its tally must not run ahead of theirs.
+                self.company.rounds.write_off(cx.round);
             }
             self.company.start_afresh();
         }

@@ -441,3 +441,19 @@ fn a_relay_that_loses_its_disk_with_cargo_unsent_shuts_no_link_in_the_next_epoch
         }
     }
 }
+
+/// The second hop disputes the entry for a lost batch. It and the third then count the same bad rounds.
+#[test]
+fn two_sound_hops_do_not_dispute_each_other_when_the_rest_of_their_cascade_pauses() {
+    for rounds in 13..17 {
+        let mut network = Network::new(10, "");
+        let [entry, second, third, fourth, exit] = network.cascades[0];
+        // Too few are left for a repair.
+        for relay in [[entry, fourth, exit].as_slice(), &network.cascades[1][2..]].concat() {
+            network.simulation.world.pause(relay, rounds * ROUND);
+        }
+        network.run(rounds + 14);
+        let rested = network.rested();
+        assert!(!rested.contains(&second) && !rested.contains(&third), "{rounds} rounds");
+    }
+}
