@@ -1,13 +1,19 @@
 //! A phone that holds directories which the network has abandoned.
 
 use lanternwire_protocol::Params;
+use lanternwire_world::Handle;
 
-use crate::rig::{Rig, params};
+use crate::charters::amend;
+use crate::rig::{Phone, Rig, params};
 
 const EPOCH: u64 = 30;
 
 /// Every server is put back by `lost` epochs. The phone is then off for `away` epochs, if any.
 fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
+    sends_after_losing(|_, _| {}, lost, away);
+}
+
+fn sends_after_losing(change: fn(&mut Rig, Handle<Phone>), lost: u64, away: Option<u64>) {
     let mut rig = Rig::new(Params { epoch_rounds: EPOCH, lead_rounds: 5, ..params() }, 15);
     let phone = rig.phones(1);
     let mut servers =
@@ -15,6 +21,7 @@ fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
     servers.extend(rig.authorities.iter().chain(&rig.replicas));
     rig.world.kill(rig.desks[0]);
     let copies = Vec::from_iter(servers.iter().map(|one| rig.world.disk(*one).clone()));
+    change(&mut rig, phone);
     // So that the abandoned directories differ from those that take their numbers.
     servers[..6].iter().for_each(|relay| rig.world.kill(*relay));
     rig.run(lost * EPOCH);
@@ -46,4 +53,11 @@ fn so_does_one_that_is_still_ahead_of_it() {
 #[test]
 fn so_does_one_that_was_awake_throughout() {
     sends_after_a_rollback(8, None);
+}
+
+/// That network can't be told from a thief of the earlier charter's keys.
+#[test]
+#[should_panic(expected = "its packets are answered")]
+fn so_does_one_that_has_seen_a_charter_which_was_lost_too() {
+    sends_after_losing(|rig, phone| amend(rig, phone, |it| it.params.lanes = 2), 1, Some(1));
 }
