@@ -1,7 +1,7 @@
 //! Disks whose calls fail under a process that lives on, and power cuts during the failure and after it.
 
 use lanternwire_sim::{Simulation, run_seeds, threads};
-use lanternwire_trial::Report;
+use lanternwire_trial::{Report, Scenario};
 
 /// Every node of a role suffers `kind` for five rounds. The power fails at `cut_s`.
 fn run(kind: &str, (role, count): (&str, u32), cut_s: f64, seed: u64) -> Report {
@@ -38,4 +38,14 @@ fn nothing_that_was_acknowledged_is_lost_when_syncs_fail() {
 #[test]
 fn nothing_that_was_acknowledged_is_lost_when_any_call_may_fail() {
     keeps_every_promise("flaky_disk");
+}
+
+/// On about half of the deals, they still let slices lapse two rounds afterwards.
+#[test]
+#[should_panic(expected = "verdicts that name sound links")]
+fn replicas_store_slices_as_soon_as_their_failing_disks_have_healed() {
+    let usual = Scenario::parse(include_str!("healed-replicas.toml")).unwrap();
+    for seed in 1..40 {
+        Simulation::new(Scenario { seed, ..usual.clone() }).unwrap().finish().assert_passed();
+    }
 }
