@@ -13,3 +13,5 @@ That left a desk that replied before it had read the mailbox, or after that lett
 **Cost.** A command that replies sends one more note.
 
 **Test.** `a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has`, and the three after it.
+
+**What is left,** from a model tester of the fix: both at once. A mark doesn't say whether its reply came before this one. The expected failure is `so_does_one_that_replies_after_that_…`.

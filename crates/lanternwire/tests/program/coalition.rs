@@ -310,7 +310,8 @@ fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
     eventually("it has copied the mail and the keys", || {
         let status = it.own_status("mistake");
         assert_ne!(status["ready"], true);
-        !status["problems"].to_string().contains("It is copying")
+        // It says so only once it has all that the running peer does.
+        status["problems"].to_string().contains("can't reach a replica that may hold mail")
             && status["key_periods"].as_u64() > Some(0)
     });
     assert_eq!(it.doctor("mistake", "ports")["result"], "fail");

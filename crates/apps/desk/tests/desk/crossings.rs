@@ -146,6 +146,17 @@ fn so_does_one_that_replies_before_it_has_fetched_the_tip_that_was_answered() {
 
 #[test]
 fn so_does_one_that_replies_after_the_lost_desks_reply_has_expired() {
+    reply_after_an_expiry(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the phone puts it last")]
+fn so_does_one_that_replies_after_that_and_before_it_has_read_the_notes() {
+    reply_after_an_expiry(false);
+}
+
+fn reply_after_an_expiry(has_read_notes: bool) {
     let mut office = office();
     let (mut source, thread) = office.tip("first");
     office.follow_up(&mut source, "second");
@@ -154,6 +165,11 @@ fn so_does_one_that_replies_after_the_lost_desks_reply_has_expired() {
     office.reply(thread, "lost with the desk");
     office.rig.sleep(37 * DAY, office.desk);
     office.restore(&backup);
+    if !has_read_notes {
+        let mut disk = MemoryDisk::new();
+        Desk::unpack(&backup, &mut disk).unwrap();
+        office.rig.restart_on(office.desk, disk);
+    }
     office.reply(thread, "answer");
-    assert_eq!(office.texts(thread), ["first", "second", "answer"]);
+    assert_eq!(office.texts(thread), ["first", "second", "answer"], "the phone puts it last");
 }
