@@ -4,6 +4,7 @@ The act has then happened whole or not at all, and what was said of it is true. 
 frozen, so that every copy of the desk can share it. The desk's own `acts` tests look there too.
 """
 
+import re
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -91,7 +92,8 @@ def scene(newsroom: Newsroom) -> Iterator[Scene]:
 def by_command(*arguments: str | Path) -> Act:
     def finish(trial: Trial) -> Said:
         ended = trial.run(*arguments)
-        if ended.returncode == 0 or "that is saved here" in ended.stderr:
+        # It exits 1 too if only the mailbox's part is left, and then says so.
+        if ended.returncode == 0 or re.search("that is saved here|may lack some", ended.stderr):
             return Said.DONE
         return Said.UNSURE if "may have carried out" in ended.stderr else Said.REFUSED
 
