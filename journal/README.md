@@ -134,6 +134,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Bugs that the simulator found](simulator-bugs.md)
 - [Faults of whole sites in the simulator](sites-in-the-simulator.md)
 - [What the fixes of 0.6.0 cost a packet](cost-of-0.6.0.md)
+- [Where the promises stop short of the brief](short-of-the-brief.md)
 - [A second implementation](second-implementation.md)
 - [The audit](audit.md)
 - [A review of the code against what it relies on](review.md)
