@@ -206,6 +206,18 @@ fn nor_does_one_for_which_only_a_relay_with_a_new_disk_answers() {
     assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None);
 }
 
+/// A known issue. A batch that its entry hid looks the same.
+#[test]
+#[should_panic(expected = "a delivered batch has a verdict")]
+fn nor_does_one_whose_five_relays_all_have_new_disks() {
+    let mut net = forgetful();
+    let (receipt, _) = returned(&mut net);
+    net.run(120);
+    (0..5).for_each(|hop| wipe(&mut net, hop));
+    let outcome = net.outcome(&Request::Inquire(Box::new(receipt)), 20);
+    assert_eq!(outcome, None, "a delivered batch has a verdict");
+}
+
 /// The round has only one part, so the other four know of no second.
 #[test]
 fn an_entry_cannot_hide_an_old_batch_by_signing_that_it_came_back() {

@@ -93,8 +93,9 @@ fn forget_lost_lists(run: &Run, record: &mut Record) -> &'static str {
     for (batch, tries) in &mut record.batches {
         let rounds = batch.round..batch.round + Schedule::VERDICT_ROUNDS;
         let has_lost = |relay| {
-            run.record.outages.keys().any(|(node, kind, at_ms)| {
-                *node == relay && kind.loses_disk() && rounds.contains(&run.cast.round_at(*at_ms))
+            run.cast.plan.faults_of(relay).any(|fault| {
+                let at_ms = run.zero_ms + fault.start.as_millis() as u64;
+                fault.kind.loses_disk() && rounds.contains(&run.cast.round_at(at_ms))
             })
         };
         if run.relays_of(batch).all(has_lost) {
