@@ -19,3 +19,14 @@ A later pair of builds, run the same way, also confirmed everything. A mailbox m
 | A mailbox, µs a packet | 246, 254, 246 | 276, 261, 253 |
 | The 99th percentile of waits, in rounds | 1.22, 1.24, 1.23 | 1.25, 1.23, 1.22 |
 | A middle relay's bytes for each packet | 5,751, 5,778, 5,742 | 5,734, 5,766, 5,751 |
+
+## Under siege
+
+We ran `lanternwire-lab simulate scenarios/siege-small.toml` once on each, since a simulated run depends only on its scenario. Both kept every promise, expelled 35 relays, suspended 5 and rested 20.
+
+| Measure | 0.5.0 | 8553315a |
+| --- | --- | --- |
+| Confirmed | 99.83% | 99.93% |
+| The 99th percentile of waits, in rounds | 2.06 | 1.97 |
+| Tries that named a link | 8,457 | 5,482 |
+| Links cut | 37 | 26 |
