@@ -8,6 +8,8 @@
 
 **Cause.** Nearly 4 GB that the builds had written was waiting for a disk that took 50 MB a second. Over 200 of the servers' threads were blocked on it.
 
-**Fix.** CI gives these tests a temporary folder in memory. Both passed there, on the same commit and at a load of 260. Their limits and timing are unchanged.
+**A wrong fix.** At first CI gave these tests a temporary folder in memory, and we wrote here that their timing was unchanged. A model that checked the change disagreed, rightly: every sync became instant, so a server that waits too long for its disk could no longer fail them. We undid it.
 
-**Cost.** In CI their syncs no longer reach a disk. No test there cuts the power, and `tests/run` alone still uses the usual folder.
+**Fix.** The tests use the disk, as they did in 0.5.0. CI waits until the builds that they need are on it, before it starts them.
+
+**Cost.** That wait. The checks that build beside the tests still write to the same disk.
