@@ -110,15 +110,15 @@ fn waits(run: &Run, from: Round, to: Round) -> String {
 fn network(run: &Run, round: Round) -> Option<String> {
     let Run { cast, record, .. } = run;
     let (epoch, newest) = record.epochs().pop_last()?;
-    let open = record.batches.keys().filter(|batch| batch.round == round);
-    let open = open.map(|batch| batch.cascade).collect::<BTreeSet<_>>().len();
+    let used = record.batches.keys().filter(|batch| batch.round == round);
+    let used = used.map(|batch| batch.cascade).collect::<BTreeSet<_>>().len();
     let cascades = run.running(round).unwrap_or(newest).certified.directory.cascades.len();
     let tally = |ids: &BTreeSet<NodeId>| {
         let nodes = ids.iter().filter_map(|id| cast.node(*id));
         format!("{} ({} honest)", ids.len(), nodes.filter(|one| cast.plan.is_honest(*one)).count())
     };
     Some(format!(
-        "network   {open} of {cascades} cascades open; document {epoch}: expelled {}, suspended \
+        "network   {used} of {cascades} cascades used; document {epoch}: expelled {}, suspended \
          {}, links cut {}; {} messages shown",
         tally(&newest.expelled),
         tally(&newest.suspended),
