@@ -88,7 +88,8 @@ fn has_returned(run: &Run, batch: &BatchKey) -> bool {
     run.record.crossings.get(&last).is_some_and(|crossing| crossing.taken_ms.is_some())
 }
 
-/// Forgets the packets without a fate whose five relays all lost their disks before a verdict was due.
+/// Forgets the packets without a fate whose batch came back, and whose five relays all lost their
+/// disks before a verdict was due. A batch that stalled needs no lists for its verdict.
 fn forget_lost_lists(run: &Run, record: &mut Record) -> &'static str {
     for (batch, tries) in &mut record.batches {
         let rounds = batch.round..batch.round + Schedule::VERDICT_ROUNDS;
@@ -98,7 +99,7 @@ fn forget_lost_lists(run: &Run, record: &mut Record) -> &'static str {
                 fault.kind.loses_disk() && rounds.contains(&run.cast.round_at(at_ms))
             })
         };
-        if run.relays_of(batch).all(has_lost) {
+        if has_returned(run, batch) && run.relays_of(batch).all(has_lost) {
             tries.accepted = tries.delivered;
         }
     }
@@ -149,6 +150,21 @@ fn a_waiver_covers_no_loss_behind_four_lost_disks_nor_an_epoch_that_runs_over_lo
         record.backlog.values_mut().for_each(|one| one.as_of.0 = one.as_of.0 + 40);
     };
     assert!(left_after("restarted seats that sit out", restart, go_on).contains("ran over"));
+}
+
+#[test]
+fn the_waiver_for_five_lost_disks_covers_only_a_batch_that_came_back() {
+    let wipe = "fault = [{ at_s = 9, kind = 'wipe_disk', role = 'relay', count = 10 }]";
+    for came_back in [true, false] {
+        let left = left_after("five lost disks", wipe, |record| {
+            let (batch, tries) = record.batches.iter_mut().next().unwrap();
+            tries.accepted += 1;
+            record
+                .crossings
+                .retain(|leg, _| came_back || (leg.batch, leg.cargo) != (*batch, Cargo::Answers));
+        });
+        assert_eq!(left.contains("lost without a verdict"), !came_back, "{left}");
+    }
 }
 
 /// What a small run's doctored record still breaks with a cause taken out.
