@@ -2,7 +2,7 @@
 
 use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::wire::Request;
-use lanternwire_protocol::{Change, Seat, Signed, codec};
+use lanternwire_protocol::{Change, codec};
 use lanternwire_trial::{FaultKind, Node, Role};
 
 use crate::Simulation;
@@ -28,13 +28,13 @@ impl Simulation {
                 self.replace(authority);
                 self.replace(Role::Witness.node(authority.index));
             } else if time < cast.plan.duration() {
-                self.submit(petition);
+                self.submit(Change::Seat(petition));
             }
         }
     }
 
-    fn submit(&mut self, petition: Signed<Seat>) {
-        let bytes = codec::encode(&Request::Change(Box::new(Change::Seat(petition))));
+    pub(crate) fn submit(&mut self, change: Change) {
+        let bytes = codec::encode(&Request::Change(Box::new(change)));
         let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
         let input = Input::Request { request, origin, crowded: false, sealed: false, bytes };
         for (_, witness) in self.nodes.iter().filter(|(node, _)| node.role == Role::Witness) {

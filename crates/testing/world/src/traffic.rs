@@ -190,7 +190,7 @@ impl World {
                     self.order(node, Duration::ZERO, Order::Expect { from, to, bytes });
                 }
             }
-            // No scenario with lines changes its charter.
+            // No scenario with lines changes its least line.
             Action::LeastLine(_) => {}
             Action::KeepFor(time) => self.wires.iter_mut().for_each(|wires| wires.keep_for(time)),
             Action::Reserve(peers) => {
