@@ -24,11 +24,13 @@ pub(crate) const RESTORED: &str = "from-backup";
 
 type Files = Vec<(String, Vec<u8>)>;
 
-/// The last backup that left the desk, until its command says whether the file was written.
+/// A backup that has left the desk, until its command says whether the file was written.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Begun {
     backup: Digest,
     pub(crate) day: Day,
+    /// The mailbox has shown that day to be possible.
+    pub(crate) is_dated: bool,
     by: String,
     threads: u64,
 }
@@ -89,7 +91,8 @@ impl Desk {
     }
 
     fn end_backup(&mut self, backup: &Recovery) {
-        self.settings_mut().later.0.begun.0.take_if(|begun| begun.backup == Begun::name(backup));
+        let name = Begun::name(backup);
+        self.settings_mut().later.0.begun.0.retain(|begun| begun.backup != name);
     }
 
     fn note_backup(
@@ -109,11 +112,9 @@ impl Desk {
     pub fn pack(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
         let (file, recovery) = self.seal_backup(login, io)?;
         let (by, threads) = (login.name().to_owned(), self.store.all().count() as u64);
-        let begun = Begun { backup: Begun::name(&recovery), day: self.today, by, threads };
-        let later = &mut self.settings_mut().later.0;
-        if let Some(earlier) = later.begun.0.replace(begun) {
-            earlier.enter_in(&mut later.undated.0);
-        }
+        let begun =
+            Begun { backup: Begun::name(&recovery), day: self.today, is_dated: false, by, threads };
+        self.settings_mut().later.0.begun.0.push(begun);
         // A desk on a failing disk must still be rescued. Each poll tries to save the entry again.
         self.change_settings(io, |_| {}).ok();
         Ok((file, recovery))

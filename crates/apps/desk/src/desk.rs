@@ -117,7 +117,7 @@ pub(crate) struct LaterSettings {
     hand_over: Later<String>,
     /// The entries of the log whose day only this machine has told.
     pub(crate) undated: Later<Log>,
-    pub(crate) begun: Later<Option<backup::Begun>>,
+    pub(crate) begun: Later<Vec<backup::Begun>>,
     /// The bits of work and the hand-over words that someone has set, until a card has them.
     pub(crate) unpublished: Later<(Option<u8>, Option<String>)>,
 }

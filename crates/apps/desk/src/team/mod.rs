@@ -313,12 +313,15 @@ impl Desk {
     pub(crate) fn date_log(&mut self, today: Day) {
         let later = &mut self.settings.later.0;
         let first = later.attendance.fetched.unwrap_or(Day::of(self.network.start_ms()));
-        if let Some(begun) = later.begun.0.take_if(|begun| begun.day != today) {
-            begun.enter_in(&mut later.undated.0);
+        let date = |day| if (first..=today).contains(&day) { day } else { today };
+        for begun in later.begun.0.iter_mut().filter(|begun| !begun.is_dated) {
+            (begun.day, begun.is_dated, self.unsaved.settings) = (date(begun.day), true, true);
         }
+        // Yesterday's may be running through midnight.
+        let stopped = Vec::from_iter(later.begun.0.extract_if(.., |it| it.day.0 + 1 < today.0));
         let undated = std::mem::take(&mut later.undated.0);
+        stopped.iter().for_each(|begun| begun.enter_in(&mut self.settings_mut().team_mut().log));
         if !undated.is_empty() {
-            let date = |day| if (first..=today).contains(&day) { day } else { today };
             self.settings_mut().team_mut().log.absorb(undated, date);
         }
     }

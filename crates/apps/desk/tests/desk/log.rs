@@ -99,3 +99,16 @@ fn a_backup_that_is_abandoned_takes_no_other_out_of_the_log() {
         assert_eq!(office.acts(), ["began to back up 0 threads"]);
     }
 }
+
+#[test]
+fn backups_that_overlap_or_run_through_midnight_are_logged_only_as_made() {
+    for (count, days) in [(2, 0), (1, 1)] {
+        let mut office = office();
+        let begun = Vec::from_iter((0..count).map(|_| office.pack()));
+        (0..days).for_each(|_| office.pass(1));
+        for backup in begun {
+            office.with(|desk, ada, io| desk.record_backup(ada, backup, io)).unwrap();
+        }
+        assert_eq!(office.acts(), ["backed up 0 threads"]);
+    }
+}
