@@ -8,6 +8,6 @@
 
 **Fix.** In a search for six or more bare digits, any one sign may stand between them.
 
-**Cost.** 100000 now finds 1000.00 too. The tester also saw "1.5 million" find "15 million". We left both, since search promises to ignore punctuation, and a miss does more harm than an extra row.
+**Cost.** 100000 then found 1000.00 too, which is [mended since](search-took-one-amount-for-another.md).
 
 **Test.** `search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side`.

@@ -18,7 +18,11 @@ pub(crate) const MAX_SEARCH: usize = 1000;
 pub(crate) struct Words(Vec<Word>);
 
 /// Folded. It matches plain ASCII as that stands, and any other text once that is [`folded`].
-pub(crate) struct Word(Regex);
+pub(crate) struct Word {
+    pattern: Regex,
+    /// Or what another spelling would make one, as in 14:30.
+    has_a_fraction: bool,
+}
 
 impl Words {
     pub(crate) fn of(search: &str) -> Result<Self, Error> {
@@ -31,7 +35,12 @@ impl Words {
             words.extend(search.split_whitespace().map(plain).filter(|word| !word.is_empty()));
         }
         let compile = |word: &String| {
-            RegexBuilder::new(&pattern(word)).case_insensitive(true).build().map(Word)
+            let pattern = RegexBuilder::new(&pattern(word)).case_insensitive(true).build();
+            let mut groups = word.split(|it: char| it.is_ascii_punctuation()).skip(1);
+            let is_short =
+                |it: &str| (1..3).contains(&it.bytes().take_while(u8::is_ascii_digit).count());
+            let has_a_fraction = groups.any(is_short);
+            pattern.map(|pattern| Word { pattern, has_a_fraction })
         };
         words.iter().map(compile).collect::<Result<_, _>>().map(Self).map_err(|_| Error::LongSearch)
     }
@@ -43,20 +52,35 @@ impl Words {
 
 impl Word {
     pub(crate) fn is_in(&self, text: &str) -> bool {
-        self.0.is_match(text)
+        self.find(text).is_some()
+    }
+
+    /// A whole number is not found across a decimal sign.
+    fn find(&self, text: &str) -> Option<usize> {
+        let mut from = 0;
+        loop {
+            let found = self.pattern.find_at(text, from)?;
+            let mut inside = found.start() + 1..found.end().saturating_sub(1);
+            if self.has_a_fraction || !inside.any(|at| is_decimal_sign(text, at)) {
+                return Some(found.start());
+            }
+            from = text.ceil_char_boundary(found.start() + 1);
+        }
     }
 
     /// Where a text has it, or the start of the run of letters that does.
     pub(crate) fn position(&self, text: &str) -> Option<usize> {
         let in_odd_run =
             || odd_runs(text).find(|(_, run)| self.is_in(&plain(run))).map(|(at, _)| at);
-        self.0.find(text).map(|found| found.start()).or_else(in_odd_run)
+        self.find(text).or_else(in_odd_run)
     }
 }
 
 /// What matches a folded word, whatever signs stand inside it.
 fn pattern(word: &str) -> String {
     const FOR_A_SIGN: &str = r"[[:punct:][:space:]\xa0\u2009\u202f]*";
+    const FOR_A_GAP: &str = r"[[:punct:][:space:]\xa0\u2009\u202f]+";
+    const FOR_A_POINT: &str = "[[:punct:]]";
     const AT_THOUSANDS: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
     const IN_A_NUMBER: &str = r"[-)]?[[:space:]\xa0\u2009\u202f]{0,2}";
     const IN_A_WORD: &str = r"(?:[[:punct:]]|-[[:space:]]+)?";
@@ -69,12 +93,25 @@ fn pattern(word: &str) -> String {
     }
     // Phone numbers are grouped in every way, and Indian amounts in pairs.
     let is_long_number = word.len() > 5 && word.bytes().all(|one| one.is_ascii_digit());
+    // Nobody groups so few digits, so a sign or a space makes two numbers of them.
+    let is_short_number = word.bytes().filter(u8::is_ascii_digit).count() < 4;
     let (mut loose, mut last) = (String::from(first), first);
     for (at, letter) in word.char_indices().skip(1) {
         // Elsewhere a point or a stroke would make it another amount or date.
         let digits_left = word[at..].bytes().take_while(u8::is_ascii_digit).count();
         if is_letter(letter) {
+            let is_after_digit = |at: usize| word[..at].ends_with(|it: char| it.is_ascii_digit());
+            let sign = at - last.len_utf8();
             loose += match last {
+                _ if is_decimal_sign(word, sign) => FOR_A_POINT,
+                '0'..='9' if is_short_number && digits_left > 0 => "",
+                _ if !is_letter(last)
+                    && is_short_number
+                    && digits_left > 0
+                    && is_after_digit(sign) =>
+                {
+                    FOR_A_GAP
+                }
                 _ if !is_letter(last) => FOR_A_SIGN,
                 '0'..='9' if digits_left % 3 > 0 && !is_long_number => IN_A_NUMBER,
                 '0'..='9' if digits_left > 0 => AT_THOUSANDS,
@@ -90,6 +127,23 @@ fn pattern(word: &str) -> String {
     // With other signs or none it has to stand alone, or R&D would find "third".
     let unlike = |edge: char| if edge.is_ascii_digit() { "[^0-9]" } else { "[^a-z]" };
     format!("{literal}|(?:^|{}){loose}(?:$|{})", unlike(first), unlike(end))
+}
+
+/// As in 1.5 and 1.000,00. A date, a phone number or an Indian amount has the same sign again.
+fn is_decimal_sign(text: &str, at: usize) -> bool {
+    /// Longer than any number that people write.
+    const REACH: usize = 32;
+    let (before, [sign @ (b'.' | b','), after @ ..]) = text.as_bytes().split_at(at) else {
+        return false;
+    };
+    let digits = after.iter().take(3).take_while(|it| it.is_ascii_digit()).count();
+    let is_in_number = |it: &&u8| it.is_ascii_digit() || it.is_ascii_punctuation();
+    let number = before.iter().rev().take(REACH).take_while(is_in_number).count();
+    let is_again = |pair: &[u8]| pair[0].is_ascii_digit() && pair[1] == *sign;
+    (1..3).contains(&digits)
+        && before.last().is_some_and(u8::is_ascii_digit)
+        && !matches!(after[digits..], [next, b'0'..=b'9', ..] if next == *sign)
+        && !before[before.len() - number..].windows(2).any(is_again)
 }
 
 /// Whether a search finds a text, or `None` if it is too long.

@@ -186,3 +186,35 @@ fn search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side() {
         assert_eq!(finds(search, "A third of a thousand photos, in 2015"), Some(false), "{search}");
     }
 }
+
+#[test]
+fn search_does_not_take_one_amount_for_another() {
+    for pair in [
+        ["100000", "1000.00"],
+        ["100000", "1.000,00"],
+        ["1.5 million", "15 million"],
+        ["1,5 million", "15 million"],
+        ["250.50", "25050"],
+        ["3-4 million", "34 million"],
+        ["1/2", "12"],
+    ] {
+        for [search, other] in [pair, [pair[1], pair[0]]] {
+            assert_eq!(
+                finds(search, &format!("Paid {other}.")),
+                Some(false),
+                "{search} in {other}"
+            );
+        }
+    }
+    for (search, text) in [
+        ("1.5", "1,5"),
+        ("1000.00", "1.000,00"),
+        ("1000", "1,000.00"),
+        ("100000", "1000.00, or 100.000,00"),
+        ("14:30", "14.30"),
+        ("3-4", "3 - 4"),
+        ("0123456789", "01.23.45.67.89"),
+    ] {
+        assert_eq!(finds(search, &format!("Paid {text}.")), Some(true), "{search} in {text}");
+    }
+}
