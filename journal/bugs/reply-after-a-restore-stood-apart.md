@@ -14,4 +14,7 @@ That left a desk that replied before it had read the mailbox, or after that lett
 
 **Test.** `a_restored_desk_puts_a_reply_where_the_phone_will_below_one_that_only_the_mailbox_has`, and the three after it.
 
-**What is left,** from a model tester of the fix: both at once. A mark doesn't say whether its reply came before this one. The expected failure is `so_does_one_that_replies_after_that_…`.
+**Both at once** was found by a model tester of the fix: a mark didn't say whether its reply came before this one. A reply now takes its place when it is first
+posted, after the notes have been read, and every mark by then is an earlier reply's. It tells the phone that place, so a phone that missed the expired reply agrees too.
+It also leaves a mark of its own, or a backup that posts it again would move it below later replies' tips. That costs one more mark for each reply.
+The tests are `so_does_one_that_replies_after_that_…` and `a_backups_queued_reply_keeps_its_place_…`.

@@ -1,6 +1,8 @@
 """`lanternwire desk`, on a running network."""
 
+import os
 import subprocess
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -122,3 +124,29 @@ def test_an_export_that_may_lack_a_follow_up_is_written_and_exits_1(newsroom: Ne
     with newsroom.outage():
         ended = subprocess.run(export, capture_output=True, text=True, check=False)
     assert ended.returncode == 1 and word in ended.stdout and "may lack some tips" in ended.stderr
+
+
+def into_a_closed_pipe(command: list[str | Path]) -> None:
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as pipe:
+        assert subprocess.run(command, stdout=pipe, check=False).returncode != 0
+
+
+@pytest.mark.parametrize("is_served", [False, True])
+def test_what_a_command_could_not_print_does_not_count_as_shown(
+    newsroom: Newsroom, is_served: bool
+) -> None:
+    word = newsroom.tips(1)
+    [thread] = newsroom.find(word)
+    with newsroom.serving("--unlock") if is_served else nullcontext():
+        into_a_closed_pipe(newsroom.command("read", thread))
+        assert newsroom.run("list", word)["threads"][0]["unread"] == 1
+        newsroom.run("read", thread)
+        assert newsroom.run("list", word)["threads"][0]["unread"] == 0
+
+        newsroom.run("reply", thread, "Theirs", "--name", COLLEAGUE)
+        into_a_closed_pipe(newsroom.command("export", thread))
+        into_a_closed_pipe(newsroom.command("reply", thread, "Mine"))
+        assert "a colleague has sent" in refusal(newsroom.command("reply", thread, "Mine"))
+        assert newsroom.run("reply", thread, "Mine")["state"] == "stored"

@@ -60,6 +60,16 @@ impl Thread {
         Sight { tip: self.last_id(Message::is_tip), reply: self.last_id(|one| !one.is_tip()) }
     }
 
+    /// A member's sight only moves on.
+    pub(crate) fn show(&mut self, member: &str, is_shown: impl Fn(&Message) -> bool) {
+        let old = self.sight_of(member);
+        let is_known =
+            |one: &Message| is_shown(one) || [old.tip, old.reply].contains(&Some(one.id));
+        let [tip, reply] =
+            [true, false].map(|is_tip| self.last_id(|one| one.is_tip() == is_tip && is_known(one)));
+        self.crossings.show(member, Sight { tip, reply });
+    }
+
     /// Whether showing it to a member would change their [`Thread::sight_of`], now or once it is
     /// joined to an earlier thread.
     pub(crate) fn is_news_to(&self, member: &str) -> bool {
@@ -162,14 +172,21 @@ impl Thread {
     /// What a reply tells the phone of its place.
     pub(crate) fn answered_by(&self, reply: MessageId) -> Option<Answered> {
         let above = self.messages.iter().take_while(|one| one.id != reply);
-        let tip = |one: &Message| match one.from {
-            Author::Source(number) => Some(Answered::tip(number, one.id)),
-            Author::Staff(_) => None,
-        };
-        above.filter_map(tip).last()
+        above.filter_map(as_answered).last()
+    }
+
+    pub(crate) fn tips_below(&self, reply: MessageId) -> Vec<Answered> {
+        self.messages.iter().skip_while(|one| one.id != reply).filter_map(as_answered).collect()
     }
 
     fn last_id(&self, test: impl Fn(&Message) -> bool) -> Option<MessageId> {
         self.messages.iter().rfind(|one| test(one)).map(|one| one.id)
+    }
+}
+
+fn as_answered(message: &Message) -> Option<Answered> {
+    match message.from {
+        Author::Source(number) => Some(Answered::tip(number, message.id)),
+        Author::Staff(_) => None,
     }
 }

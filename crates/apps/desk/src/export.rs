@@ -48,7 +48,6 @@ impl Desk {
             }
             logged => logged?,
         }
-        self.note_shown(login, threads, io);
         Ok(views)
     }
 

@@ -16,6 +16,7 @@ impl Desk {
         for reply in self.replies(thread, |one| one.state == State::Queued && test(one.id)) {
             self.queued.insert(reply.id, thread.key.id());
             if !self.holds_back {
+                self.inbox.may_move_below(reply.id, thread.tips_below(reply.id));
                 self.inbox.reply(&thread.key, reply).expect("it was checked when it was written");
             }
         }

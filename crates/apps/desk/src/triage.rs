@@ -52,7 +52,7 @@ impl Desk {
     /// The thread as it stood, which is then marked as read.
     pub fn read(&mut self, login: &Login, id: ThreadId, io: &mut Io) -> Result<ThreadView, Error> {
         let view = self.thread(login, id)?;
-        self.mark_read(id);
+        self.mark_read(id, |_| true);
         self.tell_mailbox();
         self.note_shown(login, &[id], io);
         Ok(view)
@@ -60,16 +60,24 @@ impl Desk {
 
     /// Notes that a member has been shown all that is in these threads, without telling the sources.
     pub fn note_shown(&mut self, login: &Login, threads: &[ThreadId], io: &mut Io) {
-        for id in self.those(threads, |one| one.is_news_to(login.name())) {
-            let thread = self.store.get_mut(id).expect("it was just found");
-            thread.crossings.show(login.name(), thread.sight());
-        }
+        threads.iter().for_each(|id| self.note_sight(login, *id, |_| true));
         // A full disk is no reason to keep a tip from its reader. The next poll tries again.
         self.save(io).ok();
     }
 
+    pub(crate) fn note_sight(
+        &mut self,
+        login: &Login,
+        id: ThreadId,
+        is_shown: impl Fn(&Message) -> bool,
+    ) {
+        if self.store.get(id).is_some_and(|thread| thread.is_news_to(login.name())) {
+            self.store.get_mut(id).expect("it was just found").show(login.name(), is_shown);
+        }
+    }
+
     /// The colleagues' replies for which [`Desk::reply`] has refused this text, and the unseen tips
-    /// above them. They count as shown from now on, and the text is kept as a draft.
+    /// above them. The text is kept as a draft, and can be sent after [`Desk::note_showing`].
     pub fn hold_reply(
         &mut self,
         login: &Login,
@@ -78,29 +86,19 @@ impl Desk {
         io: &mut Io,
     ) -> Result<ThreadView, Error> {
         let (mut view, me) = (self.thread(login, id)?, login.name());
-        let (mut theirs, mut sights) = (Vec::new(), Vec::new());
+        view.messages.clear();
         for part in self.parts(self.undeleted(id)?.key.id()) {
             let (unseen, all) = (part.unseen_above_a_reply(me), part.view(None).messages);
-            let unseen = Vec::from_iter(unseen.into_iter().map(|at| all[at].clone()));
-            let tip = unseen.iter().rfind(|one| one.by.is_none()).map(|one| one.id);
-            sights.push((part.id, Sight { tip: tip.or(part.sight_of(me).tip), ..part.sight() }));
-            theirs.extend(unseen);
+            view.messages.extend(unseen.into_iter().map(|at| all[at].clone()));
         }
-        view.messages = theirs;
-        self.commit(io, |desk| {
-            for (part, sight) in sights {
-                desk.store.edit(&[part], |part| part.crossings.show(me, sight));
-            }
-            desk.store.edit(&[id], |thread| thread.keep_reply(me, text));
-            Ok(view)
-        })
+        self.edit(&[id], io, |thread| thread.keep_reply(me, text)).map(|()| view)
     }
 
-    fn mark_read(&mut self, id: ThreadId) {
+    pub(crate) fn mark_read(&mut self, id: ThreadId, is_shown: impl Fn(&Message) -> bool) {
         if self.undeleted(id).is_ok_and(|thread| thread.unread() > 0)
             && let Some(Thread { key, messages, .. }) = self.store.get_mut(id)
         {
-            for tip in messages.iter_mut().filter(|one| one.is_unread()) {
+            for tip in messages.iter_mut().filter(|one| one.is_unread() && is_shown(one)) {
                 tip.state = State::Read;
                 self.untold.push(Word::Read(key.clone(), tip.id));
                 self.owed.read.push((key.clone(), tip.id));
@@ -169,7 +167,7 @@ impl Desk {
                 also(open);
                 // A follow-up may have come while the reply was being written.
                 if desk.has_written_once(source) {
-                    desk.mark_read(thread);
+                    desk.mark_read(thread, |_| true);
                 }
                 // After the receipt, so that one letter has both.
                 desk.untold.push(Word::Reply(source, id));
@@ -230,7 +228,7 @@ impl Desk {
                 last.into_iter().for_each(|tip| tip.state = State::Unread);
             }),
             Change::Unread(false) => self.commit(io, |desk| {
-                there.iter().for_each(|id| desk.mark_read(*id));
+                there.iter().for_each(|id| desk.mark_read(*id, |_| true));
                 Ok(())
             }),
             Change::Assign(name) => {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
     Change, Code, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member,
-    MessageId, Query, Recovery, Report, Rights, Row, Rules, Service, Standing, State, ThreadView,
+    MessageId, Query, Recovery, Report, Rights, Row, Rules, Service, Showing, Standing, State,
+    ThreadView,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -33,6 +34,7 @@ pub enum Action {
     /// With the thread whose copies are wanted, if any.
     List(Query, Option<String>),
     Read(String),
+    NoteShowing(Showing),
     Reply(String, String),
     Change(Vec<String>, Change),
     /// With whether their copies go too.
@@ -67,7 +69,9 @@ pub struct Done {
     pub unfinished: Option<String>,
     /// The key of the backup in `output`, which the desk has yet to record.
     pub recovery: Option<Recovery>,
-    /// For the job that records it, since a code is good only once.
+    /// The messages in `output`, which the desk has yet to count as shown.
+    pub showing: Option<Showing>,
+    /// For the job that records either, since a code is good only once.
     pub ticket: Option<String>,
     /// Nothing was done, because the member has a second factor and gave no code.
     pub needs_code: bool,
@@ -79,6 +83,8 @@ enum Sequel {
     /// With its thread as that was saved.
     Reply(MessageId, Box<ThreadView>),
     Packed(Recovery),
+    /// With why the command is unfinished, if it is.
+    Shows(Option<Showing>, Option<String>),
     Unfinished(String),
 }
 
@@ -189,9 +195,9 @@ impl Action {
         // A desk that is served follows the directory by itself.
         let desk = Some(service.handle()?).filter(|_| is_alone && timeout > 0);
         let (began, following) = (Instant::now(), desk.map(follow_directory));
-        // The file is written already, and should be on record as soon as it can be.
-        let mut reached =
-            matches!(self, Self::RecordBackup(_)) || service.settle(patience, progress)?;
+        // These have happened already, and should be on record as soon as they can be.
+        let mut reached = matches!(self, Self::RecordBackup(_) | Self::NoteShowing(_))
+            || service.settle(patience, progress)?;
         // Two replicas are enough to settle, so only the witnesses can say that the third has moved.
         let is_whole = service.with(|desk, _| Ok(desk.hears_every_replica()))?;
         let left = PROMPT.min(patience / 2).saturating_sub(began.elapsed());
@@ -203,12 +209,14 @@ impl Action {
             reached = service.settle(patience, progress)?;
         }
         is_wanted()?;
-        let only_looks = matches!(
-            self,
-            Self::List(..) | Self::Export(..) | Self::Status | Self::Digest | Self::Backup
-        );
-        let (fetched, (mut output, sequel)) = service.with(move |desk, io| {
-            Ok((reached || desk.has_fetched_all(), self.perform(desk, &call, io)?))
+        let only_looks = match &self {
+            Self::NoteShowing(showing) => !showing.is_reading(),
+            Self::Status | Self::Digest | Self::Backup => true,
+            _ => shows_tips,
+        };
+        let (fetched, ticket, (mut output, sequel)) = service.with(move |desk, io| {
+            let ticket = desk.ticket(&call.login, io).unwrap_or_default();
+            Ok((reached || desk.has_fetched_all(), ticket, self.perform(desk, &call, io)?))
         })?;
         // It is done. A lock from here on must not make it look undone, or it would be done again.
         reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
@@ -232,7 +240,7 @@ impl Action {
             _ if wants_all && leaves_tips => Some("that lacks some tips; make room, and try again"),
             _ => None,
         };
-        let (mut unfinished, mut recovery, mut ticket) =
+        let (mut unfinished, mut recovery, mut showing) =
             (unfinished.map(str::to_owned), None, None);
         match sequel {
             Sequel::Reply(id, saved) => {
@@ -254,10 +262,8 @@ impl Action {
                 let full_table = service.with(|desk, _| Ok(desk.full_table())).unwrap_or_default();
                 unfinished = queued.then(|| full_table.unwrap_or(REPLY_WAITS.into()));
             }
-            Sequel::Packed(key) => {
-                recovery = Some(key);
-                ticket = service.with(move |desk, io| desk.ticket(&login, io)).unwrap_or_default();
-            }
+            Sequel::Packed(key) => recovery = Some(key),
+            Sequel::Shows(news, why) => (showing, unfinished) = (news, why.or(unfinished)),
             Sequel::Unfinished(why) => unfinished = Some(why),
             Sequel::None if changes_key && !reached => {
                 output = say(json, &json!({ "done": false }), "Not done yet.".into());
@@ -280,8 +286,9 @@ impl Action {
             warning,
             gave_up: !reached,
             unfinished,
+            ticket: ticket.filter(|_| recovery.is_some() || showing.is_some()),
             recovery,
-            ticket,
+            showing,
             needs_code: false,
         })
     }
@@ -310,16 +317,19 @@ impl Action {
                 desk.list(login, &query).map(|found| say(json, &found, list(&found)))?
             }
             Self::Read(name) => {
-                let thread = desk.read(login, desk.find(&name)?, io)?;
-                say(json, &thread, thread.transcript())
+                let thread = desk.thread(login, desk.find(&name)?)?;
+                let output = say(json, &thread, thread.transcript());
+                return Ok((output, Sequel::Shows(desk.showing(login, &[thread], true), None)));
             }
+            Self::NoteShowing(showing) => desk.note_showing(login, &showing, io).map(done)?,
             Self::Reply(name, text) => {
                 let thread = desk.find(&name)?;
                 let id = match desk.reply(login, thread, &text, io) {
                     Err(Error::Answered(_)) => {
                         let theirs = desk.hold_reply(login, thread, &text, io)?;
                         let output = say(json, &theirs, theirs.transcript());
-                        return Ok((output, Sequel::Unfinished(ANSWERED.into())));
+                        let showing = desk.showing(login, &[theirs], false);
+                        return Ok((output, Sequel::Shows(showing, Some(ANSWERED.into()))));
                     }
                     sent => sent?,
                 };
@@ -381,17 +391,14 @@ impl Action {
                     find(desk, &names)?;
                 }
                 let format = if json { Format::Json } else { format };
-                let output = format.file(&desk.export_as(login, &ids, format, io)?)?;
+                let views = desk.export_as(login, &ids, format, io)?;
                 let lacks = missing.iter().filter_map(|(name, why)| {
                     Some(format!("{}: {}", inert::line(name, 40), why.as_ref().err()?))
                 });
                 let lacks = Vec::from_iter(lacks).join("; ");
-                let sequel = if lacks.is_empty() {
-                    Sequel::None
-                } else {
-                    Sequel::Unfinished(format!("the export lacks {lacks}"))
-                };
-                return Ok((output, sequel));
+                let why = (!lacks.is_empty()).then(|| format!("the export lacks {lacks}"));
+                let sequel = Sequel::Shows(desk.showing(login, &views, false), why);
+                return Ok((format.file(&views)?, sequel));
             }
             Self::Digest => {
                 let text = desk.digest(login)?;

@@ -36,6 +36,8 @@ const BRIEF_WAIT_S: u64 = 5;
 const UNRECORDED_BACKUP: &str = "the file is written, but the desk has not recorded it, so it won't \
     open tips that are sealed to a later key; back up again";
 
+const UNMARKED: &str = "the thread is printed, but may not be marked as read";
+
 const NO_CODE: &str = "you have a second factor; give its code with --code or LANTERNWIRE_CODE";
 
 const HAS_A_DESK: &str = "this newsroom already has a desk, and only one can get its tips. To move \
@@ -319,26 +321,34 @@ impl Args {
             ensure!(!done.needs_code, NO_CODE);
         }
         let is_backup = file.is_some();
+        // One wait for a mailbox that is away is enough.
+        let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
+        let code = done.ticket.take().unwrap_or_default();
+        let mut go_on = |action| run(Job { action, timeout, code: code.clone(), ..job.clone() });
         if let Some((file, key)) = file.zip(done.recovery.take()) {
-            let job = Job { code: done.ticket.unwrap_or_default(), ..job };
             let was_taken = file.exists();
             if let Err(refusal) = files::write_secret(&file, &done.output) {
                 // A file that has its name is a backup, though its folder could not be synced.
                 if was_taken || !file.exists() {
                     // If this fails too, the log goes on saying that one was begun, which is true.
-                    run(Job { action: Action::AbandonBackup(key), ..job }).ok();
+                    go_on(Action::AbandonBackup(key)).ok();
                 }
                 return Err(refusal.into());
             }
-            // One wait for a mailbox that is away is enough.
-            let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
-            let action = Action::RecordBackup(key);
-            done = run(Job { action, timeout, ..job }).context(UNRECORDED_BACKUP)?;
+            done = go_on(Action::RecordBackup(key)).context(UNRECORDED_BACKUP)?;
         }
         // A backup's exit code is about its file, which is written.
         let mut out = std::io::stdout();
         (out.write_all(&done.output).and_then(|()| out.flush()))
             .or_else(|why| is_backup.then_some(()).ok_or(why))?;
+        if let Some(showing) = done.showing {
+            let is_reading = showing.is_reading();
+            let noted = go_on(Action::NoteShowing(showing));
+            // Any other command has done its work. At worst the member is shown the same again.
+            if is_reading {
+                noted.context(UNMARKED)?;
+            }
+        }
         done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
     }
 }

@@ -146,7 +146,7 @@ impl Letters {
         entries.map(|(_, item)| item).filter(is_posted).map(Item::id).collect()
     }
 
-    /// What the replies that were posted before this one answer. A recalled reply's turn is not known.
+    /// What this reply and those that were posted before it answer. A recalled reply's turn is not known.
     pub(crate) fn answered_before(&self, thread: ThreadId, id: MessageId) -> Vec<Answered> {
         let mut answered = Vec::new();
         for (_, item) in self.threads.get(&thread).into_iter().flat_map(|it| &it.entries) {
@@ -154,7 +154,10 @@ impl Letters {
                 Item::Receipt(_) => {}
                 Item::Reply { reply, .. } if reply.id != id => answered.extend(reply.answers),
                 Item::Reply { reply, .. } if reply.posted == Round(0) => return Vec::new(),
-                Item::Reply { .. } => break,
+                Item::Reply { reply, .. } => {
+                    answered.extend(reply.answers);
+                    break;
+                }
             }
         }
         answered

@@ -30,6 +30,8 @@ pub(crate) struct Posting {
     pub(crate) heirs: Vec<MessageId>,
     /// What waits until the mailbox's letters have been read, each with its era unless it is new.
     pending: Vec<(ThreadKey, Option<Era>, Item)>,
+    /// The tips that stand below each of those replies.
+    below: BTreeMap<MessageId, Vec<Answered>>,
     /// The replies for which the last table had no room.
     pub(crate) left: Vec<(ThreadKey, Item)>,
     /// The replies whose [`Event::ReplyStored`] is owed, each with a version of the letters that has it.
@@ -60,6 +62,7 @@ impl Posting {
             bequest,
             heirs,
             pending,
+            below: BTreeMap::new(),
             left,
             unconfirmed,
             series,
@@ -78,6 +81,12 @@ impl Inbox {
         Ok(())
     }
 
+    /// A phone puts no reply above an earlier one, which a restored desk may learn of only from the
+    /// notes. So a reply that has just been queued answers the last of these tips that has had an answer.
+    pub fn may_move_below(&mut self, reply: MessageId, tips: Vec<Answered>) {
+        self.posting.below.insert(reply, tips);
+    }
+
     /// Tells the source that a journalist has opened a tip.
     pub fn mark_read(&mut self, thread: &ThreadKey, tip: MessageId) {
         self.posting.pending.push((thread.clone(), None, Item::Receipt(tip)));
@@ -94,18 +103,36 @@ impl Inbox {
         self.posting.pending.push((thread.clone(), Some(era), item));
     }
 
-    /// The tips that are answered by the replies which wait ahead of this one.
+    /// The tips that are answered by this reply, and by those which wait ahead of it.
     pub fn answered_before(&self, source: ThreadId, reply: MessageId) -> Vec<Answered> {
         self.posting.letters.answered_before(source, reply)
     }
 
     /// Whether any copy of the desk has noted a reply to this tip, which may since have expired.
     pub fn was_answered(&self, source: ThreadId, tip: Answered) -> bool {
-        self.register.has(Name::Mark(self.answer_mark(source, tip)))
+        self.register.has(Name::Mark(self.answer_mark(source.0, tip)))
     }
 
-    fn answer_mark(&self, source: ThreadId, tip: Answered) -> MessageId {
-        self.config.keys.mark(Mark::Answered, MessageId::of(&codec::bare(&(source, tip))))
+    /// `by` is the id of a source, or of one reply.
+    fn answer_mark(&self, by: [u8; 16], tip: Answered) -> MessageId {
+        self.config.keys.mark(Mark::Answered, MessageId::of(&codec::bare(&(by, tip))))
+    }
+
+    /// Chooses and marks the tip that a reply answers. A reply may be posted again after later ones
+    /// have marked theirs, so it has a mark of its own, by which it keeps its place.
+    fn place(&mut self, source: ThreadId, reply: MessageId, above: Answered) -> Answered {
+        let below = self.posting.below.remove(&reply).unwrap_or_default();
+        let own = |tip| self.answer_mark(reply.0, tip);
+        let kept =
+            below.iter().chain([&above]).find(|tip| self.register.has(Name::Mark(own(**tip))));
+        let answered = || below.iter().rfind(|tip| self.was_answered(source, **tip));
+        let tip = *kept.or_else(answered).unwrap_or(&above);
+        for mark in [self.answer_mark(source.0, tip), own(tip)] {
+            self.register.add_mark(mark, self.era().plus(1));
+        }
+        // An open desk's next note comes anyway, and an early one would show that it had replied.
+        self.notes.is_due |= self.beat.is_none();
+        tip
     }
 
     /// Takes all of [`Inbox::letters_to`] a source out of later tables.
@@ -250,11 +277,11 @@ impl Inbox {
         let id = item.is_reply().then(|| item.id());
         if let Item::Reply { reply, .. } = &mut item {
             reply.posted = round;
-            if let Some(tip) = reply.answers {
-                self.register.add_mark(self.answer_mark(thread.id(), tip), self.era().plus(1));
-                // An open desk's next note comes anyway, and an early one would show that it had replied.
-                self.notes.is_due |= self.beat.is_none();
+            // One that an earlier release posted has no mark.
+            if self.letters_to(thread.id()).contains(&reply.id) {
+                self.posting.below.remove(&reply.id);
             }
+            reply.answers = reply.answers.map(|above| self.place(thread.id(), reply.id, above));
         }
         if self.file(thread, self.era(), item) {
             self.posting.unconfirmed.extend(id.map(|id| (id, self.posting.letters.version)));

@@ -268,7 +268,9 @@ fn export(
 ) -> Result<Response, Error> {
     let asked = threads.len() + changed;
     let (views, today) = visit.with(move |desk, login, io| {
-        Ok((desk.export_as(login, &threads, format, io)?, desk.today))
+        let views = desk.export_as(login, &threads, format, io)?;
+        desk.note_shown(login, &threads, io);
+        Ok((views, desk.today))
     })?;
     let mut file = download(&format.file_name(&views, asked, today), format.file(&views)?);
     if views.len() < asked {

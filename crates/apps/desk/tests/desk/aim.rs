@@ -80,8 +80,9 @@ fn a_reply_waits_once_for_a_colleagues_in_another_part_of_a_long_thread() {
         desk.read(&bo, first, io).unwrap();
         desk.reply(&bo, first, "come", io).unwrap();
         assert!(matches!(desk.reply(ada, second, "do not come", io), Err(Error::Answered(_))));
-        let theirs = desk.hold_reply(ada, second, "do not come", io).unwrap().messages;
-        assert_eq!(Vec::from_iter(theirs.into_iter().map(|one| one.text)), ["come"]);
+        let theirs = desk.hold_reply(ada, second, "do not come", io).unwrap();
+        assert_eq!(Vec::from_iter(theirs.messages.iter().map(|one| &one.text)), ["come"]);
+        desk.note_showing(ada, &desk.showing(ada, &[theirs], false).unwrap(), io).unwrap();
         desk.reply(ada, second, "do not come", io).unwrap();
     });
 }

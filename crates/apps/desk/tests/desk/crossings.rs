@@ -149,9 +149,7 @@ fn so_does_one_that_replies_after_the_lost_desks_reply_has_expired() {
     reply_after_an_expiry(true);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the phone puts it last")]
 fn so_does_one_that_replies_after_that_and_before_it_has_read_the_notes() {
     reply_after_an_expiry(false);
 }
@@ -172,4 +170,37 @@ fn reply_after_an_expiry(has_read_notes: bool) {
     }
     office.reply(thread, "answer");
     assert_eq!(office.texts(thread), ["first", "second", "answer"], "the phone puts it last");
+    let second = office.with(|desk, ada, _| desk.thread(ada, thread)).unwrap().messages[1].id;
+    let told = answers(&mut office, &mut source);
+    assert_eq!(told, [Some(Answered::tip(1, second))], "so does one that missed the other reply");
+}
+
+#[test]
+fn a_backups_queued_reply_keeps_its_place_though_later_tips_have_been_answered_since() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.follow_up(&mut source, "second");
+    office.with(|desk, ada, io| desk.reply(ada, thread, "answer", io)).unwrap();
+    let backup = office.backup();
+    office.settle();
+    office.with(|desk, ada, io| desk.read(ada, thread, io)).unwrap();
+    office.reply(thread, "lost with the desk");
+    office.rig.sleep(37 * DAY, office.desk);
+    office.restore(&backup);
+    office.with(|desk, _, _| desk.put_to_use());
+    office.settle();
+    assert_eq!(office.states(thread)[1], State::Stored);
+}
+
+#[test]
+fn a_tip_that_comes_while_a_thread_is_being_printed_stays_unread_and_unseen() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("first");
+    office.follow_up(&mut source, "second");
+    let showing =
+        office.with(|desk, ada, _| desk.showing(ada, &[desk.thread(ada, thread).unwrap()], true));
+    office.follow_up(&mut source, "third");
+    office.with(|desk, ada, io| desk.note_showing(ada, &showing.unwrap(), io)).unwrap();
+    office.reply(thread, "answer");
+    assert_eq!(office.states(thread), [State::Read, State::Read, State::Stored, State::Unread]);
 }
