@@ -16,6 +16,9 @@ factors, and took it. That question is now refused without a redirect.
 **Tests.** `test_a_reply_that_is_being_written_when_a_factor_is_required_is_kept` and
 `test_saving_one_card_leaves_what_is_typed_in_the_others`.
 
-**Still open.** Without scripts the browser sends only the card that is saved, so the second test is an expected failure
-there. One form for all cards would mend that, but Enter would press the same button in every card, and each save would
-send every typed passphrase. It was not tried.
+**Without scripts** the browser sent only the card that was saved. Every control now belongs to one form, whose fields come in the page's
+order, so the desk parts them into cards and acts on the one that has the pressed button. It fills in the others again, but only
+the fields that were changed, so no colleague's change is undone. The script parts the forms again.
+
+**Cost.** Without scripts, Enter in Settings does nothing, since the browser wouldn't say in which card it was pressed. Guessing from
+the edited fields could publish half an address. Passphrases in other cards must be typed again, since no page holds one.

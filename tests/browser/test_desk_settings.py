@@ -101,12 +101,7 @@ def test_a_colleagues_hand_over_words_are_replaced_only_once_they_have_been_show
     assert newsroom.run("status")["hand_over"] == mine
 
 
-ONE_FORM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without scripts, a browser sends only one card"
-)
-
-
-@pytest.mark.parametrize("scripts", [True, pytest.param(False, marks=ONE_FORM)])
+@either_way
 def test_saving_one_card_leaves_what_is_typed_in_the_others(editor: Page) -> None:
     typed = {"#hand-over": "Half an addr", "#add [name=name]": "Half a na"}
     click(editor, "#to-settings")
@@ -117,6 +112,22 @@ def test_saving_one_card_leaves_what_is_typed_in_the_others(editor: Page) -> Non
     click(editor, "#rules")
     assert {field: editor.input_value(field) for field in typed} == typed
     assert editor.is_checked("#add [name=no-export]")
+
+
+@either_way
+def test_a_card_that_outlasts_a_save_is_not_saved_by_it_and_undoes_no_colleagues_change(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    newsroom.run("set", "--retention-days", "90", "--work-bits", "0")
+    click(editor, "#to-settings")
+    editor.fill("#days", "121")
+    editor.fill("#hand-over", "Box 7")
+    newsroom.run("set", "--work-bits", "1")
+    click(editor, "#publish")
+    assert newsroom.run("status")["retention_days"] == 90
+    click(editor, "#rules")
+    now = newsroom.run("status")
+    assert (now["retention_days"], now["work_bits"], now["hand_over"]) == (121, 1, "Box 7")
 
 
 # The next download comes a byte at each `slow.drip()`, until `slow.open()` or `slow.cut()`.
@@ -181,3 +192,22 @@ def test_nor_does_a_backup_count_that_is_cut_off_while_it_comes(
     expect(downloading.locator("body[aria-busy]")).to_have_count(0)
     assert newsroom.run("status")["backed_up"] is None
     expect(downloading.locator("#flash.bad")).to_contain_text("Download another")
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_a_lock_empties_the_page_and_says_how_its_download_ends(
+    downloading: Page, is_cut: bool
+) -> None:
+    # As when its session has lapsed.
+    downloading.context.clear_cookies()
+    cover = downloading.locator("#cover")
+    expect(cover).to_contain_text("Downloading")
+    assert downloading.locator("#desk").count() == 0
+    if is_cut:
+        downloading.evaluate("slow.cut()")
+    else:
+        with downloading.expect_download():
+            downloading.evaluate("slow.open()")
+    expect(cover).to_contain_text("cut short" if is_cut else "won't count it as a backup")
+    cover.get_by_role("button").click()
+    expect(downloading.locator("#login")).to_be_visible()

@@ -116,6 +116,8 @@ const session = (() => {
   let parting = [], toLock = null;
   // The page has ended, and a press or a save from before that is not through yet.
   let finishing = false;
+  // What an emptied page stays for, since leaving would end it.
+  let lingering = null;
 
   // The program must be known to answer before a text goes to its port.
   async function handIn() {
@@ -181,6 +183,7 @@ const session = (() => {
       await pause(PULSE_MS);
     }
     parting = [];
+    await lingering;
     location.replace("./");
   }
 
@@ -298,6 +301,7 @@ const session = (() => {
   }
   return {
     ask, save, watchDrafts, end, mayLeave, arrived, leaveInPlace,
+    lingerFor: (work) => (lingering = work),
     get reachable() { return reachable; },
     get ended() { return ended; },
   };

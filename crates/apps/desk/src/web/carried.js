@@ -24,3 +24,9 @@ function carryCard(form) {
   document.getElementById(form.id)?.replaceWith(form);
   form.closest("details")?.setAttribute("open", "");
 }
+
+// A page without scripts sends all its cards as one form. Here each is sent alone, and the rest carried.
+function partCards(page) {
+  all("[form=cards]", page).forEach((control) => control.removeAttribute("form"));
+  return page;
+}

@@ -72,8 +72,8 @@ fn begin(recovery_codes: Option<usize>) -> Markup {
                 None => p { "With one, signing in also takes a code from an authenticator app on your phone." },
                 Some(left) => p { "It is on, with " (left) " recovery codes left. Setting up another replaces it and them." },
             }
-            (your_passphrase())
-            @if recovery_codes.is_some() { (your_code("A new code from the app, or a recovery code")) }
+            (your_passphrase(None))
+            @if recovery_codes.is_some() { (your_code("A new code from the app, or a recovery code", None)) }
             .row {
                 button #begin.primary name="verb" value="begin" { @if recovery_codes.is_some() { "Set up another" } @else { "Set it up" } }
                 @if recovery_codes.is_some() { button #off.danger.grave name="verb" value="off" { "Turn it off" } }

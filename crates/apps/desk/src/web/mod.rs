@@ -5,6 +5,7 @@
 //! browsers keep those. They keep a form's fields too, so every post is answered with a redirect.
 
 mod actions;
+mod cards;
 mod confirm;
 mod door;
 mod factor;

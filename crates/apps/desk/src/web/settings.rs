@@ -1,13 +1,12 @@
 //! The settings page: the line's health, keys, retention, staff and backups.
 
-use std::str::FromStr;
-
 use axum::Form;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::{Markup, html};
 
 use super::actions::download;
+use super::cards::{self, ALL, Unsaved, changed, changed_rights, rights_in};
 use super::confirm::{Question, Then};
 use super::mail::Place;
 use super::visit::{Fields, Outcome, Visit};
@@ -20,20 +19,8 @@ use crate::{Day, Error, Member, Report, Rights, Rules, Standing};
 
 const HERE: &str = "./settings";
 
-/// A form that was refused, to be filled in again. No page ever holds a passphrase.
-#[derive(Default)]
-pub(super) struct Refused {
-    verb: String,
-    name: String,
-    admin: bool,
-    rights: Rights,
-    hand_over: String,
-    /// The mark of the words that those were to replace.
-    shown_words: Option<u64>,
-}
-
 pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Error> {
-    let refused = visit.memory().refused.take_if(|_| !visit.background).unwrap_or_default();
+    let unsaved = visit.memory().unsaved.take_if(|_| !visit.background).unwrap_or_default();
     let me = visit.memory().login.name().to_owned();
     // A colleague's tunnel may have another port than the desk's.
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok());
@@ -41,8 +28,8 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
     let content = move |report: &Report| {
         let has_factor = report.members.iter().any(|one| one.name == me && one.second_factor);
         html! { #settings {
-            h1 { "Settings" }
-            .cards { (line(report)) (keys(report)) (rules(report)) (hand_over(report, &refused)) (backup(report)) (staff(report, &refused, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
+            h1 { "Settings" } (cards::form())
+            .cards { (line(report)) (keys(report)) (rules(report, &unsaved)) (hand_over(report, &unsaved)) (backup(report)) (staff(report, &unsaved, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
         } }
     };
     blocking(move || parts::wide_page(&visit, content)).await
@@ -50,6 +37,7 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
 
 pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Response, Error> {
     blocking(move || {
+        let (form, mut unsaved) = cards::part(form);
         let answer = match form.get("verb") {
             "backup" => match make_backup(&visit, &form) {
                 Ok(file) => return Ok(file),
@@ -57,19 +45,10 @@ pub(super) async fn change(visit: Visit, Form(form): Form<Fields>) -> Result<Res
             },
             "downloaded" => return note_download(&visit, &form),
             _ => visit.once(&form, HERE.into(), || {
-                apply(&visit, &form).inspect_err(|_| {
-                    let (verb, name) = (form.text("verb"), form.text("name"));
-                    visit.memory().refused = Some(Refused {
-                        verb,
-                        name,
-                        admin: form.has("admin"),
-                        rights: rights_in(&form),
-                        hand_over: form.text("hand_over"),
-                        shown_words: form.parse("shown_words"),
-                    });
-                })
+                apply(&visit, &form).inspect_err(|_| unsaved.keep(&form))
             }),
         };
+        visit.memory().unsaved = Some(unsaved);
         answer.map(IntoResponse::into_response)
     })
     .await
@@ -133,10 +112,7 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
         "permit" => {
             visit.check(form.get("current"))?;
-            let rights = (
-                changed(form, "shown_export", rights.export),
-                changed(form, "shown_erase", rights.erase),
-            );
+            let rights = changed_rights(form);
             visit.with(move |desk, login, io| desk.permit(login, &name, rights, io))?;
             "Saved."
         }
@@ -192,27 +168,18 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
     Ok(Outcome::to(HERE.into()).saying(news))
 }
 
-fn rights_in(form: &Fields) -> Rights {
-    Rights { export: !form.has("no-export"), erase: !form.has("no-erase") }
+pub(super) fn your_passphrase(form: Option<&str>) -> Markup {
+    html! { label { "Your passphrase" input form=[form] type="password" name="current" required autocomplete="current-password"; } }
 }
 
-/// A field that was left as it was shown doesn't undo what a colleague has set since.
-fn changed<T: FromStr + PartialEq>(form: &Fields, shown: &'static str, given: T) -> Option<T> {
-    Some(given).filter(|given| form.parse(shown).as_ref() != Some(given))
-}
-
-pub(super) fn your_passphrase() -> Markup {
-    html! { label { "Your passphrase" input type="password" name="current" required autocomplete="current-password"; } }
-}
-
-pub(super) fn your_code(label: &str) -> Markup {
-    html! { label { (label) input name="code" autocomplete="one-time-code"; } }
+pub(super) fn your_code(label: &str, form: Option<&str>) -> Markup {
+    html! { label { (label) input form=[form] name="code" autocomplete="one-time-code"; } }
 }
 
 fn new_passphrase(label: &str) -> Markup {
     html! {
         @for (label, name) in [(&*format!("{label}, such as five random words"), "passphrase"), ("And again", "again")] {
-            label { (label) input type="password" name=(name) required minlength=(MIN_PASSPHRASE) autocomplete="new-password"; }
+            label { (label) input form=(ALL) type="password" name=(name) required minlength=(MIN_PASSPHRASE) autocomplete="new-password"; }
         }
     }
 }
@@ -238,40 +205,43 @@ fn line(report: &Report) -> Markup {
 fn keys(report: &Report) -> Markup {
     html! {
         form #keys.card data-live method="post" {
-            h2 { "Keys" } (parts::fresh())
+            h2 { "Keys" } (cards::begin("keys"))
             p.muted { "An open desk renews its keys by itself. Tips sealed to an earlier key still open." }
             table {
                 tr { th { "Reading key" @if let Some(serial) = report.reading_key { " " (serial + 1) } } td { "Good until " (date(report.reading_key_lapses, "a date not yet known")) } }
                 tr { th { "Mailbox keys" } td { "Signed until " (date(report.mailbox_keys_until, "a date not yet known")) } }
             }
-            button #rotate.grave name="verb" value="rotate" disabled[!report.admin] { "Rotate the reading key now" }
+            button #rotate.grave form=(ALL) name="verb" value="rotate" disabled[!report.admin] { "Rotate the reading key now" }
         }
     }
 }
 
-fn rules(report: &Report) -> Markup {
+fn rules(report: &Report, unsaved: &Unsaved) -> Markup {
+    let days = unsaved.days.clone().unwrap_or(report.retention_days.to_string());
+    let bits = unsaved.bits.clone().unwrap_or(report.work_bits.to_string());
     html! {
         form #limits.card data-live method="post" action=(HERE) {
-            h2 { "Retention and floods" } (parts::fresh())
-            input type="hidden" name="shown_days" value=(report.retention_days);
-            input type="hidden" name="shown_bits" value=(report.work_bits);
+            h2 { "Retention and floods" } (cards::begin("limits"))
+            input type="hidden" form=(ALL) name="shown_days" value=(report.retention_days);
+            input type="hidden" form=(ALL) name="shown_bits" value=(report.work_bits);
             label { "Days to keep a thread after its last message, unless it is on hold"
-                input #days type="number" name="retention_days" value=(report.retention_days) min="1" max="3650" required; }
+                input #days form=(ALL) type="number" name="retention_days" value=(days) min="1" max="3650" required; }
             label { "Bits of work for a first contact: 22 is about a second on a phone, and each more doubles it"
-                input #bits type="number" name="work_bits" value=(report.work_bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
-            button #rules name="verb" value="rules" disabled[!report.admin] { "Save" }
+                input #bits form=(ALL) type="number" name="work_bits" value=(bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
+            button #rules form=(ALL) name="verb" value="rules" disabled[!report.admin] { "Save" }
         }
     }
 }
 
-fn hand_over(report: &Report, refused: &Refused) -> Markup {
-    let words = if refused.verb == "hand-over" { &refused.hand_over } else { &report.hand_over };
+fn hand_over(report: &Report, unsaved: &Unsaved) -> Markup {
+    let typed = unsaved.hand_over.as_ref();
+    let words = typed.map_or(&report.hand_over, |(words, _)| words);
     html! {
         form #larger.card data-live method="post" action=(HERE) {
-            h2 { "Larger files" } (parts::fresh())
+            h2 { "Larger files" } (cards::begin("larger"))
             #published {
-                input type="hidden" name="shown_words" value=(mark(&report.hand_over));
-                @if refused.shown_words.is_some_and(|shown| shown != mark(&report.hand_over)) {
+                input type="hidden" form=(ALL) name="shown_words" value=(mark(&report.hand_over));
+                @if typed.is_some_and(|(_, shown)| *shown != mark(&report.hand_over)) {
                     .notice.warn {
                         b { "Publishing again replaces these:" }
                         (lanternwire_web::text(&report.hand_over))
@@ -279,8 +249,8 @@ fn hand_over(report: &Report, refused: &Refused) -> Markup {
                 }
             }
             label { "How a source can send them, such as your SecureDrop or postal address. These words are public, and are shown beside each source's hand-over code"
-                textarea #hand-over name="hand_over" rows="4" dir="auto" { "\n" (words) } }
-            button #publish name="verb" value="hand-over" disabled[!report.admin] { "Publish" }
+                textarea #hand-over form=(ALL) name="hand_over" rows="4" dir="auto" { "\n" (words) } }
+            button #publish form=(ALL) name="verb" value="hand-over" disabled[!report.admin] { "Publish" }
         }
     }
 }
@@ -288,28 +258,28 @@ fn hand_over(report: &Report, refused: &Refused) -> Markup {
 fn backup(report: &Report) -> Markup {
     html! {
         form #backup.card method="post" {
-            h2 { "Backup" }
+            h2 { "Backup" } (cards::begin("backup"))
             p.muted {
                 "One encrypted file with the newsroom's keys and every thread. It opens with today's passphrases, "
                 "and keeps threads that you delete later. Restore it with " code { "lanternwire desk restore" } "."
             }
             table #last-backup data-live { tr { th { "Last backup" } td { (date(report.backed_up, "Never. Without one, losing this disk loses the keys.")) } } }
-            @if report.admin { (your_passphrase()) }
-            button name="verb" value="backup" disabled[!report.admin] { "Download a backup" }
+            @if report.admin { (your_passphrase(Some(ALL))) }
+            button form=(ALL) name="verb" value="backup" disabled[!report.admin] { "Download a backup" }
         }
     }
 }
 
-fn staff(report: &Report, refused: &Refused, has_factor: bool) -> Markup {
-    let again = Some(refused).filter(|form| form.verb == "add");
+fn staff(report: &Report, unsaved: &Unsaved, has_factor: bool) -> Markup {
+    let (name, admin, may) = &unsaved.newcomer;
     html! {
         section.card {
             h2 { "Staff" }
             #staff data-live { @for member in &report.members {
                 @if report.admin {
-                    details open[refused.verb != "add" && refused.name == member.name] {
+                    details open[unsaved.members.contains_key(&member.name)] {
                         summary { (standing(member)) span.button { "Change…" } }
-                        (change_member(member, has_factor))
+                        (change_member(member, unsaved, has_factor))
                     }
                 } @else {
                     p { (standing(member)) }
@@ -317,13 +287,13 @@ fn staff(report: &Report, refused: &Refused, has_factor: bool) -> Markup {
             } }
             @if report.admin {
                 form #add method="post" {
-                    h3 { "Add a colleague" } (parts::fresh())
-                    label { "Name" input name="name" value=[again.map(|form| &form.name)] required autocomplete="off" dir="auto"; }
+                    h3 { "Add a colleague" } (cards::begin("add"))
+                    label { "Name" input form=(ALL) name="name" value=(name) required autocomplete="off" dir="auto"; }
                     (new_passphrase("Their passphrase"))
-                    label.inline { input type="checkbox" name="admin" checked[again.is_some_and(|form| form.admin)]; "Administrator" }
-                    (rights(again.map(|form| form.rights).unwrap_or_default()))
-                    (your_passphrase())
-                    button name="verb" value="add" { "Add" }
+                    label.inline { input form=(ALL) type="checkbox" name="admin" checked[*admin]; "Administrator" }
+                    (rights(*may))
+                    (your_passphrase(Some(ALL)))
+                    button form=(ALL) name="verb" value="add" { "Add" }
                 }
             }
         }
@@ -333,9 +303,9 @@ fn staff(report: &Report, refused: &Refused, has_factor: bool) -> Markup {
 fn passphrase() -> Markup {
     html! {
         form #renew.card method="post" {
-            h2 { "Change your passphrase" } (parts::fresh())
-            (your_passphrase()) (new_passphrase("A new one"))
-            button name="verb" value="passphrase" { "Change it" }
+            h2 { "Change your passphrase" } (cards::begin("renew"))
+            (your_passphrase(Some(ALL))) (new_passphrase("A new one"))
+            button form=(ALL) name="verb" value="passphrase" { "Change it" }
         }
     }
 }
@@ -346,25 +316,30 @@ fn standing(member: &Standing) -> Markup {
 
 fn rights(may: Rights) -> Markup {
     html! {
-        label.inline { input type="checkbox" name="no-export" checked[!may.export]; "May not export" }
-        label.inline { input type="checkbox" name="no-erase" checked[!may.erase]; "May not delete, erase or lift a hold" }
+        label.inline { input form=(ALL) type="checkbox" name="no-export" checked[!may.export]; "May not export" }
+        label.inline { input form=(ALL) type="checkbox" name="no-erase" checked[!may.erase]; "May not delete, erase or lift a hold" }
     }
 }
 
 /// Enter presses the first button, even one that is disabled, and so never removes anyone.
-fn change_member(member: &Standing, has_factor: bool) -> Markup {
+fn change_member(member: &Standing, unsaved: &Unsaved, has_factor: bool) -> Markup {
+    let (export, erase) = unsaved.members.get(&member.name).copied().unwrap_or_default();
+    let may = Rights {
+        export: export.unwrap_or(member.may.export),
+        erase: erase.unwrap_or(member.may.erase),
+    };
     html! {
         form id={ "member-" (mark(&member.name)) } method="post" action=(HERE) {
-            (parts::fresh()) input type="hidden" name="name" value=(member.name);
-            input type="hidden" name="shown_export" value=(member.may.export);
-            input type="hidden" name="shown_erase" value=(member.may.erase);
-            @if !member.admin { (rights(member.may)) }
-            (your_passphrase())
-            @if member.second_factor && has_factor { (your_code("To reset their second factor, a new code of your own")) }
+            (cards::begin("member")) input type="hidden" form=(ALL) name="name" value=(member.name);
+            input type="hidden" form=(ALL) name="shown_export" value=(member.may.export);
+            input type="hidden" form=(ALL) name="shown_erase" value=(member.may.erase);
+            @if !member.admin { (rights(may)) }
+            (your_passphrase(Some(ALL)))
+            @if member.second_factor && has_factor { (your_code("To reset their second factor, a new code of your own", Some(ALL))) }
             .row {
-                button name="verb" value="permit" hidden[member.admin] disabled[member.admin] { "Save" }
-                @if member.second_factor { button name="verb" value="reset" { "Reset second factor" } }
-                button.danger name="verb" value="remove" { "Remove " bdi { (member.name) } " from this desk" }
+                button form=(ALL) name="verb" value="permit" hidden[member.admin] disabled[member.admin] { "Save" }
+                @if member.second_factor { button form=(ALL) name="verb" value="reset" { "Reset second factor" } }
+                button.danger form=(ALL) name="verb" value="remove" { "Remove " bdi { (member.name) } " from this desk" }
             }
         }
     }
@@ -384,9 +359,9 @@ fn access(report: &Report, is_on: bool, bookmark: Option<String>) -> Markup {
             }
             @if report.admin {
                 form #requirement method="post" action=(HERE) {
-                    (parts::fresh()) (your_passphrase())
-                    @if report.requires_second_factor { button name="verb" value="waive" { "Stop requiring a second factor" } }
-                    @else { button name="verb" value="require" { "Require a second factor" } }
+                    (cards::begin("requirement")) (your_passphrase(Some(ALL)))
+                    @if report.requires_second_factor { button form=(ALL) name="verb" value="waive" { "Stop requiring a second factor" } }
+                    @else { button form=(ALL) name="verb" value="require" { "Require a second factor" } }
                 }
             }
         }

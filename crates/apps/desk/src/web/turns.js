@@ -9,7 +9,7 @@ const rows = () => all("#threads li");
 const isField = (element) => element.matches("textarea, input:not([type=checkbox])");
 const currentRow = () => document.activeElement.closest("#threads li") ?? one("#threads li.open");
 const openThread = () => one("#reader")?.elements.thread.value;
-const parse = async (response) => new DOMParser().parseFromString(await response.text(), "text/html");
+const parse = async (response) => partCards(new DOMParser().parseFromString(await response.text(), "text/html"));
 const isLockScreen = (response) => new URL(response.url).pathname.endsWith("/login");
 
 // What a press asks for, without the fields that differ between any two showings of a form.
@@ -28,6 +28,8 @@ const turns = (() => {
   const DOWNLOADING = "Downloading. Keep this page open until the file is saved.";
   const CUT_SHORT = "The download was cut short, so no file was saved. Try again.";
   const CUT_OFF = "Someone cut the backups off while this one was coming, so it was not saved. Download another.";
+  const SAVED = "The file is saved.";
+  const UNCOUNTED = "The file is saved, but the desk won't count it as a backup, since it was locked meanwhile.";
   const [held, whenIdle] = [[], []];
   let address = location.href, turning = null, count = 0, beforeQuestion = null;
   // The rows that were below the last one to have the focus. If it leaves the list, they keep its place.
@@ -110,6 +112,10 @@ const turns = (() => {
   }
 
   function say(flash) {
+    if (session.ended) {
+      one("#flash")?.remove();
+      return one("#cover").append(flash);
+    }
     unsettling(() => {
       one("#flash")?.remove();
       one("#warnings").after(flash);
@@ -139,17 +145,31 @@ const turns = (() => {
     if (form.id === "backup") form.reset();
     const [, name] = response.headers.get("content-disposition").split('"');
     const waiting = notice("warn", "status", DOWNLOADING);
-    const telling = setTimeout(() => say(waiting), 1000);
+    const telling = setInterval(() => waiting.isConnected || say(waiting), 1000);
     const file = await receive(response, patiently).catch(() => null);
-    const isCutOff = file && form.id === "backup" && (await patiently(confirmBackup(response)).catch(() => null))?.status === 409;
-    clearTimeout(telling);
+    const answer = file && form.id === "backup" && (await patiently(confirmBackup(response)).catch(() => null));
+    clearInterval(telling);
+    const isUncounted = answer && isLockScreen(answer);
+    if (isUncounted) session.end();
     if (one("#flash.bad") || waiting.isConnected) one("#flash").remove();
     if (!file) return refuse(CUT_SHORT);
-    if (isCutOff) return refuse(CUT_OFF);
+    if (answer?.status === 409) return refuse(CUT_OFF);
+    if (session.ended) say(notice("warn", "status", isUncounted ? UNCOUNTED : SAVED));
     if (response.headers.has("x-notice")) refuse(response.headers.get("x-notice"));
     const href = URL.createObjectURL(file);
     Object.assign(document.createElement("a"), { href, download: name }).click();
     setTimeout(() => URL.revokeObjectURL(href), 10_000);
+  }
+
+  // A lock empties the page and lets its download go on. Its cover then says how that ended.
+  async function awaitReader() {
+    if (!session.ended) return;
+    const button = Object.assign(document.createElement("button"), { textContent: "Sign in" });
+    one("#cover").append(button);
+    await new Promise((goOn) => {
+      button.onclick = goOn;
+      addEventListener("keyup", ({ key }) => key === "Enter" && goOn());
+    });
   }
 
   async function turn(cause, to, form, body) {
@@ -165,7 +185,9 @@ const turns = (() => {
       held.length = 0;
       return void session.end();
     } else if (response.headers.has("content-disposition")) {
-      return download(response, form, patiently).then(() => true);
+      const saving = download(response, form, patiently);
+      session.lingerFor(saving.then(awaitReader, () => null));
+      return saving.then(() => true);
     } else if (!response.ok) {
       return refuse(await patiently(response.text()));
     }
@@ -202,6 +224,7 @@ const turns = (() => {
       history[cause === history ? "replaceState" : "pushState"](null, "", address);
     }
     [turning, document.body.ariaBusy] = [null, null];
+    if (session.ended) held.length = 0;
     replaying = true;
     while (held.length && !turning) held.shift()();
     replaying = false;
@@ -321,6 +344,7 @@ const turns = (() => {
   document.addEventListener("focusin", ({ target }) => target.matches("textarea") && history.replaceState(target.id, ""));
   document.addEventListener("focusout", () => history.state && history.replaceState(null, ""));
 
+  partCards(document);
   session.leaveInPlace(() => new Promise((done) => (turning ? whenIdle.push(done) : done())));
   scrollToNews();
   focusOn(document.getElementById(history.state));

@@ -12,8 +12,8 @@ use lanternwire_machine::Io;
 use lanternwire_protocol::codec;
 use serde::Deserialize;
 
+use super::cards::Unsaved;
 use super::confirm::Question;
-use super::settings::Refused;
 use super::{App, parts};
 use crate::deletion::Undo;
 use crate::draft::{Writer, mark_of};
@@ -43,8 +43,8 @@ pub(super) struct Memory {
     pub(super) questions: Recent<Arc<Question>>,
     pub(super) deletions: Recent<Undo>,
     pub(super) flash: Option<Flash>,
-    /// Shown once, with the refusal.
-    pub(super) refused: Option<Refused>,
+    /// Shown once, in the next page of settings.
+    pub(super) unsaved: Option<Unsaved>,
     /// The second factor that is being set up. No other session is shown it.
     pub(super) offered: Option<Enrolment>,
     /// The ticks of the list that was last acted on, for a next page that has no script to keep them.
@@ -87,7 +87,7 @@ impl Session {
             questions,
             deletions,
             flash: None,
-            refused: None,
+            unsaved: None,
             offered,
             ticks,
         });
@@ -249,6 +249,11 @@ impl<T> Default for Recent<T> {
 impl Fields {
     pub(super) fn all(&self, wanted: &'static str) -> impl Iterator<Item = &str> {
         self.0.iter().filter(move |(name, _)| name == wanted).map(|(_, value)| value.as_str())
+    }
+
+    /// In parts, each of which begins with a field of this name.
+    pub(super) fn split_at(&self, name: &str) -> Vec<Self> {
+        self.0.chunk_by(|_, next| next.0 != name).map(|part| Self(part.to_vec())).collect()
     }
 
     pub(super) fn get(&self, wanted: &'static str) -> &str {
