@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Era, MessageId, ThreadId, ThreadKey, Tip};
+use lanternwire_message::{Answered, Era, MessageId, ThreadId, ThreadKey, Tip};
 use lanternwire_protocol::Round;
 
 use crate::Desk;
@@ -123,6 +123,7 @@ impl Desk {
 
     /// Call it once the inbox's events are taken. An old copy of the desk may still owe an erasure
     /// when its source has long written again, so this takes nothing that came after that.
+    /// Nor does it take the answer to a tip that has come since, or may yet come, in another thread.
     pub(crate) fn withdraw_other_letters(&mut self) {
         if self.owed.withdrawn.0.is_empty() || !self.unsaved.doubted.is_empty() {
             return;
@@ -133,8 +134,15 @@ impl Desk {
         for (source, erased) in self.owed.withdrawn.0.clone() {
             let earlier = self.inbox.posted_by(source, erased);
             for id in self.other_letters(source) {
-                let goes =
-                    if replies.contains(&id) { earlier.contains(&id) } else { has_every_tip };
+                let is_gone = |tip: Answered| {
+                    let mut kept = self.store.of_source(source).flat_map(|one| &one.messages);
+                    !kept.any(|one| tip.names(one.id))
+                        && (has_every_tip || self.owed.deleted.iter().any(|id| tip.names(*id)))
+                };
+                let goes = match replies.contains(&id) {
+                    true => earlier.get(&id).is_some_and(|answers| answers.is_none_or(is_gone)),
+                    false => has_every_tip,
+                };
                 if goes && self.owed.deleted.insert(id) {
                     self.untold.push(Word::Erased(id));
                     self.unsaved.owed = true;

@@ -139,11 +139,17 @@ impl Letters {
         entries.filter(|(_, item)| !item.is_stub()).map(|(_, item)| item.id()).collect()
     }
 
-    pub(crate) fn posted_by(&self, thread: ThreadId, round: Round) -> Vec<MessageId> {
+    pub(crate) fn posted_by(
+        &self,
+        thread: ThreadId,
+        round: Round,
+    ) -> BTreeMap<MessageId, Option<Answered>> {
         let entries = self.threads.get(&thread).into_iter().flat_map(|it| &it.entries);
-        let is_posted =
-            |item: &&Item| matches!(item, Item::Reply { reply, .. } if reply.posted <= round);
-        entries.map(|(_, item)| item).filter(is_posted).map(Item::id).collect()
+        let posted = |(_, item): &(Era, Item)| match item {
+            Item::Reply { reply, .. } if reply.posted <= round => Some((reply.id, reply.answers)),
+            _ => None,
+        };
+        entries.filter_map(posted).collect()
     }
 
     /// What this reply and those that were posted before it answer. A recalled reply's turn is not known.

@@ -146,8 +146,12 @@ impl Inbox {
         self.posting.letters.ids_in(source)
     }
 
-    /// The replies among those that had been posted by this round.
-    pub fn posted_by(&self, source: ThreadId, round: Round) -> Vec<MessageId> {
+    /// The replies among those that had been posted by this round, and what each answers.
+    pub fn posted_by(
+        &self,
+        source: ThreadId,
+        round: Round,
+    ) -> BTreeMap<MessageId, Option<Answered>> {
         self.posting.letters.posted_by(source, round)
     }
 

@@ -50,6 +50,10 @@ impl Answered {
     pub fn tip(number: u32, id: MessageId) -> Self {
         Self { number, name: id.start() }
     }
+
+    pub fn names(self, tip: MessageId) -> bool {
+        self.name == tip.start()
+    }
 }
 
 impl Earlier {

@@ -211,3 +211,23 @@ fn the_lost_desks_reply_goes_with_its_sources_latest_thread_and_not_with_an_olde
         assert_eq!((plan.undelivered == 1, left.is_empty()), (goes, goes));
     }
 }
+
+#[test]
+fn a_deletion_before_catching_up_spares_the_lost_desks_reply_in_a_later_thread() {
+    for is_erased_at_once in [true, false] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("old");
+        let backup = office.backup();
+        office.erase(thread);
+        office.follow_up(&mut source, "later");
+        office.reply(thread, "the lost desk's");
+        while_the_mailbox_is_away(&mut office, |office| {
+            office.restore(&backup);
+            if is_erased_at_once { office.erase(thread) } else { office.delete(thread) }
+        });
+        office.with(|desk, _, _| desk.put_to_use());
+        office.list(Folder::Deleted, "").threads.iter().for_each(|old| office.erase(old.id));
+        (0..2).for_each(|_| office.settle());
+        assert_eq!(office.rig.replies(0, &mut source), ["the lost desk's"]);
+    }
+}
