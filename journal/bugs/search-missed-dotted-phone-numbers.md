@@ -11,3 +11,6 @@
 **Cost.** 100000 then found 1000.00 too, which is [mended since](search-took-one-amount-for-another.md).
 
 **Test.** `search_overlooks_the_signs_inside_a_word_or_a_number_on_either_side`.
+
+**A model tester of the clients** then showed that +12125550187 missed "+1 (212) 555-0187". Any run of spaces, hyphens, strokes and brackets may now
+part a long number. `search_does_not_take_one_amount_for_another` has those cases.

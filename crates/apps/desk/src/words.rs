@@ -82,6 +82,7 @@ fn pattern(word: &str) -> String {
     const FOR_A_GAP: &str = r"[[:punct:][:space:]\xa0\u2009\u202f]+";
     const FOR_A_POINT: &str = "[[:punct:]]";
     const AT_THOUSANDS: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
+    const IN_A_LONG_NUMBER: &str = r"(?:[[:punct:]]|[-/()[:space:]\xa0\u2009\u202f]+)?";
     const IN_A_NUMBER: &str = r"[-)]?[[:space:]\xa0\u2009\u202f]{0,2}";
     const IN_A_WORD: &str = r"(?:[[:punct:]]|-[[:space:]]+)?";
     let literal = regex::escape(word);
@@ -113,7 +114,8 @@ fn pattern(word: &str) -> String {
                     FOR_A_GAP
                 }
                 _ if !is_letter(last) => FOR_A_SIGN,
-                '0'..='9' if digits_left % 3 > 0 && !is_long_number => IN_A_NUMBER,
+                '0'..='9' if is_long_number => IN_A_LONG_NUMBER,
+                '0'..='9' if digits_left % 3 > 0 => IN_A_NUMBER,
                 '0'..='9' if digits_left > 0 => AT_THOUSANDS,
                 _ => IN_A_WORD,
             };
