@@ -6,5 +6,5 @@
 - **Fix.** Bulletins of an epoch that should be over make the phone ask for that server's directory. It starts again from one that a quorum has signed later, under no older keys. After a delta that doesn't fit, it asks for the whole.
 - **What failed.** At first the second half didn't show. The same relays give the same draw for an epoch, so the test has some of them down in the abandoned ones.
 - **Cost.** A server that lies can make a phone fetch one whole directory in a survey, as it could before.
-- **Still open.** A phone that saw a charter or a new key in the lost epochs stays out, and still calls that an outage, as a model tester of the fix showed. It must refuse, since retired keys could sign the same. Only its words can be mended.
+- **A lost charter.** A phone that had seen one still stayed out, as a model tester of the fix showed. We wrongly thought that it must, since retired keys could sign the same. But most changes leave a quorum of keys in place, and those could make the phone take anything. So it follows a later directory that such a quorum has signed, and the lost one can't win it back. With no such quorum, the changes must be submitted again.
 - **Test.** Those of `phone::rollbacks`.

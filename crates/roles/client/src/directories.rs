@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{
-    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, Roster, Round,
+    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, NodeId, Roster, Round,
 };
 use lanternwire_store::snapshot;
 
@@ -47,12 +47,31 @@ pub enum Unusable {
 
 /// Whether a holder of `held` must drop all its directories, and start again from `new`.
 pub fn voids(new: &Roster, held: &Roster) -> bool {
-    new.discredits(held) || has_abandoned(new, held)
+    new.discredits(held) && !has_lost(held, new) || has_abandoned(new, held)
 }
 
-/// Only seats that have been put back sign an epoch's number again.
-fn has_abandoned(new: &Directory, held: &Directory) -> bool {
-    new.epoch <= held.epoch && new.starts > held.starts && !held.has_newer_keys(new)
+/// Only seats that have been put back sign an epoch's number again, or go on without a charter or a
+/// seat's new key. The latter takes a quorum of `held`'s own keys, which could have made its holder take
+/// any directory. So retired keys gain nothing.
+fn has_abandoned(new: &Roster, held: &Roster) -> bool {
+    let signatures = || new.certified().signatures.iter().take(new.signers().count());
+    let has_signed = |key: &NodeId| signatures().any(|(_, one)| key.signed(&new.digest(), one));
+    let signers = || held.seats.iter().map(|seat| seat.body.authority).filter(has_signed).count();
+    may_have_abandoned(new, held)
+        && (!lacks_a_change(new, held) || signers() >= held.thresholds().quorum)
+}
+
+fn may_have_abandoned(new: &Directory, held: &Directory) -> bool {
+    new.starts > held.starts && (new.epoch <= held.epoch || lacks_a_change(new, held))
+}
+
+fn lacks_a_change(new: &Directory, held: &Directory) -> bool {
+    new.compare_keys(held.last_charter(), &held.key_serials()).is_lt()
+}
+
+/// Whether `other` has a change that a roll-back has undone. Any door could lead a phone back to it.
+fn has_lost(held: &Roster, other: &Roster) -> bool {
+    lacks_a_change(held, other) && has_abandoned(held, other)
 }
 
 impl Directories {
@@ -138,7 +157,7 @@ impl Directories {
             _ => return None,
         };
         let (shown, held) = (&certified.directory, self.newest());
-        if (shown.has_newer_keys(held) || has_abandoned(shown, held))
+        if (shown.has_newer_keys(held) || may_have_abandoned(shown, held))
             && let Some(new) = self.check(certified.clone(), network, io.now)
             && voids(&new, self.newest())
         {
@@ -170,7 +189,10 @@ impl Directories {
         let before = &self.held.range(..new.directory.epoch).next_back()?.1.clone();
         let new = self.check(new, network, io.now)?;
         let after = self.held.range(new.epoch..).next();
-        if !new.supersedes(before) || after.is_some_and(|(_, after)| !after.supersedes(&new)) {
+        if !new.supersedes(before)
+            || has_lost(before, &new)
+            || after.is_some_and(|(_, after)| !after.supersedes(&new))
+        {
             return None;
         }
         self.held.insert(new.epoch, new.clone());

@@ -1,6 +1,6 @@
 //! A directory that retired keys have forged, and how a new phone gets rid of it.
 
-use lanternwire_client::Event;
+use lanternwire_client::{Event, voids};
 use lanternwire_directory::Authority;
 use lanternwire_founding::AuthorityKeys;
 use lanternwire_machine::CallId;
@@ -129,5 +129,18 @@ fn a_new_phone_that_took_a_directory_from_retired_keys_comes_back_and_its_tip_ar
         rig.send(phone, &text);
         rig.until(60, "the tip arrives", |rig| rig.texts().contains(&text));
         rig.world.kill(phone);
+    }
+}
+
+#[test]
+fn retired_keys_cannot_pass_for_a_network_that_was_put_back() {
+    let (mut rig, real, retired) = rekeyed();
+    for epoch in [real.epoch, Epoch(1000)] {
+        let mut forged = forge(&mut rig, &retired, epoch, real.cascades.clone());
+        forged.directory.starts = real.starts + 1;
+        let signatures = retired.iter().map(|keys| keys.authority.sign(&forged.directory.digest()));
+        forged.signatures = (0..).zip(signatures).collect();
+        let forged = forged.verify(&rig.coalition.network).unwrap();
+        assert!(!voids(&forged, &real) && voids(&real, &forged));
     }
 }

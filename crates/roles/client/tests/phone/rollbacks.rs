@@ -1,6 +1,7 @@
 //! A phone that holds directories which the network has abandoned.
 
-use lanternwire_protocol::Params;
+use lanternwire_client::voids;
+use lanternwire_protocol::{Params, Roster};
 use lanternwire_world::Handle;
 
 use crate::charters::amend;
@@ -13,7 +14,12 @@ fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
     sends_after_losing(|_, _| {}, lost, away);
 }
 
-fn sends_after_losing(change: fn(&mut Rig, Handle<Phone>), lost: u64, away: Option<u64>) {
+/// Also gives the last directory that the phone had before.
+fn sends_after_losing(
+    change: fn(&mut Rig, Handle<Phone>),
+    lost: u64,
+    away: Option<u64>,
+) -> (Rig, Handle<Phone>, Roster) {
     let mut rig = Rig::new(Params { epoch_rounds: EPOCH, lead_rounds: 5, ..params() }, 15);
     let phone = rig.phones(1);
     let mut servers =
@@ -25,6 +31,7 @@ fn sends_after_losing(change: fn(&mut Rig, Handle<Phone>), lost: u64, away: Opti
     // So that the abandoned directories differ from those that take their numbers.
     servers[..6].iter().for_each(|relay| rig.world.kill(*relay));
     rig.run(lost * EPOCH);
+    let abandoned = rig.roster(phone);
     servers.iter().chain(away.map(|_| &phone.0)).for_each(|one| rig.world.kill(*one));
     for (server, copy) in servers.into_iter().zip(copies) {
         *rig.world.disk(server) = copy;
@@ -38,6 +45,7 @@ fn sends_after_losing(change: fn(&mut Rig, Handle<Phone>), lost: u64, away: Opti
     rig.until(4 * EPOCH, "its packets are answered", |rig| {
         rig.phone(phone).waits().len() > before + 9
     });
+    (rig, phone, abandoned)
 }
 
 #[test]
@@ -55,9 +63,16 @@ fn so_does_one_that_was_awake_throughout() {
     sends_after_a_rollback(8, None);
 }
 
-/// That network can't be told from a thief of the earlier charter's keys.
 #[test]
-#[should_panic(expected = "its packets are answered")]
 fn so_does_one_that_has_seen_a_charter_which_was_lost_too() {
     sends_after_losing(|rig, phone| amend(rig, phone, |it| it.params.lanes = 2), 1, Some(1));
+}
+
+#[test]
+fn so_does_one_whose_lost_charter_is_long_past_and_that_charter_cannot_win_it_back() {
+    for away in [None, Some(7)] {
+        let change = |rig: &mut Rig, phone| amend(rig, phone, |it| it.params.lanes = 2);
+        let (rig, phone, abandoned) = sends_after_losing(change, 1, away);
+        assert!(!voids(&abandoned, &rig.roster(phone)));
+    }
 }
