@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_client::Notch;
+use lanternwire_client::{Notch, OUTBOX_FILE};
 use lanternwire_crypto::{Rng, Secret, aead};
 use lanternwire_machine::Disk;
 use lanternwire_store::{Error, read_page};
@@ -229,9 +229,14 @@ impl Recent {
         Ok(())
     }
 
-    /// Adds the pages that the file lacks. It gets by without twins until there is room for them.
+    /// Adds the pages that the file lacks. It gets by without twins until there is room for them
+    /// besides the outbox, without which nothing is sent.
     pub fn lay_out(&mut self, disk: &mut dyn Disk) -> Result<(), Error> {
-        self.grow(PLACES, disk).map(|()| drop(self.grow(PAGES, disk)))
+        self.grow(PLACES, disk)?;
+        if self.laid_out < PAGES && !matches!(disk.size(OUTBOX_FILE), Ok(None)) {
+            self.grow(PAGES, disk).ok();
+        }
+        Ok(())
     }
 
     fn grow(&mut self, pages: usize, disk: &mut dyn Disk) -> Result<(), Error> {
