@@ -9,4 +9,3 @@ None of these has passed all of `.ci/run`, or been seen by a tester.
 | `rests` | Paused and lossy relays, a strained path, and entries that skim together |
 | `verdicts` | Sound links that are named in seeds 220001309 and 220001190 |
 | `upgraded-conversations` | A reply whose thread was erased on 0.4.0. It also records a failed attempt to bind backups to a machine |
-| `desk-phone-and-checks` | Apply it first. Seven fixes at the desk, two on the phone, and stricter checks. Its change to `acts.rs` doubles a fault test's wait, which must not stay |
