@@ -10,3 +10,5 @@ The waiver for that cause didn't cover it. It looked for lost disks among the re
 **Fix.** The waiver reads the plan's faults, and the seed is now a chancy one with that cause alone. The product is unchanged, and its known issue stays open.
 
 **Test.** `a_seed_that_meets_a_known_issue_by_chance_fails_for_no_other_cause`.
+
+**Too wide at first.** It also excused a batch that had stalled, whose verdict needs no lists. It now takes a batch that came back, as `the_waiver_for_five_lost_disks_covers_only_a_batch_that_came_back` shows.

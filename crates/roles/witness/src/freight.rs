@@ -20,6 +20,9 @@ const OWED_SHARE: usize = 8;
 const STILL_ROUNDS: u64 = 2;
 /// The witness carries this fraction of the largest batch a round, in failed slices.
 const SLICE_SHARE: u64 = 4;
+/// All the witnesses together fetch this fraction of the least line from one exit, in failed slices.
+/// More would hold up its other slices, and those would fail too.
+const LINE_SHARE: u64 = 4;
 
 pub struct Freight {
     params: Params,
@@ -28,13 +31,15 @@ pub struct Freight {
     /// When a long message last moved from each relay.
     arriving: BTreeMap<NodeId, Awake>,
     slices: Rate,
+    /// When the slices that each exit has been asked for are within this witness's share of its line.
+    repaid: BTreeMap<NodeId, Awake>,
 }
 
 impl Freight {
     pub fn new(params: Params) -> Self {
         let rate = largest(&params) as u64 * 1000 / params.round_ms;
-        let (owed, arriving) = Default::default();
-        Self { params, owed, arriving, slices: Rate::new(rate / SLICE_SHARE, BURST) }
+        let (owed, arriving, repaid) = Default::default();
+        Self { params, owed, arriving, repaid, slices: Rate::new(rate / SLICE_SHARE, BURST) }
     }
 
     /// The longest that so many bytes take to cross a link.
@@ -53,13 +58,25 @@ impl Freight {
     }
 
     /// Whether a slice may be fetched from this exit now. If so, it is counted as on its way.
-    pub fn book(&mut self, from: NodeId, bytes: usize, now: Now) -> bool {
-        let booked = self.has_room(from, now.awake) && self.slices.has_room(now.steady);
+    pub fn book(&mut self, from: NodeId, bytes: usize, roster: &Roster, now: Now) -> bool {
+        let booked =
+            self.repaid.get(&from).is_none_or(|at| *at <= now.awake + self.params.round() / 4)
+                && self.has_room(from, now.awake)
+                && self.slices.has_room(now.steady);
         if booked {
             self.slices.spend(bytes, now.steady);
             self.expect(from, bytes, now.awake);
+            self.charge(from, bytes, roster, now.awake);
         }
         booked
+    }
+
+    /// Counts a slice's bytes against this witness's share of the exit's line.
+    pub fn charge(&mut self, exit: NodeId, bytes: usize, roster: &Roster, now: Awake) {
+        let of_all = bytes as u64 * LINE_SHARE * roster.seats.len() as u64;
+        let repaid = self.repaid.entry(exit).or_insert(now);
+        *repaid =
+            now.max(*repaid) + Duration::from_millis(of_all * 1000 / roster.params.least_line);
     }
 
     pub fn expect(&mut self, from: NodeId, bytes: usize, now: Awake) {
@@ -90,6 +107,7 @@ impl Freight {
         let recent = |at: Awake| now - at <= self.params.rounds(STILL_ROUNDS);
         self.owed.retain(|_, (_, at)| recent(*at));
         self.arriving.retain(|_, at| recent(*at));
+        self.repaid.retain(|_, at| *at > now);
     }
 }
 

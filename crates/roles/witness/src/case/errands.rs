@@ -95,7 +95,8 @@ impl Case {
             errand.age += 1;
             // Slices fail in a crowded network because its lines are full.
             let may_ask = errand.age > turn && !outlook.behind && !outlook.is_crowded;
-            if errand.asked.is_none() && may_ask && freight.book(exit, bytes, io.now) {
+            if errand.asked.is_none() && may_ask && freight.book(exit, bytes, &self.roster, io.now)
+            {
                 errand.asked = Some((0, true));
             }
             let Some((ticks, held)) = &mut errand.asked else { continue };

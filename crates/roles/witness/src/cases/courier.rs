@@ -13,7 +13,7 @@ use lanternwire_protocol::{
 use super::Cases;
 use crate::case::Case;
 use crate::event::Event;
-use crate::freight::Freight;
+use crate::freight::{Freight, slice_bytes};
 use crate::station::Station;
 
 impl Cases {
@@ -39,6 +39,9 @@ impl Cases {
         let batch = slice.receipt.body.batch;
         let case = self.awaiting(&batch, from, slice.mailbox)?;
         freight.arrived(from, encoded.len());
+        // It was booked at the average, and a busy newsroom's is many times that.
+        let booked = slice_bytes(&case.roster, case.dossier.packets().unwrap_or(0));
+        freight.charge(from, encoded.len().saturating_sub(booked), &case.roster, io.now.awake);
         case.add(&Evidence::Receipt(Box::new(slice.receipt.clone()))).ok();
         let list = List::of_packets(HOPS, &slice.packets, packet_len(&case.roster.params, HOPS));
         let sound = list.is_some_and(|list| {

@@ -49,10 +49,3 @@ fn replicas_store_slices_as_soon_as_their_failing_disks_have_healed() {
         Simulation::new(Scenario { seed, ..usual.clone() }).unwrap().finish().assert_passed();
     }
 }
-
-/// Its cause is untraced, so a change that deals it anew may make it pass without mending it.
-#[test]
-#[should_panic(expected = "verdicts that name untimely links")]
-fn an_exit_that_gives_up_on_its_mailbox_has_no_link_to_a_witness_named() {
-    Simulation::of(include_str!("late-witnesses.toml")).finish().assert_passed();
-}

@@ -6,6 +6,7 @@ mod clocks;
 mod closing;
 mod crash_points;
 mod escapes;
+mod failed_slices;
 mod failing_disks;
 mod figures;
 mod limits;
