@@ -13,7 +13,7 @@ use lanternwire_protocol::{
 };
 
 use super::keys::{self, Keys};
-use super::replicas::{self, Place};
+use super::replicas::{self, GivenUp, Place};
 use super::witnesses::{TELLING_ROUNDS, Witnesses};
 use super::{
     Genesis, Handed, Sponsor, charters, make_folder, name, now_ms, quoted, read_value, rng,
@@ -239,9 +239,8 @@ pub fn show(network: &Network, path: &Path) -> Result<()> {
 /// What `submit` does only if it is told to.
 #[derive(clap::Args)]
 pub struct Consent {
-    /// A replica that is gone for good, with any mail that only it held
-    #[arg(long, value_name = "HOST:PORT")]
-    lost: Vec<Address>,
+    #[command(flatten)]
+    given_up: GivenUp,
     /// Switch a version on though some servers don't speak it. They stop until they are upgraded
     #[arg(long)]
     pub(super) leave_behind: bool,
@@ -270,7 +269,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
                 check_move(
                     network,
                     (newsroom, petition.listings_before()),
-                    &consent.lost,
+                    &consent.given_up,
                     is_first,
                 )?;
                 Change::Newsroom(sponsors.clone())
@@ -318,18 +317,18 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
     Ok(())
 }
 
-/// A replica that has only just caught up gets a few rounds to tell the witnesses. Once they hold the
-/// petition, a refusal here would not stop it.
+/// A failure from before the command gets time to show, and a replica that has only just caught up gets a few
+/// rounds to tell the witnesses. Once they hold the petition, a refusal here would not stop it.
 fn check_move(
     network: &Network,
     (new, listings_before): (&lanternwire_protocol::Newsroom, Option<usize>),
-    lost: &[Address],
+    given_up: &GivenUp,
     is_first: bool,
 ) -> Result<()> {
     let witnesses = witnesses::Witnesses::find(network)?;
     let ledger = witnesses.ledger(network)?;
     let listed = listed_replicas(&ledger, new.root);
-    replicas::check_move(&listed, &new.replicas, lost, |_| true)?;
+    let leaving = replicas::leaving(&listed, &new.replicas)?;
     if !is_first {
         return Ok(());
     }
@@ -343,11 +342,18 @@ fn check_move(
     let is_closed =
         roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();
     ensure!(!is_closed || !roster.newsrooms.contains(new), BadChange::Closed);
+    // Until it has had a card, nobody can have written to it.
+    let has_mail = |_: &_| witnesses.has_card(network, new.root) != Some(false);
+    let Some(leaving) = leaving.filter(has_mail) else { return Ok(()) };
+    eprintln!("Waiting for fresh word from the newsroom's replicas...");
+    std::thread::sleep(network.rounds(lanternwire_mailbox::DOUBT_ROUNDS));
     let deadline = Instant::now() + network.rounds(TELLING_ROUNDS);
     loop {
-        let caught_up = witnesses.caught_up(network, new.root);
-        let checked =
-            replicas::check_move(&listed, &new.replicas, lost, |id| caught_up.contains(&id));
+        let heard = witnesses.heard_from(network, new.root);
+        let checked = replicas::check_move(&listed, leaving, given_up, heard);
+        if listed_replicas(&newest(network)?, new.root) != listed {
+            return check_move(network, (new, listings_before), given_up, is_first);
+        }
         if checked.is_ok() || Instant::now() >= deadline {
             return checked;
         }

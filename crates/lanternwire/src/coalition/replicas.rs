@@ -52,32 +52,69 @@ pub fn renew_one(places: &mut [Place]) {
     }
 }
 
-/// Another move may have taken effect since a petition was made, and its replica may not have caught
-/// up. Nothing tells a replica that is gone from one that is late, so the operator names the `lost`.
-/// To replace one of those strands nothing, whatever the others hold.
+/// What the witnesses have just heard from a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heard {
+    Nothing,
+    Running,
+    CaughtUp,
+}
+
+/// Nothing tells a replica that is gone from one that is late, so the operator names those whose mail is given up.
+#[derive(clap::Args)]
+pub struct GivenUp {
+    /// A replica that is gone for good, with any mail that only it held
+    #[arg(long, value_name = "HOST:PORT")]
+    lost: Vec<Address>,
+    /// The same for one that still runs, in other hands
+    #[arg(long, value_name = "HOST:PORT")]
+    stolen: Vec<Address>,
+}
+
+/// The replica that leaves, if any. Another move may have taken effect since the petition was made.
+pub fn leaving<'a>(listed: &'a [Replica], new: &[Replica]) -> Result<Option<&'a Replica>> {
+    keeps_its_mail(listed, listed.iter().filter(|one| new.contains(one)).count())?;
+    Ok(listed.iter().find(|one| !new.contains(one)))
+}
+
+/// To replace a replica that is given up strands nothing. Any other leaves only if its mail stays.
 pub fn check_move(
     listed: &[Replica],
-    new: &[Replica],
-    lost: &[Address],
-    is_caught_up: impl Fn(NodeId) -> bool,
+    leaving: &Replica,
+    GivenUp { lost, stolen }: &GivenUp,
+    heard: impl Fn(NodeId) -> Heard,
 ) -> Result<()> {
-    let staying = Vec::from_iter(listed.iter().filter(|one| new.contains(one)));
-    keeps_its_mail(listed, staying.len())?;
-    let is_in_doubt = |one: &&&Replica| !is_caught_up(one.id) && !lost.contains(&one.address);
-    let may_hold_mail = |one: &&Replica| is_caught_up(one.id) || !lost.contains(&one.address);
-    if let Some(leaving) = listed.iter().find(|one| !new.contains(one)).filter(may_hold_mail)
-        && let Some(doubtful) = staying.iter().find(is_in_doubt)
-    {
-        let [at, old] = [*doubtful, leaving].map(|one| super::quoted(&one.address.to_string()));
+    let is_given_up = |one: &Replica| {
+        stolen.contains(&one.address)
+            || lost.contains(&one.address) && heard(one.id) == Heard::Nothing
+    };
+    let staying = Vec::from_iter(listed.iter().filter(|one| *one != leaving && !is_given_up(one)));
+    let doubtful = staying.iter().copied().find(|one| heard(one.id) != Heard::CaughtUp);
+    if is_given_up(leaving) || doubtful.is_none() && !staying.is_empty() {
+        return Ok(());
+    }
+    let at = |one: &Replica| super::quoted(&one.address.to_string());
+    let old = at(leaving);
+    if let Some(one) = [leaving].into_iter().chain(doubtful).find(|it| lost.contains(&it.address)) {
         bail!(
+            "the replica that is listed at {} is still running, so it isn't lost, and may hold mail \
+             that no other does. Give `--lost` only those that are gone for good, and replace them \
+             first. If someone else runs it, name it with `--stolen`",
+            at(one)
+        );
+    }
+    match doubtful.map(at) {
+        Some(at) => bail!(
             "the replica at {at} doesn't answer the witnesses, or has yet to catch up, so the one \
              that this replaces may hold mail that it lacks. Start every replica, that one too, and \
              wait until `lanternwire status` calls them ready. If any is gone for good, don't wait: \
-             replace it first, and give its address with `--lost`. For the one that this replaces, \
-             that is `--lost {old}`"
-        );
+             replace it first, and give its address with `--lost`"
+        ),
+        None => bail!(
+            "the replica at {old} is the only one that holds the mail, so replace the lost ones \
+             first. If it is gone too, give `--lost {old}`"
+        ),
     }
-    Ok(())
 }
 
 fn keeps_its_mail(listed: &[Replica], staying: usize) -> Result<()> {
@@ -128,11 +165,29 @@ mod tests {
         assert_eq!(dealt([1, 2, 3], [false; 3]).unwrap(), [one(), two(), three()]);
     }
 
-    /// Whether the second of three replicas may move, while only these are known to have caught up.
+    /// Whether the second of three replicas may move, while these have caught up and the rest are silent.
     fn may_move(listed: [u8; 3], caught_up: &[u8], lost: &[u8]) -> bool {
-        let lost = Vec::from_iter(lost.iter().copied().map(at));
+        let given_up = GivenUp { lost: lost.iter().copied().map(at).collect(), stolen: Vec::new() };
         let [listed, new] = [listed, [1, 5, 3]].map(|hosts| hosts.map(replica));
-        check_move(&listed, &new, &lost, |id| caught_up.contains(&id.0[0])).is_ok()
+        let heard = |id: NodeId| match caught_up.contains(&id.0[0]) {
+            true => Heard::CaughtUp,
+            false => Heard::Nothing,
+        };
+        let may_leave = |one| check_move(&listed, one, &given_up, heard).is_ok();
+        leaving(&listed, &new).is_ok_and(|one| one.is_none_or(may_leave))
+    }
+
+    #[test]
+    fn a_running_replica_is_given_up_only_if_it_is_called_stolen() {
+        let listed = [1, 2, 3].map(replica);
+        let heard = |id| if id == listed[2].id { Heard::CaughtUp } else { Heard::Running };
+        for host in [1, 2] {
+            let may_move = |lost, stolen| {
+                check_move(&listed, &listed[1], &GivenUp { lost, stolen }, heard).is_ok()
+            };
+            assert!(!may_move(vec![at(host)], Vec::new()));
+            assert!(may_move(Vec::new(), vec![at(host)]));
+        }
     }
 
     #[test]
@@ -152,7 +207,8 @@ mod tests {
     fn a_move_that_nothing_can_check_is_refused_until_each_silent_replica_is_called_lost() {
         assert!(!may_move([1, 2, 3], &[], &[]));
         assert!(!may_move([1, 2, 3], &[], &[1]));
-        assert!(may_move([1, 2, 3], &[], &[1, 3]));
+        assert!(!may_move([1, 2, 3], &[], &[1, 3]));
+        assert!(may_move([1, 2, 3], &[], &[1, 2, 3]));
         assert!(may_move([1, 5, 3], &[], &[]), "a new name moves nothing");
     }
 

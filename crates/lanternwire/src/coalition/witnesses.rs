@@ -18,6 +18,7 @@ use lanternwire_protocol::{
 };
 
 use super::asking::{self, Canvass};
+use super::replicas::Heard;
 use super::{charters, quoted};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -113,22 +114,27 @@ impl Witnesses {
         Ok((from, checked))
     }
 
-    /// A newsroom's replicas that lack none of its mail, by the word of enough witnesses to include an
-    /// honest one. Until it has had a card, nobody can have written to it.
-    pub fn caught_up(&self, network: &Network, root: NodeId) -> Vec<NodeId> {
-        let listed = self.newest.newsroom_mailboxes().find(|(_, one)| one.root == root);
-        let Some((mailbox, newsroom)) = listed else { return Vec::new() };
-        let replicas = newsroom.replicas.iter().map(|one| one.id);
-        if self.has_card(network, root) == Some(false) {
-            return replicas.collect();
+    /// What has just been heard from each of a newsroom's replicas, by the word of enough witnesses to
+    /// include an honest one. If fewer answer, nothing shows that one is silent.
+    pub fn heard_from(&self, network: &Network, root: NodeId) -> impl Fn(NodeId) -> Heard {
+        let caught_up = self.newest.mailbox_of_newsroom(root).map(Request::CaughtUp);
+        let caught_up = caught_up.map(|it| self.ask_all(network, &it)).unwrap_or_default();
+        let running = self.ask_all(network, &Request::Versions);
+        let enough = self.newest.thresholds().some_honest;
+        move |replica| {
+            let names = |answer: &&Response| match answer {
+                Response::CaughtUp(all) => all.contains(&replica),
+                Response::Versions(all) => all.iter().any(|(server, _)| *server == replica),
+                _ => false,
+            };
+            if caught_up.iter().filter(names).count() >= enough {
+                Heard::CaughtUp
+            } else if running.iter().filter(names).count() >= enough || running.len() < enough {
+                Heard::Running
+            } else {
+                Heard::Nothing
+            }
         }
-        let answers = self.ask_all(network, &Request::CaughtUp(mailbox));
-        let votes = |id: &NodeId| {
-            let names =
-                |one: &&Response| matches!(one, Response::CaughtUp(all) if all.contains(id));
-            answers.iter().filter(names).count()
-        };
-        replicas.filter(|id| votes(id) >= self.newest.thresholds().some_honest).collect()
     }
 
     pub fn past_of(&self, ledger: &Ledger, root: NodeId) -> Result<Past> {

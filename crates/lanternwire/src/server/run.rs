@@ -50,8 +50,12 @@ pub fn run(home: &Home) -> Result<()> {
         }
         Role::Authority => {
             let (config, note) = (authority(home)?, home.path.join(OWN_WITNESS));
-            let witness =
-                note.exists().then(|| files::read_value(&note, "an address")).transpose()?;
+            let read = note.exists().then(|| files::read_value(&note, "an address")).transpose();
+            // It is only one more place to look for the directory.
+            let witness = read.unwrap_or_else(|error| {
+                tracing::warn!(%error, "the authority starts without its witness's address");
+                None
+            });
             let open =
                 |io: &mut Io| Authority::open(config, io).map(|it| it.with_witness_at(witness));
             serve(home, open, stop_on_signal)

@@ -245,3 +245,65 @@ fn output_that_can_not_be_written_is_a_plain_failure() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().starts_with("lanternwire: failed printing"));
 }
+
+/// A newsroom with a card, whose replicas are ready. Gives their addresses.
+fn with_a_mailbox() -> (Coalition, [String; 3]) {
+    let mut it = found(0);
+    let at = [(); 3].map(|()| it.address());
+    passes(it.path(), &petition_for(&it, &at));
+    let homes = [1, 2, 3].map(|place| format!("post/mailbox-{place}"));
+    homes.iter().for_each(|home| it.start(home));
+    fs::write(it.path().join("phrase"), "a long enough passphrase").unwrap();
+    let desk = "desk --home desk --name editor --passphrase-file phrase";
+    passes(it.path(), &format!("{desk} init {GENESIS} --key post/root.key --work-bits 0"));
+    eventually("all are ready", || {
+        crate::support::run(it.path(), &format!("{desk} status"));
+        homes.iter().all(|home| it.own_status(home)["ready"] == true)
+    });
+    (it, at)
+}
+
+/// Returns the command that submits it.
+fn petition_for(it: &Coalition, at: &[String; 3]) -> String {
+    let at = at.join(" --replica ");
+    it.step(&format!("newsroom {GENESIS} --name Post --out post --replica {at}"));
+    for seat in ["ada", "ben"] {
+        it.step(&format!("endorse --home {seat}/authority post/newsroom.petition"));
+    }
+    format!("coalition submit --wait {GENESIS} post/newsroom.petition")
+}
+
+#[test]
+fn two_dead_replicas_are_replaced_and_their_survivor_is_not_taken_for_lost() {
+    let (mut it, old) = with_a_mailbox();
+    it.stop("post/mailbox-2");
+    it.stop("post/mailbox-3");
+    eventually("it is alone", || it.own_status("post/mailbox-1")["caught_up"] == false);
+    let mut at = [it.address(), old[1].clone(), old[2].clone()];
+    let submit = petition_for(&it, &at);
+    it.refused(&format!("{submit} --lost {}", old[0]), "is still running");
+    it.refused(&format!("{submit} --lost {}", old[1..].join(" --lost ")), "the only one");
+    at.clone_from(&old);
+    for place in [1, 2] {
+        at[place] = it.address();
+        passes(it.path(), &format!("{} --lost {}", petition_for(&it, &at), old[place]));
+    }
+}
+
+#[test]
+fn no_replica_moves_on_the_word_of_one_that_has_just_died() {
+    let (mut it, mut at) = with_a_mailbox();
+    at[0] = it.address();
+    let submit = petition_for(&it, &at);
+    it.stop("post/mailbox-2");
+    it.refused(&submit, "doesn't answer");
+}
+
+#[test]
+fn an_authority_starts_though_the_note_of_its_witness_is_damaged() {
+    let mut it = found(0);
+    it.stop("dev/authority");
+    fs::write(it.path().join("dev/authority/witness.address"), "damaged").unwrap();
+    it.start("dev/authority");
+    eventually("it is seated", || it.own_status("dev/authority")["name"] == "dev");
+}

@@ -17,7 +17,7 @@ use crate::depot::Depot;
 const PASS_ROUNDS: u64 = 2;
 
 /// A peer that has said nothing for this many rounds is no longer waited for.
-const SILENT_ROUNDS: u64 = 3;
+pub(crate) const SILENT_ROUNDS: u64 = 3;
 
 pub(crate) struct CatchUp {
     pub(crate) peer: NodeId,

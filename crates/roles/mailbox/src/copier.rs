@@ -36,7 +36,7 @@ pub(crate) struct Copier {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Copied {
     All,
-    /// All but what the peer has failed to hand over.
+    /// All but what the peer has failed to hand over, or has dated ahead.
     AllGiven,
     /// The rest is on its way.
     Part,
@@ -90,11 +90,12 @@ impl Copier {
             self.lacked.0 = lacked.map(|one| one.pool).collect();
         }
         self.failed.retain(|_, at| now - *at < retry);
-        let lacked = self.lacked.0.iter().filter(|pool| {
-            pool.is_plausible(params, round) && !pool.span.has_expired(params, confirmed)
-        });
+        let lacked = self.lacked.0.iter().filter(|pool| !pool.span.has_expired(params, confirmed));
         self.unstored.retain(|pool| lacked.clone().any(|one| one == pool));
-        let mut wanted = lacked.clone().filter(|pool| !self.failed.contains_key(&pool.name));
+        // One that seems dated ahead is lacked all the same, since this replica's clock may be slow.
+        let mut wanted = lacked.clone().filter(|pool| {
+            pool.is_plausible(params, round) && !self.failed.contains_key(&pool.name)
+        });
         self.copied = match (lacked.count(), wanted.clone().count()) {
             _ if !self.unstored.is_empty() => Copied::NoRoom,
             (0, _) => Copied::All,

@@ -73,6 +73,7 @@ use shelf::Shelf;
 pub use status::Status;
 use table_copier::TableCopier;
 pub use whereabouts::Whereabouts;
+pub use wholeness::DOUBT_ROUNDS;
 
 /// The rounds between checkpoints.
 const CHECKPOINT_ROUNDS: u64 = 16;
@@ -129,6 +130,9 @@ struct Replica {
     caught_up: bool,
     /// Whether it has had all that those which answer hold, and has missed nothing of theirs since.
     is_whole: bool,
+    /// When it last lacked nothing of theirs at all, and how many they were at the last look.
+    had_all: Steady,
+    peers_heard: usize,
     /// A peer lists something that it has failed to hand over.
     is_denied: bool,
     /// When it last may have missed a table, until it has copied any that it did.
@@ -368,6 +372,8 @@ impl Replica {
             commits: Commits::new(peers),
             caught_up: false,
             is_whole: false,
+            had_all: io.now.steady,
+            peers_heard: 0,
             is_denied: false,
             behind: Some(io.now.steady),
             is_outdated: false,

@@ -129,7 +129,8 @@ impl Replica {
             ),
             (
                 self.is_denied,
-                "Another replica fails to hand over some of its mail. See what the others' statuses advise.",
+                "Another replica fails to hand over some of its mail, or this machine's date is behind. \
+                 See what the others' statuses advise.",
             ),
             (!keyed, "It has no key for today. Open the newsroom's desk, which sends them."),
             (

@@ -5,9 +5,16 @@
 
 use lanternwire_machine::Io;
 
-use crate::catch_up::CatchUp;
+use crate::catch_up::{CatchUp, SILENT_ROUNDS};
 use crate::copier::Copied;
 use crate::{DiskHealth, Replica};
+
+/// Something new is often on its way, so a replica may lack some of a peer's mail for this long.
+const LAG_ROUNDS: u64 = 3;
+
+/// Within this many rounds of a peer's failure, a replica has all that the other then held, or no
+/// longer says that it has caught up.
+pub const DOUBT_ROUNDS: u64 = SILENT_ROUNDS + LAG_ROUNDS + 1;
 
 impl Replica {
     pub(crate) fn can_store(&self) -> bool {
@@ -22,6 +29,11 @@ impl Replica {
 
     pub(crate) fn take_stock(&mut self, io: &mut Io) {
         let (params, tables, now) = (&self.params, &self.shelf.tables, io.now.steady);
+        // What the other two stored without it may now be on one alone, and in no pool yet.
+        let count = self.peers.iter().filter(|peer| !peer.is_silent(params, now)).count();
+        if count < std::mem::replace(&mut self.peers_heard, count) {
+            self.peers.iter_mut().for_each(|peer| peer.has_listed_all = false);
+        }
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
         self.caught_up |= self.behind.is_none()
             && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
@@ -42,11 +54,14 @@ impl Replica {
                     .is_none()
         };
         let is_saved = tables.are_saved() && !self.keys.is_unsaved() && !self.disk.papers_unsaved;
-        // Something new is nearly always on its way, so only a failure or the silence of both peers ends it.
+        let has_all = is_saved && heard().all(has_all_of);
+        if has_all {
+            self.had_all = now;
+        }
         self.is_whole = self.caught_up
             && !has_failed
             && self.is_current()
-            && (self.is_whole || is_saved && heard().all(has_all_of));
+            && (has_all || self.is_whole && now - self.had_all <= params.rounds(LAG_ROUNDS));
         // What it confirmed before a loss may be on a silent peer alone.
         if self.is_whole && self.peers.iter().all(has_all_of) {
             self.origin.note_refilled(io.disk);

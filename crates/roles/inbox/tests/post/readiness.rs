@@ -1,7 +1,7 @@
 //! Nothing is called ready or whole while anything has failed to be copied or pooled.
 
 use lanternwire_machine::Address;
-use lanternwire_mailbox::Whereabouts;
+use lanternwire_mailbox::{DOUBT_ROUNDS, Whereabouts};
 use lanternwire_message::Payload;
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::Params;
@@ -231,4 +231,58 @@ fn a_replica_that_hears_the_witnesses_and_neither_peer_has_not_caught_up() {
     assert!(!claims_all(&mut rig, 12));
     rig.world.watch(|_| Fate::Pass);
     assert!(claims_all(&mut rig, 12));
+}
+
+#[test]
+fn a_replica_that_is_slow_to_copy_what_it_missed_has_not_caught_up() {
+    let (mut rig, desk) = newsroom();
+    let (slow, round) = (rig.replicas[2], rig.params.round());
+    // Pages come just soon enough not to count as a failure.
+    rig.world.watch(move |passing| match talk(passing).filter(|_| passing.to == slow.0) {
+        Some(Talk::Cells { .. }) => Fate::Lose,
+        Some(Talk::Page { .. }) => Fate::Delay(round * 3 / 2),
+        _ => Fate::Pass,
+    });
+    let mut sent = Vec::new();
+    for _ in 0..60 {
+        sent.push((send(&mut rig, 0, "missed").remove(0), rig.round()));
+        // Each of the desk's commands makes a pool.
+        desk.unlock(&mut rig, 0);
+        rig.world.run_for(round / 4);
+    }
+    let mut old = sent.iter().filter(|(_, at)| *at + DOUBT_ROUNDS < rig.round());
+    let (cell, _) = old.next_back().unwrap();
+    assert!(!rig.disk_holds(slow, &cell.0[..]));
+    assert_eq!(rig.world.status(slow)["caught_up"], false);
+    rig.world.watch(|_| Fate::Pass);
+    assert!(claims_all(&mut rig, 30) && rig.disk_holds(slow, &cell.0[..]));
+}
+
+#[test]
+fn a_replica_fetches_what_one_peer_alone_holds_as_soon_as_the_other_is_silent() {
+    let (mut rig, desk) = newsroom();
+    rig.world.kill(desk.node);
+    let replica = rig.replicas[2];
+    rig.world.watch(move |passing| match talk(passing) {
+        Some(Talk::Cells { .. }) if passing.to == replica.0 => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    let cell = send(&mut rig, 0, "missed").remove(0);
+    rig.world.kill(rig.replicas[1]);
+    rig.run(DOUBT_ROUNDS);
+    assert!(claims_all(&mut rig, 1) && rig.disk_holds(replica, &cell.0[..]));
+}
+
+#[test]
+fn an_empty_replica_on_a_slow_clock_is_not_ready_without_the_mail_that_seems_dated_ahead() {
+    let (mut rig, _desk) = with_mail();
+    rig.run(60);
+    let (cell, replica) = (send(&mut rig, 0, "later").remove(0), rig.replicas[2]);
+    rig.run(8);
+    rig.world.kill(rig.witness);
+    rig.world.skew(replica, -20_000);
+    rig.wipe(replica);
+    assert!(!claims_all(&mut rig, 12) || rig.disk_holds(replica, &cell.0[..]));
+    rig.world.start(rig.witness).unwrap();
+    assert!(claims_all(&mut rig, 20) && rig.disk_holds(replica, &cell.0[..]));
 }
