@@ -144,7 +144,7 @@ class Coalition:
     def found(self, name: str, params: dict[str, int]) -> None:
         self.step(f"begin ceremony --name {name}")
         charter = self.folder / "ceremony/charter.toml"
-        for key, value in params.items():
+        for key, value in ({"protocol": 1} | params).items():
             charter.write_text(re.sub(f"(?m)^{key} = .*", f"{key} = {value}", charter.read_text()))
         for seat in self.seats:
             self.step(f"join ceremony {self.seat_options(seat)}")

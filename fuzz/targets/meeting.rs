@@ -27,7 +27,12 @@ static FOUNDERS: LazyLock<[(Identity, Papers); 2]> = LazyLock::new(|| {
 });
 
 fn charter() -> FoundingCharter {
-    FoundingCharter { name: "Test".into(), start_ms: 0, params: Params::default() }
+    FoundingCharter {
+        protocol: Default::default(),
+        name: "Test".into(),
+        start_ms: 0,
+        params: Params::default(),
+    }
 }
 
 fn founds(mask: &[u8]) -> Option<()> {

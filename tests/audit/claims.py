@@ -76,7 +76,8 @@ class Network:
         key = len(genesis.beacon).to_bytes(4, "little") + genesis.beacon + bytes(4)
         fields = [bytes(4), self.id, len(genesis.seats).to_bytes(4, "little")]
         fields += [root + serial.to_bytes(4, "little") for root, serial in chain[0].items()]
-        fields += [genesis.params.raw, hashed("lanternwire/1/beacon-key", key), b"\x01"]
+        fields += [genesis.params.raw, hashed("lanternwire/1/beacon-key", key)]
+        fields += [bytes([genesis.version])]
         last = b"".join(fields) + (730 * 86_400_000 // genesis.params.round_ms).to_bytes(
             8, "little"
         )

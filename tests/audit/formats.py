@@ -106,6 +106,11 @@ def card_terms(reader: Reader) -> Value:
     return Value(work_bits=work_bits, desks=desks, hand_over=blob(reader) if has_words else b"")
 
 
+def founding_version(reader: Reader) -> int:
+    """Any but the first follows four bytes of FF."""
+    return reader.take(5)[4] if reader.data.startswith(b"\xff" * 4, reader.at) else 1
+
+
 def decode(shape: Shape, message: bytes) -> Any:
     reader = Reader(message)
     require(U8(reader) == 1, "an unknown version")
@@ -151,6 +156,7 @@ SEAT = signed(
 NEWSROOM = record(name=blob, root=KEY, replicas=many(record(id=KEY, address=ADDRESS)))
 GENESIS = record(
     genesis=record(
+        version=founding_version,
         name=blob,
         start_ms=U64,
         params=PARAMS,

@@ -2,8 +2,9 @@
 
 A dataclass is a struct, and a union of dataclasses is an enum whose variants are numbered in the
 order written. A class that has a type named `Encoded` is encoded as that. A field with a test named
-`present` in its metadata is encoded only if the fields before it pass that. Decoding accepts only
-the one encoding of a value, so a decoded value can be encoded again to find its digest.
+`present` in its metadata is encoded only if the fields before it pass that. One that is `marked` is
+left out if it has its default, and otherwise follows `MARK`. Decoding accepts only the one encoding
+of a value, so a decoded value can be encoded again to find its digest.
 """
 
 import hashlib
@@ -22,6 +23,7 @@ Bytes32 = Annotated[bytes, 32]
 Signature = Annotated[bytes, 64]
 
 VERSION = b"\x01"
+MARK = b"\xff" * 4
 
 
 class Invalid(Exception):
@@ -45,6 +47,18 @@ def digest(label: str, *parts: bytes) -> bytes:
 def _has(kind: Any, name: str, earlier: Any) -> bool:
     present = (get_origin(kind) or kind).__dataclass_fields__[name].metadata.get("present")
     return not present or bool(present(earlier))
+
+
+def _unmarked(kind: Any, name: str) -> Any:
+    """A marked field's default. Any other field has none."""
+    field = (get_origin(kind) or kind).__dataclass_fields__[name]
+    return field.default if field.metadata.get("marked") else None
+
+
+def _encode_field(value: Any, kind: Any, unmarked: Any) -> bytes:
+    if unmarked is None:
+        return encode(value, kind)
+    return b"" if value == unmarked else MARK + encode(value, kind)
 
 
 @cache
@@ -87,7 +101,9 @@ def encode(value: Any, kind: Any = None) -> bytes:
     if not origin and issubclass(kind, IntEnum):
         return bytes([value])
     present = [(name, of) for name, of in _fields(kind).items() if _has(kind, name, value)]
-    return b"".join(encode(getattr(value, name), of) for name, of in present)
+    return b"".join(
+        _encode_field(getattr(value, name), of, _unmarked(kind, name)) for name, of in present
+    )
 
 
 def _plain(kind: Any) -> Any:
@@ -132,11 +148,21 @@ class Reader:
             values = SimpleNamespace()
             for name, of in _fields(kind).items():
                 if _has(kind, name, values):
-                    setattr(values, name, self.read(of))
+                    setattr(values, name, self._read_field(of, _unmarked(kind, name)))
             return (origin or kind)(**vars(values))
         number = self.read(U8)
         require(number in list(kind), f"there is no variant {number}")
         return kind(number)
+
+    def _read_field(self, kind: Any, unmarked: Any) -> Any:
+        if unmarked is None:
+            return self.read(kind)
+        if self.data[self.at : self.at + len(MARK)] != MARK:
+            return unmarked
+        self.take(len(MARK))
+        value = self.read(kind)
+        require(value != unmarked, "a default is stated")
+        return value
 
     def _choose(self, variants: list[Any]) -> Any:
         index = self.read(U8)

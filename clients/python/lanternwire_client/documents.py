@@ -71,6 +71,7 @@ class Newsroom:
 
 @dataclass(frozen=True)
 class Genesis:
+    version: U8 = field(default=FIRST_VERSION, kw_only=True, metadata={"marked": True})
     name: str
     start_ms: U64
     params: Params
@@ -88,7 +89,7 @@ class Genesis:
         seats = [(seat.signer, seat.body.serial) for seat in self.seats]
         beacon = digest("beacon-key", encode(self.beacon, bytes) + encode(0, U32))
         expires = LIFE_MS // self.params.round_ms
-        return Charter(0, self.id, seats, self.params, beacon, FIRST_VERSION, expires)
+        return Charter(0, self.id, seats, self.params, beacon, self.version, expires)
 
 
 def _genesis_file(data: bytes) -> tuple[Genesis, list[bytes], "Certified | None"]:
@@ -115,6 +116,8 @@ def read_genesis(data: bytes) -> Genesis:
         keys += [seat.signer, seat.verified().authority, seat.body.witness]
     require(len(set(keys)) == len(keys), "a key appears twice in the genesis")
     require(genesis.params.rules in RULES, "this network follows later rules; upgrade this client")
+    is_known = FIRST_VERSION <= genesis.version <= NEWEST_VERSION
+    require(is_known, "this network starts on a later version; upgrade this client")
     return genesis
 
 
@@ -180,6 +183,7 @@ class Directory:
 
     @property
     def version(self) -> int:
+        """That of its own charters. Until it has one, the genesis's is in force."""
         return self.charters[-1].charter.version if self.charters else FIRST_VERSION
 
     def has_lapsed(self, genesis: Genesis, now_ms: float) -> bool:

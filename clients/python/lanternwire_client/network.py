@@ -174,7 +174,7 @@ class Network:
         return self._witnesses()[: None if asks_all else 2 * self.liars + 1]
 
     def _needs_signed_time(self) -> bool:
-        return bool(self.held) and self.newest.version >= SIGNED_TIME
+        return bool(self.held) and max(self.genesis.version, self.newest.version) >= SIGNED_TIME
 
     async def _ask_time(self, server: Endpoint) -> wire.Time | None:
         if not self._needs_signed_time():

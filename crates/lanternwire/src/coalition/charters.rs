@@ -186,6 +186,19 @@ pub fn lack_of_noise(newest: &Roster) -> Option<String> {
     })
 }
 
+pub fn lack_of_fixes(newest: &Roster) -> Option<String> {
+    (newest.version() < Version::NEWEST).then(|| {
+        format!(
+            "this network is on version {} of the protocol, in which an old time can be replayed to \
+             a phone, a link that loses a batch may escape its cut, and a corrected petition can \
+             still take effect; once servers and apps are upgraded, its seats can end that with \
+             `lanternwire coalition amend --protocol {}`",
+            newest.version(),
+            Version::NEWEST
+        )
+    })
+}
+
 pub(super) fn date(network: &Network, round: Round) -> String {
     let ms = network.start_ms().saturating_add(round.0.saturating_mul(network.round_ms()));
     let time = i64::try_from(ms).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());

@@ -7,7 +7,7 @@ use lanternwire_crypto::Signature;
 use lanternwire_founding::{BeaconShare, Card, Ceremony, FoundingCharter};
 use lanternwire_node::{Home, files};
 use lanternwire_protocol::{
-    Address, Digest, Endpoint, Genesis, Identity, Network, Signed, SignedGenesis, codec,
+    Address, Digest, Endpoint, Genesis, Identity, Network, Signed, SignedGenesis, Version, codec,
 };
 use rand::Rng as _;
 
@@ -49,8 +49,12 @@ impl Begin {
                 toml::to_string(&meeting)?.as_bytes(),
             )?;
         }
-        let charter =
-            FoundingCharter { name: self.name, start_ms: now_ms(), params: self.size.choose() };
+        let charter = FoundingCharter {
+            protocol: Version::NEWEST,
+            name: self.name,
+            start_ms: now_ms(),
+            params: self.size.choose(),
+        };
         files::write(&path, toml::to_string(&charter)?.as_bytes())?;
         println!("\nWrote {}.", path.display());
         println!("Next: each founder runs `lanternwire coalition join` on this folder.");
@@ -66,17 +70,27 @@ impl Begin {
 pub fn read_charter(ceremony: &Path) -> Result<FoundingCharter> {
     let path = ceremony.join(CHARTER);
     let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
-    checked(charter).with_context(|| format!("{} is wrong", path.display()))
+    // `finish` may be run again years later, on a backup of the keys.
+    let is_signed = ceremony
+        .read_dir()?
+        .flatten()
+        .any(|file| file.path().extension().is_some_and(|it| it == "signature" || it == "papers"));
+    checked(charter, is_signed).with_context(|| format!("{} is wrong", path.display()))
 }
 
 /// The name and the start can never change, so a charter is held to all that `begin` would write.
-fn checked(charter: FoundingCharter) -> Result<FoundingCharter> {
+fn checked(charter: FoundingCharter, is_signed: bool) -> Result<FoundingCharter> {
     let name = super::name(&charter.name).map_err(|advice| anyhow!("for its name, {advice}"))?;
     let (start_ms, now) = (charter.start_ms, now_ms());
     ensure!(
-        start_ms.abs_diff(now) <= YEAR_MS,
+        is_signed || start_ms.abs_diff(now) <= YEAR_MS,
         "start_ms is {start_ms}, which is over a year from now; it counts milliseconds since 1970, \
          and by this machine's clock now is {now}"
+    );
+    let (protocol, newest) = (charter.protocol, Version::NEWEST);
+    ensure!(
+        (Version::FIRST..=newest).contains(&protocol),
+        "protocol is {protocol}; set it between 1 and {newest}"
     );
     charter.params.check()?;
     Ok(FoundingCharter { name, ..charter })
@@ -234,6 +248,15 @@ mod tests {
     use lanternwire_protocol::Params;
 
     use super::*;
+
+    #[test]
+    fn a_charter_that_has_been_signed_is_read_however_long_ago_it_started() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(CHARTER), "name = 'Trial'\nstart_ms = 0").unwrap();
+        assert!(read_charter(folder.path()).is_err());
+        std::fs::write(folder.path().join("founder.signature"), "").unwrap();
+        assert_eq!(read_charter(folder.path()).unwrap().protocol, Version::FIRST);
+    }
 
     #[test]
     fn what_a_charter_leaves_out_is_what_a_new_one_would_have_stated() {

@@ -9,7 +9,8 @@ use lanternwire_directory::{BadChange, Ledger, Past};
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{
-    Address, Admission, Change, Network, NodeId, Replica, Round, Signed, Succession, codec, fold,
+    Address, Admission, Change, Network, NodeId, Replica, Round, Signed, Succession, Version,
+    codec, fold,
 };
 
 use super::keys::{self, Keys};
@@ -52,6 +53,13 @@ impl Newsroom {
         let is_again = self.out.join("root.key").exists();
         let asks = is_again || self.replace_root;
         let ledger = if asks { newest(&network)? } else { Ledger::founding(&network) };
+        // A first petition needs no network, but its form goes by the version that is in force.
+        let found = (!asks && network.known().version() < Version::NEWEST)
+            .then(|| Witnesses::find(&network).ok());
+        let roster = match found.flatten() {
+            _ if asks => ledger.roster().clone(),
+            found => found.map_or(network.known(), |found| found.newest),
+        };
         let replaces = self.replace_root.then(|| root_of(&ledger, &self.name)).transpose()?;
         let root_key = keys.first_root()?;
         let root = root_key.id();
@@ -64,7 +72,7 @@ impl Newsroom {
         let admit = |replicas| {
             let newsroom =
                 lanternwire_protocol::Newsroom { name: self.name.clone(), root, replicas };
-            Admission { network: network.id(), newsroom }
+            roster.admission(newsroom)
         };
         let folder = |place: usize| self.out.join(format!("mailbox-{}", place + 1));
         let key_in = |place| files::read_identity(&folder(place).join(Home::IDENTITY)).ok();

@@ -300,6 +300,7 @@ pub fn show(network: &Network) -> Result<()> {
             println!("Running servers that don't speak version {later} yet: {behind}");
         }
     }
+    charters::lack_of_fixes(roster).inspect(|lack| println!("WARNING: {lack}."));
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
     for seat in roster.seats.iter().map(|seat| &seat.body) {

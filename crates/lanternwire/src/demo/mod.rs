@@ -100,6 +100,7 @@ fn spec() -> Spec {
     let params =
         Params { round_ms: 500, epoch_rounds: 40, slot_rounds: 1, lanes: 2, ..Params::default() };
     let mut spec = Spec::named(params, 4, 2 * HOPS, 1);
+    spec.version = lanternwire_protocol::Version::NEWEST;
     spec.name = "Demo coalition".into();
     spec.newsrooms[0].name = NEWSROOM.into();
     spec

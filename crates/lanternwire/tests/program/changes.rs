@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 
-use crate::coalition::{Coalition, FOUNDERS, found};
+use crate::coalition::{Coalition, FOUNDERS, found, found_with};
 use crate::support::{eventually, lanternwire, passes};
 
 const GENESIS: &str = "--genesis genesis.bin";
@@ -57,9 +57,29 @@ fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
     it.refused("coalition export --genesis ada/genesis.bin --out genesis.bin", "already holds");
 }
 
+fn found_on_the_first_version() -> Coalition {
+    found_with(|charter| charter.replace("protocol = 3", "protocol = 1"))
+}
+
+#[test]
+fn a_new_network_has_the_newest_version_and_an_older_one_is_told_to_switch() {
+    let new = found(0);
+    assert!(new.shows("with version 3 of") && !new.shows("WARNING"));
+    drop(new);
+    let mut old = found_on_the_first_version();
+    assert!(old.shows("amend --protocol 3"));
+    assert_eq!(old.doctor("ada/witness", "protocol")["result"], "warn");
+    sign(&old, "--protocol 3");
+    old.step(&format!("submit --wait {GENESIS} charter.petition"));
+    assert!(!old.shows("WARNING"));
+    // A new newsroom may have the genesis from before the switch.
+    let at = [(); 3].map(|()| old.address());
+    passes(old.path(), &petition_for(&old, &at));
+}
+
 #[test]
 fn a_network_without_noise_says_so_and_so_does_a_server_that_it_has_left_behind() {
-    let mut it = found(0);
+    let mut it = found_on_the_first_version();
     let [first, second, third, relay] = [(); 4].map(|()| it.address());
     let (replicas, public) =
         (format!("--replica {first} --replica {second} --replica {third}"), it.port());

@@ -97,6 +97,10 @@ fn put_off(charter: &str, days: u64) -> String {
 }
 
 pub fn found(days_to_start: u64) -> Coalition {
+    found_with(|charter| put_off(charter, days_to_start))
+}
+
+pub fn found_with(edit: impl Fn(&str) -> String) -> Coalition {
     let (folder, ports) = (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(39).unwrap());
     let mut it = Coalition { servers: Vec::new(), folder, ports };
     it.step("begin ceremony --name Test");
@@ -106,7 +110,7 @@ pub fn found(days_to_start: u64) -> Coalition {
     let text = text
         .replace("epoch_rounds = 900", "epoch_rounds = 12")
         .replace("slot_rounds = 12", "slot_rounds = 2");
-    let text = put_off(&text, days_to_start);
+    let text = edit(&text);
     fs::write(&charter, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
 
     for name in FOUNDERS {
@@ -255,7 +259,11 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
             restart_at_the_old_address(it, &home, &old_settings);
             it.refused(&hasty, "doesn't answer");
             it.stop("left");
-            start_with_anothers_key(it, &home, "post/mailbox-2");
+            let settings = fs::read(it.path().join(&home).join("node.toml")).unwrap();
+            // It says so only once it has all that the running peer does.
+            start_with_anothers_key(it, &settings, |status| {
+                status["problems"].to_string().contains("can't reach a replica that may hold mail")
+            });
         }
         it.stop(&home);
         fs::remove_dir_all(it.path().join(&home).join("data")).unwrap();
@@ -273,6 +281,11 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
             it.doctor(&home, "ports")["detail"].to_string().contains(&reached)
         });
     }
+    // With both peers running, only its address keeps this one from being ready.
+    // The true one is stopped, or its later writes would make this disk seem put back.
+    it.stop("post/mailbox-2");
+    start_with_anothers_key(it, &old_settings, |status| status["caught_up"] == true);
+    it.start("post/mailbox-2");
     let list = "desk --home desk --name editor --passphrase-file desk.phrase list";
     eventually("the desk follows its replicas", || {
         String::from_utf8_lossy(&run(it.path(), list).stdout).contains("stranded")
@@ -295,11 +308,13 @@ fn restart_at_the_old_address(it: &mut Coalition, home: &str, settings: &[u8]) {
     }
 }
 
-/// The new server is given the wrong replica's key, while that replica runs where it is listed.
-fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
-    fs::create_dir(it.path().join("mistake")).unwrap();
-    for (from, file) in [(home, "node.toml"), (other, "identity.key"), (other, "genesis.bin")] {
-        fs::copy(it.path().join(from).join(file), it.path().join("mistake").join(file)).unwrap();
+/// A server is given the wrong replica's key, while that replica runs where it is listed.
+fn start_with_anothers_key(it: &mut Coalition, settings: &[u8], has_copied: fn(&Value) -> bool) {
+    let home = it.path().join("mistake");
+    fs::create_dir(&home).unwrap();
+    fs::write(home.join("node.toml"), settings).unwrap();
+    for file in ["identity.key", "genesis.bin"] {
+        fs::copy(it.path().join("post/mailbox-2").join(file), home.join(file)).unwrap();
     }
     it.start("mistake");
     eventually("it says where its key is listed", || {
@@ -310,12 +325,11 @@ fn start_with_anothers_key(it: &mut Coalition, home: &str, other: &str) {
     eventually("it has copied the mail and the keys", || {
         let status = it.own_status("mistake");
         assert_ne!(status["ready"], true);
-        // It says so only once it has all that the running peer does.
-        status["problems"].to_string().contains("can't reach a replica that may hold mail")
-            && status["key_periods"].as_u64() > Some(0)
+        has_copied(&status) && status["key_periods"].as_u64() > Some(0)
     });
     assert_eq!(it.doctor("mistake", "ports")["result"], "fail");
     it.stop("mistake");
+    fs::remove_dir_all(home).unwrap();
 }
 
 /// Dev's machine is lost, and cleo's reboots. With ben down afterwards, an epoch needs the new key's vote.

@@ -46,7 +46,9 @@ pub enum BadChange {
     NoRelay,
     #[error("no newsroom with that root key is listed")]
     NoNewsroom,
-    #[error("that newsroom has closed; to come back, it needs a new root key")]
+    #[error(
+        "that newsroom has closed, or that root key was replaced; to come back, it needs a new root key"
+    )]
     Closed,
     #[error("its root key holds no seat here; a new seat comes by `coalition amend --add-seat`")]
     NoSeat,
@@ -75,6 +77,11 @@ pub enum BadChange {
     Applied,
     #[error("a later change has replaced it; make a new one, with new keys")]
     Replaced,
+    #[error(
+        "the newsroom's listing or the protocol's version has changed since it was made; run \
+         `lanternwire coalition newsroom` again"
+    )]
+    Outdated,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
     #[error("another charter has taken effect since it was proposed; propose it again")]
@@ -118,7 +125,7 @@ fn fits(name: &str) -> bool {
 }
 
 pub(crate) fn admission_digest(admission: &Admission) -> Digest {
-    Digest::of("lanternwire/1/admitted", &[&codec::bare(admission)])
+    Digest::of("lanternwire/1/admitted", &[&codec::bare(&(admission.network, &admission.newsroom))])
 }
 
 impl Ledger {
@@ -257,6 +264,8 @@ impl Ledger {
             Withdrawn::Newsroom(root) => match self.roster().mailbox_of_newsroom(root) {
                 Some(mailbox) if self.roster().closure(mailbox).is_none() => Ok(()),
                 None if !record.withdrawn.contains(&root) => Err(BadChange::NoNewsroom),
+                // It may have been replaced, and its newsroom be open.
+                None if self.roster().listing_of(root).is_some() => Err(BadChange::NoNewsroom),
                 _ => Err(BadChange::Applied),
             },
         }
@@ -288,6 +297,8 @@ impl Ledger {
     ) -> Result<Subject, BadChange> {
         self.is_ours(admission.network)?;
         let Newsroom { name, root, replicas } = &admission.newsroom;
+        // That names the key which it replaces, so one that was made before a switch still holds.
+        let is_succession = admission.follows.is_none() && listed != self.roster().newsrooms;
         if !self.is_name(name)
             || !(1..=MAX_REPLICAS).contains(&replicas.len())
             || !replicas.iter().all(|replica| replica.address.is_well_formed())
@@ -299,6 +310,8 @@ impl Ledger {
             Err(BadChange::Closed)
         } else if self.has_applied(admission) {
             Err(BadChange::Replaced)
+        } else if admission.follows != self.roster().listing_of(*root) && !is_succession {
+            Err(BadChange::Outdated)
         } else if self.takes_a_name(&admission.newsroom, listed) {
             Err(BadChange::Malformed("another newsroom has that name"))
         } else if listed.iter().all(|one| one.root != *root)

@@ -40,7 +40,10 @@ impl Ledger {
         let is_in_the_way = |(other, item): &(Subject, &Item)| {
             // A lying seat can get its move past the witnesses, and must block nothing by that.
             let clashes = |held| seats_clash(change, held) && self.check_new(held).is_ok();
-            *other == subject || matches!(item, Item::Change(held) if clashes(held))
+            // A draw that is under way may switch without it, and so void it.
+            let would_void = matches!(change, Change::Newsroom(all) if all[0].body.follows.is_none())
+                && matches!(item, Item::Change(Change::Charter(next)) if next.signed.charter.version >= Version::ORDERED_ADMISSIONS);
+            *other == subject || would_void || matches!(item, Item::Change(held) if clashes(held))
         };
         let drops_one = || {
             let related =

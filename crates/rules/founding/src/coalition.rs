@@ -3,7 +3,7 @@
 use lanternwire_crypto::Rng;
 use lanternwire_protocol::{
     Address, BadGenesis, Endpoint, Genesis, Identity, Member, Network, Newsroom, Params, Replica,
-    Seat, Signed, SignedGenesis,
+    Seat, Signed, SignedGenesis, Version,
 };
 
 use crate::BeaconShare;
@@ -39,6 +39,7 @@ pub struct NewsroomKeys {
 /// What to found.
 #[derive(Clone, Debug)]
 pub struct Spec {
+    pub version: Version,
     pub name: String,
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
@@ -77,6 +78,7 @@ impl Spec {
             replicas: (0..3).map(|replica| at(format!("mailbox-{n}-{replica}"))).collect(),
         };
         Self {
+            version: Version::FIRST,
             name: "Test".to_owned(),
             start_ms: 0,
             params,
@@ -113,6 +115,7 @@ impl Coalition {
         };
         let member = |(operator, key): (String, &Identity)| Member { id: key.id(), operator };
         let mut genesis = Genesis {
+            version: spec.version,
             name: spec.name,
             start_ms: spec.start_ms,
             params: spec.params.stated(),

@@ -41,7 +41,11 @@ fn founders_who_deal_again_with_proofs_reach_the_same_genesis_and_shares() {
     let (name, start_ms, params) =
         (network.name().to_owned(), network.start_ms(), network.genesis().params);
     let cards = founders.iter().map(|one| file(&one["card"])).collect();
-    let ceremony = Ceremony::new(FoundingCharter { name, start_ms, params }, cards).unwrap();
+    let ceremony = Ceremony::new(
+        FoundingCharter { protocol: Default::default(), name, start_ms, params },
+        cards,
+    )
+    .unwrap();
     let root = |one: &Value| Identity::from_seed(unhex(&one["root_secret"]).try_into().unwrap());
     let deals: Vec<_> = founders.iter().map(|one| ceremony.deal(&root(one)).unwrap()).collect();
     for one in &founders {

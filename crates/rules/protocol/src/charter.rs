@@ -103,7 +103,7 @@ impl Charter {
             seats: genesis.seats.iter().map(SeatKeys::of).collect(),
             params: genesis.params,
             beacon: Dealing::founding(genesis).digest(),
-            version: Version::FIRST,
+            version: genesis.version,
             expires: Round(Self::LIFE_DAYS * DAY_MS / genesis.params.round_ms),
         }
     }

@@ -64,3 +64,27 @@ pub fn read_last<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Opt
     let mut rest = Vec::new();
     (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest)).transpose()
 }
+
+/// A value that begins with a string, after a field that earlier releases lack. That field is left out if
+/// it is `None`, and otherwise follows a length that no string has.
+pub struct Prefixed<P, T>(pub Option<P>, pub T);
+
+const PREFIX_MARK: [u8; 4] = u32::MAX.to_le_bytes();
+
+impl<P: BorshSerialize, T: BorshSerialize> BorshSerialize for Prefixed<P, T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.iter().try_for_each(|prefix| (PREFIX_MARK, prefix).serialize(writer))?;
+        self.1.serialize(writer)
+    }
+}
+
+impl<P: BorshDeserialize, T: BorshDeserialize> BorshDeserialize for Prefixed<P, T> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match <[u8; 4]>::deserialize_reader(reader)? {
+            PREFIX_MARK => {
+                Self(Some(P::deserialize_reader(reader)?), T::deserialize_reader(reader)?)
+            }
+            len => Self(None, T::deserialize_reader(&mut len.chain(reader))?),
+        })
+    }
+}

@@ -42,7 +42,7 @@ impl Delta {
         if *newsrooms == base.newsrooms {
             newsrooms.clear();
         }
-        if new.directory.version() >= Version::LEAN_DELTAS && *holders == base.holders {
+        if new.directory.amended_version() >= Version::LEAN_DELTAS && *holders == base.holders {
             holders.clear();
         }
         let numbered = base.relays().zip(0..=u16::MAX);
@@ -102,7 +102,9 @@ impl Delta {
             new.directory.seats.clone_from(&base.seats);
         }
         new.directory.charters.splice(..0, base.charters.iter().cloned());
-        if new.directory.version() >= Version::LEAN_DELTAS && new.directory.holders.is_empty() {
+        if new.directory.amended_version() >= Version::LEAN_DELTAS
+            && new.directory.holders.is_empty()
+        {
             new.directory.holders.clone_from(&base.holders);
         }
         let Directory { params, holders, .. } = &new.directory;

@@ -116,8 +116,8 @@ impl Directory {
         self.charters.last().map(|one| one.charter.digest())
     }
 
-    /// The protocol's version that is in force.
-    pub fn version(&self) -> Version {
+    /// The version that its own charters name. Until it has one, the genesis's is in force.
+    pub fn amended_version(&self) -> Version {
         self.charters.last().map_or(Version::FIRST, |one| one.charter.version)
     }
 

@@ -1,6 +1,7 @@
 //! The signed genesis: the one thing that every node and phone is given, and trusts.
 
 use std::collections::BTreeSet;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +21,10 @@ pub const MAX_AUTHORITIES: usize = 31;
 pub const MAX_RELAYS: usize = 5000;
 pub const MAX_MAILBOXES: usize = 512;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Genesis {
+    /// The version of the protocol that the network starts on.
+    pub version: Version,
     pub name: String,
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
@@ -33,6 +36,21 @@ pub struct Genesis {
     pub newsrooms: Vec<Newsroom>,
     /// The founding relays. Others join by invitation.
     pub relays: Vec<Member>,
+}
+
+impl BorshSerialize for Genesis {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { version, name, start_ms, params, seats, beacon, newsrooms, relays } = self;
+        version.write_before((name, start_ms, params, seats, beacon, newsrooms, relays), writer)
+    }
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, (name, start_ms, params, seats, beacon, newsrooms, relays)) =
+            Version::read_before(reader)?;
+        Ok(Self { version, name, start_ms, params, seats, beacon, newsrooms, relays })
+    }
 }
 
 /// An authority's online keys and addresses. A higher serial replaces a lower.
@@ -103,6 +121,8 @@ pub enum BadGenesis {
          most {MAX_MAILBOXES} mailboxes"
     )]
     Size,
+    #[error("it starts on version {0} of the protocol; upgrade this program")]
+    Version(Version),
     #[error("the key {0} appears in more than one seat or role")]
     Repeated(NodeId),
     #[error("authority {0:?} has not signed it")]
@@ -127,6 +147,9 @@ impl Genesis {
 impl SignedGenesis {
     pub fn verify(self) -> Result<Network, BadGenesis> {
         let genesis = &self.genesis;
+        if genesis.version > Version::NEWEST {
+            return Err(BadGenesis::Version(genesis.version));
+        }
         genesis.params.rules.check()?;
         genesis.params.check()?;
         if !(1..=MAX_AUTHORITIES).contains(&genesis.seats.len())

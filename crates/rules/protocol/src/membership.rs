@@ -1,9 +1,12 @@
 //! How relays and newsrooms join and leave, and how a relay says that it is live.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId};
 
-use crate::{Address, Amendment, Endpoint, Epoch, Round, Seat, Signed};
+use crate::codec::{self, Prefixed};
+use crate::{Address, Amendment, Endpoint, Epoch, Roster, Round, Seat, Signed, Version};
 
 crate::statements! {
     Descriptor => "descriptor",
@@ -63,10 +66,39 @@ pub struct Redemption {
 }
 
 /// An authority's "this newsroom may join, with these replicas."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Admission {
     pub network: Digest,
+    /// Its root's [listing](Roster::listing_of) when it was made, so that it can undo no later change.
+    pub follows: Option<Digest>,
     pub newsroom: Newsroom,
+}
+
+impl Roster {
+    /// An admission that follows this directory.
+    pub fn admission(&self, newsroom: Newsroom) -> Admission {
+        Admission { network: self.network, follows: self.listing_of(newsroom.root), newsroom }
+    }
+
+    /// Names how a root key is listed, or that it isn't. Earlier versions' admissions name nothing.
+    pub fn listing_of(&self, root: NodeId) -> Option<Digest> {
+        let listed = self.newsrooms.iter().find(|one| one.root == root);
+        (self.version() >= Version::ORDERED_ADMISSIONS)
+            .then(|| Digest::of("lanternwire/1/listed", &[&codec::bare(&listed)]))
+    }
+}
+
+impl BorshSerialize for Admission {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.network, Prefixed(self.follows, &self.newsroom)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Admission {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (network, Prefixed(follows, newsroom)) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { network, follows, newsroom })
+    }
 }
 
 /// An authority's "this newsroom takes the place and the mailbox of the one with that root key."

@@ -168,6 +168,11 @@ impl Roster {
         &self.charter
     }
 
+    /// The protocol's version that is in force.
+    pub fn version(&self) -> Version {
+        self.charter.version
+    }
+
     /// Whether its charter and the grace after that are over, at this time since 1970. Retired keys can
     /// sign any date, so only the holder's own clock will do.
     pub fn has_lapsed(&self, network: &Network, wall: Duration) -> bool {

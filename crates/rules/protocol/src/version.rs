@@ -1,6 +1,10 @@
 //! The protocol's versions, which a charter switches on. See "Versions" in `docs/spec/documents.md`.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::codec::Prefixed;
 
 /// A program speaks every version up to its newest, and goes by the one that is in force. So servers
 /// can be upgraded one at a time, and put back until the switch.
@@ -20,13 +24,30 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct Version(pub u8);
 
 impl Version {
-    /// Every network is founded with this one.
+    /// That of a genesis which names none.
     pub const FIRST: Self = Self(1);
     /// From this one on, a [delta](crate::Delta) leaves out the mailboxes' holders if they are unchanged.
     pub const LEAN_DELTAS: Self = Self(2);
     /// From this one on, a phone believes only a [`Reading`](crate::wire::Reading) of the time.
     pub const SIGNED_TIME: Self = Self(3);
+    /// From this one on, an [admission](crate::Admission) names the listing that it follows.
+    pub const ORDERED_ADMISSIONS: Self = Self(3);
     pub const NEWEST: Self = Self::SIGNED_TIME;
+
+    /// Writes it before a value that begins with a string. The first version is left out.
+    pub fn write_before(self, rest: impl BorshSerialize, to: &mut impl Write) -> io::Result<()> {
+        Prefixed((self != Self::FIRST).then_some(self), rest).serialize(to)
+    }
+
+    /// Reads what [`Self::write_before`] wrote.
+    pub fn read_before<T: BorshDeserialize>(from: &mut impl Read) -> io::Result<(Self, T)> {
+        match Prefixed::deserialize_reader(from)? {
+            Prefixed(Some(Self(0 | 1)), _) => {
+                Err(io::Error::other("only later versions are stated"))
+            }
+            Prefixed(version, rest) => Ok((version.unwrap_or_default(), rest)),
+        }
+    }
 }
 
 impl Default for Version {

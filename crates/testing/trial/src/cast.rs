@@ -44,6 +44,7 @@ impl Cast {
             replicas: (0..REPLICAS).map(|n| address(Role::Mailbox, index * REPLICAS + n)).collect(),
         };
         let spec = Spec {
+            version: Default::default(),
             name: "Lab".to_owned(),
             start_ms,
             params: plan.params,

@@ -21,7 +21,7 @@ pub fn ticket(rig: &mut Rig, operator: &str, expires: u64, sponsors: &[usize]) -
 pub fn admission(rig: &Rig, name: &str, root: NodeId, port: u16) -> Change {
     let replicas = vec![Replica { id: root, address: Address { host: "post".into(), port } }];
     let newsroom = Newsroom { name: name.into(), root, replicas };
-    let admission = Admission { network: rig.coalition.network.id(), newsroom };
+    let admission = crate::charters::roster(rig).admission(newsroom);
     let sign = |keys: &AuthorityKeys| Signed::new(admission.clone(), &keys.authority);
     let enough = Thresholds::of(rig.coalition.authorities.len()).some_honest;
     Change::Newsroom(rig.coalition.authorities[..enough].iter().map(sign).collect())

@@ -364,10 +364,10 @@ fn a_version_is_switched_on_only_once_a_quorum_speaks_it() {
     let change = signed(&mut rig, proposal, 0..4);
     rig.hand_in(0, change).unwrap();
     for _ in 0..3 {
-        assert_eq!(rig.next().directory().version(), Version::FIRST);
+        assert_eq!(rig.next().directory().amended_version(), Version::FIRST);
     }
     restart(&mut rig, 4, 2, Version::NEWEST);
-    assert_eq!(rig.next().directory().version(), Version::NEWEST);
+    assert_eq!(rig.next().directory().amended_version(), Version::NEWEST);
     assert!(rig.status(5)["state"].as_str().unwrap().contains("upgrade this program"));
 
     restart(&mut rig, 5, 3, Version::NEWEST);

@@ -42,7 +42,7 @@ fn a_switch_waits_for_a_quorum_of_witnesses_too_and_blocks_no_renewal() {
             signed(&mut rig, proposal, 0..3)
         });
         rig.hand_in(0, switch).unwrap();
-        assert_eq!(rig.next().directory().version(), Version::FIRST);
+        assert_eq!(rig.next().directory().amended_version(), Version::FIRST);
         enact(&mut rig, 0, renewal);
     }
 }

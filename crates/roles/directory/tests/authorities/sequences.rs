@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_directory::{BadChange, Ledger};
-use lanternwire_founding::{AuthorityKeys, NewsroomKeys, Petition, Proposal};
+use lanternwire_founding::{AuthorityKeys, NewsroomKeys, Petition, Proposal, Spec};
 use lanternwire_protocol::*;
 use rand::Rng as _;
 use rand::seq::IteratorRandom;
@@ -18,8 +18,14 @@ use crate::withdrawals::by_key;
 
 const TURNS: usize = 5;
 
+/// The kinds that change who takes part, and all of them.
+const MEMBERSHIP: i32 = 11;
+const ALL: i32 = 16;
+
 struct Run {
     rig: Rig,
+    /// How many kinds of change it draws from.
+    kinds: i32,
     /// By the order in which the rig was given them.
     down: BTreeSet<usize>,
     newsrooms: BTreeMap<NodeId, NewsroomKeys>,
@@ -86,10 +92,10 @@ impl Run {
         let replicas = vec![Replica { id: replica.id(), address: "post:1".parse().unwrap() }];
         let newsroom = Newsroom { name, root: root.id(), replicas };
         self.newsrooms.insert(root.id(), NewsroomKeys { root, replicas: vec![replica] });
-        Admission { network: self.rig.coalition.network.id(), newsroom }
+        roster(&self.rig).admission(newsroom)
     }
 
-    fn charter(&mut self, adds: bool, removes: bool) -> Option<Change> {
+    fn charter(&mut self, adds: bool, removes: bool, edit: fn(&mut Proposal)) -> Option<Change> {
         let (last, mut signers) = (roster(&self.rig), self.running());
         let leaving = last.seats.iter().choose(self.rig.world.rng()).filter(|_| removes);
         let seats = last.seats.len() + usize::from(adds) - usize::from(removes);
@@ -104,7 +110,8 @@ impl Run {
         signers.reverse();
         let expires = Round(self.rig.world.rng().random_range(10_000..20_000));
         let leaving = leaving.map(|seat| seat.signer);
-        let proposal = Proposal { joining, leaving, absent, expires, ..unchanged(&self.rig) };
+        let mut proposal = Proposal { joining, leaving, absent, expires, ..unchanged(&self.rig) };
+        edit(&mut proposal);
         Some(signed(&mut self.rig, proposal, signers))
     }
 
@@ -142,7 +149,7 @@ impl Run {
     fn any_change(&mut self) -> Option<Change> {
         let (last, running) = (roster(&self.rig), self.running());
         let listed = last.newsrooms.iter().choose(self.rig.world.rng());
-        match self.rig.world.rng().random_range(0..11) {
+        match self.rig.world.rng().random_range(0..self.kinds) {
             0 => {
                 Some(ticket(&mut self.rig, "New", 9999, &running).redeem(new_relay(&mut self.rig)))
             }
@@ -171,7 +178,20 @@ impl Run {
                 Some(by_key(&self.rig, Withdrawn::Newsroom(key.id()), key))
             }
             6 => self.new_keys(),
-            kind => self.charter(kind % 2 == 0, kind > 8),
+            kind @ 7..MEMBERSHIP => self.charter(kind % 2 == 0, kind > 8, |_| {}),
+            kind @ (11 | 12) => {
+                let fresh = self.admission(String::new()).newsroom;
+                let newsroom = match kind {
+                    11 => Newsroom { name: fresh.root.short().to_string(), ..listed?.clone() },
+                    _ => Newsroom { replicas: fresh.replicas, ..listed?.clone() },
+                };
+                Some(Change::Newsroom(self.sponsored(last.admission(newsroom))))
+            }
+            13 => self.charter(false, false, |it| it.params.lanes += 1),
+            14 => self.charter(false, false, |it| {
+                it.version = Version::NEWEST.min(Version(it.version.0 + 1))
+            }),
+            _ => self.charter(false, false, |it| it.renews_beacon = true),
         }
     }
 
@@ -239,19 +259,19 @@ impl Run {
     }
 }
 
-fn run(seed: u64, seats: usize) {
-    let mut rig = Rig::new(seed, spec(seats, 8), &[]);
+fn run(seed: u64, seats: usize, (kinds, version): (i32, Version)) {
+    let mut rig = Rig::new(seed, Spec { version, ..spec(seats, 8) }, &[]);
     rig.next();
     let roots = rig.coalition.newsrooms.iter().map(|one| (one.root.id(), one.clone()));
     let (newsrooms, (down, owed, passed_over)) = (roots.collect(), Default::default());
-    let mut run = Run { rig, down, newsrooms, owed, passed_over };
+    let mut run = Run { rig, kinds, down, newsrooms, owed, passed_over };
     (0..TURNS).for_each(|_| run.turn());
     // New keys may just have brought back the seat that a charter was waiting for.
     while run.owed.iter().any(|change| !run.is_held_up(change)) {
         run.next_draw();
     }
 
-    let renewal = run.charter(false, false).unwrap();
+    let renewal = run.charter(false, false, |_| {}).unwrap();
     assert!(run.hand_in(renewal.clone()) && !run.is_held_up(&renewal));
     run.next_draw();
     run.bring_back();
@@ -266,7 +286,12 @@ fn run(seed: u64, seats: usize) {
 }
 
 fn run_all(all: impl IntoIterator<Item = (u64, usize)>) {
-    let has_failed = |&(seed, seats): &_| std::panic::catch_unwind(|| run(seed, seats)).is_err();
+    run_all_with((MEMBERSHIP, Version::FIRST), all);
+}
+
+fn run_all_with(terms: (i32, Version), all: impl IntoIterator<Item = (u64, usize)>) {
+    let has_failed =
+        |&(seed, seats): &_| std::panic::catch_unwind(|| run(seed, seats, terms)).is_err();
     let failed: Vec<_> = Vec::from_iter(all).into_par_iter().filter(has_failed).collect();
     assert!(failed.is_empty(), "these seeds failed, each with its number of seats: {failed:?}");
 }
@@ -285,4 +310,12 @@ fn of_two_charters_that_waited_for_the_same_seats_the_later_comes_in() {
 #[test]
 fn every_change_that_is_taken_takes_effect_in_a_large_coalition() {
     run_all(seeds().step_by(3).map(|seed| (seed, MAX_AUTHORITIES - (seed * 4 % 21) as usize)));
+}
+
+#[test]
+fn so_do_new_names_replicas_parameters_versions_and_seed_keys() {
+    let sizes = |seed| [1 + seed % 7, 1 + seed * 5 % 31].map(|seats| (seed, seats as usize));
+    for (skipped, version) in [Version::FIRST, Version::NEWEST].into_iter().enumerate() {
+        run_all_with((ALL, version), seeds().skip(skipped).step_by(2).flat_map(sizes));
+    }
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use lanternwire_directory::talk::{self, Ballot, Talk};
 use lanternwire_directory::{Archive, Basis, Checked, Document, Item, Report, proposer};
-use lanternwire_founding::Proposal;
+use lanternwire_founding::{Proposal, Spec};
 use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_protocol::*;
 use lanternwire_world::Fate;
 
 use crate::changes::{admission, succession};
 use crate::charters::{applicant, audited, enact, signed, started, unchanged};
-use crate::rig::{ROUND, Rig};
+use crate::rig::{ROUND, Rig, spec};
 
 #[derive(Clone, Copy, Debug)]
 enum Way {
@@ -216,13 +216,75 @@ fn a_report_with_a_rival_change_stays_in_if_a_charter_needs_every_report() {
     assert_eq!(document.directory().seats.len(), 5);
 }
 
-/// What its sponsors signed doesn't say when, so only `submit` can tell.
-#[test]
-#[should_panic(expected = "it is taken")]
-fn a_witness_refuses_a_petition_whose_correction_has_taken_effect() {
-    let mut rig = started(4);
+fn founded_on(version: Version) -> Rig {
+    let mut rig = Rig::new(1, Spec { version, ..spec(4, 5) }, &[]);
+    rig.next();
+    rig
+}
+
+/// Gives the first of two petitions, once the second has taken effect.
+fn with_a_corrected_petition(version: Version) -> (Rig, Change) {
+    let mut rig = founded_on(version);
     let root = Identity::generate(rig.world.rng()).id();
     let [mistyped, corrected] = ["Psot", "Post"].map(|name| admission(&rig, name, root, 9));
     enact(&mut rig, 0, corrected);
+    (rig, mistyped)
+}
+
+#[test]
+fn a_witness_refuses_a_petition_whose_correction_has_taken_effect() {
+    for way in [Way::Gossip, Way::Report] {
+        let (mut rig, mistyped) = with_a_corrected_petition(Version::NEWEST);
+        assert!(rig.hand_in(0, mistyped.clone()).is_err(), "it is taken");
+        assert_eq!(pushed(&mut rig, way, &mistyped, None).directory().newsrooms[1].name, "Post");
+        audited(&rig);
+    }
+}
+
+/// What its sponsors signed doesn't say when, so only `submit` can tell.
+#[test]
+#[should_panic(expected = "it is taken")]
+fn a_corrected_petition_is_refused_before_version_3_too() {
+    let (mut rig, mistyped) = with_a_corrected_petition(Version::FIRST);
     assert!(rig.hand_in(0, mistyped).is_err(), "it is taken");
+}
+
+#[test]
+fn the_builder_itself_brings_back_no_replaced_root_key_from_version_3_on() {
+    let mut rig = founded_on(Version::NEWEST);
+    let (stolen, new) = (rig.coalition.newsrooms[0].root.id(), Identity::generate(rig.world.rng()));
+    let change = succession(&rig, new.id(), 3);
+    enact(&mut rig, 0, change);
+    assert!(audited(&rig).check_change(&admission(&rig, "Gazette", stolen, 1)).is_err());
+}
+
+#[test]
+fn no_petition_is_confirmed_that_a_waiting_switch_could_void() {
+    let mut rig = started(4);
+    let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
+    let switch = signed(&mut rig, proposal, 0..3);
+    let [first, second] = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
+    let [early, late] =
+        [("Post", first), ("Mail", second)].map(|it| admission(&rig, it.0, it.1, 9));
+    rig.hand_in(0, early).unwrap();
+    rig.hand_in(0, switch).unwrap();
+    assert!(rig.hand_in(0, late).is_err());
+    assert!(rig.next().directory().mailbox_of_newsroom(first).is_some());
+    let again = admission(&rig, "Mail", second, 9);
+    enact(&mut rig, 0, again);
+}
+
+/// That is two faults among four seats. The liar could as well say nothing.
+#[test]
+#[should_panic(expected = "documents wait")]
+fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
+    let (mut rig, stale) = with_a_stale_petition();
+    let (last, [down, liar]) = (rig.latest().epoch(), [2, 3].map(|view| proposer_in(&rig, view)));
+    rig.crash([down]);
+    rig.run_to_reports(ROUND);
+    report_only(&mut rig, &[liar], &stale);
+    let muted = rig.seats([liar]);
+    rig.world.watch(move |one| if muted.contains(&one.from) { Fate::Lose } else { Fate::Pass });
+    rig.run(ROUND * 30);
+    assert!(rig.latest().epoch() > last, "documents wait");
 }

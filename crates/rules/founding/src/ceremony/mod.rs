@@ -11,10 +11,13 @@ mod tests;
 
 use std::collections::BTreeSet;
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, MixSecret, Rng, Secret, hpke};
 use lanternwire_protocol::{
-    BadParam, Digest, Genesis, Identity, MAX_AUTHORITIES, NodeId, Params, Seat, Signed, codec,
+    BadParam, Digest, Genesis, Identity, MAX_AUTHORITIES, NodeId, Params, Seat, Signed, Version,
+    codec,
 };
 use rand::SeedableRng;
 
@@ -27,23 +30,31 @@ lanternwire_protocol::statements! {
 }
 
 /// What the founders settle before any keys are made.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    serde::Serialize,
-    serde::Deserialize,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FoundingCharter {
+    /// A ceremony that an earlier release began names none, and stays on the first.
+    #[serde(default)]
+    pub protocol: Version,
     pub name: String,
     /// When round 0 begins, in milliseconds since 1970.
     pub start_ms: u64,
     #[serde(default = "Params::proposed")]
     pub params: Params,
+}
+
+impl BorshSerialize for FoundingCharter {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { protocol, name, start_ms, params } = self;
+        protocol.write_before((name, start_ms, params), writer)
+    }
+}
+
+impl BorshDeserialize for FoundingCharter {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (protocol, (name, start_ms, params)) = Version::read_before(reader)?;
+        Ok(Self { protocol, name, start_ms, params })
+    }
 }
 
 /// One founder. The key that signs this also deals: its root, or its online authority key.
@@ -223,6 +234,7 @@ impl Ceremony {
     fn difference(&self, deal: &Deal) -> Option<String> {
         let fields = |charter: &FoundingCharter| {
             let mut fields = serde_json::json!(charter.params);
+            fields["protocol"] = charter.protocol.0.into();
             fields["name"] = charter.name.clone().into();
             fields["start_ms"] = charter.start_ms.into();
             fields
@@ -237,6 +249,7 @@ impl Ceremony {
     /// Relays and newsrooms join once the network runs.
     fn draft(&self) -> Genesis {
         Genesis {
+            version: self.charter.protocol,
             name: self.charter.name.clone(),
             start_ms: self.charter.start_ms,
             params: self.charter.params,

@@ -14,7 +14,12 @@ fn founders() -> (Ceremony, Vec<Identity>, Vec<Signed<Deal>>) {
     let roots: Vec<_> = made.authorities.iter().map(|keys| keys.root.clone()).collect();
     let seats = made.network.genesis().seats.iter().zip(&roots);
     let cards = seats.map(|(seat, root)| Card::sign(seat.body.clone(), root)).collect();
-    let charter = FoundingCharter { name: "Test".into(), start_ms: 0, params: Params::default() };
+    let charter = FoundingCharter {
+        protocol: Version::NEWEST,
+        name: "Test".into(),
+        start_ms: 0,
+        params: Params::default(),
+    };
     let ceremony = Ceremony::new(charter, cards).unwrap();
     let deals = roots.iter().map(|root| ceremony.deal(root).unwrap()).collect();
     (ceremony, roots, deals)

@@ -38,7 +38,8 @@ impl Rig {
             root: root.id(),
             replicas: vec![Replica { id: replica.id(), address }],
         };
-        let admission = Admission { network: network.id(), newsroom: newsroom.clone() };
+        let admission =
+            Admission { network: network.id(), follows: None, newsroom: newsroom.clone() };
         let change = match replaces {
             None => Change::Newsroom(vec![Signed::new(admission, seat)]),
             Some(replaces) => {
