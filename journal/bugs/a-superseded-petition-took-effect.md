@@ -10,8 +10,10 @@
 
 **Options.** A new field is plainer, but no seat of 0.5.0 could endorse the file. So the number is in how often the root key's own signature is repeated, which every release ignores.
 
-**What is left.** What sponsors sign can't change, so only `submit` sees the number. A lying seat or the `submit` of 0.5.0 can still hand in such a petition, though none that brings back a replaced key.
+**From version 3 on,** an admission names the listing that it follows, and a replaced root joins `withdrawn`, so the builder itself refuses a late one. A witness takes no admission while that switch waits, since it could void it.
+
+**What is left.** Before the switch, what sponsors sign can't change, so only `submit` sees the number. A lying seat or the `submit` of 0.5.0 can still hand in such a petition, though none that brings back a replaced key.
 
 **Also.** The tester saw `retire` count the signature of a seat that had been removed. It and `withdraw` now open the folder as `endorse` does.
 
-**Tests.** `a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address` and `the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing`. `a_witness_refuses_a_petition_whose_correction_has_taken_effect` is expected to fail.
+**Tests.** `a_petition_that_is_handed_in_late_brings_back_no_replaced_key_or_address` and `the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing`. `a_witness_refuses_a_petition_whose_correction_has_taken_effect` holds on version 3, and `a_corrected_petition_is_refused_before_version_3_too` is expected to fail.

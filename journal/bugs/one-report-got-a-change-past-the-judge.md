@@ -24,7 +24,8 @@ We had taken every such petition for a late one. Among servers, only one that br
 The test is `one_such_seat_brings_back_an_earlier_name_that_it_has_confirmed_even_with_a_seat_down`.
 
 **What is left.** A seat of 0.5.0 that reports a stuck charter still keeps a later one out if the quorum needs that seat, since its builder and its report are both fixed. Upgrading it ends that.
-A liar whose report the quorum needs can still push a rival through, though not a stale petition. It could as well stop all documents then.
+A liar whose report the quorum needs can still push a rival through, though not a stale petition. It could as well stop all documents then, by silence: one seat of four down and one lying leave two honest signatures, and a certificate needs three.
+`documents_go_on_with_one_seat_of_four_down_and_another_lying` is expected to fail.
 
 **Cost.** A bad proposal costs a view. If the quorum needs a seat that reports a stale petition, documents wait until the seat that is down returns, and `status` names it.
 

@@ -31,7 +31,7 @@ impl Simulation {
         let is_due =
             |one: &mut Switch| one.at_s <= time.as_secs_f64() && one.submitted < Some(round);
         let Some(switch) = self.switch.take_if(is_due) else { return };
-        let has_it = |one: &Document| one.certified.directory.version() == Version::NEWEST;
+        let has_it = |one: &Document| one.certified.directory.amended_version() == Version::NEWEST;
         if !self.stage.recorder.with(|record| record.documents.values().any(has_it)) {
             self.submit(switch.charter.clone());
             self.switch = Some(Switch { submitted: Some(round), ..switch });
