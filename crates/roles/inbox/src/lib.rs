@@ -17,6 +17,7 @@ pub mod fuzzing;
 mod inheritance;
 mod intake;
 mod keys;
+mod lasting;
 mod letters;
 mod notes;
 mod opening;
@@ -140,7 +141,8 @@ pub struct Shown {
     pub alias: Option<MessageId>,
     pub thread: ThreadKey,
     pub text: lanternwire_message::Body,
-    /// False if it was marked before, and so may have been shown. It is then a recovery, not news.
+    /// False if it may have been shown: it was marked before, or is older than the desk's memory. It
+    /// is then a recovery, not news.
     pub fresh: bool,
     /// Whether its sender did the work that was asked on the card which it wrote to.
     pub worked: bool,
@@ -269,7 +271,7 @@ impl Inbox {
             for event in std::mem::take(&mut self.events) {
                 let Event::Tip(tip) = event else { continue };
                 self.register.add(Name::Taken(tip.id), tip.written.clamp(now, now.plus(1)));
-                self.register.add_mark(self.config.keys.mark(Mark::Shown, tip.id), now.plus(1));
+                self.register.add_lasting(self.config.keys.mark(Mark::Shown, tip.id), now.plus(1));
                 self.reader.release(&tip.id);
                 self.status.tips_shown += u64::from(tip.fresh);
                 self.unshown.0.remove(&tip.id);

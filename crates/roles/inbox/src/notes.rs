@@ -14,6 +14,7 @@ use rand::Rng as _;
 
 use crate::ancestry::Ancestry;
 use crate::feed::Feed;
+use crate::lasting::{WHOLE_FROM, YEAR, lasting, plain};
 use crate::register::{Name, Register};
 use crate::{Config, sealed};
 
@@ -172,10 +173,7 @@ impl Notes {
         least: usize,
         rng: &mut Rng,
     ) -> Bytes {
-        let marks = marks.map(|(mark, era)| (mark, era.0.try_into().unwrap_or(u32::MAX)));
-        let mut marks: Vec<Entry> = marks.collect();
-        marks.sort_by_key(|(_, era)| std::cmp::Reverse(*era));
-        marks.truncate(MAX_MARKS);
+        let marks = newest(marks.collect(), MAX_MARKS);
         let listed = Vec::from_iter(feeds.iter().map(|feed| feed.index.notes.clone()));
         let note = Note {
             network: config.network.id(),
@@ -202,5 +200,27 @@ impl Notes {
         }
         self.unanswered.remove(&replica);
         self.is_due = true;
+    }
+}
+
+/// If some must be left out, the rest say from when they are whole.
+fn newest(mut marks: Vec<(MessageId, Era)>, most: usize) -> Vec<Entry> {
+    marks.sort_by_key(|(_, era)| std::cmp::Reverse(plain(*era)));
+    if marks.len() > most {
+        marks.truncate(most);
+        marks[most - 1] = (WHOLE_FROM, lasting(plain(marks[most - 1].1)).plus(YEAR));
+    }
+    marks.into_iter().map(|(mark, era)| (mark, era.0.try_into().unwrap_or(u32::MAX))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_leaves_marks_out_says_that_it_is_whole_only_after_them() {
+        let marks = [1, 2, 3].map(|number| (MessageId([number; 16]), lasting(Era(number.into()))));
+        let [(kept, _), (WHOLE_FROM, era)] = newest(marks.into(), 2)[..] else { panic!() };
+        assert!(kept == marks[2].0 && Era(era.into()) > marks[1].1);
     }
 }

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Io, Rng, Steady};
-use lanternwire_message::{Era, TAKE_OVER};
+use lanternwire_message::{Annex, Era, TAKE_OVER, take_overs};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_post::papers::{Papers, Spares};
 use lanternwire_post::talk::{Talk, copies};
@@ -156,8 +156,7 @@ impl Publisher {
             return changed;
         }
         let is_new = card.is_none();
-        let card =
-            card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now + 2 * keep, io.rng));
+        let card = card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now, io.rng));
         let waits = is_new && (self.papers.card.is_some() || !config.keys.has_only_its_first());
         // By the round, so that these outrank any that come back on an old disk.
         let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
@@ -184,10 +183,22 @@ impl Publisher {
         self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(step))
     }
 
-    fn new_card(&self, config: &mut Config, lapses: Round, rng: &mut Rng) -> Signed<NewsroomCard> {
+    /// The last card's, unless this one takes over. An earlier release's may have done so just now.
+    fn annex(&self, serial: u32, now: Era) -> Annex {
+        let last = self.papers.card.as_ref().map(|card| &card.body);
+        let kept = last.filter(|last| take_overs(last.serial) == take_overs(serial));
+        kept.and_then(Annex::of).unwrap_or(match take_overs(serial) {
+            0 => Annex::default(),
+            _ => Annex::after_take_over(now),
+        })
+    }
+
+    fn new_card(&self, config: &mut Config, now: Round, rng: &mut Rng) -> Signed<NewsroomCard> {
+        let params = config.network.genesis().params;
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
-        let serial = self.next_serial(config);
-        let (reading_key, desks) = (config.keys.issue(lapses, work_bits, rng), Vec::new());
+        let (serial, lapses) = (self.next_serial(config), now + 2 * params.keep_rounds);
+        let reading_key = config.keys.issue(lapses, work_bits, rng);
+        let desks = vec![self.annex(serial, Era::of(&params, now)).entry()];
         let hand_over = config.hand_over.clone();
         let card = NewsroomCard {
             network,

@@ -18,6 +18,7 @@ use lanternwire_protocol::{Params, Round};
 use lanternwire_store::{Error, Journal};
 
 use crate::Intake;
+use crate::lasting::{self, WHOLE_FROM, lasting};
 
 const FILE: &str = "ledger";
 
@@ -42,7 +43,7 @@ pub(crate) struct Register {
 pub(crate) enum Name {
     /// A tip that the desk's owner has taken, or that has expired.
     Taken(MessageId),
-    /// A tip's mark. It is kept for as long as the tip would be accepted.
+    /// A tip's mark. It is kept for as long as the tip would be accepted, unless it is [`lasting`](mod@lasting).
     Mark(MessageId),
     Niche(MessageId, u8),
     Filled(MessageId, Content),
@@ -183,6 +184,22 @@ impl Register {
         self.add(Name::Mark(mark), Self::mark_era(era));
     }
 
+    pub(crate) fn add_lasting(&mut self, mark: MessageId, era: Era) {
+        self.add_mark(mark, lasting(era));
+    }
+
+    /// Notes when lasting marks began, unless a note has said that.
+    pub(crate) fn begin_lasting(&mut self, now: Era) {
+        if !self.has(Name::Mark(WHOLE_FROM)) {
+            self.add(Name::Mark(WHOLE_FROM), lasting(now));
+        }
+    }
+
+    /// Whether it has the mark of every tip that has been shown since this era began.
+    pub(crate) fn is_whole_since(&self, era: Era) -> bool {
+        self.era_of(Name::Mark(WHOLE_FROM)).is_some_and(|first| first <= lasting(era))
+    }
+
     /// The era that expires when a tip of this one does.
     pub(crate) fn mark_era(era: Era) -> Era {
         era.plus(Tip::LIFE - Era::LIFE)
@@ -220,6 +237,7 @@ impl Register {
         let now = Era::of(params, now.round());
         if self.expired < Some(now) {
             self.add(Name::Horizon, now);
+            lasting::age(&mut self.names, now);
             self.is_saved &= self.names.extract_if(.., |_, era| era.has_expired(now)).count() == 0;
             (self.shut, self.expired) = (count_shut(&self.names), Some(now));
         }

@@ -9,6 +9,7 @@ use lanternwire_protocol::Round;
 
 use crate::feed::{self, Feed, UP_ROUNDS};
 use crate::keys::Mark;
+use crate::lasting::lasting;
 use crate::posting::Posting;
 use crate::register::Register;
 use crate::tips::MAX_UNSHOWN;
@@ -196,6 +197,7 @@ impl Inbox {
     /// Reads pools, and leaves the note that follows each.
     fn read(&mut self, round: Round, io: &mut Io) {
         let now = io.now.steady;
+        self.register.begin_lasting(self.era());
         if !self.erased.is_empty() {
             for id in std::mem::take(&mut self.erased) {
                 self.mark(Mark::Deleted, id, self.era().plus(1));
@@ -212,7 +214,7 @@ impl Inbox {
         let is_awaited = now - self.asked < self.params.rounds(UP_ROUNDS) || self.beat.is_none();
         self.notes.is_due |= is_awaited && self.notes.is_unwritten();
         // The register gets a tip's mark only once it is shown, so a crash before its note leaves it new.
-        let (keys, era) = (&self.config.keys, Register::mark_era(self.era().plus(1)));
+        let (keys, era) = (&self.config.keys, lasting(Register::mark_era(self.era().plus(1))));
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));
         self.notes.post(
             (&self.config, self.register.marks().chain(unshown)),

@@ -101,7 +101,10 @@ impl Inbox {
     fn take_tip(&mut self, tip: Tip, name: MessageId, asked: u8, life: u64) -> Taken {
         // It expires here a little before any copy of the desk forgets its mark.
         let soon = Era::of(&self.params, self.confirmed.round() + Schedule::SLICE_ROUNDS);
-        let expired = tip.written.plus(life) <= soon.max(self.register.horizon());
+        let is_past = |era: Era| era.plus(life) <= soon.max(self.register.horizon());
+        let written = Era(tip.written.0.saturating_sub(tip.waited.into()));
+        let expired = is_past(tip.written);
+        let may_be_forgotten = is_past(written) && !self.register.is_whole_since(written);
         // A phone may seal a tip afresh, and both sealings may open here.
         let (id, alias) = tip.ids(name);
         let ids = || std::iter::once(id).chain(alias);
@@ -120,7 +123,7 @@ impl Inbox {
             return Taken::Dropped;
         }
         let (worked, intake) = (tip.work_bits(&network.id(), *mailbox) >= asked, self.intake.0);
-        let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown));
+        let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown) && !may_be_forgotten);
         // Only a new tip makes its phone the latest, since a restored desk reads the old ones again.
         let is_heard = worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread);
         if is_heard {
@@ -141,7 +144,7 @@ impl Inbox {
             self.register.add(Name::Shut(name), self.era());
             return Taken::Left(intake);
         }
-        let Tip { thread, written, number, seen, text, rank, .. } = tip;
+        let Tip { thread, number, seen, text, rank, .. } = tip;
         let tip = Shown { id, alias, thread, text, fresh, worked, written, number, rank, seen };
         self.unshown.0.insert(id);
         self.unshown.1 += weight(&tip);
@@ -150,7 +153,7 @@ impl Inbox {
     }
 
     pub(crate) fn mark(&mut self, mark: Mark, tip: MessageId, era: Era) {
-        self.register.add_mark(self.config.keys.mark(mark, tip), era);
+        self.register.add_lasting(self.config.keys.mark(mark, tip), era);
         self.notes.owe();
     }
 

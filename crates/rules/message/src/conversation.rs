@@ -181,13 +181,14 @@ impl Conversation {
     fn next_heading(&mut self, written: Era, stamp: u64) -> Heading {
         let number = self.tips;
         self.tips = number.saturating_add(1);
-        Heading { rank: 0, written, number, stamp, former: None }
+        Heading { rank: 0, written, number, stamp, former: None, waited: 0 }
     }
 
     /// For sealing afresh a tip that has no stamp, and has had so many `later` ones.
     pub fn heading_of(&self, params: &Params, tip: &SealedTip, later: u32) -> Heading {
         let number = self.tips.saturating_sub(later + 1);
-        Heading { rank: 0, written: tip.written(params), number, stamp: 0, former: Some(tip.id) }
+        let (written, former) = (tip.written(params), Some(tip.id));
+        Heading { rank: 0, written, number, stamp: 0, former, waited: 0 }
     }
 
     /// Whether the letter says that a journalist has opened any sealing of this tip.
@@ -232,13 +233,13 @@ impl Conversation {
         seen: Seen,
         params: &Params,
         card: &NewsroomCard,
-        Heading { rank, written, number, stamp, former }: Heading,
+        Heading { rank, written, number, stamp, former, waited }: Heading,
         text: impl Into<crate::Body>,
         rng: &mut Rng,
     ) -> SealedTip {
         assert_eq!(card.mailbox, self.mailbox, "a thread key goes to one newsroom only");
         let (thread, nonce) = (self.key(), self.nonce);
-        Tip { thread, nonce, written, number, seen, text: text.into(), stamp, former, rank }
+        Tip { thread, nonce, written, number, seen, text: text.into(), stamp, former, rank, waited }
             .seal(params, card, rng)
     }
 
@@ -250,7 +251,7 @@ impl Conversation {
     /// Begins a tip that only tells the desk of the series. It uses up no number.
     pub fn announce(&self, rng: &mut Rng) -> Heading {
         let stamp = rng.random_range(1..=u64::MAX);
-        Heading { rank: 0, written: Era(0), number: self.tips, stamp, former: None }
+        Heading { rank: 0, written: Era(0), number: self.tips, stamp, former: None, waited: 0 }
     }
 
     /// A tag for one of the reader's wants, or `None` if no date is left for now. Store the

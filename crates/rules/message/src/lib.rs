@@ -7,6 +7,7 @@
 //! | Phone and desk | [`Conversation`], [`SealedTip`], [`Cell`] | [`envelope::Envelope`], [`Tip`], [`ThreadKey`], [`Letter`], [`Table`] |
 //! | Phone and witness | [`Filing`] | [`Docket`] |
 
+mod annex;
 mod body;
 mod cell;
 mod complaint;
@@ -25,6 +26,7 @@ mod tag;
 mod thread;
 mod tip;
 
+pub use annex::Annex;
 pub use body::Body;
 pub use cell::Cell;
 pub use complaint::{Docket, Filing, Progress};

@@ -1,7 +1,7 @@
 //! A message from a source to a desk, sealed in an envelope to the newsroom's reading key. Sealing
 //! the same text twice makes two messages, unless both sealings have one stamp.
 
-use std::io::Read;
+use std::io::{Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridSecret, MixSecret, Rng, aead, hpke};
@@ -39,6 +39,15 @@ pub struct Tip {
     pub former: Option<MessageId>,
     /// Higher for a tip that was written later, on any phone. 0 if that is not known.
     pub rank: u64,
+    /// The eras from its writing until `written`, in a tip that would otherwise have expired unsent.
+    /// A copy of its phone may have sent it in any of them.
+    #[borsh(serialize_with = "unless_zero")]
+    pub waited: u32,
+}
+
+/// Padding reads as zero, so a tip that has not waited takes no more room.
+fn unless_zero(eras: &u32, to: &mut impl Write) -> std::io::Result<()> {
+    if *eras == 0 { Ok(()) } else { eras.serialize(to) }
 }
 
 /// What a tip keeps when it is sealed afresh, to a key that has replaced another.
@@ -49,6 +58,8 @@ pub struct Heading {
     pub(crate) number: u32,
     pub(crate) stamp: u64,
     pub(crate) former: Option<MessageId>,
+    #[borsh(skip)]
+    pub(crate) waited: u32,
 }
 
 /// Replies that the source had received, each named by the start of its id. It says nothing of
@@ -85,6 +96,12 @@ pub fn check_text(text: &str) -> Result<(), BadText> {
 }
 
 impl Heading {
+    /// For one sealing in a later era, to a card that has an [`Annex`](crate::Annex).
+    pub fn renewed(self, now: Era) -> Self {
+        let waited = now.0.saturating_sub(self.written.0).try_into().unwrap_or(u32::MAX);
+        Self { written: self.written.plus(waited.into()), waited, ..self }
+    }
+
     /// Reads one as version 0.4.0 stored it, with no rank.
     pub fn read_released(stored: &mut impl Read) -> std::io::Result<Self> {
         Self::deserialize_reader(&mut [0; size_of::<u64>()].chain(stored))
@@ -116,7 +133,7 @@ impl Tip {
     /// The bits of a [`Tip::number`] that count. Those above them tell one phone from another.
     pub const COUNT_BITS: u32 = 16;
 
-    /// The eras for which a desk accepts a tip and remembers its id, the tip's own included. A
+    /// The eras for which a desk accepts one sealing of a tip, the sealing's own included. A
     /// locked phone may take that long to send it.
     pub const LIFE: u64 = 36;
 
@@ -176,7 +193,8 @@ impl Tip {
             unpad(&plain)?;
         check_text(&text).ok()?;
         let (seen, text) = (Seen::of(last), text.into());
-        Some(Self { thread, nonce, written, number, seen, text, stamp: 0, former: None, rank: 0 })
+        let (stamp, former, rank, waited) = Default::default();
+        Some(Self { thread, nonce, written, number, seen, text, stamp, former, rank, waited })
     }
 
     /// The work done for this tip's thread.
@@ -238,7 +256,8 @@ mod tests {
     fn a_tip_is_read_with_any_number_of_its_last_zeros_left_out() {
         let (nonce, written, number, seen, stamp, former, rank) = Default::default();
         let (thread, text) = (ThreadKey(Secret([1; 32])), "text\0".into());
-        let tip = Tip { thread, nonce, written, number, seen, text, stamp, former, rank };
+        let tip =
+            Tip { thread, nonce, written, number, seen, text, stamp, former, rank, waited: 0 };
         let mut bytes = borsh::to_vec(&tip).unwrap();
         while bytes.pop() == Some(0) {
             assert!(Tip::decode(&bytes) == Some(tip.clone()), "{} bytes", bytes.len());

@@ -90,6 +90,15 @@ fn a_reply_that_another_copy_of_the_desk_has_erased_is_shown_as_withdrawn() {
 
 #[test]
 fn a_backup_that_outlasts_the_mark_of_an_erasure_does_not_send_the_reply_that_it_has_queued() {
+    assert_eq!(state_of_a_long_erased_reply(true), State::Expired);
+}
+
+#[test]
+fn nor_does_one_as_old_that_finds_the_mark() {
+    assert_eq!(state_of_a_long_erased_reply(false), State::Withdrawn);
+}
+
+fn state_of_a_long_erased_reply(are_notes_lost: bool) -> State {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
     office.with(|desk, ada, io| desk.reply(ada, thread, "withdrawn", io)).unwrap();
@@ -97,12 +106,18 @@ fn a_backup_that_outlasts_the_mark_of_an_erasure_does_not_send_the_reply_that_it
     office.erase(thread);
     office.settle();
     (0..11).for_each(|_| office.stay_away(20));
+    for replica in office.rig.replicas.clone().into_iter().filter(|_| are_notes_lost) {
+        office.rig.world.kill(replica);
+        *office.rig.world.disk(replica) = Default::default();
+        office.rig.world.start(replica).unwrap();
+    }
     office.restore(&backup);
-    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+    let end_trial = if are_notes_lost { Desk::take_over } else { Desk::rotate };
+    office.with(|desk, ada, io| end_trial(desk, ada, io)).unwrap();
     office.rig.run(4);
     office.settle();
     assert_eq!(office.rig.replies(0, &mut source), [""; 0]);
-    assert_eq!(office.states(thread)[1], State::Expired);
+    office.states(thread)[1]
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::{Duration, Rng, Wall};
-use lanternwire_message::{Conversation, Era, Heading, Side, Tip, take_overs};
+use lanternwire_message::{Annex, Conversation, Era, Heading, Side, Tip, take_overs};
 use lanternwire_protocol::{MailboxId, Params, Round};
 
 pub use self::addressee::Addressee;
@@ -55,6 +55,9 @@ struct Thread {
     must_announce: bool,
     was_served: bool,
     reads: Reads,
+    /// The last day on which it had a network, and how many such there have been since the unlock.
+    #[borsh(skip)]
+    days_open: (u64, u8),
 }
 
 /// What one call on a phone's mail needs.
@@ -131,6 +134,11 @@ impl Mail {
     /// Whether a conversation has a tip on its way, or a look for replies that is not over.
     pub fn is_busy_with(&self, thread: ThreadId) -> bool {
         self.threads.get(&thread).is_some_and(Thread::is_busy)
+    }
+
+    /// Whether a conversation's reads say which desk's table they want, and so hide among half as many.
+    pub fn names_tables(&self, thread: ThreadId) -> bool {
+        self.threads.get(&thread).is_some_and(|thread| thread.two_tables.is_some())
     }
 
     pub fn conversation(&mut self, thread: ThreadId) -> Option<&mut Conversation> {
@@ -222,15 +230,20 @@ impl Mail {
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
             thread.announce_if_due(cx.rng);
             desk.inspect(|desk| thread.note_sealings(*desk));
+            let today = cx.round.0 / cx.view.day();
+            if cx.view.is_current() && thread.days_open.0 != today {
+                thread.days_open = (today, thread.days_open.1.saturating_add(1));
+            }
             for (&number, tip) in &mut thread.unread {
                 let id = MessageId { phone: cx.phone, thread: id, number };
-                tip.follow(id, &thread.conversation, desk, outbox, cx);
+                tip.follow(id, (&thread.conversation, thread.days_open.1), card, outbox, cx);
                 if cx.is_gone(mailbox) {
                     tip.give_up(true, id, outbox, cx);
                 }
             }
             if let Some(desk) = desk.filter(|_| cx.view.is_current()) {
-                thread.meet(desk, Era::of(cx.view.params(), cx.round), cx.round);
+                let era = Era::of(cx.view.params(), cx.round);
+                thread.meet((desk, card.and_then(Annex::of)), era, cx.round);
                 thread.note_arrival(cx.round);
                 thread.announce_if_due(cx.rng);
             }
@@ -261,6 +274,7 @@ impl Thread {
             must_announce,
             was_served,
             reads,
+            days_open: (0, 0),
         }
     }
 
@@ -297,12 +311,13 @@ impl Thread {
         }
     }
 
-    /// A phone can't tell when a desk was replaced, so it counts from when it learns of that.
-    fn meet(&mut self, desk: Addressee, era: Era, now: Round) {
+    /// A card with no annex doesn't say when its desk took over, so that counts as having just happened.
+    fn meet(&mut self, (desk, annex): (Addressee, Option<Annex>), era: Era, now: Round) {
         let old = std::mem::replace(&mut self.addressee, desk);
         self.must_announce |= desk.is_rival_of(old) && self.arrived.is_some();
         if desk.has_replaced(old) {
-            self.two_tables = (take_overs(desk.serial) > 0).then(|| era.plus(Era::LIFE + 1));
+            let Annex { sole_from } = annex.unwrap_or(Annex::after_take_over(era));
+            self.two_tables = (take_overs(desk.serial) > 0).then_some(sole_from);
             self.was_served &= self.conversation.series() != 0;
             let is_first_phone = self.conversation.series() == 0;
             let is_new = old.root.is_none() && is_first_phone && !self.has_read_tips();

@@ -30,7 +30,7 @@ fn takes_letter(mail: &mut Mail, id: ThreadId, root: u8, key: &ThreadKey) -> boo
     // The newer desk's table need not be the newer.
     let (thread, now, built) =
         (mail.threads.get_mut(&id).unwrap(), Round(9), Round(9) - root.into());
-    thread.meet(Addressee { root: Some([root; 8]), ..Addressee::default() }, Era(0), now);
+    thread.meet((Addressee { root: Some([root; 8]), ..Addressee::default() }, None), Era(0), now);
     let letters = [Letter { reply: None, read: vec![[root; 4]] }];
     let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
     let table = Table::build(&params, built, &[(key.reply_key(0), slips)], 0, rng);

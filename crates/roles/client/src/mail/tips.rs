@@ -4,9 +4,11 @@
 //! be locked before it knows better. It waits only if that card or the date is months old. Its text
 //! is kept, and is sealed again under the same id if it may not have arrived. Broken replicas can get
 //! new cards out of their desk, so those hurry a tip only [`RESENDS`] times.
+//!
+//! A phone may sleep for any time, so age alone ends no tip that is not known to be stored.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_message::{Body, Conversation, Era, Heading, SealedTip, Seen, Tip};
+use lanternwire_message::{Annex, Body, Conversation, Era, Heading, SealedTip, Seen, Tip};
 use lanternwire_protocol::{NewsroomCard, Params, Round};
 
 use super::{Addressee, Context, Mail};
@@ -19,7 +21,11 @@ const WORK_STEP: u64 = 2048;
 /// After going again this often, a tip goes only for a reason, and a week after the last time.
 const RESENDS: u8 = 3;
 
-/// The eras of a tip's life in which it may be sealed. The rest is the desk's time to look.
+/// A tip that an open vault has tried to send on so many days has had its chance.
+const TRYING_DAYS: u8 = 7;
+
+/// The eras of a tip's life in which it may be sealed to a desk that takes no late tips. The rest is
+/// that desk's time to look.
 const SEALING_ERAS: u64 = Tip::LIFE - 3;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -123,16 +129,37 @@ impl Unread {
         }
     }
 
-    /// Catches up with the outbox, the date and the newsroom's `desk`.
+    /// Whether it is still to be delivered, however old. An earlier release's desk may have had one
+    /// that has no time of writing, and forgotten it.
+    fn has_tries_left(&self, conversation: &Conversation) -> bool {
+        let is_timed = |(heading, _): &(Heading, _)| conversation.began(heading).is_some();
+        self.state < State::Stored
+            && self.resends < RESENDS
+            && self.text.as_ref().is_some_and(is_timed)
+    }
+
+    /// The era from which it can't be sealed to this card, unless that takes late tips.
+    fn last_era(&self, card: &NewsroomCard) -> Option<Era> {
+        let (heading, _) = self.text.as_ref().filter(|_| Annex::of(card).is_none())?;
+        Some(heading.written.plus(SEALING_ERAS))
+    }
+
+    /// Catches up with the outbox, the date and the newsroom's `card`.
     pub fn follow(
         &mut self,
         id: MessageId,
-        conversation: &Conversation,
-        desk: Option<Addressee>,
+        (conversation, days_open): (&Conversation, u8),
+        card: Option<&NewsroomCard>,
         outbox: &mut Outbox,
         cx: &mut Context,
     ) {
         let (params, now) = (*cx.view.params(), cx.view.confirmed.round());
+        let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
+        let last = card.and_then(|card| self.last_era(card)).map(|era| era.start(&params));
+        let is_spared = self.has_tries_left(conversation) && days_open < TRYING_DAYS;
+        let was_overdue = is_spared && self.expires.is_some_and(|round| now >= round);
+        let may_be_sealed = card.is_some() && last.is_none_or(|last| now < last);
+        self.expires.take_if(|_| was_overdue && cx.view.is_current() && may_be_sealed);
         let is_replaced = desk.is_some_and(|desk| desk.strands(self.addressee));
         let has_new_card = desk.is_some_and(|desk| desk.serial > self.addressee.serial);
         // Marks don't outlast the program, and even padding needs one, to give way to a new tip.
@@ -142,6 +169,7 @@ impl Unread {
             (self.stage, is_opened) = match course {
                 Course::Leaving { opened } => (Stage::Leaving, opened),
                 Course::Dropped { opened } => (Stage::Dropped, opened),
+                Course::Stored if was_overdue => (Stage::Dropped, true),
                 Course::Stored => (Stage::Stored, true),
                 Course::Unknown => (Stage::Unsealed, true),
             };
@@ -151,7 +179,8 @@ impl Unread {
                 self.reach(State::Accepted, id, cx);
             }
             // A new card may mean that the replicas have lost the pieces that came before it.
-            if course == Course::Stored && !has_new_card && !is_replaced {
+            if self.stage == Stage::Stored && !has_new_card && !is_replaced {
+                self.expires.take_if(|_| is_spared);
                 self.reach(State::Stored, id, cx);
             }
         }
@@ -166,11 +195,11 @@ impl Unread {
         }
         if cx.view.is_current() && !self.has_no_id() {
             self.sealed.get_or_insert(cx.round);
-            let last = self.text.as_ref().map(|(heading, _)| heading.written.plus(SEALING_ERAS));
-            let era = Era::of(&params, cx.round).plus(Era::LIFE);
-            self.expires.get_or_insert(last.map_or(era, |last| last.min(era)).start(&params));
+            let end = Era::of(&params, cx.round).plus(Era::LIFE).start(&params);
+            self.expires.get_or_insert(last.map_or(end, |last| last.min(end)));
         }
-        let has_expired = self.expires.is_some_and(|round| now >= round);
+        let awaits_card = was_overdue && !cx.view.is_current();
+        let has_expired = !awaits_card && self.expires.is_some_and(|round| now >= round);
         if has_expired || is_replaced && self.text.is_none() {
             self.give_up(has_expired, id, outbox, cx);
         }
@@ -215,18 +244,19 @@ impl Unread {
         outbox: &mut Outbox,
         cx: &mut Context,
     ) {
-        let (params, is_first) = (cx.view.params(), self.has_no_id());
-        let sealed = match &mut self.text {
+        if let (true, Some((heading, _))) = (self.has_no_id(), &mut self.text) {
+            heading.written = cx.era_of(heading, conversation).min(cx.era());
+        }
+        if self.last_era(card).is_some_and(|last| last <= cx.era()) {
+            return self.give_up(true, id, outbox, cx);
+        }
+        let sealed = match &self.text {
             Some(_) if !conversation.work(card, WORK_STEP) => return,
             Some((heading, text)) => {
-                if is_first {
-                    heading.written = cx.era_of(heading, conversation).min(cx.era());
-                }
-                if heading.written.plus(SEALING_ERAS) <= cx.era() {
-                    return self.give_up(true, id, outbox, cx);
-                }
-                let (seen, text) = (self.seen.clone(), text.clone());
-                let sealed = conversation.seal_after(seen, params, card, *heading, text, cx.rng);
+                let is_late = !cx.is_recent(heading.written) && Annex::of(card).is_some();
+                let heading = if is_late { heading.renewed(cx.era()) } else { *heading };
+                let (params, seen, text) = (cx.view.params(), self.seen.clone(), text.clone());
+                let sealed = conversation.seal_after(seen, params, card, heading, text, cx.rng);
                 // It changes only with the conversation's key.
                 self.tip.id = sealed.id;
                 Some(sealed)

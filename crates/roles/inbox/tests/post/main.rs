@@ -3,6 +3,7 @@
 mod churn;
 mod converging;
 mod inbox;
+mod late;
 mod losses;
 mod mailbox;
 mod pools;

@@ -128,6 +128,7 @@ impl Rig {
                 stamp,
                 former,
                 rank: 0,
+                waited: 0,
             });
             let info =
                 [&b"lanternwire/1/tip"[..], &card.network.0, &mailbox.0.to_le_bytes()].concat();
@@ -185,5 +186,39 @@ fn an_earlier_releases_tip_goes_again_at_any_age_until_it_has_expired() {
         rig.start();
         rig.run(60);
         assert_eq!((rig.state(), rig.tips().len()), (state, usize::from(eras == 5)));
+    }
+}
+
+/// Releases before 0.5.0 had none of the files by which a phone confirms a tip on a full disk.
+#[test]
+fn an_upgrade_with_little_room_loses_nothing_and_sends_once_its_files_fit() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    rig.inherit(NEWSROOM, "old", false);
+    let disk = rig.world.disk(rig.phone);
+    ["spare", "recent", "outbox", "diary"].iter().for_each(|file| disk.remove(file).unwrap());
+    let old = disk.clone();
+    for kib in [0, 300, 600, 900, 1200, 1400, 1700, 2000] {
+        *rig.world.disk(rig.phone) = old.clone();
+        rig.world.disk(rig.phone).set_capacity(Some(old.bytes_used() + (kib << 10)));
+        rig.start();
+        let text = format!("with {kib} KiB");
+        let write = |phone: &mut Handset, io: &mut Io| {
+            phone.write(ThreadId(0), crate::drafts::Place::Thread(1), text.as_str().into(), io)
+        };
+        rig.run(4);
+        let is_taken = rig.with(write).is_ok();
+        assert!(is_taken || kib < 1400, "{text}");
+        if !is_taken {
+            rig.world.kill(rig.phone);
+            rig.start();
+            rig.world.disk(rig.phone).set_capacity(Some(old.bytes_used() + (1400 << 10)));
+            rig.run(10);
+            rig.with(write).unwrap();
+        }
+        rig.until(60, "it arrives", |rig| rig.tips().contains(&text));
+        rig.world.kill(rig.phone);
+        rig.start();
+        assert_eq!(rig.thread(0).messages.len(), 2);
+        rig.world.kill(rig.phone);
     }
 }

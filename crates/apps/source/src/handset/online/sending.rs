@@ -97,8 +97,10 @@ fn a_tip_that_is_sealed_for_a_new_desk_is_not_called_stored_until_that_sealing_i
     rig.stop();
     rig.run(7 * ERA + 50);
     rig.start();
-    rig.until(20, "its source is told", |rig| rig.thread(0).messages[0].has_miscarried());
-    assert_eq!(rig.state(), Progress::InDoubt);
+    rig.until(60, "it is called stored", |rig| rig.thread(0).leaving() == 0);
+    assert_eq!(rig.state(), Progress::Stored);
+    rig.stop();
+    rig.until(20, "the new desk has it", |rig| rig.tips() == ["stranded"]);
 }
 
 #[test]
@@ -120,8 +122,9 @@ fn a_tip_that_all_left_is_not_called_failed_for_want_of_an_answer_even_if_it_lef
     rig.set_offline(false);
     rig.run(7 * ERA + 60);
     rig.start();
-    rig.until(20, "it is given up", |rig| rig.thread(0).leaving() == 0);
-    assert_eq!(rig.state(), Progress::InDoubt);
+    rig.until(60, "it has gone again", |rig| rig.thread(0).leaving() == 0);
+    rig.run(20);
+    assert_eq!((rig.state(), rig.tips().len()), (Progress::Stored, 1));
 }
 
 #[test]

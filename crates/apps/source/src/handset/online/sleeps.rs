@@ -123,7 +123,7 @@ fn a_tip_is_held_back_though_its_locked_app_was_on_screen_with_the_newer_card() 
     assert!(is_held_back_after_two_cards(true), "it has left under an erased key");
 }
 
-/// The copy can't tell that its tip has left, and the desk may have forgotten it.
+/// The copy can't tell that its tip has left.
 fn put_back_after(eras: u64, mut rig: Rig) -> Progress {
     rig.restart_online();
     let copy = rig.world.disk(rig.phone).clone();
@@ -138,18 +138,18 @@ fn put_back_after(eras: u64, mut rig: Rig) -> Progress {
 }
 
 #[test]
-fn a_copy_that_is_put_back_after_half_a_year_does_not_send_its_offline_tip_again() {
-    assert_eq!(put_back_after(45, written_after(0, true)), Progress::Failed);
+fn a_copy_that_is_put_back_after_half_a_year_does_not_have_its_offline_tip_shown_again() {
+    assert_eq!(put_back_after(45, written_after(0, true)), Progress::Stored);
 }
 
 #[test]
-fn nor_does_it_send_one_that_was_waiting_to_be_sealed() {
-    assert_eq!(put_back_after(45, written_after(21, true)), Progress::Failed);
+fn nor_one_that_was_waiting_to_be_sealed() {
+    assert_eq!(put_back_after(45, written_after(21, true)), Progress::Stored);
 }
 
 #[test]
 fn nor_one_that_was_written_by_a_wrong_date() {
-    assert_eq!(put_back_after(45, written_after(21, false)), Progress::Failed);
+    assert_eq!(put_back_after(45, written_after(21, false)), Progress::Stored);
 }
 
 #[test]
@@ -181,11 +181,67 @@ fn a_tip_arrives_though_a_date_that_had_been_lost_is_put_right_after_its_writing
 
 /// That phone can't be told from a copy that is put back.
 #[test]
-#[should_panic(expected = "it has failed")]
 fn a_tip_arrives_though_the_date_had_stood_still_for_half_a_year_until_after_its_writing() {
     let mut rig = written_before_the_date_is_set(38);
     rig.unlock();
     rig.run(60);
     assert!(rig.state() != Progress::Failed, "it has failed");
     assert_eq!(rig.tips(), ["late"]);
+}
+
+#[test]
+fn a_tip_arrives_after_a_sleep_of_any_length_whether_it_was_written_online_or_not() {
+    for (eras, is_online) in [(8, true), (45, true), (80, false)] {
+        let mut rig = written_after(0, true);
+        if is_online {
+            rig.restart_online();
+            rig.lose_packets_of(vec![rig.phone.0]);
+            rig.unlock();
+            rig.run(10);
+        }
+        rig.stop();
+        rig.set_offline(false);
+        rig.run(eras * SHORT_ERA);
+        rig.start();
+        rig.unlock_and_see_it_arrive();
+        rig.run(5 * SHORT_ERA);
+        assert_eq!(rig.state(), Progress::Stored);
+    }
+}
+
+#[test]
+fn a_tip_that_leaves_a_locked_phone_after_a_month_then_has_its_whole_life() {
+    for eras in [5, 8] {
+        let mut rig = Rig::new(Params {
+            epoch_rounds: 20,
+            lead_rounds: 5,
+            keep_rounds: 6 * SHORT_ERA,
+            ..params()
+        });
+        rig.send("late");
+        rig.stop();
+        rig.run(eras * SHORT_ERA);
+        rig.world.start(rig.phone).unwrap();
+        rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
+        rig.unlock_and_see_it_arrive();
+        rig.run(5 * SHORT_ERA);
+        assert_eq!(rig.state(), Progress::Stored);
+    }
+}
+
+/// The twin of the tip that outlasts two cards: a locked phone can't tell their disks apart.
+#[test]
+fn a_tip_from_the_visit_between_those_sleeps_arrives_with_no_unlock() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, keep_rounds: 6 * SHORT_ERA, ..params() });
+    rig.stop();
+    rig.run(15 * SHORT_ERA);
+    rig.start();
+    rig.lose_packets_of(vec![rig.phone.0]);
+    rig.run(10);
+    rig.send("late");
+    rig.stop();
+    rig.run(6 * SHORT_ERA);
+    rig.set_offline(false);
+    rig.world.start(rig.phone).unwrap();
+    rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
 }

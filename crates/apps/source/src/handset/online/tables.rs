@@ -371,3 +371,20 @@ fn a_fifth_phone_gets_its_replies_though_it_had_none_before_four_others_took_its
         assert_eq!(rig.look(), ["reply"]);
     }
 }
+
+#[test]
+fn reads_name_a_table_only_while_a_former_desk_may_have_one() {
+    for (eras, has_two) in [(0, true), (9, false)] {
+        let mut rig = Rig::new(params());
+        rig.stop();
+        rig.change_desk();
+        rig.run(eras * ERA);
+        rig.start();
+        rig.deliver("tip");
+        let names_one =
+            |phone: &mut Handset, _: &mut Io| phone.phones.mail(ME).names_tables(ThreadId(0));
+        assert_eq!(rig.with(names_one), has_two);
+        rig.answer(0, "reply");
+        assert_eq!(rig.look(), ["reply"]);
+    }
+}
