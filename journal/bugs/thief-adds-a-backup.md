@@ -20,3 +20,15 @@ and `a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy
 
 **Tried later: holding every unknown backup out.** With `adopt` and `inherit` serving none, the thief's backup opened nothing. But four tests of honest use then lost confirmed tips: a backup made on a full disk, the newer backups after an older one is restored, and two of a folder that is put back.
 Asking the owner to confirm changes only which way an ignored warning falls, from exposure to loss. It would not even end the exposure, since this thief has the root key and can publish a card of their own. Only a new root key ends that. So the change was undone.
+
+**Tried after that: vouchers that need a secret of the machine,** which no copy of the folder has. [The prototype](../losing-designs/machine-bound-backups.patch) shut the thief's backup out, and every existing test of honest use in `keys.rs` still passed.
+A new one lost a tip: the owner takes the folder to a spare machine, backs up there, and goes back to the first machine's folder. Those are the thief's steps exactly. So it was not kept.
+
+| Rejected, on paper | Why |
+| --- | --- |
+| Refuse a backup on another machine until the key is rotated there | It stops the rescue of a failing disk while the mailbox is away, and the rotation displaces the first machine |
+| Rotate at every backup, and adopt none | A folder that is put back then opens no new tip, and the thief gets them all |
+| Hold the backup's keys at the desk until the owner admits it | They are needed only once that desk is lost |
+| Have replicas release them after the desk has been silent for some days | Tips expire during the wait, and a holiday serves the thief |
+
+**Left to try.** Replicas could keep an unknown backup's copy and hand it out only on their operators' word, which no root key gives. That needs a new message and a new command.

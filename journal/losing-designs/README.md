@@ -24,6 +24,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `one-list-of-rides` (a plain diff of the rule, without its callers), and the model `moves.py` | [the-tail.md](../the-tail.md) |
 | `fewer-products`, `one-waking-a-piece` (plain diffs for `git apply`) | [the-floor.md](../the-floor.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
+| `machine-bound-backups` | [thief-adds-a-backup.md](../bugs/thief-adds-a-backup.md) |
 
 `repairs.py` and `charges.py` are the models behind [repairs.md](../repairs.md) and [charges.md](../charges.md), with the rules that lost.
 `chosen-term.py` has the mends that [rests.md](../rests.md) turned down, and `fishing.py` those of [fishing.md](../fishing.md).
