@@ -121,9 +121,35 @@ impl ReleasedMail {
             });
             let unread = unread.collect();
             let addressee = sealings.threads.get(&id).copied().unwrap_or(oldest);
-            mail.threads
-                .insert(id, Thread { written, unread, addressee, ..Thread::new(conversation) });
+            let mut thread = Thread { written, unread, addressee, ..Thread::new(conversation) };
+            // Those releases left a reply waiting when its thread was erased. The desk can post it again
+            // only with the thread's key, which the phone sends as if the desk had forgotten it.
+            thread.was_served =
+                thread.has_read_tips() || thread.unread.values().any(|tip| tip.is_opened);
+            mail.threads.insert(id, thread);
         }
         mail
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_crypto::Secret;
+
+    use super::*;
+
+    #[test]
+    fn a_conversation_expects_letters_if_any_of_its_tips_has_left() {
+        for written in [0, 1] {
+            let (id, _mailbox) = (ThreadId(0), MailboxId(0));
+            let conversation =
+                Some(ReleasedConversation(Conversation::new(&Secret([1; 32]), _mailbox, 0)));
+            let (kept, _turns, tips, threads) = Default::default();
+            let thread = ReleasedThread { _mailbox, conversation, written, kept, _turns };
+            let old = ReleasedMail { threads: [(id, thread)].into(), opened: 1 };
+            let sealings = ReleasedSealings { tips, threads };
+            let mail = old.migrate(sealings, &Params::default(), |_, _| None, |_| None);
+            assert_eq!(mail.threads[&id].was_served, written > 0);
+        }
     }
 }
