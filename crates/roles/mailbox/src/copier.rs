@@ -68,6 +68,15 @@ impl Copier {
         self.download.as_ref().map(|(download, _)| download.wanted)
     }
 
+    /// Cuts short the wait for what its own disk has refused. Each try may fill that disk, so this
+    /// is only for a mailbox that stores nothing meanwhile.
+    pub(crate) fn retry_soon(&mut self, shelf: &Shelf, params: &Params, now: Steady) {
+        let is_due = |at: &Steady| now - *at >= params.round() / 2;
+        let is_unstored = |name: &MessageId| self.unstored.iter().any(|pool| pool.name == *name);
+        self.failed.retain(|name, at| !(is_due(at) && is_unstored(name)));
+        self.asked.retain(|_, at| !(is_due(at) && shelf.notes.has_failed));
+    }
+
     /// `elsewhere` are the pools that are coming from other peers.
     pub(crate) fn poll(
         &mut self,

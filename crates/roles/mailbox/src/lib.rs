@@ -421,9 +421,14 @@ impl Replica {
         self.papers.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
     }
 
+    /// Until one replica has, none answers.
+    fn has_any_caught_up(&self) -> bool {
+        self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole)
+    }
+
     fn is_current(&self) -> bool {
-        let is_whole = self.caught_up || self.peers.iter().any(|peer| peer.done && peer.is_whole);
-        is_whole && (self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current))
+        self.has_any_caught_up()
+            && (self.peers.is_empty() || self.peers.iter().any(|peer| peer.is_current))
     }
 
     fn may_answer(&self) -> bool {
@@ -476,6 +481,9 @@ impl Replica {
         self.pool(false, io);
         self.shelf.pools.expire(io.disk, &params, self.confirmed);
         for place in 0..self.peers.len() {
+            if !self.has_any_caught_up() {
+                self.peers[place].copier.retry_soon(&self.shelf, &params, io.now.steady);
+            }
             let coming = Vec::from_iter(self.peers.iter().filter_map(|it| it.copier.copying()));
             let time = (round, self.confirmed.round());
             self.peers[place].copier.poll((&self.shelf, &coming), &params, time, io);

@@ -40,12 +40,11 @@ fn nothing_that_was_acknowledged_is_lost_when_any_call_may_fail() {
     keeps_every_promise("flaky_disk");
 }
 
-/// On about half of the deals, they still let slices lapse two rounds afterwards.
+/// On about half of the deals, all three are copying from each other when their disks heal.
 #[test]
-#[should_panic(expected = "verdicts that name sound links")]
 fn replicas_store_slices_as_soon_as_their_failing_disks_have_healed() {
     let usual = Scenario::parse(include_str!("healed-replicas.toml")).unwrap();
-    for seed in 1..40 {
-        Simulation::new(Scenario { seed, ..usual.clone() }).unwrap().finish().assert_passed();
-    }
+    let run = |seed| Simulation::new(Scenario { seed, ..usual.clone() }).unwrap().finish().broken;
+    let failures = run_seeds(1..40, threads(), run);
+    assert!(failures.is_empty(), "{failures:#?}");
 }
