@@ -113,7 +113,7 @@ fn state_of_a_long_erased_reply(are_notes_lost: bool) -> State {
     }
     office.restore(&backup);
     let end_trial = if are_notes_lost { Desk::take_over } else { Desk::rotate };
-    office.with(|desk, ada, io| end_trial(desk, ada, io)).unwrap();
+    office.with(end_trial).unwrap();
     office.rig.run(4);
     office.settle();
     assert_eq!(office.rig.replies(0, &mut source), [""; 0]);

@@ -34,7 +34,7 @@ fn a_run_starts_on_the_newest_version_or_switches_to_it_as_its_scenario_says() {
         let versions = simulation.read(|run| {
             let epochs = run.record.epochs();
             [epochs.first_key_value(), epochs.last_key_value()]
-                .map(|one| one.unwrap().1.certified.directory.version())
+                .map(|one| one.unwrap().1.certified.directory.amended_version())
         });
         assert_eq!(versions, ends, "{switch_s:?}");
     }
