@@ -24,7 +24,8 @@ def test_a_reading_counts_only_if_its_server_has_signed_it_for_this_request(monk
         return bytes(len(value)) if fault == name else value
 
     told = replace(told, reading=replace(reading, signature=spoilt("signature", reading.signature)))
-    network = Network(Mock(id=spoilt("network", reading.body.network), params=Mock(round_ms=500)))
+    genesis = Mock(id=spoilt("network", reading.body.network), params=Mock(round_ms=500), version=1)
+    network = Network(genesis)
     relay, ask = Mock(id=spoilt("server", reading.signer)), AsyncMock(return_value=told)
     monkeypatch.setattr(Network, "newest", SimpleNamespace(version=3, relays=[relay], seats=[]))
     monkeypatch.setattr(network, "held", [Mock()])
