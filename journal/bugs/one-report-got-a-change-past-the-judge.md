@@ -25,7 +25,8 @@ The test is `one_such_seat_brings_back_an_earlier_name_that_it_has_confirmed_eve
 
 **What is left.** A seat of 0.5.0 that reports a stuck charter still keeps a later one out if the quorum needs that seat, since its builder and its report are both fixed. Upgrading it ends that.
 A liar whose report the quorum needs can still push a rival through, though not a stale petition. It could as well stop all documents then, by silence: one seat of four down and one lying leave two honest signatures, and a certificate needs three.
-`documents_go_on_with_one_seat_of_four_down_and_another_lying` is expected to fail.
+Leaving its report out always would trade the rival for that stop, also between honest seats that were handed rivals. Three tests are expected to fail:
+`documents_go_on_with_one_seat_of_four_down_and_another_lying`, `a_confirmed_change_keeps_its_place_though_the_quorum_needs_a_liars_report` and `so_does_a_confirmed_charter`.
 
 **Cost.** A bad proposal costs a view. If the quorum needs a seat that reports a stale petition, documents wait until the seat that is down returns, and `status` names it.
 

@@ -27,4 +27,4 @@ that stop about, by showing some seats the old draft and others none.
 **Cost.** That stop, where the first fix went on. Ordinary agreements take no longer: the seed's parts already show a quorum with no old draft.
 
 **Tests.** `a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate`, `seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document` and
-`seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed`. All three fail with the first fix.
+`seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed`. All three fail with the first fix. `seats_whose_drafts_are_split_go_on_unaided` is expected to fail.

@@ -236,16 +236,18 @@ pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
 }
 
 pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
-    let (network, root, online) = (keys.genesis()?, keys.root()?, keys.authority_keys()?);
+    let (network, root) = (keys.genesis()?, keys.root()?);
     let Petition::Charter(mut motion) = petitions::read(path)? else {
         bail!("{} is no charter; sign it on the authority's server, with --home", path.display())
     };
-    let has_signed = motion.endorse(&network, (&root, &online), &mut rng());
+    let own = motion.seats().find(|seat| seat.signer == root.id()).cloned();
+    let online = own.as_ref().map(|own| keys.authority_of(&own.body)).transpose()?.flatten();
+    let has_signed = motion.endorse(&network, (&root, online.as_slice()), &mut rng());
     let has_signed = has_signed.with_context(|| path.display().to_string())?;
     let told = describe(&network, &motion)?;
-    if let Some(own) = motion.seats().find(|seat| seat.signer == root.id()) {
+    if let Some(own) = own {
         ensure!(
-            old_keys || online.last().is_some_and(|newest| newest.id() == own.body.authority),
+            old_keys || keys.own_seat()?.serial <= own.body.serial,
             "it lists your keys number {}, which you have replaced since, so it would renew them. \
              Have it proposed again once your `rekey` has taken effect. If they are safe, give \
              --old-keys",

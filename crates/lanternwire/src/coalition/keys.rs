@@ -2,6 +2,7 @@
 
 use std::fs::DirBuilder;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,12 @@ use super::{Genesis, name, quoted, read_value, rng};
 
 /// The file in which an authority that came after the genesis finds its witness's public port.
 pub const OWN_WITNESS: &str = "witness.address";
+
+/// How many authority keys a root key can make for one number.
+const SALTS: u16 = 1024;
+
+/// For how many of the latest numbers an authority is given them all.
+const SALTED_NUMBERS: usize = 64;
 
 /// `root.key`, `beacon.key`, the genesis, and the newest seat with its online keys.
 pub struct Keys<'a>(pub &'a Path);
@@ -114,38 +121,47 @@ impl Keys<'_> {
     }
 
     fn online(&self, serial: u32) -> Result<[Identity; 2]> {
-        let fresh = || Ok(authority_key(&self.root()?, serial, rng().random()));
+        let salt = rng().random_range(0..SALTS);
+        let fresh = || Ok(Identity::from_seed(authority_seed(&self.root()?, serial, salt).0));
         let authority = self.key_or(&format!("authority-{serial}"), fresh)?;
         Ok([authority, self.key(&format!("witness-{serial}"))?])
     }
 
-    /// The seat that the next keys follow. An old copy of this folder learns it from an exported genesis,
-    /// and gets that seat's authority key back, since its share of the seed's key may be sealed to it.
-    fn last_seat(&self, known: &Roster) -> Result<Seat> {
-        let (root, own): (_, Seat) =
-            (self.root()?, read_value(&self.0.join(Self::SEAT), "a seat")?);
-        let Some(listed) = known.seats.iter().find(|seat| seat.signer == root.id()) else {
-            return Ok(own);
-        };
-        let Seat { serial, authority, .. } = listed.body;
-        let mut candidates = (0..=u16::MAX).map(|salt| authority_key(&root, serial, salt));
-        if self.authority_keys()?.iter().all(|key| key.id() != authority)
-            && let Some(key) = candidates.find(|key| key.id() == authority)
-        {
-            let path = self.0.join(format!("authority-{serial}.key"));
-            // Any key that is there has never held the seat.
-            std::fs::remove_file(&path).ok();
-            files::write_identity(&path, &key)?;
-        }
-        Ok(if own.serial > serial { own } else { listed.body.clone() })
+    fn authority_file(&self, serial: u32) -> PathBuf {
+        self.0.join(format!("authority-{serial}.key"))
     }
 
-    /// Every key that this seat's authority has had, the newest last.
-    pub fn authority_keys(&self) -> Result<Vec<Identity>> {
-        let newest: Seat = read_value(&self.0.join(Self::SEAT), "a seat")?;
-        let paths =
-            (0..=newest.serial).map(|serial| self.0.join(format!("authority-{serial}.key")));
-        paths.filter(|path| path.exists()).map(|path| Ok(files::read_identity(&path)?)).collect()
+    /// The last seat that this folder has made.
+    pub fn own_seat(&self) -> Result<Seat> {
+        read_value(&self.0.join(Self::SEAT), "a seat")
+    }
+
+    /// An old copy of this folder learns of later keys from an exported genesis.
+    fn listed_seat(&self, known: &Roster) -> Result<Option<Seat>> {
+        let root = self.root()?.id();
+        Ok(known.seats.iter().find(|seat| seat.signer == root).map(|seat| seat.body.clone()))
+    }
+
+    /// The seeds of every authority key that may have had one of these numbers, the folder's own first.
+    /// Another copy of the folder may have made the one that took effect.
+    fn authority_seeds(&self, numbers: Range<u32>) -> Result<Vec<Secret>> {
+        let (root, mut seeds) = (self.root()?, Vec::new());
+        let paths = numbers.clone().map(|serial| self.authority_file(serial));
+        for path in paths.filter(|path| path.exists()) {
+            seeds.push(Secret(*files::read_identity(&path)?.seed()));
+        }
+        // Every copy has number 0.
+        for serial in numbers.filter(|serial| *serial > 0).rev().take(SALTED_NUMBERS) {
+            seeds.extend((0..SALTS).map(|salt| authority_seed(&root, serial, salt)));
+        }
+        Ok(seeds)
+    }
+
+    /// A listed seat's authority key, unless an earlier release made it in another copy of this folder.
+    pub fn authority_of(&self, seat: &Seat) -> Result<Option<Identity>> {
+        let seeds = self.authority_seeds(seat.serial..seat.serial.saturating_add(1))?;
+        let mut keys = seeds.iter().map(|seed| Identity::from_seed(seed.0));
+        Ok(keys.find(|key| key.id() == seat.authority))
     }
 
     /// Makes a seat with online keys of its own, and remembers it as the newest.
@@ -191,7 +207,7 @@ impl Keys<'_> {
             self.0.display()
         );
         let listen = listen_address(&seat.authority_address);
-        self.write_authority(&out.join("authority"), listen, network, &authority)?;
+        self.write_authority(&out.join("authority"), listen, network, (seat.serial, &authority))?;
         if network.is_some_and(|it| !Roster::founding(it).is_witness(seat.witness)) {
             let public = codec::encode(&seat.witness_address.public());
             files::write(&out.join("authority").join(OWN_WITNESS), &public)?;
@@ -209,12 +225,12 @@ impl Keys<'_> {
         folder: &Path,
         listen: SocketAddr,
         network: Option<&Network>,
-        key: &Identity,
+        (serial, key): (u32, &Identity),
     ) -> Result<()> {
         Home::lay_out(folder, &Settings::new(Role::Authority, listen), network, key)?;
         let Some(network) = network else { return Ok(()) };
-        let earlier = self.authority_keys()?.into_iter().take_while(|one| one.id() != key.id());
-        let earlier = Vec::from_iter(earlier.map(|one| Secret(*one.seed())));
+        // Its share of the seed's key may be sealed to any of them.
+        let earlier = self.authority_seeds(0..serial)?;
         if !earlier.is_empty() {
             files::write_secret(&folder.join(Home::EARLIER), &codec::encode(&earlier))?;
         }
@@ -230,10 +246,10 @@ impl Keys<'_> {
     }
 }
 
-/// The salt keeps two copies of a folder from making the same key, and is short enough to search.
-fn authority_key(root: &Identity, serial: u32, salt: u16) -> Identity {
+/// The salt keeps two copies of a folder from making the same key, and is short enough to try them all.
+fn authority_seed(root: &Identity, serial: u32, salt: u16) -> Secret {
     let parts = [&root.seed()[..], &serial.to_le_bytes(), &salt.to_le_bytes()];
-    Identity::from_seed(Digest::of("lanternwire/1/authority-key", &parts).0)
+    Secret(Digest::of("lanternwire/1/authority-key", &parts).0)
 }
 
 /// What a command is making. It is removed if the command fails, so that it can be run again.
@@ -302,8 +318,18 @@ impl StandIn {
     pub fn run(self) -> Result<()> {
         let keys = Keys(&self.keys);
         let network = keys.genesis()?;
-        let key = files::read_identity(&self.keys.join(format!("authority-{}.key", self.number)))
-            .with_context(|| format!("this seat has no keys number {}", self.number))?;
+        let number = self.number;
+        let key = match keys.listed_seat(&network.known())?.filter(|seat| seat.serial == number) {
+            Some(seat) => keys.authority_of(&seat)?.context("they are not in this folder"),
+            None => files::read_identity(&keys.authority_file(number)).map_err(Into::into),
+        };
+        let key = key.with_context(|| {
+            format!(
+                "this seat has no keys number {number}; if {} is an old copy, put the genesis.bin \
+                 of `coalition export` in it",
+                self.keys.display()
+            )
+        })?;
         make_way(&self.out)?;
         ensure!(
             self.out.read_dir().is_ok_and(|mut entries| entries.next().is_none()),
@@ -311,7 +337,8 @@ impl StandIn {
             self.out.display()
         );
         let unfinished = Unfinished(vec![self.out.clone()]);
-        keys.write_authority(&self.out, (Ipv4Addr::LOCALHOST, 0).into(), Some(&network), &key)?;
+        let listen = (Ipv4Addr::LOCALHOST, 0).into();
+        keys.write_authority(&self.out, listen, Some(&network), (number, &key))?;
         let data = self.out.join("data");
         files::claim_folder(&data)?;
         files::write(&data.join(Authority::stand_in_file(key.id())), b"")?;
@@ -338,7 +365,8 @@ impl Rekey {
             self.keys.display()
         );
         let unfinished = Unfinished::new(["authority", "witness"].map(|it| self.out.join(it)))?;
-        let old = keys.last_seat(&known)?;
+        let own = keys.own_seat()?;
+        let old = keys.listed_seat(&known)?.filter(|it| it.serial >= own.serial).unwrap_or(own);
         let witness = Endpoint {
             peers: self.witness.unwrap_or(old.witness_address.peers),
             public_port: self.public_port.unwrap_or(old.witness_address.public_port),

@@ -71,6 +71,22 @@ pub struct GivenUp {
     stolen: Vec<Address>,
 }
 
+impl GivenUp {
+    /// A replica keeps its key when it moves, so a new address alone shuts no thief out.
+    pub fn check_keys(&self, leaving: &Replica, new: &[Replica]) -> Result<()> {
+        let kept = new.iter().position(|one| one.id == leaving.id);
+        match kept.filter(|_| self.stolen.contains(&leaving.address)) {
+            Some(place) => bail!(
+                "it keeps the stolen replica's key, so the thief would go on getting the mail. Remove \
+                 mailbox-{} from the newsroom's private folder, and run `lanternwire coalition \
+                 newsroom` again for a new key",
+                place + 1
+            ),
+            None => Ok(()),
+        }
+    }
+}
+
 /// The replica that leaves, if any. Another move may have taken effect since the petition was made.
 pub fn leaving<'a>(listed: &'a [Replica], new: &[Replica]) -> Result<Option<&'a Replica>> {
     keeps_its_mail(listed, listed.iter().filter(|one| new.contains(one)).count())?;

@@ -151,8 +151,9 @@ fn what_was_prepared_before_a_change_of_keys_takes_no_effect_unasked() {
     it.step(&format!("submit --wait {GENESIS} withdrawal"));
 }
 
-#[test]
-fn an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share() {
+/// `copy` is Ada's folder from the founding. Her seat has since moved, to the address that is returned,
+/// and a new seed's key has been dealt to its keys number 1.
+fn with_an_old_copy() -> (Coalition, String) {
     let mut it = found(0);
     fs::create_dir(it.path().join("copy")).unwrap();
     for file in fs::read_dir(it.path().join("keys-ada")).unwrap().map(Result::unwrap) {
@@ -167,16 +168,50 @@ fn an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share() {
         it.step(&format!("endorse --keys keys-{name} charter.petition"));
     }
     it.step(&format!("submit --wait {GENESIS} charter.petition"));
+    (it, moved)
+}
 
+fn assert_seated_with_its_share(it: &mut Coalition, folder: &str, options: &str) {
+    it.step(&format!("submit --wait {GENESIS} {folder}/seat.petition{options}"));
+    let home = format!("{folder}/authority");
+    it.start(&home);
+    eventually("it is seated", || it.own_status(&home)["name"] == "ada");
+    let problems = it.own_status(&home)["problems"].to_string();
+    assert!(!problems.contains("no share"), "{problems}");
+}
+
+#[test]
+fn an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share() {
+    let (mut it, moved) = with_an_old_copy();
     it.step("rekey --keys copy --out stale");
     it.refused(&format!("coalition submit {GENESIS} stale/seat.petition"), "coalition export");
     it.step(&format!("export {GENESIS} --out copy/genesis.bin"));
     assert!(it.step("rekey --keys copy --out second").contains(&moved));
+    assert_seated_with_its_share(&mut it, "second", "");
+}
+
+#[test]
+fn a_copy_that_has_missed_two_changes_of_keys_still_signs_stands_in_and_keeps_the_share() {
+    let (mut it, _) = with_an_old_copy();
+    it.step("rekey --keys keys-ada --out second");
     it.step(&format!("submit --wait {GENESIS} second/seat.petition"));
-    it.start("second/authority");
-    eventually("it is seated", || it.own_status("second/authority")["name"] == "ada");
-    let problems = it.own_status("second/authority")["problems"].to_string();
-    assert!(!problems.contains("no share"), "{problems}");
+    it.step(&format!("export {GENESIS} --out copy/genesis.bin"));
+    it.step("stand-in --keys copy --number 2 --out stand-in");
+    let key = |home| fs::read(it.path().join(home).join("identity.key")).unwrap();
+    assert!(key("stand-in") == key("second/authority"));
+    it.step(&format!("amend {GENESIS} --out renewal --renew-seed-key"));
+    it.step("endorse --keys copy renewal");
+    it.step("rekey --keys copy --out third");
+    it.refused("coalition endorse --keys copy renewal", "--old-keys");
+    assert_seated_with_its_share(&mut it, "third", "");
+}
+
+#[test]
+fn an_old_copy_that_is_told_of_no_later_keys_keeps_the_share_too() {
+    let (mut it, _) = with_an_old_copy();
+    it.step("rekey --keys copy --out stale");
+    it.step("rekey --keys copy --out second");
+    assert_seated_with_its_share(&mut it, "second", " --move");
 }
 
 #[test]
@@ -308,6 +343,18 @@ fn two_dead_replicas_are_replaced_and_their_survivor_is_not_taken_for_lost() {
         at[place] = it.address();
         passes(it.path(), &format!("{} --lost {}", petition_for(&it, &at), old[place]));
     }
+}
+
+#[test]
+fn a_stolen_replica_moves_only_with_a_new_key() {
+    let mut it = found(0);
+    let mut at = [(); 3].map(|()| it.address());
+    passes(it.path(), &petition_for(&it, &at));
+    let stolen = std::mem::replace(&mut at[1], it.address());
+    let submit = || format!("{} --stolen {stolen}", petition_for(&it, &at));
+    it.refused(&submit(), "mailbox-2");
+    fs::remove_dir_all(it.path().join("post/mailbox-2")).unwrap();
+    passes(it.path(), &submit());
 }
 
 #[test]

@@ -218,14 +218,27 @@ fn a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate()
     }
 }
 
-/// No seat can sign a second draft safely, so that takes its operator's word.
-#[test]
-fn seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed() {
+/// Gives the old draft, which the first two seats hold.
+fn with_split_drafts() -> (Rig, Arc<Document>) {
     let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
     let steps = audit_all(&network, &mut archive);
     let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
     let mut rig = upgraded_with(last, [old, old, new, new].map(Some));
     rig.run(EPOCH * 3);
+    (rig, old.clone())
+}
+
+#[test]
+#[should_panic(expected = "neither draft has a quorum")]
+fn seats_whose_drafts_are_split_go_on_unaided() {
+    let (rig, old) = with_split_drafts();
+    assert!(rig.documents.contains_key(&old.epoch()), "neither draft has a quorum");
+}
+
+/// No seat can sign a second draft safely, so that takes its operator's word.
+#[test]
+fn seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed() {
+    let (mut rig, old) = with_split_drafts();
     let advises = |seat| rig.status(seat)["problems"].to_string().contains("data/draft");
     assert_eq!([0, 1, 2, 3].map(advises), [false, false, true, true]);
     rig.crash([2]);

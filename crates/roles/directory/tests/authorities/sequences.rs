@@ -227,7 +227,10 @@ impl Run {
         let last = roster(&self.rig);
         let open = last.newsroom_mailboxes().filter(|(id, _)| last.closure(*id).is_none()).last();
         if let Some((_, newsroom)) = open {
-            return self.newsrooms[&newsroom.root].clone();
+            let all = Vec::from_iter(self.newsrooms.values().flat_map(|keys| &keys.replicas));
+            let key = |one: &Replica| all.iter().copied().find(|key| key.id() == one.id).cloned();
+            let replicas = newsroom.replicas.iter().filter_map(key).collect();
+            return NewsroomKeys { replicas, ..self.newsrooms[&newsroom.root].clone() };
         }
         let admission = self.admission("Last".into());
         assert!(self.hand_in(Change::Newsroom(self.sponsored(admission))));

@@ -56,7 +56,8 @@ fn proposer_in(rig: &Rig, view: u32) -> usize {
 
 /// The next document, after a liar has pushed `lie` while the others held `confirmed`.
 fn pushed(rig: &mut Rig, way: Way, lie: &Change, confirmed: Option<&Change>) -> Arc<Document> {
-    confirmed.inspect(|&change| rig.hand_in(0, change.clone()).unwrap());
+    let running = rig.witnesses.iter().position(|witness| rig.world.is_up(*witness)).unwrap();
+    confirmed.inspect(|&change| rig.hand_in(running, change.clone()).unwrap());
     rig.run_to_reports(ROUND);
     let [first, last] = [0, 3].map(|view| proposer_in(rig, view));
     match way {
@@ -163,32 +164,38 @@ fn a_witness_that_can_not_read_its_archive_takes_no_stale_petition() {
     assert_eq!(rig.hand_in(0, stale), Err(lanternwire_directory::BadChange::Replaced));
 }
 
+/// The seat that is `down` goes by the view in which it proposes.
+fn outlasts_a_rival(way: Way, down: Option<u32>) -> bool {
+    let mut rig = started(4);
+    rig.crash(down.map(|view| proposer_in(&rig, view)));
+    let mut roots = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
+    roots.sort();
+    let [rival, confirmed] = roots.map(|root| admission(&rig, "Post", root, 9));
+    let document = pushed(&mut rig, way, &rival, Some(&confirmed));
+    document.directory().mailbox_of_newsroom(roots[1]).is_some()
+}
+
 #[test]
 fn a_liar_can_not_put_a_rival_in_the_place_of_a_confirmed_change() {
-    let is_kept = WAYS.map(|way| {
-        let mut rig = started(4);
-        let mut roots = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
-        roots.sort();
-        let [rival, confirmed] = roots.map(|root| admission(&rig, "Post", root, 9));
-        let document = pushed(&mut rig, way, &rival, Some(&confirmed));
-        document.directory().mailbox_of_newsroom(roots[1]).is_some()
+    assert_eq!(WAYS.map(|way| outlasts_a_rival(way, None)), [true; 3]);
+}
+
+fn renew_beside_a_stuck_charter(way: Way, down: Option<u32>) {
+    let mut rig = started(4);
+    rig.crash(down.map(|view| proposer_in(&rig, view)));
+    let proposal = unchanged(&rig);
+    let renewal = signed(&mut rig, proposal.clone(), 0..3);
+    let stuck = lower_than(&renewal, |more| {
+        let (version, expires) = (Version::NEWEST, Round(10_000 + more));
+        signed(&mut rig, Proposal { version, expires, ..proposal.clone() }, 0..3)
     });
-    assert_eq!(is_kept, [true; 3]);
+    let charters = pushed(&mut rig, way, &stuck, Some(&renewal)).directory().charters.len();
+    assert_eq!(charters, 1, "one {way:?} has kept the renewal out");
 }
 
 #[test]
 fn a_seat_that_goes_on_reporting_a_stuck_charter_keeps_out_no_other() {
-    for way in WAYS {
-        let mut rig = started(4);
-        let proposal = unchanged(&rig);
-        let renewal = signed(&mut rig, proposal.clone(), 0..3);
-        let stuck = lower_than(&renewal, |more| {
-            let (version, expires) = (Version::NEWEST, Round(10_000 + more));
-            signed(&mut rig, Proposal { version, expires, ..proposal.clone() }, 0..3)
-        });
-        let charters = pushed(&mut rig, way, &stuck, Some(&renewal)).directory().charters.len();
-        assert_eq!(charters, 1, "one {way:?} has kept the renewal out");
-    }
+    WAYS.into_iter().for_each(|way| renew_beside_a_stuck_charter(way, None));
 }
 
 #[test]
@@ -249,6 +256,16 @@ fn a_corrected_petition_is_refused_before_version_3_too() {
     assert!(rig.hand_in(0, mistyped).is_err(), "it is taken");
 }
 
+/// So a seat that refused the late one would refuse the same newsroom's honest change of name.
+#[test]
+fn before_version_3_a_late_petition_is_the_same_as_a_fresh_one() {
+    for (version, is_same) in [(Version::FIRST, true), (Version::NEWEST, false)] {
+        let (rig, late) = with_a_corrected_petition(version);
+        let fresh = admission(&rig, "Psot", rig.latest().directory().newsrooms[1].root, 9);
+        assert_eq!(codec::encode(&late) == codec::encode(&fresh), is_same);
+    }
+}
+
 #[test]
 fn the_builder_itself_brings_back_no_replaced_root_key_from_version_3_on() {
     let mut rig = founded_on(Version::NEWEST);
@@ -283,8 +300,24 @@ fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
     rig.crash([down]);
     rig.run_to_reports(ROUND);
     report_only(&mut rig, &[liar], &stale);
+    // It still votes, but proposes nothing with a better report of its own.
     let muted = rig.seats([liar]);
-    rig.world.watch(move |one| if muted.contains(&one.from) { Fate::Lose } else { Fate::Pass });
+    rig.world.watch(move |one| match Talk::from_message(one.bytes) {
+        Some(Talk::Report(_) | Talk::Basis(_)) if muted.contains(&one.from) => Fate::Lose,
+        _ => Fate::Pass,
+    });
     rig.run(ROUND * 30);
     assert!(rig.latest().epoch() > last, "documents wait");
+}
+
+#[test]
+#[should_panic(expected = "the rival has its place")]
+fn a_confirmed_change_keeps_its_place_though_the_quorum_needs_a_liars_report() {
+    assert!(outlasts_a_rival(Way::Report, Some(2)), "the rival has its place");
+}
+
+#[test]
+#[should_panic(expected = "kept the renewal out")]
+fn so_does_a_confirmed_charter() {
+    renew_beside_a_stuck_charter(Way::Report, Some(2));
 }
