@@ -30,7 +30,7 @@ def _tell(listener: Listener, events: _queue.SimpleQueue[list[Event]]) -> None:
     while untold := events.get():
         try:
             listener.on_event(untold[0])
-        except BaseException:
+        except BaseException:  # noqa: BLE001  Even an exit must leave the later events told.
             _traceback.print_exc()
         with _progress:
             untold.clear()
