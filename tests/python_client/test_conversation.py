@@ -283,3 +283,13 @@ def test_a_tip_names_no_reply_that_has_not_been_printed(demo, client, tmp_path, 
     assert state_after("whitebeam") == "stored"
     assert client("read", file) == ["May we print your name?"]
     assert state_after("hornbeam") == "seen"
+
+
+def test_a_wait_ends_for_a_reply_that_a_failed_read_has_saved(demo, client, tmp_path):
+    client("send", file := tmp_path / "thread", "--to", demo["newsroom"], text=b"About the rowan")
+    answer(demo, "rowan", "Go on")
+    command = [sys.executable, "-m", "lanternwire_client", "--genesis", demo["genesis"]]
+    with open("/dev/full", "wb") as full:
+        failed = subprocess.run([*command, "read", file, "--wait"], stdout=full, check=False)
+    assert failed.returncode and load(file).unprinted
+    assert client("read", file, "--wait") == ["Go on"]

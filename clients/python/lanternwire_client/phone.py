@@ -270,13 +270,12 @@ class Phone:
         return card
 
     async def fetch(self, wait: bool, claim: Claim) -> None:
-        """Reads every letter that is new, and with `wait` goes on until there is a new reply."""
-        known = len(self.thread.replies)
+        """Reads every letter that is new, and with `wait` goes on until there is a reply to print."""
         await self.network.refresh()
         while True:
             is_complete = await self._look(claim)
             await self._send_again()
-            if len(self.thread.replies) > known if wait else is_complete:
+            if self.thread.unprinted if wait else is_complete:
                 return
             built, _ = self._salts.get(0, (0, 0))
             require(
