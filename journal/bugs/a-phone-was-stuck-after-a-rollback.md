@@ -8,3 +8,4 @@
 - **Cost.** A server that lies can make a phone fetch one whole directory in a survey, as it could before.
 - **A lost charter.** A phone that had seen one still stayed out, as a model tester of the fix showed. We wrongly thought that it must, since retired keys could sign the same. But most changes leave a quorum of keys in place, and those could make the phone take anything. So it follows a later directory that such a quorum has signed, and the lost one can't win it back. With no such quorum, the changes must be submitted again.
 - **Test.** Those of `phone::rollbacks`.
+- **The Python client** had neither rule, as the model that checked it found. It keeps no directory between commands, so it was stuck only in a long one, or with an exported genesis from the lost epochs. It now has both. Three of the four tests in `test_rollbacks.py` fail without them, and the fourth is the twin with retired keys.

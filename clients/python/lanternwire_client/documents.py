@@ -260,10 +260,16 @@ class Directory:
             own.body.serial - serials[own.signer] for own in self.signers if own.signer in serials
         ]
 
+    def _compare_keys(self, held: "Directory") -> tuple[int, int]:
+        lead = sum((lead > 0) - (lead < 0) for lead in self._leads(held.signers))
+        return self._charters_since(held), lead
+
+    def lacks_a_change(self, held: "Directory") -> bool:
+        return self._compare_keys(held) < (0, 0)
+
     def discredits(self, held: "Directory") -> bool:
         """Whether it shows that retired keys forged `held`, whatever epoch that claims."""
-        lead = sum((lead > 0) - (lead < 0) for lead in self._leads(held.signers))
-        return (self._charters_since(held), lead) > (0, 0) and not self.supersedes(held)
+        return self._compare_keys(held) > (0, 0) and not self.supersedes(held)
 
     def supersedes(self, held: "Directory") -> bool:
         later = self.epoch > held.epoch and self.params.rules >= held.params.rules
@@ -312,6 +318,27 @@ class Certified:
             raise Unusable("the network has switched to a later version; upgrade this client")
         require(directory.params.rules in RULES, "it follows later rules; upgrade this client")
         return directory
+
+    def voids(self, held: "Certified") -> bool:
+        """Whether a holder of `held` must start again from this one, which has been verified."""
+        is_forged = self.directory.discredits(held.directory) and not held.has_lost(self.directory)
+        return is_forged or self._has_abandoned(held.directory)
+
+    def has_lost(self, other: Directory) -> bool:
+        """Whether `other` has a change that a roll-back has undone."""
+        return self.directory.lacks_a_change(other) and self._has_abandoned(other)
+
+    def _has_abandoned(self, held: Directory) -> bool:
+        """Undoing a change takes a quorum of `held`'s own keys, so retired ones gain nothing."""
+        new = self.directory
+        if new.starts <= held.starts:
+            return False
+        if not new.lacks_a_change(held):
+            return new.epoch <= held.epoch
+        signatures = [signature for _, signature in self.signatures[: len(new.signers)]]
+        keys = [seat.body.authority for seat in held.seats]
+        signers = [key for key in keys if any(verifies(key, one, new.digest) for one in signatures)]
+        return len(signers) >= quorum(len(keys))
 
 
 @dataclass(frozen=True)

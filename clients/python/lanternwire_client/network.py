@@ -12,7 +12,7 @@ from .charters import SIGNED_TIME, Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing, Unusable
-from .placards import Bulletin, Bulletins
+from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
 from .signed import Signed
 
 random = SystemRandom()
@@ -45,7 +45,8 @@ class Network:
         self._borne_out = self._rested = 0.0
         self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
-        self._signers_shown: list[tuple[Endpoint, set[bytes]]] = []
+        # Each surveyed server's bulletins: who signed them, and whether their epoch was over.
+        self._shown: list[tuple[Endpoint, set[bytes], bool]] = []
         # The statuses in a row that have named another key ring, and the fetches that brought none.
         self._other_keys = self._vain_fetches = 0
         self._silent_since: float | None = None
@@ -87,7 +88,9 @@ class Network:
 
     def hear(self, status: wire.Status, asked: float = 0) -> None:
         """Notes a door's status. `asked` is when its call began, if it was read after that."""
-        self._silent_since, told, now = None, status.time_ms / self.params.round_ms, self.now()
+        told, now = status.time_ms / self.params.round_ms, self.now()
+        if not self._is_over(status.epoch, status.time_ms):
+            self._silent_since = None
         self._other_keys = 0 if status.keys == self.ring.digest() else self._other_keys + 1
         if not asked - 2 * TOLERANCE <= told <= now + 2 * TOLERANCE:
             is_stale = self._steady() - self._borne_out > STALE_ROUNDS
@@ -97,6 +100,11 @@ class Network:
             self._offset += min(max(behind, 0), LEAN) - min(max(ahead, 0), LEAN)
             self._borne_out, self._contrary = self._steady(), max(self._contrary - 2, 0)
             self._doubts = self._doubts if self._contrary else 0
+
+    def _is_over(self, epoch: int, time_ms: int) -> bool:
+        """Whether a later epoch had started some rounds before that time."""
+        running = self.running(time_ms // self.params.round_ms - BULLETIN_ROUNDS)
+        return running is not None and running.directory.epoch > epoch
 
     def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
         """The first bulletins, if they are of enough seats to include an honest one."""
@@ -192,8 +200,9 @@ class Network:
     async def _survey(self) -> None:
         async def read_clock(server: Endpoint) -> None:
             if told := await self._ask_time(server):
-                self._signers_shown.append((server, {one.signer for one in told.bulletins}))
                 news = self.believe(told.bulletins)
+                is_set_back = news is not None and self._is_over(news.epoch, news.time_ms)
+                self._shown.append((server, {one.signer for one in told.bulletins}, is_set_back))
                 signed = news.time_ms / round_ms if news else None
                 survey.note(told.status.time_ms / round_ms, signed, self._steady())
                 said = told.status.epoch if self._asked_witnesses else 0
@@ -223,15 +232,18 @@ class Network:
                     return True
             except Invalid as refusal:
                 refusals += [refusal] if isinstance(refusal, Unusable) else []
+                # The network may have abandoned the delta's base.
+                if isinstance(update, Delta):
+                    request = wire.directory_after_request(0)
         if len(refusals) > self.liars:
             raise refusals[0]
         return False
 
     async def _fetch_rivals(self) -> None:
-        """Bulletins by unlisted witnesses may mean that retired keys forged the directory held."""
-        while self._signers_shown:
-            server, signers = self._signers_shown.pop()
-            if signers - {seat.body.witness for seat in self.newest.seats}:
+        """Such bulletins may mean that the directory held is forged, or has been abandoned."""
+        while self._shown:
+            server, signers, is_set_back = self._shown.pop()
+            if is_set_back or signers - {seat.body.witness for seat in self.newest.seats}:
                 rival = await self._ask(Certified, server, wire.NEWEST_DIRECTORY)
                 with suppress(Invalid):
                     if rival:
@@ -239,12 +251,10 @@ class Network:
 
     def take(self, update: Certified | Delta) -> bool:
         """Says whether it was new. Raises `Invalid` if no honest server would have sent it."""
-        if (
-            isinstance(update, Certified)
-            and self.held
-            and self._checked(update).discredits(self.newest)
-        ):
-            self.held = []
+        if isinstance(update, Certified) and self.held:
+            self._checked(update)
+            if update.voids(self.held[-1]):
+                self.held = []
         held = {each.directory.epoch: each.directory for each in self.held}
         epoch = (update.rest if isinstance(update, Delta) else update).directory.epoch
         if epoch in held:
@@ -254,8 +264,9 @@ class Network:
             update = update.applied(held[update.base])
         new = self._checked(update)
         require(not held or epoch > min(held), "the directory is older than those held")
-        for old in held.values():
-            require(new.supersedes(old) or old.supersedes(new), "the directory undoes a change")
+        for old in self.held:
+            follows = new.supersedes(old.directory) and not old.has_lost(new)
+            require(follows or old.directory.supersedes(new), "the directory undoes a change")
         self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
         self.ring.disown(self.newest)
         return True
