@@ -52,6 +52,7 @@ struct Thread {
     two_tables: Option<Era>,
     /// Since when the desk may have had something to answer. It is 0 unless looks wait for an announcement.
     arrived: Option<Round>,
+    /// Each reason only raises it, and only an announcement lowers it.
     must_announce: bool,
     was_served: bool,
     reads: Reads,
@@ -345,7 +346,7 @@ impl Thread {
         // One that was given up before the mailbox had it is made afresh. So is one that is all that
         // the desk knows this phone by.
         if self.unread.get(&ANNOUNCEMENT).is_some_and(|tip| tip.state > State::Read) {
-            self.must_announce =
+            self.must_announce |=
                 self.unread[&ANNOUNCEMENT].state != State::Expired || self.written == 0;
             self.unread.remove(&ANNOUNCEMENT);
         }

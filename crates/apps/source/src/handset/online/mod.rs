@@ -25,7 +25,7 @@ use lanternwire_rig::{
     Desk, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
 };
 use lanternwire_witness::Witness;
-use lanternwire_world::{Fate, Handle, Place, World};
+use lanternwire_world::{Fate, Handle, Node, Place, World};
 use rand::Rng as _;
 use rand::distr::{Alphanumeric, SampleString};
 
@@ -103,9 +103,12 @@ impl Rig {
     }
 
     fn set_offline(&mut self, is_offline: bool) {
-        let phone = self.phone.0;
+        self.cut_off(is_offline.then_some(self.phone.0));
+    }
+
+    fn cut_off(&mut self, node: Option<Node>) {
         self.world.watch(move |passing| {
-            if is_offline && [passing.from, passing.to].contains(&phone) {
+            if node.is_some_and(|node| [passing.from, passing.to].contains(&node)) {
                 Fate::Lose
             } else {
                 Fate::Pass

@@ -388,3 +388,22 @@ fn reads_name_a_table_only_while_a_former_desk_may_have_one() {
         assert_eq!(rig.look(), ["reply"]);
     }
 }
+
+#[test]
+fn a_take_over_is_heeded_though_the_hidden_tip_for_the_last_one_expires_at_the_same_unlock() {
+    let mut rig = Rig::new(Params { epoch_rounds: 50, ..params() });
+    rig.deliver("tip");
+    rig.lock();
+    (0..2).for_each(|_| rig.change_desk());
+    rig.cut_off(Some(rig.desk.0));
+    rig.unlock();
+    rig.look();
+    assert!(rig.thread(0).awaits_desk);
+    rig.stop();
+    rig.cut_off(None);
+    rig.run(8 * ERA);
+    rig.answer(0, "reply");
+    rig.change_desk();
+    rig.start();
+    assert_eq!(rig.look(), ["reply"]);
+}
