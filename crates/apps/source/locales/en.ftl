@@ -239,6 +239,7 @@ said-unsealed = It waits for the newsroom's current key, and can be sealed to th
 said-crowded-out = It waits for room behind other messages. If the program stops first, it leaves after the next unlock.
 said-resting = It has gone four times, and the newsroom may still not have all of it. It goes again if you unlock in a week.
 said-closed-unread = The newsroom has closed, and may never read it.
+said-orphaned = The newsroom is no longer listed as it was, and may never read it. Send it again as a new tip.
 said-stranded = The newsroom has changed its desk, which may be unable to open it.
 said-slice-failed = The newsroom's mailbox did not answer.
 said-packet-damaged = A packet was damaged after relay { $a } of its cascade.

@@ -241,6 +241,7 @@ said-unsealed = Espera la clave actual de la redacción, y solo puede cifrarse c
 said-crowded-out = Espera sitio detrás de otros mensajes. Si el programa se detiene antes, saldrá cuando vuelvas a desbloquear.
 said-resting = Ya ha salido cuatro veces, y puede que la redacción aún no lo tenga entero. Saldrá de nuevo si desbloqueas dentro de una semana.
 said-closed-unread = La redacción ha cerrado y quizá nunca lo lea.
+said-orphaned = La redacción ya no figura en la lista como antes y quizá nunca lo lea. Envíalo de nuevo en una conversación nueva.
 said-stranded = La redacción ha cambiado de equipo receptor, que quizá no pueda abrirlo.
 said-slice-failed = El buzón de la redacción no respondió.
 said-packet-damaged = Un paquete se dañó después del repetidor { $a } de su cascada.

@@ -241,6 +241,7 @@ said-unsealed = Il attend la clé actuelle de la rédaction et ne peut être chi
 said-crowded-out = Il attend une place derrière d’autres messages. Si le programme s’arrête avant, il partira après le prochain déverrouillage.
 said-resting = Il est parti quatre fois, et la rédaction ne l’a peut-être pas encore en entier. Il repartira si vous déverrouillez dans une semaine.
 said-closed-unread = La rédaction a fermé et ne le lira peut-être jamais.
+said-orphaned = La rédaction ne figure plus dans la liste comme avant et ne le lira peut-être jamais. Renvoyez-le dans une nouvelle conversation.
 said-stranded = La rédaction a changé de poste de réception, qui ne pourra peut-être pas l’ouvrir.
 said-slice-failed = La boîte de la rédaction n’a pas répondu.
 said-packet-damaged = Un paquet a été endommagé après le relais { $a } de sa cascade.

@@ -47,8 +47,8 @@ pub enum Decoded {
 
 impl Contents<&Mail, &Papers> {
     pub fn encoding(self) -> impl BorshSerialize {
-        let seen = self.mail.seen();
-        (MAGIC, *VERSIONS.end(), self, seen)
+        let (seen, bindings) = (self.mail.seen(), self.mail.bindings());
+        (MAGIC, *VERSIONS.end(), self, seen, bindings)
     }
 }
 
@@ -57,11 +57,12 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
     let Some(rest) = plain.strip_prefix(&MAGIC) else {
         return read(plain).map(Decoded::Released).ok_or_else(newer);
     };
-    let (_, mut contents, seen) = read::<(u16, Contents, Vec<_>)>(rest)
+    let (_, mut contents, seen, bindings) = read::<(u16, Contents, Vec<_>, Vec<_>)>(rest)
         .filter(|(version, ..)| VERSIONS.contains(version))
         .ok_or_else(newer)?;
     seen.into_iter()
         .for_each(|(thread, number, seen)| contents.mail.note_seen(thread, number, seen));
+    bindings.into_iter().for_each(|(thread, binding)| contents.mail.note_binding(thread, binding));
     Ok(Decoded::Current(contents))
 }
 

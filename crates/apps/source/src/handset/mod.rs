@@ -55,6 +55,9 @@ const STRANDED: &str = "The newsroom has changed its desk, which may be unable t
 
 const CLOSED: &str = "The newsroom has closed, and may never read it.";
 
+const ORPHANED: &str = "The newsroom is no longer listed as it was, and may never read it. Send it \
+                        again as a new tip.";
+
 const ME: PhoneId = PhoneId(0);
 
 pub struct Handset {
@@ -360,7 +363,9 @@ impl Handset {
             let desk = card.map(|card| Addressee::of(card, self.roster()));
             for (number, one) in (0..).zip(own) {
                 let is_stranded = desk.is_some_and(|desk| mail.is_stranded(id, number, desk));
-                if self.roster().closure(record.seed.mailbox).is_some() {
+                if mail.orphaned_from(id, self.roster()).is_some() {
+                    one.hindrance = (one.state != Progress::Read).then(|| ORPHANED.to_owned());
+                } else if self.roster().closure(record.seed.mailbox).is_some() {
                     one.hindrance = (one.state != Progress::Read).then(|| CLOSED.to_owned());
                 } else if mail.is_unsealed(id, number) {
                     one.hindrance = Some(UNSEALED.to_owned());
@@ -380,14 +385,15 @@ impl Handset {
         };
         let thread = |(id, record): (&ThreadId, &Record)| {
             let ((messages, arrivals), looking) = (shown(*id, record), mail.looking(*id));
+            let orphaned_from = mail.orphaned_from(*id, self.roster());
             Thread {
                 id: id.0 + 1,
-                newsroom: self
-                    .roster()
-                    .newsroom_name(record.seed.mailbox)
+                newsroom: orphaned_from
+                    .or(self.roster().newsroom_name(record.seed.mailbox))
                     .unwrap_or_default()
                     .into(),
-                closed: self.roster().closure(record.seed.mailbox).is_some(),
+                closed: orphaned_from.is_some()
+                    || self.roster().closure(record.seed.mailbox).is_some(),
                 messages,
                 arrivals,
                 cleared_replies: record.cleared_replies(),

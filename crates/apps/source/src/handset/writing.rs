@@ -37,7 +37,13 @@ impl Handset {
         check_body(text)?;
         let mailbox = match place {
             Place::Tip { newsroom } => MailboxId(newsroom),
-            Place::Thread(thread) => self.record(ThreadId(thread.wrapping_sub(1)))?.seed.mailbox,
+            Place::Thread(thread) => {
+                let id = ThreadId(thread.wrapping_sub(1));
+                if self.phones.mail_of(ME).orphaned_from(id, self.roster()).is_some() {
+                    return Err(Refused::UnknownNewsroom.into());
+                }
+                self.record(id)?.seed.mailbox
+            }
         };
         self.check_not_closed(mailbox)?;
         let draft = self.draft_of(place, text)?;

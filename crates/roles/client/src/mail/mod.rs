@@ -5,6 +5,7 @@
 
 mod addressee;
 mod allowance;
+mod binding;
 mod reads;
 mod released;
 mod tips;
@@ -18,6 +19,7 @@ use lanternwire_protocol::{MailboxId, Params, Round};
 
 pub use self::addressee::Addressee;
 use self::allowance::Allowance;
+use self::binding::Binding;
 pub use self::reads::Looking;
 pub(crate) use self::reads::Occasion;
 use self::reads::Reads;
@@ -59,6 +61,9 @@ struct Thread {
     /// The last day on which it had a network, and how many such there have been since the unlock.
     #[borsh(skip)]
     days_open: (u64, u8),
+    /// See [`Mail::bindings`].
+    #[borsh(skip)]
+    binding: Option<Binding>,
 }
 
 /// What one call on a phone's mail needs.
@@ -193,6 +198,7 @@ impl Mail {
         cx: &mut Context,
     ) -> Result<MessageId, Refused> {
         let held = self.threads.get_mut(&thread).ok_or(Refused::UnknownThread)?;
+        held.bind(cx.view);
         let id = MessageId { phone: cx.phone, thread, number: held.written };
         let heading = held.conversation.begin(cx.era(), now.0.as_secs(), cx.rng);
         held.unread.insert(id.number, Unread::new(heading, text));
@@ -206,7 +212,9 @@ impl Mail {
     pub(crate) fn tend(&mut self, outbox: &mut Outbox, cx: &mut Context) -> bool {
         self.follow(outbox, cx);
         self.read(outbox, cx);
-        for (&thread, Thread { conversation, unread, reads, arrived, .. }) in &mut self.threads {
+        let directory = cx.view.newest();
+        let threads = self.threads.iter_mut().filter(|(_, one)| !one.is_orphaned(directory));
+        for (&thread, Thread { conversation, unread, reads, arrived, .. }) in threads {
             // A look may find the receipt that makes a second sending needless. But one that waits for the desk is too slow.
             let awaits_desk = unread.contains_key(&ANNOUNCEMENT) && *arrived != Some(Round(0));
             let is_looking = reads.is_looking() && !self.hold_reads && !awaits_desk;
@@ -225,9 +233,11 @@ impl Mail {
 
     pub(crate) fn follow(&mut self, outbox: &mut Outbox, cx: &mut Context) {
         for (&id, thread) in &mut self.threads {
+            thread.bind(cx.view);
+            let is_orphaned = thread.is_orphaned(cx.view.newest());
             thread.conversation.address(cx.view.newest());
             let mailbox = thread.conversation.mailbox();
-            let card = cx.view.likely_card(mailbox, cx.round);
+            let card = cx.view.likely_card(mailbox, cx.round).filter(|_| !is_orphaned);
             let desk = card.map(|card| Addressee::of(card, cx.view.newest()));
             thread.announce_if_due(cx.rng);
             desk.inspect(|desk| thread.note_sealings(*desk));
@@ -238,8 +248,8 @@ impl Mail {
             for (&number, tip) in &mut thread.unread {
                 let id = MessageId { phone: cx.phone, thread: id, number };
                 tip.follow(id, (&thread.conversation, thread.days_open.1), card, outbox, cx);
-                if cx.is_gone(mailbox) {
-                    tip.give_up(true, id, outbox, cx);
+                if cx.is_gone(mailbox) || is_orphaned && cx.view.is_current() {
+                    tip.give_up(!is_orphaned, id, outbox, cx);
                 }
             }
             if let Some(desk) = desk.filter(|_| cx.view.is_current()) {
@@ -276,6 +286,7 @@ impl Thread {
             was_served,
             reads,
             days_open: (0, 0),
+            binding: None,
         }
     }
 

@@ -133,7 +133,7 @@ impl Mail {
             let (mailbox, others) =
                 (thread.conversation.mailbox(), pending - thread.reads.pending.len());
             thread.reads.pending.retain(|(label, _)| outbox.follow_read(*label));
-            if cx.is_gone(mailbox) {
+            if cx.is_gone(mailbox) || thread.is_orphaned(cx.view.newest()) {
                 thread.reads.look = Look { is_complete: true, ..Look::default() };
             } else if cx.view.is_current() && !self.hold_reads {
                 thread.read(self.allowances.entry(mailbox).or_default(), others, outbox, cx);

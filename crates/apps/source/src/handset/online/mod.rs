@@ -44,6 +44,8 @@ struct Rig {
     params: Params,
     replicas: Vec<Handle<Mailbox>>,
     witness: Handle<Witness>,
+    /// The founding servers, of every kind.
+    servers: Vec<Node>,
     desk: Handle<Desk>,
     shown: Tips,
     phone: Handle<Handset>,
@@ -68,15 +70,19 @@ impl Rig {
     fn with_newsroom(params: Params, mailbox: MailboxId) -> Self {
         let (mut world, coalition) = found(Spec::named(params, 1, 5, mailbox.0.into()), 1);
         let (network, shown) = (coalition.network.clone(), Tips::default());
-        (0..5).for_each(|n| _ = add_relay(&mut world, &coalition, n, Relay::open));
+        let mut servers =
+            Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open).0));
         let witness = add_witness(&mut world, &coalition, 0, Witness::open);
-        add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
+        let seat = add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
+        servers.extend([witness.0, seat.0]);
         let keys = coalition.newsrooms.last().unwrap();
         let add = |one| add_replica(&mut world, &network, one, Mailbox::open);
-        let replicas = keys.replicas.iter().map(add).collect();
+        let replicas = Vec::from_iter(keys.replicas.iter().map(add));
+        servers.extend(replicas.iter().map(|one| one.0));
         let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
         let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
-        let mut rig = Self { world, coalition, params, replicas, witness, desk, shown, phone };
+        let mut rig =
+            Self { world, coalition, params, replicas, witness, servers, desk, shown, phone };
         rig.until(200, "the phone connects", |rig| {
             rig.phone().answered >= 3 && rig.phone().phones.card(mailbox).is_ok()
         });

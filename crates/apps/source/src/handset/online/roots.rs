@@ -20,13 +20,13 @@ impl Rig {
 
     /// Has a directory list a new root key, and starts its replica and its desk.
     fn admit(&mut self, mailbox: MailboxId, replaces: Option<NodeId>) -> NodeId {
-        self.admit_on(None, mailbox, replaces).0
+        self.admit_on(None, (mailbox, &format!("Newsroom number {}", mailbox.0)), replaces).0
     }
 
     fn admit_on(
         &mut self,
         disk: Option<MemoryDisk>,
-        mailbox: MailboxId,
+        (mailbox, name): (MailboxId, &str),
         replaces: Option<NodeId>,
     ) -> (NodeId, lanternwire_world::Handle<Mailbox>) {
         let [root, replica] = [(); 2].map(|()| Identity::generate(self.world.rng()));
@@ -34,7 +34,7 @@ impl Rig {
         let address =
             Address { host: format!("replica-{}", self.world.elapsed().as_secs()), port: 1 };
         let newsroom = lanternwire_protocol::Newsroom {
-            name: format!("Newsroom number {}", mailbox.0),
+            name: name.to_owned(),
             root: root.id(),
             replicas: vec![Replica { id: replica.id(), address }],
         };
@@ -135,7 +135,7 @@ fn a_new_roots_replica_refuses_the_disk_of_an_old_one_and_takes_tips_once_it_is_
     rig.run(20);
     let (disk, old) =
         (rig.world.disk(rig.replicas[0]).clone(), rig.coalition.newsrooms[0].root.id());
-    let (_, new) = rig.admit_on(Some(disk), NEWSROOM, Some(old));
+    let (_, new) = rig.admit_on(Some(disk), (NEWSROOM, "Newsroom number 1"), Some(old));
     let status = rig.world.with(new, |replica, _| replica.status().to_string()).unwrap();
     assert!(status.contains("another root key"), "{status}");
     rig.world.kill(new);
@@ -167,4 +167,69 @@ fn a_conversation_whose_newsroom_has_left_the_network_waits_for_nothing() {
     let ends = [0, 1].map(|n| rig.thread(n)).map(|it| (it.busy, it.looked, it.messages[0].state));
     assert_eq!(ends, [(false, true, Progress::Expired), (false, true, Progress::Failed)]);
     assert!(rig.thread(1).messages[0].text == "too late");
+}
+
+const LATER: MailboxId = MailboxId(NEWSROOM.0 + 1);
+
+/// A stopped phone has sent a tip to a newsroom that joined late. `then` gets that one's root key,
+/// and the servers' disks from before it joined.
+fn after_writing_to_a_latecomer(then: impl FnOnce(&mut Rig, NodeId, Vec<MemoryDisk>)) -> Rig {
+    let mut rig = Rig::new(Params { epoch_rounds: 30, keep_rounds: 60 * ERA, ..params() });
+    let copies = rig.servers.clone().into_iter().map(|one| rig.world.disk(one).clone()).collect();
+    let (root, replica) = rig.admit_on(None, (LATER, "The Post"), None);
+    rig.with(|phone, io| {
+        let seed = draw_seed(LATER, io);
+        phone.send((seed.clone(), seed.conversation()), "tip".into(), io).unwrap()
+    });
+    rig.until(60, "it is stored", |rig| rig.tips().len() == 1 && rig.state() == Progress::Stored);
+    rig.stop();
+    rig.world.kill(rig.desk);
+    rig.world.kill(replica);
+    then(&mut rig, root, copies);
+    rig.start();
+    rig.until(200, "it connects", |rig| rig.phone().answered > 9);
+    rig.run(60);
+    rig
+}
+
+impl Rig {
+    fn put_servers_back(&mut self, copies: Vec<MemoryDisk>) {
+        self.servers.iter().for_each(|one| self.world.kill(*one));
+        for (server, copy) in self.servers.iter().zip(copies) {
+            *self.world.disk(*server) = copy;
+            self.world.start(*server).unwrap();
+        }
+        self.run(2 * self.params.epoch_rounds);
+    }
+}
+
+#[test]
+fn no_tip_goes_to_the_newsroom_that_gets_its_own_ones_number_after_a_roll_back() {
+    for has_replaced_its_root in [false, true] {
+        let mut rig = after_writing_to_a_latecomer(|rig, _, copies| {
+            rig.put_servers_back(copies);
+            let (root, _) = rig.admit_on(None, (LATER, "The Gazette"), None);
+            if has_replaced_its_root {
+                rig.admit_on(None, (LATER, "The Gazette"), Some(root));
+            }
+        });
+        assert_eq!(rig.phone().newsrooms()[1].name, "The Gazette");
+        assert!(rig.tips().len() == 1, "another newsroom has read it");
+        let thread = rig.thread(0);
+        assert!(thread.newsroom == "The Post" && thread.closed && !thread.busy);
+        assert_eq!(rig.state(), Progress::InDoubt);
+        let place = crate::drafts::Place::Thread(1);
+        assert!(rig.with(|phone, io| phone.write(ThreadId(0), place, "more".into(), io)).is_err());
+    }
+}
+
+#[test]
+fn it_does_go_again_to_its_own_newsroom_under_a_new_root_with_or_without_a_roll_back() {
+    for is_put_back in [false, true] {
+        let rig = after_writing_to_a_latecomer(|rig, root, copies| {
+            is_put_back.then(|| rig.put_servers_back(copies));
+            rig.admit_on(None, (LATER, "The Post"), (!is_put_back).then_some(root));
+        });
+        assert!(rig.tips() == ["tip", "tip"] && rig.state() == Progress::Stored);
+    }
 }
