@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::{bail, ensure};
+use lanternwire_mailbox::Whereabouts;
 use lanternwire_node::{Error, Home, Role, Traffic};
 use lanternwire_protocol::{Address, Roster};
 
@@ -72,14 +73,14 @@ pub fn misplaced(
     last: Option<&Address>,
     listen: SocketAddr,
     traffic: &Traffic,
-) -> Option<String> {
+) -> Option<Whereabouts> {
     let why = match last.filter(|last| *last != address) {
-        Some(last) => format!(
-            "its key has moved from {last} to {address}, and it listens on {listen} of this machine. If \
-             this is the old server, stop it, and keep its folder until the new one is ready. If a \
-             router forwards the new address here, remove data/address and restart it"
-        ),
-        None if traffic.strain.dialled_in == 0 => anothers(address, listen),
+        Some(last) => Whereabouts::Left(format!(
+            "its key has moved from {last} to {address}, and it listens on {listen} of this machine, so \
+             it takes no part. If this is the old server, stop it, and keep its folder until the new \
+             one is ready. If a router forwards the new address here, remove data/address and restart it"
+        )),
+        None if traffic.strain.dialled_in == 0 => Whereabouts::Elsewhere(anothers(address, listen)),
         None => return None,
     };
     (!is_own(&lanternwire_node::resolve(address).unwrap_or_default(), listen)).then_some(why)

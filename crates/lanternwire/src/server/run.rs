@@ -156,7 +156,7 @@ fn watch_whereabouts(
             (Some(listed), Whereabouts::At(here)) if listed == here => Whereabouts::At(here),
             (Some(listed), _) => {
                 ports::misplaced(&listed, last.as_ref(), listen, &replica.traffic()?)
-                    .map_or(Whereabouts::At(listed), Whereabouts::Elsewhere)
+                    .unwrap_or(Whereabouts::At(listed))
             }
         };
         if let Whereabouts::At(here) = known.clone()

@@ -346,6 +346,31 @@ fn two_dead_replicas_are_replaced_and_their_survivor_is_not_taken_for_lost() {
 }
 
 #[test]
+fn a_lost_replica_that_boots_again_takes_no_link_from_its_successor() {
+    let (mut it, mut at) = with_a_mailbox();
+    it.stop("post/mailbox-1");
+    let [folder, old] = ["post/mailbox-1", "old"].map(|name| it.path().join(name));
+    fs::rename(&folder, &old).unwrap();
+    fs::create_dir(&folder).unwrap();
+    fs::copy(old.join("identity.key"), folder.join("identity.key")).unwrap();
+    let lost = std::mem::replace(&mut at[0], it.address());
+    passes(it.path(), &format!("{} --lost {lost}", petition_for(&it, &at)));
+    it.start("post/mailbox-1");
+    eventually("the new one is ready", || it.own_status("post/mailbox-1")["ready"] == true);
+
+    it.start("old");
+    eventually("the old knows", || it.own_status("old").to_string().contains("its key has moved"));
+    // Both would dial again and again, so it takes many looks in a row.
+    let is_alone = || {
+        let old = crate::support::run(it.path(), "status --home old").stdout;
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        String::from_utf8_lossy(&old).contains("to 0 servers")
+    };
+    eventually("the old has no links", || (0..25).all(|_| is_alone()));
+    eventually("the new is still ready", || it.own_status("post/mailbox-1")["ready"] == true);
+}
+
+#[test]
 fn a_stolen_replica_moves_only_with_a_new_key() {
     let mut it = found(0);
     let mut at = [(); 3].map(|()| it.address());

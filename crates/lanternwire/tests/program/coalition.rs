@@ -302,9 +302,9 @@ fn restart_at_the_old_address(it: &mut Coalition, home: &str, settings: &[u8]) {
         it.stop("left");
         fs::remove_file(it.path().join("left/run.json")).unwrap();
         it.start("left");
-        eventually("it has caught up", || it.own_status("left")["caught_up"] == true);
+        eventually("it knows", || it.own_status("left").to_string().contains("its key has moved"));
         let epoch = it.epoch_at("ada");
-        eventually("it has pinged", || it.own_status("left")["epoch"].as_u64() > Some(epoch));
+        eventually("it follows", || it.own_status("left")["epoch"].as_u64() > Some(epoch));
     }
 }
 

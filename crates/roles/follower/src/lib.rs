@@ -65,6 +65,7 @@ pub struct Follower {
     /// Where the first certified directory since the start lists this replica.
     first_listed: Option<Address>,
     has_moved: bool,
+    is_shut: bool,
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
     heard: BTreeMap<NodeId, Heard>,
@@ -114,6 +115,7 @@ impl Follower {
             is_caught_up: false,
             first_listed: None,
             has_moved: false,
+            is_shut: false,
             others: Vec::new(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
@@ -264,6 +266,13 @@ impl Follower {
     pub fn admit_also(&mut self, others: Vec<Peer>, io: &mut Io) {
         if self.others != others {
             self.others = others;
+            self.admit(io);
+        }
+    }
+
+    /// While it is shut it has no link to any server, and follows the directory at public ports.
+    pub fn set_shut(&mut self, is_shut: bool, io: &mut Io) {
+        if std::mem::replace(&mut self.is_shut, is_shut) != is_shut {
             self.admit(io);
         }
     }
@@ -465,7 +474,8 @@ impl Follower {
     fn admit(&self, io: &mut Io) {
         let all = self.others.iter().cloned().chain(self.shelf.servers());
         let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
-        io.actions.push(Action::Admit(peers.into_values().filter(|p| p.id != self.me).collect()));
+        let peers = peers.into_values().filter(|peer| peer.id != self.me && !self.is_shut);
+        io.actions.push(Action::Admit(peers.collect()));
         let neighbours = self.neighbours(self.shelf.under_way());
         io.actions.push(Action::Reserve(neighbours.into_iter().collect()));
     }

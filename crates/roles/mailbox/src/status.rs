@@ -50,6 +50,10 @@ impl Mailbox {
             status.ready = false;
             status.problems.push(outdated);
         }
+        // Whatever else it would report follows from having no links.
+        if let Whereabouts::Left(why) = &self.whereabouts {
+            return Status { problems: vec![why.clone()], ..status };
+        }
         if self.follower.has_moved() {
             status.problems.push(
                 "Its address has changed since it started. If this is the old server, stop it, and \

@@ -3,6 +3,8 @@
 //! A replica keeps its key when it moves, and a folder can be copied to the wrong host. Either way
 //! a second process has the key, and catches up as well as the first. It must not call itself
 //! ready, or tell the witnesses that it has caught up: an operator takes both as leave to erase mail.
+//! One that knows that it was left behind keeps no links either. Servers use a key's newest link,
+//! so it would confirm tips that the listed replica never gets.
 
 use lanternwire_machine::{Address, Disk};
 use lanternwire_store::{Error, snapshot};
@@ -20,6 +22,8 @@ pub enum Whereabouts {
     At(Address),
     /// With what its operator is told.
     Elsewhere(String),
+    /// Likewise, if this disk was at an address that its key has moved from.
+    Left(String),
 }
 
 impl Whereabouts {
@@ -51,7 +55,7 @@ impl Mailbox {
             Whereabouts::At(address) => {
                 self.listed_at() == Some(address) && !self.follower.has_moved()
             }
-            Whereabouts::Unknown | Whereabouts::Elsewhere(_) => false,
+            Whereabouts::Unknown | Whereabouts::Elsewhere(_) | Whereabouts::Left(_) => false,
         }
     }
 }

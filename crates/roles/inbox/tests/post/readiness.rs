@@ -160,6 +160,19 @@ fn a_replica_that_runs_on_after_its_move_is_not_ready() {
 }
 
 #[test]
+fn a_server_that_its_key_has_left_holds_no_tip_until_the_key_is_back() {
+    let (mut rig, _desk) = with_mail();
+    let old = rig.replicas[2];
+    rig.world.with(old, |one, _| one.set_whereabouts(Whereabouts::Left("It has moved".into())));
+    rig.run(1);
+    let cell = send(&mut rig, 0, "later").remove(0);
+    rig.run(12);
+    assert!(!rig.disk_holds(old, &cell.0[..]));
+    rig.world.with(old, |one, _| one.set_whereabouts(Whereabouts::AsListed));
+    assert!(claims_all(&mut rig, 12) && rig.disk_holds(old, &cell.0[..]));
+}
+
+#[test]
 fn two_replicas_answer_within_a_round_of_their_failing_disks_recovery() {
     for eighths in 0..24 {
         let (mut rig, _desk) = newsroom_with(Params { epoch_rounds: 15, ..quick() });
