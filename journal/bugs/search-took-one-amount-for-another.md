@@ -9,4 +9,7 @@ A search that has one needs a sign there, and a whole number isn't found across 
 
 **Test.** `search_does_not_take_one_amount_for_another`.
 
-**Cost.** 1430 no longer finds "14.30", nor 930 "9:30". `1.500` still finds 1500, since many write it so. A number is still found inside a longer one, as a word is.
+**A model reader of that fix** suspected three more, and all were real. 202403 missed "2024.03", 1430 and 930 missed "14:30" and "9:30", and 100200 found "100 - 200".
+A year and a month now have no decimal sign, a colon may stand before two digits, and spaced signs part only numbers of seven digits or more. The test is `search_finds_a_month_or_a_time_…`.
+
+**Cost.** 1430 doesn't find "14.30", which is written just as a price is. `14:30` does. `1.500` still finds 1500, since many write it so. A number is still found inside a longer one, as a word is.

@@ -83,7 +83,7 @@ fn pattern(word: &str) -> String {
     const FOR_A_POINT: &str = "[[:punct:]]";
     const AT_THOUSANDS: &str = r"(?:[[:punct:]]|[-)]?[[:space:]\xa0\u2009\u202f]{1,2})?";
     const IN_A_LONG_NUMBER: &str = r"(?:[[:punct:]]|[-/()[:space:]\xa0\u2009\u202f]+)?";
-    const IN_A_NUMBER: &str = r"[-)]?[[:space:]\xa0\u2009\u202f]{0,2}";
+    const IN_A_NUMBER: &str = r"[-):]?[[:space:]\xa0\u2009\u202f]{0,2}";
     const IN_A_WORD: &str = r"(?:[[:punct:]]|-[[:space:]]+)?";
     let literal = regex::escape(word);
     let (Some(first), Some(end)) = (word.chars().next(), word.chars().last()) else {
@@ -93,7 +93,7 @@ fn pattern(word: &str) -> String {
         return literal;
     }
     // Phone numbers are grouped in every way, and Indian amounts in pairs.
-    let is_long_number = word.len() > 5 && word.bytes().all(|one| one.is_ascii_digit());
+    let bare_digits = if word.bytes().all(|one| one.is_ascii_digit()) { word.len() } else { 0 };
     // Nobody groups so few digits, so a sign or a space makes two numbers of them.
     let is_short_number = word.bytes().filter(u8::is_ascii_digit).count() < 4;
     let (mut loose, mut last) = (String::from(first), first);
@@ -105,6 +105,7 @@ fn pattern(word: &str) -> String {
             let sign = at - last.len_utf8();
             loose += match last {
                 _ if is_decimal_sign(word, sign) => FOR_A_POINT,
+                '0'..='9' if is_short_number && digits_left == 2 => ":?",
                 '0'..='9' if is_short_number && digits_left > 0 => "",
                 _ if !is_letter(last)
                     && is_short_number
@@ -114,7 +115,8 @@ fn pattern(word: &str) -> String {
                     FOR_A_GAP
                 }
                 _ if !is_letter(last) => FOR_A_SIGN,
-                '0'..='9' if is_long_number => IN_A_LONG_NUMBER,
+                '0'..='9' if bare_digits > 6 => IN_A_LONG_NUMBER,
+                '0'..='9' if bare_digits == 6 => AT_THOUSANDS,
                 '0'..='9' if digits_left % 3 > 0 => IN_A_NUMBER,
                 '0'..='9' if digits_left > 0 => AT_THOUSANDS,
                 _ => IN_A_WORD,
@@ -131,7 +133,8 @@ fn pattern(word: &str) -> String {
     format!("{literal}|(?:^|{}){loose}(?:$|{})", unlike(first), unlike(end))
 }
 
-/// As in 1.5 and 1.000,00. A date, a phone number or an Indian amount has the same sign again.
+/// As in 1.5 and 1.000,00. A date, a phone number or an Indian amount has the same sign again, and
+/// 2024.03 is a month.
 fn is_decimal_sign(text: &str, at: usize) -> bool {
     /// Longer than any number that people write.
     const REACH: usize = 32;
@@ -142,7 +145,12 @@ fn is_decimal_sign(text: &str, at: usize) -> bool {
     let is_in_number = |it: &&u8| it.is_ascii_digit() || it.is_ascii_punctuation();
     let number = before.iter().rev().take(REACH).take_while(is_in_number).count();
     let is_again = |pair: &[u8]| pair[0].is_ascii_digit() && pair[1] == *sign;
+    let is_month = before.iter().rev().take(5).take_while(|it| it.is_ascii_digit()).count() == 4
+        && matches!(before, [.., b'1', b'9', _, _] | [.., b'2', b'0', _, _])
+        && *sign == b'.'
+        && matches!(after[..digits], [b'0', b'1'..=b'9'] | [b'1', b'0'..=b'2']);
     (1..3).contains(&digits)
+        && !is_month
         && before.last().is_some_and(u8::is_ascii_digit)
         && !matches!(after[digits..], [next, b'0'..=b'9', ..] if next == *sign)
         && !before[before.len() - number..].windows(2).any(is_again)

@@ -197,6 +197,7 @@ fn search_does_not_take_one_amount_for_another() {
         ["250.50", "25050"],
         ["3-4 million", "34 million"],
         ["1/2", "12"],
+        ["2024.50", "202450"],
     ] {
         for [search, other] in [pair, [pair[1], pair[0]]] {
             assert_eq!(
@@ -219,5 +220,20 @@ fn search_does_not_take_one_amount_for_another() {
         ("5558675309", "555 - 867 -\n    5309"),
     ] {
         assert_eq!(finds(search, &format!("Paid {text}.")), Some(true), "{search} in {text}");
+    }
+}
+
+#[test]
+fn search_finds_a_month_or_a_time_by_its_digits_and_no_amount_in_a_range() {
+    for (search, text, is_found) in [
+        ("202403", "2024.03", true),
+        ("2024.03", "2024-03", true),
+        ("1430", "14:30", true),
+        ("930", "9:30", true),
+        ("100200", "100 - 200", false),
+        ("100200", "100 / 200", false),
+        ("100200", "100 200", true),
+    ] {
+        assert_eq!(finds(search, &format!("See {text}.")), Some(is_found), "{search} in {text}");
     }
 }
