@@ -51,13 +51,9 @@ impl Deletion {
         let (spared, mut doomed): (Vec<_>, Vec<_>) =
             asked.into_iter().partition(|one| one.held || spare(one));
         doomed.sort_unstable_by_key(|one| std::cmp::Reverse((one.is_tended(), one.order)));
-        let live = desk.inbox.live_replies();
+        let ids = BTreeSet::from_iter(doomed.iter().map(|one| one.id));
         let has_own = |one: &Thread| {
             one.messages.iter().any(|it| matches!(it.state, State::Queued | State::Stored))
-        };
-        let has_others = |source| {
-            let is_reply = |id| live.as_ref().is_some_and(|all| all.contains(&id));
-            desk.other_letters(source).into_iter().any(is_reply)
         };
         let no_words = Words::default();
         Self {
@@ -66,12 +62,12 @@ impl Deletion {
             unread: doomed.iter().filter(|one| one.unread() > 0).count(),
             undelivered: doomed
                 .iter()
-                .filter(|one| has_own(one) || desk.is_latest(one) && has_others(one.key.id()))
+                .filter(|one| has_own(one) || desk.takes_another_reply(one, &ids))
                 .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
             is_on_trial: desk.holds_back,
-            knows_letters: live.is_some(),
+            knows_letters: desk.inbox.knows_its_letters(),
             is_displaced: desk.inbox.summary().displaced,
         }
     }

@@ -83,9 +83,8 @@ impl Desk {
             let (ids, source) = (thread.messages.iter().map(|one| one.id), thread.key.id());
             self.owed.deleted.extend(ids.clone());
             self.untold.extend(ids.clone().map(Word::Erased));
-            let deleted = ids.filter_map(|id| self.owed.condemned.0.remove(&id)).max();
-            let until =
-                erased.filter(|_| self.is_latest(&thread)).or(deleted.filter(|_| thread.deleted));
+            let until = self.withdraws_until(&thread, erased);
+            ids.for_each(|id| _ = self.owed.condemned.0.remove(&id));
             if let Some(round) = until.filter(|_| self.may_have_other_letters(source)) {
                 let owed = self.owed.withdrawn.0.entry(source).or_insert(round);
                 *owed = round.max(*owed);
@@ -94,6 +93,29 @@ impl Desk {
         }
         // A receipt still on its way is the last copy of its thread's key.
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
+    }
+
+    /// The round by which another copy of the desk must have posted a reply, for it to go with this thread.
+    fn withdraws_until(&self, thread: &Thread, erased: Option<Round>) -> Option<Round> {
+        let deleted = thread.messages.iter().filter_map(|one| self.owed.condemned.0.get(&one.id));
+        erased
+            .filter(|_| self.is_latest(thread))
+            .or(deleted.max().copied().filter(|_| thread.deleted))
+    }
+
+    /// Whether erasing this thread, along with the `doomed`, would withdraw another copy's reply.
+    pub(crate) fn takes_another_reply(&self, thread: &Thread, doomed: &BTreeSet<ThreadId>) -> bool {
+        let source = thread.key.id();
+        let Some(until) = self.withdraws_until(thread, Some(Round(u64::MAX))) else { return false };
+        let (earlier, others) = (self.inbox.posted_by(source, until), self.other_letters(source));
+        let is_gone = |tip| self.holders(source, tip).all(|one| doomed.contains(&one.id));
+        others.iter().filter_map(|id| earlier.get(id)).any(|answers| answers.is_none_or(is_gone))
+    }
+
+    fn holders(&self, source: ThreadId, tip: Answered) -> impl Iterator<Item = &Thread> {
+        self.store
+            .of_source(source)
+            .filter(move |one| one.messages.iter().any(|it| tip.names(it.id)))
     }
 
     /// Within the act that deletes this thread.
@@ -106,7 +128,7 @@ impl Desk {
     }
 
     /// Whether its source has no later thread. Other copies' letters count as that thread's.
-    pub(crate) fn is_latest(&self, thread: &Thread) -> bool {
+    fn is_latest(&self, thread: &Thread) -> bool {
         self.store.of_source(thread.key.id()).all(|one| one.order <= thread.order)
     }
 
@@ -115,7 +137,7 @@ impl Desk {
     }
 
     /// What other copies of the desk have left at the mailbox for a source.
-    pub(crate) fn other_letters(&self, source: ThreadId) -> Vec<MessageId> {
+    fn other_letters(&self, source: ThreadId) -> Vec<MessageId> {
         let mut letters = self.inbox.letters_to(source);
         letters.retain(|id| !self.store.of_source(source).any(|one| one.has(*id)));
         letters
@@ -135,8 +157,7 @@ impl Desk {
             let earlier = self.inbox.posted_by(source, erased);
             for id in self.other_letters(source) {
                 let is_gone = |tip: Answered| {
-                    let mut kept = self.store.of_source(source).flat_map(|one| &one.messages);
-                    !kept.any(|one| tip.names(one.id))
+                    self.holders(source, tip).next().is_none()
                         && (has_every_tip || self.owed.deleted.iter().any(|id| tip.names(*id)))
                 };
                 let goes = match replies.contains(&id) {

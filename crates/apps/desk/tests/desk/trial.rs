@@ -246,3 +246,24 @@ fn a_deletion_before_catching_up_spares_the_lost_desks_reply_in_a_later_thread()
         assert_eq!(office.rig.replies(0, &mut source), ["the lost desk's"]);
     }
 }
+
+#[test]
+fn erasing_either_thread_of_a_source_says_whether_the_lost_desks_earlier_reply_goes() {
+    for folder in [Folder::Deleted, Folder::All] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("deleted");
+        let backup = office.backup();
+        office.reply(thread, "the lost desk's");
+        office.restore(&backup);
+        office.with(|desk, _, _| desk.put_to_use());
+        office.settle();
+        office.delete(thread);
+        office.follow_up(&mut source, "later");
+        let erased = office.list(folder, "").threads[0].id;
+        let plan = office.with(|desk, ada, _| desk.plan_deletion(ada, &[erased])).unwrap();
+        office.erase(erased);
+        office.settle();
+        let (goes, left) = (folder == Folder::Deleted, office.rig.replies(0, &mut source));
+        assert_eq!((plan.undelivered == 1, left.is_empty()), (goes, goes));
+    }
+}
