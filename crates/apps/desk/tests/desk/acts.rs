@@ -107,13 +107,25 @@ impl Scene {
         json!([office.with(|desk, ada, _| shows(desk, ada)), opens])
     }
 
-    /// What the source can fetch, and what a backup from before it all is given.
+    /// What the source can fetch, and what a backup from before it all is given. Then the card, which
+    /// waits for its spares and so takes longer, and whether that backup is cut off from it.
     fn at_the_mailbox(&mut self) -> Value {
         self.office.rig.run(2);
         self.office.settle();
-        let replies = self.office.rig.replies(0, &mut self.source);
+        let replies = self.office.rig.replies(0, &mut self.source.clone());
+        let desk = self.office.disk();
         self.office.restore(&self.backup);
-        json!([replies, self.office.previews(Folder::All, "")])
+        let given = self.office.previews(Folder::All, "");
+
+        self.office.swap(desk);
+        self.office.rig.run(4);
+        self.office.settle();
+        let letters = self.office.rig.letters(0, &mut self.source);
+        let receipts: usize = letters.iter().map(|one| one.read.len()).sum();
+        let card = self.office.rig.keys().card(MAILBOX).unwrap().clone();
+        self.office.restore(&self.backup);
+        let is_cut_off = self.office.report().line == Line::Displaced;
+        json!([replies, given, receipts, card.serial, card.work_bits, card.hand_over, is_cut_off])
     }
 }
 
@@ -326,10 +338,15 @@ fn changes_of_staff_are_whole() {
 
 #[test]
 fn changes_of_settings_and_keys_are_whole() {
-    is_whole(false, |desk, ada, _, io| desk.configure(ada, 30, 3, io));
-    is_whole(false, |desk, ada, _, io| desk.set_hand_over(ada, "By post", io));
-    is_whole(false, |desk, ada, _, io| desk.cut_off_backups(ada, io));
+    is_whole(true, |desk, ada, _, io| desk.configure(ada, 30, 3, io));
+    is_whole(true, |desk, ada, _, io| desk.set_hand_over(ada, "By post", io));
+    is_whole(true, |desk, ada, _, io| desk.cut_off_backups(ada, io));
     is_whole(false, |desk, ada, _, io| desk.backup(ada, io).map(drop));
+}
+
+#[test]
+fn a_rotation_is_published_or_refused() {
+    is_whole(true, |desk, ada, _, io| desk.rotate(ada, io));
 }
 
 #[test]
