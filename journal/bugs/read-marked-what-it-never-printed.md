@@ -12,6 +12,9 @@
 
 **Tests.** `test_what_a_command_could_not_print_does_not_count_as_shown` and `a_tip_that_comes_while_a_thread_is_being_printed_…`.
 
+**A model reader of that fix** saw that the command ignored how its second job ended. If that was asked for a code, or failed at a desk with a damaged file, `read` exited 0 and left the tip unread.
+`backup` ignored the first case too. Both now fail. `test_a_read_that_prints_its_thread_and_cannot_mark_it_fails` sets up a second factor between the two jobs.
+
 **Rejected, on paper.** Printing inside the first job would let one pager hold up every other command.
 
 **Cost.** A second sign-in, if the text had any news. A command that is killed in between leaves a printed tip unread.

@@ -194,20 +194,22 @@ def test_nor_does_a_backup_count_that_is_cut_off_while_it_comes(
     expect(downloading.locator("#flash.bad")).to_contain_text("Download another")
 
 
-@pytest.mark.parametrize("is_cut", [False, True])
+@pytest.mark.parametrize("line", ["opens", "is cut", "stalls"])
 def test_a_lock_empties_the_page_and_says_how_its_download_ends(
-    downloading: Page, is_cut: bool
+    downloading: Page, line: str
 ) -> None:
     # As when its session has lapsed.
     downloading.context.clear_cookies()
     cover = downloading.locator("#cover")
     expect(cover).to_contain_text("Downloading")
     assert downloading.locator("#desk").count() == 0
-    if is_cut:
+    if line == "is cut":
         downloading.evaluate("slow.cut()")
+    elif line == "stalls":
+        downloading.clock.fast_forward("03:00")
     else:
         with downloading.expect_download():
             downloading.evaluate("slow.open()")
-    expect(cover).to_contain_text("cut short" if is_cut else "won't count it as a backup")
+    expect(cover).to_contain_text("won't count it as a backup" if line == "opens" else "cut short")
     cover.get_by_role("button").click()
     expect(downloading.locator("#login")).to_be_visible()

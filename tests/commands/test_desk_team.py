@@ -172,3 +172,16 @@ def test_identical_junk_is_one_line_and_goes_together_but_for_a_thread_with_note
     assert newsroom.find(word) == [noted]
     assert newsroom.run("delete", "--for-good", "--with-copies", copies[0]) == {"deleted": 3}
     assert newsroom.run("list", word)["total_deleted"] == 0
+
+
+def test_a_read_that_prints_its_thread_and_cannot_mark_it_fails(newsroom: Newsroom) -> None:
+    me, word = add(newsroom), newsroom.tips(1)
+    [thread] = newsroom.find(word)
+    newsroom.run("note", thread, "More than a pipe holds. " * 1000)
+    read, pipe = newsroom.command("--json", "read", thread, *me), subprocess.PIPE
+    with subprocess.Popen(read, stdout=pipe, stderr=pipe, pipesize=4096) as reading:
+        assert reading.stdout is not None and reading.stdout.read(1)
+        enrol(newsroom, me)
+        said = reading.communicate()[1]
+    assert reading.returncode == 1 and b"may not be marked" in said
+    assert newsroom.run("list", word)["threads"][0]["unread"] == 1

@@ -23,7 +23,7 @@ use lanternwire_node::files;
 use rand::SeedableRng;
 
 use self::digest::Digest;
-use self::job::{Action, Job};
+use self::job::{Action, Done, Job};
 use self::team::TeamCommand;
 use self::witnesses::{has_a_desk, newest_directory};
 use crate::typed::{Passphrase, Text};
@@ -324,7 +324,11 @@ impl Args {
         // One wait for a mailbox that is away is enough.
         let timeout = if done.gave_up { timeout.min(BRIEF_WAIT_S) } else { timeout };
         let code = done.ticket.take().unwrap_or_default();
-        let mut go_on = |action| run(Job { action, timeout, code: code.clone(), ..job.clone() });
+        let mut go_on = |action| {
+            let done = run(Job { action, timeout, code: code.clone(), ..job.clone() })?;
+            ensure!(!done.needs_code, NO_CODE);
+            Ok(done)
+        };
         if let Some((file, key)) = file.zip(done.recovery.take()) {
             let was_taken = file.exists();
             if let Err(refusal) = files::write_secret(&file, &done.output) {
@@ -341,16 +345,20 @@ impl Args {
         let mut out = std::io::stdout();
         (out.write_all(&done.output).and_then(|()| out.flush()))
             .or_else(|why| is_backup.then_some(()).ok_or(why))?;
-        if let Some(showing) = done.showing {
+        if let Some(showing) = done.showing.take() {
             let is_reading = showing.is_reading();
-            let noted = go_on(Action::NoteShowing(showing));
+            let noted = go_on(Action::NoteShowing(showing)).and_then(outcome);
             // Any other command has done its work. At worst the member is shown the same again.
             if is_reading {
                 noted.context(UNMARKED)?;
             }
         }
-        done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
+        outcome(done)
     }
+}
+
+fn outcome(done: Done) -> Result<()> {
+    done.unfinished.map_or(Ok(()), |why| Err(anyhow!(why)))
 }
 
 impl Command {
