@@ -31,4 +31,8 @@ A new one lost a tip: the owner takes the folder to a spare machine, backs up th
 | Hold the backup's keys at the desk until the owner admits it | They are needed only once that desk is lost |
 | Have replicas release them after the desk has been silent for some days | Tips expire during the wait, and a holiday serves the thief |
 
-**Left to try.** Replicas could keep an unknown backup's copy and hand it out only on their operators' word, which no root key gives. That needs a new message and a new command.
+**The last design can't work either.** Replicas could keep an unknown backup's copy, and hand it out only on their operators' word. But this thief needs no copy from them.
+`a_thief_needs_no_backup_to_read_later_tips_…` makes no backup at all. The stolen folder rotates its key, and reads the next tip. After a cut-off it takes the newsroom over, and reads it again. The real desk warns, as it does of a backup.
+
+Nor can any other rule. While the real desk stays closed, the thief holds its whole state, and a desk must replace its key each month with nobody's help. So whatever lets the desk go on reading lets the thief do so.
+Only a secret that the folder lacks can part them. That is the coalition's quorum, which already gives a newsroom a new root key. So the known issue now names that remedy, where it named a cut-off.

@@ -415,6 +415,30 @@ fn a_thiefs_backup_opens_no_later_tip_though_the_desk_has_been_closed_since() {
     assert!(!a_thiefs_backup_opens_a_later_tip(0), "the thief reads it");
 }
 
+/// So no rule about backups can shut that thief out.
+#[test]
+fn a_thief_needs_no_backup_to_read_later_tips_and_a_cut_off_does_not_stop_one() {
+    for is_cut_off in [false, true] {
+        let mut office = office();
+        let copy = office.disk();
+        if is_cut_off {
+            office.pass(2);
+            office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
+            office.rig.run(8);
+        }
+        let real = office.swap(copy);
+        if is_cut_off {
+            take_over(&mut office)
+        } else {
+            rotate(&mut office)
+        }
+        office.tip("later");
+        assert_eq!(office.previews(Folder::All, ""), ["later"]);
+        office.swap(real);
+        assert!(alarm(&mut office));
+    }
+}
+
 #[test]
 fn a_restored_desk_warns_of_a_thiefs_backup_until_a_cut_off_and_never_of_its_own() {
     for is_robbed in [false, true] {
