@@ -42,7 +42,8 @@ impl Desk {
 
     /// Whether tips wait at the mailbox for lack of room.
     pub fn leaves_tips(&self) -> bool {
-        self.inbox.summary().intake != Intake::All
+        let inbox = self.inbox.summary();
+        inbox.intake != Intake::All || inbox.lacks_room
     }
 
     /// What a flood keeps from the desk, if anything.
@@ -65,6 +66,11 @@ impl Desk {
              Sources' phones keep trying, for a month."
                 .to_owned()
         });
-        left.into_iter().chain(flooded).reduce(|one, other| format!("{one} {other}"))
+        let crowded = inbox.lacks_room.then(|| {
+            "Junk has outgrown the disk, so tips that were sent slowly may wait at the mailbox, where \
+             they expire. Give the desk more disk."
+                .to_owned()
+        });
+        left.into_iter().chain(crowded).chain(flooded).reduce(|one, other| format!("{one} {other}"))
     }
 }

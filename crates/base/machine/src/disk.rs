@@ -31,9 +31,18 @@ pub trait Disk {
 
     /// Removes a file, if it exists.
     fn remove(&mut self, name: &str) -> Result<()>;
+
+    /// About how many more bytes it can take, or `u64::MAX` if it can't say.
+    fn free(&mut self) -> u64 {
+        u64::MAX
+    }
 }
 
 impl<D: Disk + ?Sized> Disk for &mut D {
+    fn free(&mut self) -> u64 {
+        (**self).free()
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         (**self).list()
     }
@@ -75,6 +84,10 @@ pub trait SharedDisk {
 
 /// Each call waits for any other.
 impl<D: Disk> Disk for Arc<Mutex<D>> {
+    fn free(&mut self) -> u64 {
+        lock(self).free()
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         lock(self).list()
     }
@@ -131,6 +144,10 @@ impl<'a, F: FnMut(&str, DiskChange) -> Result<()>> WatchedDisk<'a, F> {
 }
 
 impl<F: FnMut(&str, DiskChange) -> Result<()>> Disk for WatchedDisk<'_, F> {
+    fn free(&mut self) -> u64 {
+        self.disk.free()
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         self.disk.list()
     }

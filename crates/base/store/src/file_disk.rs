@@ -174,6 +174,14 @@ fn check(name: &str) -> Result<()> {
 }
 
 impl Disk for FileDisk {
+    fn free(&mut self) -> u64 {
+        // Some file systems give zeros for every figure.
+        let space = nix::sys::statvfs::fstatvfs(&self.folder).ok().filter(|it| it.blocks() > 0);
+        space.map_or(u64::MAX, |it| {
+            (it.blocks_available() as f64 * it.fragment_size() as f64) as u64
+        })
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         self.folder.list()
     }

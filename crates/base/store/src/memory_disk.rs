@@ -155,6 +155,10 @@ impl SharedDisk for MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn free(&mut self) -> u64 {
+        self.capacity.map_or(u64::MAX, |most| most.saturating_sub(self.bytes_used()))
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         Ok(self.files.keys().cloned().collect())
     }
@@ -180,7 +184,7 @@ impl Disk for MemoryDisk {
         if is_full && offset + bytes.len() as u64 > self.size(name)?.unwrap_or(0) {
             return Err(ErrorKind::StorageFull.into());
         }
-        let free = self.capacity.map_or(u64::MAX, |most| most.saturating_sub(self.bytes_used()));
+        let free = self.free();
         let file = self.files.entry(name.to_owned()).or_default().unpacked();
         let room = file.len().saturating_add(free).checked_sub(offset);
         let fits = room.ok_or(ErrorKind::StorageFull)?.min(bytes.len() as u64) as usize;

@@ -179,6 +179,8 @@ pub struct Status {
     pub tips_shut: usize,
     /// The narrowest by which a tip that still waits was left.
     pub intake: Intake,
+    /// Junk has crowded unfinished envelopes off the disk, and their tips wait until it has room.
+    pub lacks_room: bool,
     /// A replica is offered so much that it takes only a ration.
     pub flooded: bool,
     /// The newsroom's card is another desk's, so new tips go to that one.
@@ -374,6 +376,7 @@ impl Inbox {
             replies_left: self.posting.left.len(),
             tips_shut: self.register.shut(),
             intake: self.register.narrowest(),
+            lacks_room: self.reader.lacks_room(),
             flooded: self.feeds.iter().any(|feed| feed.is_flooded),
             displaced: self.publisher.is_displaced(&self.config),
             card_serial: card.map(|card| card.serial % TAKE_OVER),

@@ -50,6 +50,8 @@ pub(crate) struct Reader {
     /// What it has yet to fetch. A pool that one replica alone lists counts once it is coming.
     unfetched: u64,
     pub(crate) is_disk_failing: bool,
+    /// An unread pool is larger than the room on the disk.
+    pub(crate) is_outgrown: bool,
 }
 
 /// A pool, with the envelopes and the spills that have yet to look in it.
@@ -67,6 +69,7 @@ impl Reader {
     ) -> Result<Self, Error> {
         disk.remove(spool::FILE).ok();
         let mut progress = Progress::load(disk, keys)?;
+        progress.unfinished.note_missing_files(disk);
         let (unread, download, failed, window, collecting, kept) = Default::default();
         Ok(Self {
             params,
@@ -83,6 +86,7 @@ impl Reader {
             finished: 0,
             unfetched: 0,
             is_disk_failing: false,
+            is_outgrown: false,
         })
     }
 
@@ -104,6 +108,10 @@ impl Reader {
 
     pub(crate) fn spills_waiting(&self) -> usize {
         self.collecting.as_ref().map_or(0, |pass| pass.spills.len())
+    }
+
+    pub(crate) fn lacks_room(&self) -> bool {
+        self.progress.unfinished.has_lost_any()
     }
 
     pub(crate) fn is_fetching(&self) -> bool {
@@ -166,6 +174,10 @@ impl Reader {
         if self.collecting.is_some() {
             return;
         }
+        self.progress.unfinished.shed(io.disk);
+        if let Some(from) = self.progress.unfinished.recall(largest_spool(feeds), io.disk) {
+            self.read_again(from, io.disk);
+        }
         self.failed.retain(|_, at| now - *at < params.rounds(RETRY_ROUNDS));
         if let Some((download, _)) = &mut self.download {
             if download.is_whole() || !self.opening.has_room() {
@@ -186,11 +198,13 @@ impl Reader {
         // Honest replicas soon share a pool, so one that a broken replica invents keeps none waiting.
         let is_lone =
             |pool: &Pool| unread.get(pool).is_none_or(|it| it.len() < copies(feeds.len()));
-        let able = Vec::from_iter(unread.keys().filter(|pool| {
+        let mut able = Vec::from_iter(unread.keys().filter(|pool| {
             pool.is_plausible(&params, time.0)
                 && pool.span.from >= self.kept
                 && !sources(pool).is_empty()
         }));
+        let outgrown = able.extract_if(.., |pool| !self.has_room_for(pool, io.disk));
+        self.is_outgrown = outgrown.filter(|pool| !is_lone(pool)).count() > 0;
         let best =
             able.iter().copied().min_by_key(|pool| (is_lone(pool), self.progress.rank(pool)));
         self.download.take_if(|(download, _)| {
@@ -223,6 +237,14 @@ impl Reader {
             download.map_or(0, |it| it.wanted.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
         self.unfetched = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
         self.unread = Some(unread);
+    }
+
+    fn has_room_for(&self, pool: &Pool, disk: &mut dyn Disk) -> bool {
+        let needed = spool::disk_needed(pool);
+        needed == 0 || {
+            let spooled = disk.size(spool::FILE).ok().flatten().unwrap_or(0);
+            needed.saturating_sub(spooled) <= self.progress.unfinished.room(disk)
+        }
     }
 
     /// A pool counts as read once two replicas say that it is made of pools that are. On one's word
@@ -280,8 +302,9 @@ impl Reader {
             for (envelope, asked) in envelopes {
                 unfinished.put(Begun { envelope, from: spool.pool.span.from, asked });
             }
+            unfinished.shed(io.disk);
             self.is_disk_failing = spool.push(io.disk, &pieces).is_err()
-                || unfinished.spill_if_full(keys, io).is_err();
+                || unfinished.spill_if_full(false, keys, io).is_err();
             if self.is_disk_failing {
                 self.give_up(io.disk, io.now.steady);
             }
@@ -289,7 +312,8 @@ impl Reader {
         let is_opened = self.opening.is_empty();
         if let Some((_, mut spool)) = self.download.take_if(|(it, _)| is_opened && it.is_whole()) {
             let (unfinished, pool) = (&mut self.progress.unfinished, spool.pool);
-            let (envelopes, mut spills) = (unfinished.take_held(), unfinished.spills.clone());
+            let envelopes = unfinished.take_held();
+            let mut spills = Vec::from_iter(unfinished.on_disk().copied());
             spills.sort_by_key(|spill| std::cmp::Reverse(spill.first));
             self.collecting = Some(SecondPass { pool, envelopes, spills });
             spool.finish();
@@ -312,12 +336,7 @@ impl Reader {
         let Some(pass) = &mut self.collecting else { return Ok(None) };
         let unfinished = &mut self.progress.unfinished;
         if let Some(spill) = pass.spills.pop_if(|_| pass.envelopes.is_empty()) {
-            let Some(mut spilt) = spill.load(keys, io.disk) else {
-                // Reading those pools again makes the later ones afresh too.
-                unfinished.spills.retain(|other| other.first < spill.first);
-                self.read_again(spill.first, io.disk);
-                return Ok(None);
-            };
+            let mut spilt = unfinished.load(spill, keys, io.disk);
             let mut gains = spilt.iter_mut().map(|begun| fill(begun, &self.window, io.disk));
             // A spill that gains nothing isn't written again.
             if gains.find(|gain| !matches!(gain, Ok(false))).transpose()?.is_some() {
@@ -331,7 +350,7 @@ impl Reader {
                 whole if whole.envelope.is_whole() => return Ok(Some(whole)),
                 begun => unfinished.put(begun),
             }
-            unfinished.spill_if_full(keys, io).map_err(std::io::Error::other)?;
+            unfinished.spill_if_full(true, keys, io).map_err(std::io::Error::other)?;
         }
         if let Some(pass) = self.collecting.take_if(|pass| pass.spills.is_empty()) {
             self.finish(pass.pool, io.disk);
@@ -372,6 +391,15 @@ impl Reader {
         }
         Ok(())
     }
+}
+
+/// The most disk that any pool would need, by the word of enough replicas.
+fn largest_spool(feeds: &[Feed]) -> u64 {
+    let largest =
+        |feed: &Feed| feed.index.pools.iter().map(|it| spool::disk_needed(&it.pool)).max();
+    let mut sizes = Vec::from_iter(feeds.iter().map(|feed| largest(feed).unwrap_or(0)));
+    sizes.sort_unstable();
+    sizes[feeds.len() - copies(feeds.len())]
 }
 
 /// Gives an envelope the pieces that these pools hold for it. Returns whether there were any.

@@ -27,7 +27,7 @@ impl Spool {
     }
 
     pub(crate) fn is_on_disk(&self) -> bool {
-        self.pool.cells > MEMORY_CELLS
+        disk_needed(&self.pool) > 0
     }
 
     pub(crate) fn push(&mut self, disk: &mut dyn Disk, pieces: &[Piece]) -> io::Result<()> {
@@ -61,6 +61,11 @@ impl Spool {
         }
         Ok(None)
     }
+}
+
+/// The most that a pool's pieces, and the spills of its openers, take while it is being read.
+pub(crate) fn disk_needed(pool: &Pool) -> u64 {
+    if pool.cells > MEMORY_CELLS { pool.bytes() } else { 0 }
 }
 
 fn start(marker: &Marker) -> u64 {

@@ -190,7 +190,8 @@ impl Inbox {
             let result = self.register.save(io.disk, &self.params, self.confirmed);
             let known = (&self.config.keys, &self.feeds[..]);
             let result = result.and_then(|()| self.reader.save(known, self.confirmed, io));
-            self.status.disk_failing = result.is_err() || self.reader.is_disk_failing;
+            self.status.disk_failing =
+                result.is_err() || self.reader.is_disk_failing || self.reader.is_outgrown;
         }
     }
 

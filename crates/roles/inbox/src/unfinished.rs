@@ -4,7 +4,8 @@
 //! none is dropped to make room: what outgrows memory is spilt to the disk, and goes on looking in
 //! every pool for as long as the mailbox keeps its opener.
 //!
-//! A spill's file never changes, and is removed only once the desk's saved progress doesn't list it.
+//! A spill's file never changes, and can be made again from the mailbox. So the oldest are shed
+//! before they fill the disk, and count as lost until it has room for them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,11 @@ use crate::{DeskKeys, sealed};
 /// About 60,000 openers, or 225 of the longest tips. A spill's file is padded to 16 MiB.
 pub(crate) const MAX_WEIGHT: usize = 15 << 20;
 
+const FILE_LEN: u64 = MAX_WEIGHT.next_power_of_two() as u64;
+
+/// What spills leave free, for the desk's next spill, its progress and its owner's threads.
+const HEADROOM: u64 = 4 * FILE_LEN;
+
 /// It starts as the register's files do, so that they go whenever those do.
 const SPILL: &str = "ledger-spill-";
 
@@ -31,6 +37,12 @@ pub(crate) struct Unfinished {
     #[borsh(skip)]
     weight: usize,
     pub(crate) spills: Vec<Spill>,
+    /// The numbers of those whose files are gone or can't be read.
+    #[borsh(skip)]
+    lost: BTreeSet<u64>,
+    /// Of those that have yet to look in the pool of their own openers, and so are never shed.
+    #[borsh(skip)]
+    untried: BTreeSet<u64>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,13 +63,8 @@ pub(crate) struct Spill {
 }
 
 impl Spill {
-    pub(crate) fn file(&self) -> String {
+    fn file(&self) -> String {
         format!("{SPILL}{:016x}", self.number)
-    }
-
-    /// `None` if its file can't be read.
-    pub(crate) fn load(&self, keys: &DeskKeys, disk: &mut dyn Disk) -> Option<Vec<Begun>> {
-        sealed::load(keys, &self.file(), disk).ok()?
     }
 }
 
@@ -78,17 +85,89 @@ impl Unfinished {
         std::mem::take(&mut self.held).into_values().collect()
     }
 
-    pub(crate) fn spill_if_full(&mut self, keys: &DeskKeys, io: &mut Io) -> Result<(), Error> {
+    /// `have_looked` is false while a pool's openers are still coming.
+    pub(crate) fn spill_if_full(
+        &mut self,
+        have_looked: bool,
+        keys: &DeskKeys,
+        io: &mut Io,
+    ) -> Result<(), Error> {
         let begins = || self.held.values().map(|begun| begun.from);
         if self.weight > MAX_WEIGHT
             && let Some((first, last)) = begins().min().zip(begins().max())
         {
             let spill = Spill { number: io.rng.random(), first, last };
+            self.shed(io.disk);
             sealed::save(keys, &spill.file(), &Vec::from_iter(self.held.values()), 0, io)?;
             self.spills.push(spill);
+            self.untried.extend((!have_looked).then_some(spill.number));
             self.take_held();
         }
         Ok(())
+    }
+
+    /// A spill's envelopes, for a look in a pool. It has none if it is lost.
+    pub(crate) fn load(
+        &mut self,
+        spill: Spill,
+        keys: &DeskKeys,
+        disk: &mut dyn Disk,
+    ) -> Vec<Begun> {
+        self.untried.remove(&spill.number);
+        sealed::load(keys, &spill.file(), disk).ok().flatten().unwrap_or_else(|| {
+            self.lost.insert(spill.number);
+            Vec::new()
+        })
+    }
+
+    pub(crate) fn note_missing_files(&mut self, disk: &mut dyn Disk) {
+        let is_missing = |spill: &&Spill| matches!(disk.size(&spill.file()), Ok(None));
+        self.lost.extend(self.spills.iter().filter(is_missing).map(|spill| spill.number));
+    }
+
+    pub(crate) fn on_disk(&self) -> impl Iterator<Item = &Spill> {
+        self.spills.iter().filter(|spill| !self.lost.contains(&spill.number))
+    }
+
+    fn lost(&self) -> impl Iterator<Item = &Spill> {
+        self.spills.iter().filter(|spill| self.lost.contains(&spill.number))
+    }
+
+    pub(crate) fn has_lost_any(&self) -> bool {
+        self.lost().next().is_some()
+    }
+
+    /// What the disk could take if every spill were shed.
+    pub(crate) fn room(&self, disk: &mut dyn Disk) -> u64 {
+        disk.free().saturating_add(self.on_disk().count() as u64 * FILE_LEN)
+    }
+
+    /// Gives up the spills that have waited longest, until the disk has its [`HEADROOM`].
+    pub(crate) fn shed(&mut self, disk: &mut dyn Disk) {
+        if self.on_disk().next().is_none() || disk.free() >= HEADROOM {
+            return;
+        }
+        self.remove_other_spills(disk).ok();
+        let mut tried = Vec::from_iter(self.on_disk().copied());
+        tried.retain(|spill| !self.untried.contains(&spill.number));
+        tried.sort_by_key(|spill| spill.last);
+        // Some file systems are slow to say that a file's room is free.
+        let count = HEADROOM.saturating_sub(disk.free()).div_ceil(FILE_LEN);
+        for spill in tried.into_iter().take(count as usize) {
+            self.lost.extend(disk.remove(&spill.file()).ok().map(|()| spill.number));
+        }
+    }
+
+    /// Once the disk has room for the lost spills and for a pool of this size, returns the round
+    /// from which pools must be read again. That makes the later spills afresh too.
+    pub(crate) fn recall(&mut self, pool_bytes: u64, disk: &mut dyn Disk) -> Option<Round> {
+        let first = self.lost().map(|spill| spill.first).min()?;
+        let needed = self.lost().count() as u64 * FILE_LEN + 2 * HEADROOM;
+        (disk.free() >= needed + pool_bytes).then(|| {
+            self.spills.retain(|spill| spill.first < first);
+            self.lost.clear();
+            first
+        })
     }
 
     /// Spills last only as long as their pools, or one flood would stay for half a year.
@@ -103,7 +182,7 @@ impl Unfinished {
         self.weight = self.held.values().map(|begun| begun.envelope.weight()).sum();
     }
 
-    /// Call it once this has been saved.
+    /// Until this has been saved, a crash would find those lost.
     pub(crate) fn remove_other_spills(&self, disk: &mut dyn Disk) -> std::io::Result<()> {
         let own = BTreeSet::from_iter(self.spills.iter().map(Spill::file));
         let is_other = |file: &&String| file.starts_with(SPILL) && !own.contains(*file);

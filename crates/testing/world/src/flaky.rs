@@ -162,6 +162,10 @@ impl<D: SharedDisk> SharedDisk for Flaky<D> {
 }
 
 impl<D: Disk> Disk for Flaky<D> {
+    fn free(&mut self) -> u64 {
+        self.disk.free()
+    }
+
     fn list(&mut self) -> Result<Vec<String>> {
         let (cache, disk) = (&mut *lock(&self.cache), &mut self.disk);
         cache.fail()?;

@@ -262,3 +262,9 @@ fn the_folder_is_locked_and_none_of_its_files() {
     assert!(!is_free(folder.path()));
     assert!(fs::read_dir(folder.path()).unwrap().all(|file| is_free(&file.unwrap().path())));
 }
+
+#[test]
+fn a_real_disk_says_how_much_it_can_take() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!((1..u64::MAX).contains(&FileDisk::open(folder.path()).unwrap().free()));
+}

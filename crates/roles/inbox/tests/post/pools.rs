@@ -411,6 +411,75 @@ fn a_flood_of_envelopes_that_never_end_loses_and_delays_no_tip_that_is_on_its_wa
     assert!(spills(&mut rig).is_empty() && desk.shown().len() == 41);
 }
 
+/// A desk with this many MiB to spare has read the opener of a slow tip, and then junk has come.
+/// The tip is confirmed after that, and so is a prompt one.
+fn flooded(spare: u64, junk: fn(&mut Rig)) -> (Rig, Desk) {
+    let (mut rig, desk) = newsroom_with(Params { keep_rounds: 600, list_rounds: 60, ..quick() });
+    let tip = sealed(&mut rig, "slow");
+    let cells = rig.cells(&tip);
+    assert!(rig.confirms(0, &cells[..1]));
+    rig.run(8);
+    let disk = rig.world.disk(desk.node);
+    disk.set_capacity(Some(disk.bytes_used() + (spare << 20)));
+    junk(&mut rig);
+    assert!(rig.confirms(1, &cells[1..]));
+    rig.tip(0, "prompt");
+    rig.run(12);
+    (rig, desk)
+}
+
+fn outgrow_100_mib(rig: &mut Rig) {
+    (0..7).for_each(|_| flood(rig, 250));
+}
+
+fn make_room(rig: &mut Rig, desk: &Desk) {
+    rig.world.disk(desk.node).set_capacity(Some(1 << 30));
+    rig.run(16);
+}
+
+#[test]
+fn a_flood_leaves_room_on_the_disk_for_prompt_tips_and_a_slow_one_comes_once_there_is_more() {
+    let (mut rig, desk) = flooded(100, outgrow_100_mib);
+    assert_eq!(desk.shown(), ["prompt"]);
+    assert!(rig.world.disk(desk.node).free() >= 32 << 20);
+    rig.world.crash(desk.node);
+    rig.world.start(desk.node).unwrap();
+    let fetched = count_pages(&mut rig, desk.node);
+    rig.run(8);
+    let lacks_room = |rig: &Rig| rig.world.get(desk.node).unwrap().inbox.summary().lacks_room;
+    assert!(lacks_room(&rig) && fetched.take() < 16 << 20, "it went back with no room");
+    make_room(&mut rig, &desk);
+    assert_eq!(desk.shown(), ["prompt", "slow"]);
+    assert!(!lacks_room(&rig));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the slow tip never came")]
+fn a_slow_tip_comes_though_junk_outgrows_the_disk_until_it_expires() {
+    let (mut rig, desk) = flooded(100, outgrow_100_mib);
+    rig.run(800);
+    assert!(desk.shown().contains(&"slow".into()), "the slow tip never came");
+}
+
+#[test]
+fn a_pool_that_outgrows_the_disk_holds_up_no_later_one_and_is_read_once_there_is_room() {
+    let (mut rig, desk) = flooded(20, |rig| {
+        let tip = sealed(rig, "amid junk");
+        let (cells, round) =
+            ([cells_of(rig, &tip.pieces()), noise(rig, 33_000)].concat(), rig.round());
+        for (replica, lot) in (0..3).flat_map(|it| cells.chunks(64).map(move |lot| (it, lot))) {
+            hand(rig, replica, round, lot.to_vec());
+        }
+        rig.run(8);
+    });
+    assert_eq!(desk.shown(), ["prompt", "slow"]);
+    assert!(rig.world.get(desk.node).unwrap().inbox.summary().disk_failing);
+    make_room(&mut rig, &desk);
+    assert_eq!(desk.shown(), ["amid junk", "prompt", "slow"]);
+    assert!(!rig.world.get(desk.node).unwrap().inbox.summary().disk_failing);
+}
+
 #[test]
 fn a_replica_whose_copies_come_late_costs_the_desk_little_more_than_one_more_fetch() {
     let (mut rig, desk) = newsroom_with(quick());
