@@ -245,3 +245,57 @@ fn a_tip_from_the_visit_between_those_sleeps_arrives_with_no_unlock() {
     rig.world.start(rig.phone).unwrap();
     rig.until(60, "it arrives", |rig| rig.tips() == ["late"]);
 }
+
+/// A long tip has half left, with the desk closed. Unless it `was_online`, the vault saw none of that.
+fn half_sent_before_a_sleep(eras: u64, was_online: bool) -> Rig {
+    let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() });
+    rig.world.kill(rig.desk);
+    if !was_online {
+        rig.stop();
+        rig.set_offline(true);
+        rig.start();
+    }
+    rig.send(&"long ".repeat(6000));
+    rig.run(2);
+    rig.restart_online();
+    rig.until(60, "some pieces are stored", |rig| rig.phone().answered >= 8);
+    rig.stop();
+    rig.run(eras * ERA);
+    rig
+}
+
+impl Rig {
+    fn open_the_desk_and_see_it_arrive(&mut self) {
+        self.world.start(self.desk).unwrap();
+        self.until(60, "the desk has it", |rig| rig.tips().len() == 1);
+    }
+}
+
+#[test]
+fn a_tip_whose_first_pieces_have_expired_starts_over_at_one_short_unlock() {
+    for was_online in [true, false] {
+        let mut rig = half_sent_before_a_sleep(8, was_online);
+        rig.start();
+        rig.run(5);
+        rig.lock();
+        rig.run(150);
+        rig.open_the_desk_and_see_it_arrive();
+    }
+}
+
+#[test]
+fn nor_is_it_called_stored_once_its_last_pieces_have_left_a_locked_phone() {
+    for (eras, was_online, state) in [
+        (8, true, Progress::Accepted),
+        (8, false, Progress::Accepted),
+        (2, false, Progress::Stored),
+    ] {
+        let mut rig = half_sent_before_a_sleep(eras, was_online);
+        rig.world.start(rig.phone).unwrap();
+        rig.run(150);
+        rig.unlock();
+        assert_eq!(rig.state(), state);
+        rig.until(200, "it is stored", |rig| rig.state() == Progress::Stored);
+        rig.open_the_desk_and_see_it_arrive();
+    }
+}
