@@ -8,8 +8,10 @@
 
 **Fix.** An upgraded conversation sends one empty tip, as it does whenever the desk may have forgotten it. That carries the key. Both phones then got their replies.
 
-**Test.** `a_conversation_expects_letters_if_any_of_its_tips_has_left` checks only the vault's migration. No test in CI follows such a reply to the phone.
+**Test.** `a_conversation_expects_letters_if_any_of_its_tips_has_left` checks the migration of a vault of 0.4.0, and `a_conversation_that_has_had_no_letter_under_the_fifth_…` follows the empty tip from one of 0.5.0 to the mailbox. No test in CI follows such a reply to the phone, which takes the old desk's program.
 
-**Cost.** An empty tip for each conversation from 0.4.0 or before. A vault that 0.5.0 has already rewritten sends none.
+**Cost.** An empty tip for each conversation from 0.4.0 or before, and for each from 0.5.0 that has no letter.
+
+**What failed.** At first a vault that 0.5.0 had rewritten sent none, and a model tester of the clients lost a reply so. That case now passes on real programs.
 
 **Not repeated.** The same tester saw a withdrawn reply show. Two that were erased after the upgrade, one of them before the desk had first reached its mailbox, stayed away, even after their sources wrote again.

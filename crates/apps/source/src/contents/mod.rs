@@ -42,6 +42,8 @@ pub struct Papers {
 
 pub enum Decoded {
     Current(Contents),
+    /// As 0.5.0 wrote it.
+    Fifth(Contents),
     Released(Released),
 }
 
@@ -57,13 +59,13 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
     let Some(rest) = plain.strip_prefix(&MAGIC) else {
         return read(plain).map(Decoded::Released).ok_or_else(newer);
     };
-    let (_, mut contents, seen, bindings) = read::<(u16, Contents, Vec<_>, Vec<_>)>(rest)
+    let (version, mut contents, seen, bindings) = read::<(u16, Contents, Vec<_>, Vec<_>)>(rest)
         .filter(|(version, ..)| VERSIONS.contains(version))
         .ok_or_else(newer)?;
     seen.into_iter()
         .for_each(|(thread, number, seen)| contents.mail.note_seen(thread, number, seen));
     bindings.into_iter().for_each(|(thread, binding)| contents.mail.note_binding(thread, binding));
-    Ok(Decoded::Current(contents))
+    Ok(if version == 5 { Decoded::Fifth(contents) } else { Decoded::Current(contents) })
 }
 
 fn read<T: BorshDeserialize>(plain: &[u8]) -> Option<T> {

@@ -237,6 +237,10 @@ impl Handset {
         noted.truncate(used);
         let Contents { network, mail, papers } = match contents::decode(&noted)? {
             Decoded::Current(contents) => contents,
+            Decoded::Fifth(mut contents) => {
+                contents.mail.send_keys_again(io.rng);
+                contents
+            }
             Decoded::Released(released) => {
                 let replaced = &self.first_roots.replaced;
                 let first_root = |id| replaced.get(&id).copied().or(self.phones.oldest_root(id));

@@ -5,12 +5,12 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use lanternwire_crypto::Digest;
+use lanternwire_crypto::{Digest, Rng};
 use lanternwire_message::{Conversation, Heading, SealedTip};
 use lanternwire_protocol::{MailboxId, NodeId, Params, Round};
 
 use super::tips::{Stage, Unread};
-use super::{Addressee, Mail, Thread};
+use super::{ANNOUNCEMENT, Addressee, Mail, Thread};
 use crate::{State, ThreadId};
 
 #[derive(BorshDeserialize)]
@@ -129,6 +129,21 @@ impl ReleasedMail {
             mail.threads.insert(id, thread);
         }
         mail
+    }
+}
+
+impl Mail {
+    /// For a vault of 0.5.0. That release took over earlier conversations without sending their keys,
+    /// so each that has no letter does now. Looks don't wait for that.
+    pub fn send_keys_again(&mut self, rng: &mut Rng) {
+        for thread in self.threads.values_mut() {
+            if thread.arrived == Some(Round(0))
+                && !thread.conversation.reader.is_served()
+                && !thread.unread.contains_key(&ANNOUNCEMENT)
+            {
+                thread.announce(rng);
+            }
+        }
     }
 }
 

@@ -59,6 +59,32 @@ fn every_releases_vault_opens_whole_and_again_once_it_has_been_rewritten() {
     }
 }
 
+/// Its reply may have waited since a desk of 0.4.0 erased the thread, and with it the key.
+#[test]
+fn a_conversation_that_has_had_no_letter_under_the_fifth_release_sends_the_desk_its_key() {
+    for (version, has_letter, hidden_tip) in
+        [(5, false, Some(State::Stored)), (5, true, None), (6, false, None)]
+    {
+        let mut rig = Rig::new(params());
+        rig.deliver("tip");
+        has_letter.then(|| rig.answer(0, "reply"));
+        rig.look();
+        rig.world.kill(rig.desk);
+        rig.with(|phone, io| {
+            phone.save(io).unwrap();
+            let mut plain = codec::bare(&phone.contents().unwrap());
+            plain[b"LWVC".len()] = version;
+            let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
+            vault.write(io.disk, io.rng).unwrap();
+        });
+        rig.world.kill(rig.phone);
+        rig.start();
+        rig.look();
+        assert_eq!(rig.phone().phones.mail_of(ME).state(ThreadId(0), u32::MAX), hidden_tip);
+        assert!(rig.thread(0).looked && !rig.thread(0).awaits_desk);
+    }
+}
+
 #[test]
 fn a_trace_does_not_deny_that_an_earlier_releases_tip_was_accepted() {
     let (mut world, phone, _) = sample(4);
@@ -190,13 +216,30 @@ fn an_earlier_releases_tip_goes_again_at_any_age_until_it_has_expired() {
 }
 
 /// Releases before 0.5.0 had none of the files by which a phone confirms a tip on a full disk.
-#[test]
-fn an_upgrade_with_little_room_loses_nothing_and_sends_once_its_files_fit() {
+fn before_an_upgrade() -> (Rig, MemoryDisk) {
     let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
     rig.inherit(NEWSROOM, "old", false);
     let disk = rig.world.disk(rig.phone);
     ["spare", "recent", "outbox", "diary"].iter().for_each(|file| disk.remove(file).unwrap());
     let old = disk.clone();
+    (rig, old)
+}
+
+#[test]
+#[should_panic(expected = "nothing can be sent")]
+fn a_phone_sends_though_it_is_upgraded_on_a_full_disk() {
+    let (mut rig, old) = before_an_upgrade();
+    rig.world.disk(rig.phone).set_capacity(Some(old.bytes_used()));
+    rig.start();
+    rig.run(4);
+    let place = crate::drafts::Place::Thread(1);
+    rig.with(|phone, io| phone.write(ThreadId(0), place, "new".into(), io)).unwrap();
+    rig.until(60, "it arrives", |rig| rig.tips().contains(&"new".into()));
+}
+
+#[test]
+fn an_upgrade_with_little_room_loses_nothing_and_sends_once_its_files_fit() {
+    let (mut rig, old) = before_an_upgrade();
     for kib in [0, 300, 600, 900, 1200, 1400, 1700, 2000] {
         *rig.world.disk(rig.phone) = old.clone();
         rig.world.disk(rig.phone).set_capacity(Some(old.bytes_used() + (kib << 10)));
