@@ -12,7 +12,7 @@ use lanternwire_witness::Witness;
 use crate::rig::{Rig, params};
 
 /// Gives a seat new online keys, and starts its new servers.
-fn rekey(rig: &mut Rig, at: usize) {
+pub fn rekey(rig: &mut Rig, at: usize) {
     let [authority, witness] = [(); 2].map(|()| Identity::generate(rig.world.rng()));
     let (old, first) = (&rig.coalition.authorities[at], &rig.coalition.network.genesis().seats[at]);
     let seat =

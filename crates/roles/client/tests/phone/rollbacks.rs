@@ -5,6 +5,7 @@ use lanternwire_protocol::{Params, Roster};
 use lanternwire_world::Handle;
 
 use crate::charters::amend;
+use crate::retired::rekey;
 use crate::rig::{Phone, Rig, params};
 
 const EPOCH: u64 = 30;
@@ -14,8 +15,24 @@ fn sends_after_a_rollback(lost: u64, away: Option<u64>) {
     sends_after_losing(|_, _| {}, lost, away);
 }
 
-/// Also gives the last directory that the phone had before.
 fn sends_after_losing(
+    change: fn(&mut Rig, Handle<Phone>),
+    lost: u64,
+    away: Option<u64>,
+) -> (Rig, Handle<Phone>, Roster) {
+    let (mut rig, phone, abandoned) = put_back(change, lost, away);
+    sends(&mut rig, phone, "its packets are answered");
+    (rig, phone, abandoned)
+}
+
+#[track_caller]
+fn sends(rig: &mut Rig, phone: Handle<Phone>, what: &str) {
+    let before = rig.phone(phone).waits().len();
+    rig.until(4 * EPOCH, what, |rig| rig.phone(phone).waits().len() > before + 9);
+}
+
+/// Also gives the last directory that the phone had before.
+fn put_back(
     change: fn(&mut Rig, Handle<Phone>),
     lost: u64,
     away: Option<u64>,
@@ -41,10 +58,6 @@ fn sends_after_losing(
         rig.run(away * EPOCH);
         rig.world.start(phone).unwrap();
     }
-    let before = rig.phone(phone).waits().len();
-    rig.until(4 * EPOCH, "its packets are answered", |rig| {
-        rig.phone(phone).waits().len() > before + 9
-    });
     (rig, phone, abandoned)
 }
 
@@ -75,4 +88,32 @@ fn so_does_one_whose_lost_charter_is_long_past_and_that_charter_cannot_win_it_ba
         let (rig, phone, abandoned) = sends_after_losing(change, 1, away);
         assert!(!voids(&abandoned, &rig.roster(phone)));
     }
+}
+
+/// So many seats of the four take new keys, whose servers the roll-back does away with.
+fn lose_new_keys(rig: &mut Rig, phone: Handle<Phone>, seats: usize) {
+    (0..seats).for_each(|seat| rekey(rig, seat));
+    assert_eq!(rig.roster(phone).seats.iter().filter(|seat| seat.body.serial == 1).count(), seats);
+    for keys in &rig.coalition.authorities[..seats] {
+        let servers = [keys.witness.id(), keys.authority.id()].map(|id| rig.node(id));
+        servers.into_iter().for_each(|server| rig.world.kill(server));
+    }
+}
+
+#[test]
+fn so_does_one_that_has_seen_a_seats_lost_keys_once_the_other_seats_sign() {
+    let (mut rig, phone, _) = put_back(|rig, phone| lose_new_keys(rig, phone, 1), 0, Some(1));
+    rig.world.kill(rig.authorities[0]);
+    rig.run(EPOCH);
+    sends(&mut rig, phone, "its packets are answered");
+}
+
+/// That network can't be told from a thief of the retired keys.
+#[test]
+#[should_panic(expected = "its packets are answered")]
+fn so_does_one_that_knows_no_quorum_of_the_keys_that_are_left() {
+    let (mut rig, phone, _) = put_back(|rig, phone| lose_new_keys(rig, phone, 2), 0, Some(1));
+    let new = rig.add_phones(1);
+    sends(&mut rig, new, "a new phone gets through");
+    sends(&mut rig, phone, "its packets are answered");
 }

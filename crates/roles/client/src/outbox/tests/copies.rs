@@ -23,6 +23,7 @@ fn marks(disk: &mut MemoryDisk, rng: &mut Rng) -> Vec<&'static str> {
         ("a new envelope ahead of an old one", !is_new.is_sorted()),
         ("a begun envelope behind another", new.envelopes.iter().skip(1).any(|it| it.0.is_opened)),
         ("a spent tag behind the front piece", untried.any(is_spent)),
+        ("a later card ahead of an earlier one", !new.days_before.iter().rev().is_sorted()),
         ("a gap", len <= STOCK - 8),
         ("a long gap", len <= STOCK - MAX_PIECES),
     ];
@@ -57,6 +58,7 @@ impl Bench {
         let (mut flying, mut stub) = (None::<Leaving>, None);
         for step in 0..400 {
             let is_on_screen = step % 100 < 20;
+            self.outbox.card_days.insert(NEWSROOM, (step + 50) / 100);
             let len = self.rng.random_range(2..=MAX_PIECES);
             match self.rng.random_range(0..24) {
                 _ if !is_source || !is_on_screen || step % 100 == 0 => {}
