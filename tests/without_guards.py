@@ -131,7 +131,7 @@ GUARDS = [
             ("roles/client/src/mail/mod.rs", "era.plus(Tip::LIFE / 2)", "era.plus(Tip::LIFE << 9)"),
         ],
         LIVES,
-        "given up early",
+        "it never arrived",
     ),
     Guard(
         "a phone's note of a withdrawn tip",

@@ -4,9 +4,9 @@
 //! number to whoever joins next. Only the numbers in the genesis are safe from that.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_protocol::{Directory, MailboxId, NodeId};
+use lanternwire_protocol::{Directory, MailboxId};
 
-use super::{Mail, Thread};
+use super::{Addressee, Mail, Thread};
 use crate::ThreadId;
 use crate::view::View;
 
@@ -14,14 +14,16 @@ use crate::view::View;
 /// listing that shares neither is taken for another newsroom's.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Binding {
-    root: NodeId,
+    /// As in an [`Addressee`].
+    root: Option<[u8; 8]>,
     name: String,
 }
 
 impl Binding {
     fn is_lost(&self, mailbox: MailboxId, directory: &Directory) -> bool {
+        let root = Addressee::at(mailbox, directory).root;
         match directory.newsroom(mailbox) {
-            Some(listed) => listed.root != self.root && listed.name != self.name,
+            Some(listed) => root != self.root && listed.name != self.name,
             None => directory.is_in_service(mailbox),
         }
     }
@@ -32,12 +34,19 @@ impl Thread {
     pub(super) fn bind(&mut self, view: &View) {
         let (mailbox, genesis) = (self.conversation.mailbox(), view.network.genesis());
         let is_founder = usize::from(mailbox.0) < genesis.seats.len() + genesis.newsrooms.len();
-        if let Some(listed) = view.newest().newsroom(mailbox)
-            && !is_founder
-            && (self.binding.is_none() || view.is_current())
-            && !self.is_orphaned(view.newest())
-        {
-            self.binding = Some(Binding { root: listed.root, name: listed.name.clone() });
+        let directory = view.newest();
+        let Some(listed) = directory.newsroom(mailbox).filter(|_| !is_founder) else { return };
+        let is_first = self.binding.is_none();
+        let marks_successors = directory.params.rules.has_fifth_layout();
+        if is_first && marks_successors && directory.successor_root(mailbox).is_none() {
+            // An earlier release noted only the root key, which such a listing must still have.
+            let mut sealed_to = self.unread.values().filter_map(|tip| tip.addressee.root);
+            let root = self.addressee.root.or(sealed_to.next());
+            self.binding = root.map(|_| Binding { root, name: String::new() });
+        }
+        if (is_first || view.is_current()) && !self.is_orphaned(directory) {
+            let root = Addressee::at(mailbox, directory).root;
+            self.binding = Some(Binding { root, name: listed.name.clone() });
         }
     }
 

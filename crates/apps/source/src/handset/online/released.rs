@@ -70,14 +70,7 @@ fn a_conversation_that_has_had_no_letter_under_the_fifth_release_sends_the_desk_
         has_letter.then(|| rig.answer(0, "reply"));
         rig.look();
         rig.world.kill(rig.desk);
-        rig.with(|phone, io| {
-            phone.save(io).unwrap();
-            let mut plain = codec::bare(&phone.contents().unwrap());
-            plain[b"LWVC".len()] = version;
-            let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
-            vault.write(io.disk, io.rng).unwrap();
-        });
-        rig.world.kill(rig.phone);
+        rig.stop_with_a_vault_of(version);
         rig.start();
         rig.look();
         assert_eq!(rig.phone().phones.mail_of(ME).state(ThreadId(0), u32::MAX), hidden_tip);
@@ -130,6 +123,22 @@ fn their_unread_tips_are_sealed_again_under_their_old_ids() {
 }
 
 impl Rig {
+    /// Version 5 of the contents is that of 0.5.0, which had no bindings.
+    pub(super) fn stop_with_a_vault_of(&mut self, version: u8) {
+        self.with(|phone, io| {
+            phone.save(io).unwrap();
+            let mut plain = codec::bare(&phone.contents().unwrap());
+            plain[b"LWVC".len()] = version;
+            if version == 5 {
+                let bindings = codec::bare(&phone.phones.mail_of(ME).bindings());
+                plain.truncate(plain.len() - bindings.len());
+            }
+            let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
+            vault.write(io.disk, io.rng).unwrap();
+        });
+        self.world.kill(self.phone);
+    }
+
     /// Stops the phone, and gives it a vault as 0.3.0 wrote it, with one tip that is stored and unread.
     pub(super) fn inherit(&mut self, mailbox: MailboxId, text: &str, is_cleared: bool) {
         let send_by = Round(self.params.keep_rounds.div_ceil(6) * 4);

@@ -233,3 +233,20 @@ fn it_does_go_again_to_its_own_newsroom_under_a_new_root_with_or_without_a_roll_
         assert!(rig.tips() == ["tip", "tip"] && rig.state() == Progress::Stored);
     }
 }
+
+#[test]
+fn a_vault_of_the_fifth_release_tells_a_new_root_from_a_stranger_too() {
+    for is_put_back in [false, true] {
+        let rig = after_writing_to_a_latecomer(|rig, root, copies| {
+            rig.start();
+            rig.stop_with_a_vault_of(5);
+            is_put_back.then(|| rig.put_servers_back(copies));
+            rig.admit_on(None, (LATER, "The Gazette"), (!is_put_back).then_some(root));
+            rig.world.start(rig.phone).unwrap();
+            rig.until(200, "the locked phone connects", |rig| rig.phone().answered > 9);
+            rig.stop();
+        });
+        assert_eq!(rig.tips().len(), if is_put_back { 1 } else { 2 });
+        assert_eq!(rig.thread(0).closed, is_put_back);
+    }
+}
