@@ -15,6 +15,8 @@
 **A model reader of that fix** saw that the command ignored how its second job ended. If that was asked for a code, or failed at a desk with a damaged file, `read` exited 0 and left the tip unread.
 `backup` ignored the first case too. Both now fail. `test_a_read_that_prints_its_thread_and_cannot_mark_it_fails` sets up a second factor between the two jobs.
 
+**A model tester of the clients** found that the second job kept the next command of a pipeline out of the folder. A command now waits for another, as a starting `serve` did already. The test is `test_a_command_waits_for_another_to_leave_the_folder`.
+
 **Rejected, on paper.** Printing inside the first job would let one pager hold up every other command.
 
 **Cost.** A second sign-in, if the text had any news. A command that is killed in between leaves a printed tip unread.

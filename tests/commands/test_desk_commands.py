@@ -1,5 +1,6 @@
 """`lanternwire desk`, on a running network."""
 
+import fcntl
 import os
 import subprocess
 from contextlib import nullcontext
@@ -150,3 +151,13 @@ def test_what_a_command_could_not_print_does_not_count_as_shown(
         into_a_closed_pipe(newsroom.command("reply", thread, "Mine"))
         assert "a colleague has sent" in refusal(newsroom.command("reply", thread, "Mine"))
         assert newsroom.run("reply", thread, "Mine")["state"] == "stored"
+
+
+def test_a_command_waits_for_another_to_leave_the_folder(newsroom: Newsroom, word: str) -> None:
+    folder = os.open(newsroom.home / "data", os.O_RDONLY)
+    fcntl.flock(folder, fcntl.LOCK_EX)
+    pipe = subprocess.PIPE
+    with subprocess.Popen(newsroom.command("list", word), stdout=pipe, stderr=pipe) as listing:
+        said = listing.stderr and listing.stderr.readline()
+        os.close(folder)
+        assert said and b"waiting" in said and word.encode() in listing.communicate()[0]

@@ -304,10 +304,7 @@ impl Args {
         // At once, since no later command may find what a warning is about. A second job repeats none
         // of the first's, whatever their numbers.
         let mut run = |job: Job| -> Result<_> {
-            let done = match socket::connect(service.home()) {
-                Some(server) => socket::hand_over(server, &job)?,
-                None => job.run(&service, None, || Ok(()))?,
-            };
+            let done = run_in_turn(&service, &job)?;
             let warnings = done.warning.iter().flat_map(|all| all.lines());
             let gist = |warning: &str| warning.replace(char::is_numeric, "");
             warnings.clone().filter(|one| !told.contains(&gist(one))).for_each(warn);
@@ -355,6 +352,15 @@ impl Args {
         }
         outcome(done)
     }
+}
+
+/// Hands a job to the desk's server, or else runs it once no other command has the desk open.
+fn run_in_turn(service: &Service, job: &Job) -> Result<Done> {
+    let patience = Duration::from_secs(job.timeout).max(socket::PATIENCE);
+    when_free(patience, || match socket::connect(service.home()) {
+        Some(server) => socket::hand_over(server, job),
+        None => Ok(job.clone().run(service, None, || Ok(()))?),
+    })
 }
 
 fn outcome(done: Done) -> Result<()> {
@@ -486,14 +492,17 @@ fn serve(
 /// A command that began while no server ran has the desk open itself. A server that gave up at
 /// that would stay down, and collect no tips.
 fn unlock_when_free(service: &Service, name: &str, passphrase: &str) -> Result<()> {
+    when_free(LONGEST_COMMAND, || Ok(service.sign_in(name, passphrase).map(drop)?))
+}
+
+fn when_free<T>(patience: Duration, attempt: impl Fn() -> Result<T>) -> Result<T> {
     let (began, mut warning) =
         (Instant::now(), Some("another command has the desk open; waiting for it"));
+    let is_busy = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Io(it)) if it.kind() == ErrorKind::ResourceBusy);
     loop {
-        match service.sign_in(name, passphrase) {
-            Err(Error::Io(error))
-                if error.kind() == ErrorKind::ResourceBusy && began.elapsed() < LONGEST_COMMAND => {
-            }
-            other => return Ok(other.map(drop)?),
+        match attempt() {
+            Err(error) if is_busy(&error) && began.elapsed() < patience => {}
+            other => return other,
         }
         warning.take().into_iter().for_each(warn);
         std::thread::sleep(Duration::from_millis(50));

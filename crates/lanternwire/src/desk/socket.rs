@@ -37,7 +37,7 @@ const GO: u8 = b'!';
 const BEAT: Duration = Duration::from_millis(250);
 
 /// The least that either end waits for the other.
-const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(10);
 
 const NO_ANSWER: &str = "the running desk gave no answer; restart it and try again";
 
@@ -83,16 +83,17 @@ pub fn hand_over(mut server: UnixStream, job: &Job) -> Result<Done> {
     decode(reply)
 }
 
+/// Nothing follows a refusal, so that any release can read it.
 fn send(result: &Result<Done, String>, mut to: impl Write) -> io::Result<()> {
-    let output = result.as_ref().map_or(&[][..], |done| &done.output);
-    to.write_all(&codec::encode(&(result, output.len() as u64)))?;
+    to.write_all(&codec::encode(result))?;
+    let Ok(Done { output, .. }) = result else { return Ok(()) };
+    to.write_all(&codec::bare(&(output.len() as u64)))?;
     to.write_all(output)
 }
 
 fn decode(mut reply: Vec<u8>) -> Result<Done> {
     let output = &mut reply.strip_prefix(&[codec::VERSION]).context(NO_ANSWER)?;
     let result = Result::<Done, String>::deserialize(output).context(NO_ANSWER)?;
-    // Another release's refusal ends here.
     let done = result.map_err(|message| anyhow!(message))?;
     ensure!(u64::deserialize(output).is_ok_and(|len| len == output.len() as u64), NO_ANSWER);
     let head = reply.len() - output.len();
@@ -173,6 +174,13 @@ mod tests {
     fn a_backup_of_over_4_gib_can_be_sent() {
         // Nothing touches its pages, so it takes no memory.
         send(&Ok(Done { output: vec![0; (4 << 30) + 1], ..Done::default() }), io::sink()).unwrap();
+    }
+
+    #[test]
+    fn a_refusal_can_be_read_by_a_release_that_has_other_answers() {
+        let mut sent = Vec::new();
+        send(&Err("restart it".into()), &mut sent).unwrap();
+        assert_eq!(codec::decode::<Result<(), String>>(&sent).unwrap(), Err("restart it".into()));
     }
 
     #[test]
