@@ -78,7 +78,7 @@ impl Desk {
     pub(crate) fn check_can_send(&self) -> Result<(), Error> {
         match self.settings.later.0.closes.0 {
             _ if self.is_succeeded() => Err(Error::Succeeded),
-            Some(ends) if Some(ends) <= self.inbox.summary().round => Err(Error::Closed),
+            Some(ends) if ends <= self.now => Err(Error::Closed),
             _ => Ok(()),
         }
     }
@@ -181,11 +181,12 @@ impl Desk {
             ));
         }
         if let (Some(ends), Ok(())) = (self.settings.later.0.closes.0, self.check_can_send()) {
-            let day = Day::of(self.network.start_ms() + ends.0 * self.network.round_ms());
+            let ms = self.network.start_ms() + ends.0 * self.network.round_ms();
+            let (hour, minute) = (ms / 3_600_000 % 24, ms / 60_000 % 60);
             warnings.push(format!(
                 "The newsroom has closed, so only tips that were already on their way can come. \
-                 Sources can fetch replies until {}.",
-                day.in_words()
+                 Sources can fetch replies until {hour:02}:{minute:02} on {}.",
+                Day::of(ms).in_words()
             ));
         }
         if *line == Line::MailboxStalled {
@@ -229,16 +230,17 @@ impl Desk {
                 "The mailbox lists a backup that this desk has no record of, and the desk now \
                  leaves its keys for it. That follows if this folder was put back from a copy or \
                  restored from an older backup, or the backup was made on a full disk. If not, \
-                 someone has a copy of the desk. To end this, run `lanternwire desk rotate \
-                 --cut-off-backups` and make a new backup."
+                 someone has a copy of the desk, and the root key needs replacing. To end this \
+                 warning, run `lanternwire desk rotate --cut-off-backups` and make a new backup."
                     .into(),
             );
         }
         if self.inbox.keys().has_refused() {
             warnings.push(
                 "Another copy of this desk has made a backup, which will get no later key. Unless \
-                 you made it, someone has a copy of the desk, and can open new tips. To end this, \
-                 run `lanternwire desk rotate --cut-off-backups` and make a new backup."
+                 you made it, someone has a copy of the desk, and can open new tips until the root \
+                 key is replaced. To end this warning, run `lanternwire desk rotate \
+                 --cut-off-backups` and make a new backup."
                     .into(),
             );
         }

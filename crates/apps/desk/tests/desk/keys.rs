@@ -610,6 +610,27 @@ fn nor_does_it_take_a_reply_or_a_change_of_key_that_can_never_go() {
 }
 
 #[test]
+fn a_closed_newsrooms_desk_takes_replies_until_its_end_and_none_once_its_mailbox_is_gone() {
+    let mut office = office();
+    let (_, thread) = office.tip("tip");
+    let (mut directory, now) = ((*office.rig.roster).clone(), office.rig.round());
+    (directory.epoch, directory.starts) = (directory.epoch + 1, now);
+    directory.params.rules = lanternwire_protocol::Rules::CURRENT;
+    let (mailbox, name) = (MAILBOX, directory.newsrooms[0].name.clone());
+    directory.closures.push(lanternwire_protocol::Closure { mailbox, name, ends: now + 30 });
+    office.rig.publish(directory);
+    let roster = office.rig.roster.clone();
+    office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+    office.reply(thread, "farewell");
+    assert!(office.warns("can fetch replies until"));
+    office.rig.replicas.clone().into_iter().for_each(|one| office.rig.world.kill(one));
+    office.restart();
+    office.rig.run(40);
+    let late = office.with(|desk, ada, io| desk.reply(ada, thread, "too late", io));
+    assert!(matches!(late, Err(Error::Closed)) && office.warns("can send no reply"));
+}
+
+#[test]
 fn a_desk_does_not_go_back_to_an_older_directory() {
     let mut office = office();
     let older = office.rig.roster.clone();
