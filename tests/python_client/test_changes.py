@@ -33,6 +33,29 @@ def read(demo, file, wait=False):
     return run(demo, cli.read, thread=file, wait=wait, all=False)
 
 
+def other_desks(demo, folder):
+    """Gives what runs a command at the desk of that name."""
+
+    def desk(name, *arguments):
+        command = [PROGRAM, "desk", "--home", folder / name, "--name", demo["desk_name"]]
+        environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": demo["desk_passphrase"]}
+        subprocess.run([*command, *arguments], env=environment, check=True, capture_output=True)
+
+    return desk
+
+
+def card_serials(demo, monkeypatch):
+    """Gives what has the client fetch the newest card, and returns its serial."""
+
+    def serial():
+        asyncio.run(network.refresh(keys=True))
+        return max(card.body.serial for card in network.ring.cards.values())
+
+    network = cli.open_network(Path(demo["genesis"]))
+    monkeypatch.setattr(cli, "open_network", lambda _: network)
+    return serial
+
+
 def test_a_tip_whose_loss_is_told_after_its_send_goes_again_until_it_is_read(
     own_demo, tmp_path, monkeypatch
 ):
@@ -58,30 +81,12 @@ def test_no_read_ends_well_without_the_first_desks_reply_after_two_take_overs(
     own_demo, tmp_path, monkeypatch
 ):
     demo, file, fill = own_demo, tmp_path / "thread", Phone._fill
-
-    def desk(name, *arguments):
-        command = [
-            PROGRAM,
-            "desk",
-            "--home",
-            tmp_path / name,
-            "--name",
-            demo["desk_name"],
-            *arguments,
-        ]
-        environment = {**os.environ, "LANTERNWIRE_PASSPHRASE": demo["desk_passphrase"]}
-        subprocess.run(command, env=environment, check=True, capture_output=True)
+    desk, serial = other_desks(demo, tmp_path), card_serials(demo, monkeypatch)
 
     async def missing_the_first_table(phone, mailbox, payload, again=()):
         said = await fill(phone, mailbox, payload, again)
         return said and (Stored() if payload.tag[15] & 1 else said)
 
-    def serial():
-        asyncio.run(network.refresh(keys=True))
-        return max(card.body.serial for card in network.ring.cards.values())
-
-    network = cli.open_network(Path(demo["genesis"]))
-    monkeypatch.setattr(cli, "open_network", lambda _: network)
     at_desk(demo, "backup", str(tmp_path / "backup"))
     at_desk(demo, "rotate", "--cut-off-backups")
     until(serial)
@@ -98,3 +103,24 @@ def test_no_read_ends_well_without_the_first_desks_reply_after_two_take_overs(
         read(demo, file)
     desk("third", "list")
     assert read(demo, file, wait=True) == ["Go on"]
+
+
+def test_a_reply_that_a_displaced_desk_erases_is_not_read_from_its_heirs_table(
+    own_demo, tmp_path, monkeypatch
+):
+    demo, file = own_demo, tmp_path / "thread"
+    desk, serial = other_desks(demo, tmp_path), card_serials(demo, monkeypatch)
+    at_desk(demo, "backup", str(tmp_path / "backup"))
+    at_desk(demo, "rotate", "--cut-off-backups")
+    until(serial)
+    send(demo, file, "sloe", monkeypatch)
+    answer(demo, "sloe", "Erased")
+    desk("heir", "restore", tmp_path / "backup")
+    desk("heir", "take-over")
+    until(lambda: serial() >> 16 == 1)
+    send(demo, file, "quince", monkeypatch)
+    desk("heir", "list")
+    before = serial()
+    at_desk(demo, "delete", "--for-good", found(demo, "sloe")[0]["id"])
+    until(lambda: serial() > before)
+    assert read(demo, file) == []

@@ -424,6 +424,11 @@ class NewsroomCard:
         is_sound = self.terms < 128 or 0 < len(self.hand_over.encode()) <= 500
         require(is_sound, "a card's words are empty or too long")
 
+    def withdraws(self, reply: bytes) -> bool:
+        """Whether a displaced desk has erased the reply of this id."""
+        start, mark = digest("withdrawn")[:16], digest("withdrawn", reply)[:8]
+        return any(one[:16] == start and mark in (one[16:24], one[24:]) for one in self.desks)
+
     @property
     def work_bits(self) -> int:
         return self.terms % 128

@@ -335,7 +335,10 @@ class Phone:
             if under in (NEWEST, *thread.letters, *letters):
                 break
             first = await self._read(under, 0, side, claim)
+        card = self._card(thread.mailbox)
         for letter in reversed(letters.values()):
+            if card and letter.posted and card.withdraws(letter.posted.reply.id):
+                letter = replace(letter, posted=None)
             thread.add_letter(letter)
             self.fetched.append(letter)
         is_whole = bool(first) or under == NEWEST

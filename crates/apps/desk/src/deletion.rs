@@ -87,7 +87,7 @@ impl Deletion {
             return Some(ON_TRIAL);
         }
         (self.undelivered > 0).then_some(match for_good {
-            true if self.is_displaced => "A queued reply is not sent. The desk that has taken over may have posted a copy of one that waits at the mailbox, so its source may still get it until that desk is next unlocked.",
+            true if self.is_displaced => "A queued reply is not sent. One that waits at the mailbox is withdrawn, though the desk that has taken over may have posted a copy. Until that desk is next unlocked, an older app may still get the copy, and so may any past the first 30.",
             true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too, as soon as the desk reaches that.",
             false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Io, Steady};
 use lanternwire_message::{
-    Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
-    take_overs,
+    Annex, Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, Withdrawn,
+    check_text, period_rounds, take_overs,
 };
 use lanternwire_protocol::{Round, codec};
 
@@ -181,6 +181,20 @@ impl Inbox {
         self.author().is_some()
             && (stored != letters.version || !pending.is_empty() || !unconfirmed.is_empty())
             || self.former_table_to_replace().is_some()
+            || self.more_to_withdraw().is_some()
+    }
+
+    /// What the card should withdraw, if it lacks an erased reply that the heir may have copied.
+    /// Only a desk whose card has an annex copies any.
+    fn more_to_withdraw(&self) -> Option<Withdrawn> {
+        let card = &self.publisher.papers.card.as_ref()?.body;
+        if self.config.keys.is_on_trial() || !self.publisher.stands_aside(&self.config) {
+            return None;
+        }
+        let mut withdrawn = Annex::of(card).map(|_| Withdrawn::of(card))?;
+        let own = self.posting.editions.own.replies_before(take_overs(card.serial), &self.feeds);
+        let added = own.into_iter().filter(|id| self.is_erased(*id) && withdrawn.add(*id)).count();
+        (added > 0).then_some(withdrawn)
     }
 
     fn former_table_to_replace(&self) -> Option<&Own> {
@@ -319,9 +333,15 @@ impl Inbox {
         true
     }
 
-    /// The new one has the old one's dates, and no new reply.
+    /// The new one has the old one's dates, and no new reply. The card goes first, since after a crash
+    /// only the old table says what that should withdraw.
     fn replace_former_table(&mut self, io: &mut Io) {
-        let Some(old) = self.former_table_to_replace() else { return };
+        if let Some(withdrawn) = self.more_to_withdraw() {
+            let to = (&self.config, &mut self.feeds[..]);
+            return self.publisher.withdraw(&withdrawn, to, io.now.steady);
+        }
+        let old = self.former_table_to_replace().filter(|_| self.publisher.is_held(&self.feeds));
+        let Some(old) = old else { return };
         let (author, built) = ((&self.config, old.desk, old.key.clone()), old.built);
         let Posting { letters, editions, unconfirmed, .. } = &mut self.posting;
         let mut rest = letters.clone();

@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Io, Rng, Steady};
-use lanternwire_message::{Annex, Era, TAKE_OVER, take_overs};
+use lanternwire_message::{Annex, Era, TAKE_OVER, Withdrawn, take_overs};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_post::papers::{Papers, Spares};
 use lanternwire_post::talk::{Talk, copies};
-use lanternwire_protocol::{NewsroomCard, Round, Signed};
+use lanternwire_protocol::{NewsroomCard, NodeId, Round, Signed};
 
 use crate::Config;
 use crate::feed::Feed;
@@ -74,7 +74,7 @@ impl Publisher {
     }
 
     /// Whether it leaves the newsroom to another desk.
-    fn stands_aside(&self, config: &Config) -> bool {
+    pub(crate) fn stands_aside(&self, config: &Config) -> bool {
         self.is_displaced(config) && !config.keys.is_taking_over()
     }
 
@@ -198,7 +198,11 @@ impl Publisher {
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
         let (serial, lapses) = (self.next_serial(config), now + 2 * params.keep_rounds);
         let reading_key = config.keys.issue(lapses, work_bits, rng);
-        let desks = vec![self.annex(serial, Era::of(&params, now)).entry()];
+        let era = Era::of(&params, now);
+        // They last as long as their replies can, since this desk may be locked before its next table.
+        let last = self.papers.card.as_ref().map(|card| &card.body);
+        let kept = last.filter(|last| Annex::of(last).is_some_and(|it| era < it.sole_from));
+        let desks = desks(self.annex(serial, era), &kept.map(Withdrawn::of).unwrap_or_default());
         let hand_over = config.hand_over.clone();
         let card = NewsroomCard {
             network,
@@ -213,8 +217,29 @@ impl Publisher {
         Signed::new(card, &config.keys.root())
     }
 
+    /// Signs another desk's card again, changing nothing but the replies that it withdraws. It waits
+    /// for replicas that are up to list that card, since an older one could displace its successor.
+    pub(crate) fn withdraw(
+        &mut self,
+        withdrawn: &Withdrawn,
+        (config, feeds): (&Config, &mut [Feed]),
+        now: Steady,
+    ) {
+        let params = &config.network.genesis().params;
+        let lists = |feed: &&Feed| feed.is_up(params, now) && feed.papers.card == self.papers.card;
+        if feeds.iter().filter(lists).count() >= copies(feeds.len())
+            && let Some(Signed { body, .. }) = &self.papers.card
+            && let Some(annex) = Annex::of(body)
+        {
+            let (serial, desks) = (body.serial.saturating_add(1), desks(annex, withdrawn));
+            let card = NewsroomCard { serial, desks, ..body.clone() };
+            let card = Some(Signed::new(card, &config.keys.root()));
+            self.publish(Papers { card, spares: None }, config, feeds);
+        }
+    }
+
     /// Whether enough replicas list these papers.
-    fn is_held(&self, feeds: &[Feed]) -> bool {
+    pub(crate) fn is_held(&self, feeds: &[Feed]) -> bool {
         feeds.iter().filter(|feed| feed.papers == self.papers).count() >= copies(feeds.len())
     }
 
@@ -296,6 +321,10 @@ fn is_recall_due(
     lost > 0
         && lost + silent >= copies(feeds.len())
         && BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
+}
+
+fn desks(annex: Annex, withdrawn: &Withdrawn) -> Vec<NodeId> {
+    [vec![annex.entry()], withdrawn.entries()].concat()
 }
 
 /// Whether a card is as the desk's owner wants it.

@@ -14,7 +14,7 @@ use rand::Rng as _;
 use crate::rank::Ranking;
 use crate::{
     Answer, Answered, Assembly, BadText, Era, Heading, Learnt, Letter, MAX_WORK_BITS, MessageId,
-    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, check_text,
+    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, Withdrawn, check_text,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -266,10 +266,13 @@ impl Conversation {
         self.reader.take(&key, (read, answer), sent, |id| self.shown.contains_key(&id))
     }
 
-    /// The letters that have become whole, without any reply that was handed out before. If it
-    /// `is_patient`, they wait for any short and older one that is on its way.
-    pub fn letters(&mut self, is_patient: bool) -> Vec<Letter> {
-        let whole = self.reader.collect(is_patient);
+    /// The letters that have become whole, without any reply that was handed out before, or that the
+    /// newsroom's card withdraws. If it `is_patient`, they wait for any short and older one that is on its way.
+    pub fn letters(&mut self, card: Option<&NewsroomCard>, is_patient: bool) -> Vec<Letter> {
+        let mut whole = self.reader.collect(is_patient);
+        for (letter, _) in &mut whole {
+            letter.reply.take_if(|reply| card.is_some_and(|it| Withdrawn::of(it).has(reply.id)));
+        }
         whole.into_iter().map(|(letter, era)| self.accept(letter, era)).collect()
     }
 

@@ -25,6 +25,7 @@ mod table;
 mod tag;
 mod thread;
 mod tip;
+mod withdrawn;
 
 pub use annex::Annex;
 pub use body::Body;
@@ -44,3 +45,4 @@ pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
 pub use tip::{
     BadText, Heading, MAX_TEXT, SealedTip, Seen, TAKE_OVER, Tip, check_text, take_overs,
 };
+pub use withdrawn::Withdrawn;

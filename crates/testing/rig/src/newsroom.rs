@@ -459,7 +459,7 @@ impl Rig {
         if has_news {
             *conversation = phone;
         }
-        Some(conversation.letters(false))
+        Some(conversation.letters(self.keys().card(self.mailbox), false))
     }
 
     /// Tells the desk of a restored phone.

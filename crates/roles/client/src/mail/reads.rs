@@ -286,7 +286,8 @@ impl Thread {
         if is_served && let Some(mut announcement) = self.unread.remove(&ANNOUNCEMENT) {
             announcement.withdraw(outbox);
         }
-        for letter in self.conversation.letters(is_patient) {
+        let card = cx.view.likely_card(self.conversation.mailbox(), cx.round);
+        for letter in self.conversation.letters(card, is_patient) {
             self.open(id, letter, outbox, cx);
         }
     }

@@ -400,7 +400,7 @@ impl Churn {
             let answers = self.rig.ask(replica, &[Payload::Read(read.tag.on(Side::Present))]);
             phone.take(&read, &answers.expect("the replica answers")[0], now);
         }
-        phone.letters(false).into_iter().filter_map(|letter| Some(letter.reply?.id)).collect()
+        phone.letters(None, false).into_iter().filter_map(|letter| Some(letter.reply?.id)).collect()
     }
 
     /// One replica stays away while the desk is unlocked this often, so many rounds apart.
