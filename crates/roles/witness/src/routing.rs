@@ -101,6 +101,7 @@ impl Witness {
                 station.liaison.note_dispute(*dispute);
             }
             Message::Steps(none) if none.steps() == 0 => cases.hear_denial(from, &none.batch),
+            Message::Unrecorded(batch) => cases.hear_abstention(from, &batch),
             // Its statements count at once. Its lists are checked when their turn comes.
             Message::Trail(trail) => {
                 station.note_answer(from, &trail);

@@ -69,6 +69,8 @@ pub enum Message {
     Waiver(BatchId, crate::Step),
     /// Like `WantTrail`, but the trail's other lists come empty.
     WantLists(BatchId, crate::Lists),
+    /// To a witness, before an empty `Trail`: the relay's ledger doesn't reach back to this batch.
+    Unrecorded(BatchId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -138,6 +138,18 @@ impl Ledger {
         !volumes.with_copies.contains(&number) && volumes.open.get(&number).is_some_and(passes_over)
     }
 
+    /// Whether it was being kept before the round of a batch whose page has just been read, and can
+    /// still be read there. A new disk has earlier receipts only if it was handed them back.
+    pub fn reaches_back_to(&self, batch: &BatchId) -> bool {
+        let (volumes, number) = (lock(&self.volumes), self.number(batch));
+        let is_own = |number: &u64| !volumes.with_copies.contains(number);
+        let is_earlier =
+            |(other, page): (&BatchId, &Page)| other.round < batch.round && page.receipt.is_some();
+        let mut pages = volumes.open.get(&number).filter(|_| is_own(&number)).into_iter().flatten();
+        volumes.is_at_hand(number)
+            && (volumes.on_disk.range(..number).any(is_own) || pages.any(is_earlier))
+    }
+
     /// Whether reading this batch's page costs no visit to the disk.
     pub fn is_at_hand(&self, batch: &BatchId) -> bool {
         lock(&self.volumes).is_at_hand(self.number(batch))

@@ -19,7 +19,7 @@ use lanternwire_protocol::{BatchId, Evidence, Lists, Params, Schedule, Step, Tra
 use self::lookup::{
     Asker, Lookup, Placements, READ_DISCOUNT, in_hand, own_statements, recent_steps, trail, visits,
 };
-use self::produce::{deny, no_record};
+use self::produce::{abstain, deny, no_record};
 pub use self::produce::{recall, recall_return, serve as produce};
 use crate::door::Caller;
 use crate::node::Cx;
@@ -208,6 +208,9 @@ impl Queries {
         if in_hand(placements, batch).is_none() {
             let read = trail.as_ref().and_then(|one| borsh::object_length(one).ok()).unwrap_or(0);
             cost += if lists == Lists::NONE { read } else { read / READ_DISCOUNT };
+        }
+        if trail.is_none() {
+            abstain(to, batch, cx);
         }
         let trail = trail.unwrap_or(Trail { batch: *batch, ..Trail::default() });
         let bytes = codec::encode(&Message::Trail(Box::new(trail.only(lists))));

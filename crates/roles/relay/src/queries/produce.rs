@@ -161,7 +161,18 @@ pub fn deny(to: NodeId, batch: &BatchId, cx: &mut Cx) {
     }
 }
 
+/// Tells a witness that it shows nothing of an old batch because its records are newer, if they are.
+pub fn abstain(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+    let is_old = cx.round > batch.round + Schedule::PROMPT_ROUNDS;
+    let is_recorded =
+        !cx.node.began_before_start(batch.round) || cx.node.signer.ledger().reaches_back_to(batch);
+    if is_old && cx.is_witness(to) && !is_recorded {
+        cx.send(to, &Message::Unrecorded(*batch));
+    }
+}
+
 /// A sign of life for a witness.
 pub fn no_record(to: NodeId, batch: &BatchId, cx: &mut Cx) {
+    abstain(to, batch, cx);
     cx.send(to, &Message::Trail(Box::new(Trail { batch: *batch, ..Trail::default() })));
 }

@@ -106,10 +106,12 @@ impl Case {
         let (further, others): (Vec<_>, Vec<_>) =
             Hop::all().partition(|hop| self.dossier.last_step_of(*hop) >= Some(missing));
         let against = others.iter().filter(|hop| self.denials.contains(hop)).count();
-        // A relay that is off may hold any step, so a few empty answers show nothing.
+        // A relay that is off may hold any step, and one with a new disk may have held any.
+        let later = || Hop::all().skip(1);
         let is_borne_out = against > 0
             || self.dossier.account(&self.roster).is_some_and(|so_far| so_far.word.is_some())
-            || self.standstill.heard[1..].iter().all(|has_answered| *has_answered);
+            || later().all(|hop| self.standstill.heard[hop.index()])
+                && later().any(|hop| !self.abstentions.contains(&hop));
         further.contains(&missing.signer())
             || further.len() >= against.max(1)
             || !is_borne_out

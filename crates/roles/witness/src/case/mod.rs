@@ -65,6 +65,8 @@ pub struct Case {
     pub waivers: BTreeSet<(Step, Hop)>,
     /// The hops that are sure that they never took the batch.
     pub denials: BTreeSet<Hop>,
+    /// The hops whose records don't reach back to it.
+    pub abstentions: BTreeSet<Hop>,
     standstill: Standstill,
     canvass: Canvass,
     errands: BTreeMap<MailboxId, Errand>,
@@ -104,6 +106,7 @@ impl Case {
             standstill: Standstill { step: Some(Step::FIRST), ..Standstill::default() },
             waivers: BTreeSet::new(),
             denials: BTreeSet::new(),
+            abstentions: BTreeSet::new(),
             canvass: Canvass::default(),
             errands: BTreeMap::new(),
             reported: BTreeSet::new(),

@@ -57,6 +57,13 @@ impl Cases {
         }
     }
 
+    /// A relay's word that it can't know whether it took a batch.
+    pub fn hear_abstention(&mut self, from: NodeId, batch: &BatchId) {
+        if let Some(case) = self.open.get_mut(batch) {
+            case.abstentions.extend(case.hop_of(from));
+        }
+    }
+
     /// A relay's word that its link had too little time for a step.
     pub fn hear_waiver(
         &mut self,

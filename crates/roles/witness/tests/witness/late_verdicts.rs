@@ -206,14 +206,46 @@ fn nor_does_one_for_which_only_a_relay_with_a_new_disk_answers() {
     assert_eq!(net.outcome(&Request::Inquire(Box::new(receipt)), 20), None);
 }
 
-/// A known issue. A batch that its entry hid looks the same.
+#[test]
+fn nor_does_one_whose_five_relays_all_have_new_disks() {
+    for (rounds_before, rounds_after) in [(120, 0), (1, 120)] {
+        let mut net = forgetful();
+        let (receipt, _) = returned(&mut net);
+        net.run(rounds_before);
+        (0..5).for_each(|hop| wipe(&mut net, hop));
+        net.run(rounds_after);
+        let outcome = net.outcome(&Request::Inquire(Box::new(receipt)), 20);
+        assert_eq!(outcome, None, "wiped after {rounds_before} rounds");
+    }
+}
+
+#[test]
+fn a_hidden_batch_gets_its_verdict_while_one_later_hop_keeps_its_disk() {
+    let mut net = forgetful();
+    let (batch, inquiry) = secret_batch(&mut net);
+    hide(&mut net, batch);
+    net.run(120);
+    (1..4).for_each(|hop| wipe(&mut net, hop));
+    assert_eq!(net.outcome(&inquiry, 20), naming_the_first_link(&net, batch));
+}
+
+/// A limit. They have the disks of five relays that were off, as those of a [`secret_batch`] are.
 #[test]
 #[should_panic(expected = "a delivered batch has a verdict")]
-fn nor_does_one_whose_five_relays_all_have_new_disks() {
+fn an_old_batch_names_no_link_though_all_five_relays_are_put_back_to_before_it() {
     let mut net = forgetful();
+    returned(&mut net);
+    let five = [0, 1, 2, 3, 4].map(|hop| net.relay(hop));
+    let copies = five.map(|relay| net.sim.world.disk(relay).clone());
+    net.run(1);
     let (receipt, _) = returned(&mut net);
     net.run(120);
-    (0..5).for_each(|hop| wipe(&mut net, hop));
+    for (relay, copy) in five.into_iter().zip(copies) {
+        net.sim.world.kill(relay);
+        *net.sim.world.disk(relay) = copy;
+        net.sim.world.start(relay).unwrap();
+    }
+    net.run(6);
     let outcome = net.outcome(&Request::Inquire(Box::new(receipt)), 20);
     assert_eq!(outcome, None, "a delivered batch has a verdict");
 }

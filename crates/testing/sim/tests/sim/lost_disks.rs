@@ -104,6 +104,8 @@ fn packets_have_verdicts_while_one_relay_of_five_keeps_its_disk() {
 #[test]
 #[should_panic(expected = "packets have no verdict of their own")]
 fn packets_have_verdicts_though_all_five_relays_lose_their_disks() {
-    let lost = after_losing_the_lists_of(5).packets.silent_losses;
+    let packets = after_losing_the_lists_of(5).packets;
+    assert_eq!(packets.named, 0, "a link was named for want of the lists");
+    let lost = packets.silent_losses;
     assert!(lost == 0, "{lost} packets have no verdict of their own");
 }

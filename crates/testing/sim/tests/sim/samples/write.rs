@@ -102,6 +102,7 @@ impl Samples {
             Message::NewestStep(Box::new(Trail { batch, ..Trail::default() })),
             Message::Seen(account.clone()),
             Message::Waiver(batch, Step::DELIVERED),
+            Message::Unrecorded(batch),
         ];
         let requests = [
             Request::Collect { batch, packet: batch.directory },
