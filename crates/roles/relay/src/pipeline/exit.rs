@@ -210,18 +210,29 @@ impl Pipeline {
         }
     }
 
+    /// The bytes of the slices that have been posted and are still awaited. A mailbox that is down
+    /// counts for none, or its own silence would lengthen the wait for it.
+    fn bytes_in_line(&self, cx: &Cx) -> usize {
+        let posted =
+            self.batches.values().filter(|one| one.posted.is_some() && is_gathering(one, cx));
+        let awaited = posted.flat_map(|one| &one.parcels).filter(|one| one.is_awaited(&self.place));
+        awaited.filter(|one| !self.mailboxes.down.contains(&one.mailbox)).map(|one| one.len).sum()
+    }
+
     pub(super) fn mind_parcels(&mut self, batch: BatchId, cx: &mut Cx) -> Duration {
+        let in_line = self.bytes_in_line(cx);
         let held = self.batches.get_mut(&batch).filter(|_| self.place.hop == Hop::EXIT);
         let Some(held) = held.filter(|held| is_gathering(held, cx)) else { return Duration::MAX };
         let (params, now) = (cx.params(), cx.io.now);
+        // It starts at the call after the slices have left, and charges no mailbox for the mixing.
+        let (since, hindered, ahead) =
+            *held.posted.get_or_insert((now.awake, now.hindered, in_line));
         // The last slice is in line here behind all the others, and a mailbox's work grows with its
         // own. A second copy would only add to both.
         let (schedule, sizes) = (params.schedule(), held.parcels.iter().map(|one| one.len));
-        let work =
-            schedule.transit(sizes.clone().sum()) + schedule.slice_work(sizes.max().unwrap_or(0));
+        let work = schedule.transit(ahead + sizes.clone().sum::<usize>())
+            + schedule.slice_work(sizes.max().unwrap_or(0));
         let nudge = schedule.nudge() + work;
-        // It starts at the call after the slices have left, and charges no mailbox for the mixing.
-        let (since, hindered) = *held.posted.get_or_insert((now.awake, now.hindered));
         let unhindered = (now.awake - since).saturating_sub(now.hindered.saturating_sub(hindered));
         let mut missing = held.parcels.iter().filter(|one| one.is_awaited(&self.place)).peekable();
         let left = match (

@@ -27,8 +27,9 @@ pub struct HeldBatch {
     pub onward: Option<Stored>,
     /// At the exit, the slices that no mailbox has signed for, or all of them until it returns.
     pub parcels: Vec<Parcel>,
-    /// At the exit: when the slices had left, and all that the relay had been hindered by then.
-    pub posted: Option<(Awake, Duration)>,
+    /// At the exit: when the slices had left, all that the relay had been hindered by then, and the
+    /// bytes of earlier batches' slices that were in line before them.
+    pub posted: Option<(Awake, Duration, usize)>,
     /// How long it had waited, unhindered, when it last tried other ways to the mailboxes.
     pub retried: Duration,
     pub has_looked_again: bool,

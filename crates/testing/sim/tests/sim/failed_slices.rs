@@ -1,8 +1,10 @@
-//! What a newsroom that stores nothing costs the exits.
+//! Slices that an exit gives up on, and those that it must not.
+
+use std::collections::BTreeSet;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::bulk;
 use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{Epoch, bulk};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
 use lanternwire_world::{Fate, Node};
@@ -18,7 +20,7 @@ fn witnesses_that_carry_failed_slices_leave_the_exit_most_of_its_line() {
         part_packets = 50
         network = { relays = 5, authorities = 9, newsrooms = 1, round_ms = 4000, epoch_rounds = 60 }
         limits = { relay_mbit_s = 15, rtt_ms = 80 }
-        traffic = { phones = 400, rate = 50 }
+        traffic = { phones = 960, rate = 120 }
         params = { relay_loops = 1, witness_loops = 1, room_in = 4000 }",
     );
     simulation.run_to(Duration::from_secs(8));
@@ -38,4 +40,34 @@ fn witnesses_that_carry_failed_slices_leave_the_exit_most_of_its_line() {
     simulation.run_to(Duration::from_secs(8 + SECONDS));
     let percent = 100 * sizes.try_iter().sum::<u64>() / (SECONDS * cast.plan.params.least_line);
     assert!((10..=30).contains(&percent), "they took {percent}% of it");
+}
+
+/// The exit stands still for two rounds, and then has all their batches at once.
+#[test]
+fn an_exit_sends_no_second_copy_of_a_slice_that_waits_behind_a_burst_of_others() {
+    let mut simulation = Simulation::of(
+        "name = 'burst'
+        seed = 1
+        duration_s = 8
+        part_packets = 50
+        network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 60 }
+        limits = { relay_mbit_s = 120, rtt_ms = 10 }
+        traffic = { phones = 900, rate = 900 }
+        params = { relay_loops = 1, witness_loops = 1, room_in = 4000 }",
+    );
+    simulation.run_to(Duration::from_secs(4));
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let exit = simulation.world.node_of(first.directory.cascades[0][4].id).unwrap();
+    let (sent, slices) = std::sync::mpsc::channel();
+    simulation.watch(move |passing| {
+        if let Ok(Message::Slice(one)) = bulk::decode(passing.bytes) {
+            sent.send((one.receipt.body.batch, one.mailbox)).unwrap();
+        }
+        Fate::Pass
+    });
+    simulation.world.pause(exit, Duration::from_secs(1));
+    simulation.run_to(Duration::from_secs(8));
+    let slices = Vec::from_iter(slices.try_iter());
+    let copies = slices.len() - BTreeSet::from_iter(&slices).len();
+    assert!(slices.len() > 100 && copies == 0, "{copies} of {} were copies", slices.len());
 }
