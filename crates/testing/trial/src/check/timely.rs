@@ -85,13 +85,16 @@ impl Run<'_> {
     fn was_overloaded(&self, link: [Node; 2], round: Round, span: &Range<u64>) -> bool {
         let round_ms = self.cast.plan.params.round_ms;
         let is_spiked = self.is_spiked(&(self.cast.start_of(round)..span.start + round_ms));
-        let is_loaded = |from: &u64| {
-            let part = *from..span.end.min(from + round_ms);
-            let is_full = |end| self.was_swamped(end, &part) || self.was_busy(end, &part);
-            link.into_iter().any(|end| self.was_starved(end, &part) || is_spiked && is_full(end))
-        };
+        let is_loaded =
+            |from: &u64| self.was_loaded(link, is_spiked, &(*from..span.end.min(from + round_ms)));
         let parts = span.clone().step_by(round_ms as usize);
         2 * parts.clone().filter(is_loaded).count() >= parts.count()
+    }
+
+    /// Whether an end had no core at some time in a span, or a spike then filled its line or its core.
+    fn was_loaded(&self, link: [Node; 2], is_spiked: bool, span: &Range<u64>) -> bool {
+        let is_full = |end| self.was_swamped(end, span) || self.was_busy(end, span);
+        link.into_iter().any(|end| self.was_starved(end, span) || is_spiked && is_full(end))
     }
 
     fn is_spiked(&self, span: &Range<u64>) -> bool {
@@ -120,9 +123,8 @@ impl Run<'_> {
             // An exit waits at least this long, even for a mailbox that failed last time.
             let wait = self.cast.plan.params.schedule().nudge().as_millis() as u64;
             let taken = self.record.crossings.get(&leg)?.taken_ms.filter(|ms| *ms > left + wait)?;
-            let had_cause = self.is_spiked(&(self.cast.start_of(batch.round)..left + wait))
-                || [exit, replica].iter().any(|end| self.was_starved(**end, &(left..taken)));
-            had_cause.then_some(taken)
+            let is_spiked = self.is_spiked(&(self.cast.start_of(batch.round)..left + wait));
+            self.was_loaded([*exit, *replica], is_spiked, &(left..taken)).then_some(taken)
         };
         *is_untraced
             && matches!(**stall, Stall::Slice(..))

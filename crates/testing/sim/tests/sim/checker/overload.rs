@@ -100,13 +100,16 @@ fn a_lack_of_cores_excuses_only_its_own_nodes_links_at_that_time() {
 }
 
 /// The tries counted as delivered late, and those wrongly named, if one names a slice whose delivery
-/// took so many rounds.
-fn late_slice(rounds: u64, is_untraced: bool, more: &str) -> [u64; 2] {
+/// took so many rounds. Only the `full` role is busy.
+fn late_slice(rounds: u64, is_untraced: bool, more: &str, full: Role) -> [u64; 2] {
     let (cast, spikes) = (&PASSED.0, Scenario::parse(&format!("{SCENARIO}{more}")).unwrap().spikes);
     let doctor = |plan: &mut Plan| {
         (plan.faults, plan.scenario.spikes) = (Vec::new(), spikes);
     };
     let report = check_both(doctor, |record| {
+        for ((node, _), used) in &mut record.usage {
+            *used = Usage { cpu_us: 1_000_000 * u64::from(node.role == full), ..Usage::default() };
+        }
         let is_delivery = |leg: &Leg| {
             (leg.cargo, leg.batch.round) == (Cargo::Delivery, cast.round_at(PASSED.2 + 6500))
                 && cast.plan.is_honest(leg.to)
@@ -127,7 +130,7 @@ fn late_slice(rounds: u64, is_untraced: bool, more: &str) -> [u64; 2] {
 #[test]
 fn a_late_slice_is_excused_only_under_load_within_its_limit_and_if_no_trace_named_it() {
     let [earlier, spike, later] = &[4, 6, 8].map(|at_s| spike(at_s, 1));
-    assert_eq!(late_slice(2, true, spike), [1, 0]);
+    assert_eq!(late_slice(2, true, spike, Role::Relay), [1, 0]);
     for (rounds, is_untraced, more) in [
         (0, true, spike),
         (12, true, spike),
@@ -136,6 +139,12 @@ fn a_late_slice_is_excused_only_under_load_within_its_limit_and_if_no_trace_name
         (2, true, earlier),
         (2, true, later),
     ] {
-        assert_eq!(late_slice(rounds, is_untraced, more), [0, 1], "{rounds} {is_untraced} {more}");
+        let named = late_slice(rounds, is_untraced, more, Role::Relay);
+        assert_eq!(named, [0, 1], "{rounds} {is_untraced} {more}");
     }
+}
+
+#[test]
+fn a_spike_excuses_no_late_slice_whose_own_ends_had_room() {
+    assert_eq!(late_slice(2, true, &spike(6, 1), Role::Desk), [0, 1]);
 }
