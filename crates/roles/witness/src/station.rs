@@ -21,6 +21,8 @@ const FROZEN_ROUNDS: u64 = 3;
 
 /// A server that pinged within this many rounds counts as running.
 const LIVE_ROUNDS: u64 = 2;
+/// The longest silence that a pong can report, so an older ping need not be remembered.
+const LONGEST_MISSED: Duration = Duration::from_millis(u32::MAX as u64);
 /// A relay serves one witness's questions in order. If it keeps one waiting for the whole of the
 /// witness's patience, it answers at least this many others meanwhile, or fewer whose lists come to
 /// this fraction of what it reads for one server in that time.
@@ -155,6 +157,9 @@ impl Station {
     /// Forgets the servers that have stopped pinging.
     fn take_roll(&mut self) {
         self.pinged.retain(|_, at| *at + LIVE_ROUNDS >= self.round);
+        self.last_pings.retain(|_, at| self.listened - *at < LONGEST_MISSED);
+        let is_recent = |one: &Answer| one.at + Schedule::ASKING_ROUNDS >= self.round;
+        self.answered.retain(|_, answers| answers.iter().any(is_recent));
         let placed = self.follower.running(self.round).cascades.as_flattened();
         let heard = placed.iter().filter(|relay| self.pinged.contains_key(&relay.id));
         self.hears_relays = 2 * heard.count() >= placed.len();
