@@ -27,6 +27,7 @@ impl World {
         server.process = Some(Process {
             machine: opened?,
             inputs: Vec::new(),
+            mates: Vec::new(),
             workers: Workers::new(if self.wires.is_some() { JOB_BYTE_NANOS } else { 0 }),
             done: Default::default(),
             paused_until: Duration::ZERO,

@@ -59,6 +59,8 @@ pub struct Process {
     pub held: Vec<Action>,
     /// Who may connect, and whether there is an address to dial.
     pub admitted: FxHashMap<NodeId, bool>,
+    /// The peers whose links' rates it is told.
+    pub mates: Vec<NodeId>,
     /// Who has dialled in, and in which life.
     pub dialled: FxHashSet<(NodeId, u64)>,
 }

@@ -111,6 +111,14 @@ impl World {
         self.wires.as_mut().expect("the world has limits").set_round_trip(node.into(), trip);
     }
 
+    /// Sets every server's limit on open files, which bounds its public port.
+    ///
+    /// # Panics
+    /// If the world has no limits.
+    pub fn set_descriptors(&mut self, descriptors: usize) {
+        self.wires.as_mut().expect("the world has limits").descriptors = descriptors;
+    }
+
     /// Lets a node stand for many, each with its own address and processor.
     pub fn set_crowd(&mut self, node: impl Into<Node>) {
         self.servers[node.into().0].is_crowd = true;

@@ -13,6 +13,9 @@ use rustc_hash::FxHashMap;
 use crate::wires::{Delivery, FRAME_HEADER, Order, Request, Then};
 use crate::{Node, Place, World};
 
+/// A message this long shows its sender that a line has no limit, as a burst shows a driver its rate.
+const TELLING_BYTES: usize = 1 << 20;
+
 /// A message that is about to leave, as a watcher sees it.
 pub struct Passing<'a> {
     pub at: Duration,
@@ -193,11 +196,12 @@ impl World {
             // No scenario with lines changes its least line.
             Action::LeastLine(_) => {}
             Action::KeepFor(time) => self.wires.iter_mut().for_each(|wires| wires.keep_for(time)),
-            Action::Reserve(peers) => {
-                if let Some(wires) = &mut self.wires {
-                    wires.set_mates(node, peers);
+            Action::Reserve(peers) => match &mut self.wires {
+                Some(wires) => wires.set_mates(node, peers),
+                None => {
+                    self.servers[node.0].process.as_mut().expect("it has just acted").mates = peers;
                 }
-            }
+            },
             Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),
             Action::GoOn { call, server, bytes } => self.go_on(node, call, server, bytes),
             Action::Keep(request) => {
@@ -222,6 +226,7 @@ impl World {
         else {
             return;
         };
+        let shows_rate = bytes.len() >= TELLING_BYTES && up.mates.contains(&to);
         let dialled_in = || up.dialled.contains(&(to, self.server(peer).life));
         if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in())
             && let Some(extra) = self.ask_watcher(node, peer, Via::Link, &bytes)
@@ -233,7 +238,13 @@ impl World {
                     extra,
                     Order::Send { from: (node, from), to: (peer, to), bytes },
                 ),
-                None => self.post(node, peer, extra, None, Input::Peer { from, bytes }),
+                None => {
+                    self.post(node, peer, extra, None, Input::Peer { from, bytes });
+                    if shows_rate && self.is_up(peer) {
+                        let rate = Input::Rate { peer: to, bytes_a_second: u64::MAX };
+                        self.post(peer, node, extra, None, rate);
+                    }
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ mod limits;
 mod lost_disks;
 mod mail;
 mod obstruction;
+mod open_files;
 mod outages;
 mod overload;
 mod repairs;

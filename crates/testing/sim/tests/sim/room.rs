@@ -22,11 +22,13 @@ network = {{ relays = 5, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_
 }
 
 /// The charter's 16 Mbit/s have room for under half of this load.
-fn last_share(seed: u64, mbit_s: u32) -> f64 {
+fn last_share(seed: u64, mbit_s: Option<u32>) -> f64 {
+    let lines = mbit_s.map(|mbit_s| format!("limits = {{ relay_mbit_s = {mbit_s}, rtt_ms = 40 }}"));
+    let lines = lines.unwrap_or_default();
     let report = lone(
         seed,
         &format!(
-            "limits = {{ relay_mbit_s = {mbit_s}, rtt_ms = 40 }}
+            "{lines}
              traffic = {{ phones = 4800, rate = 300, tip_share = 0.001 }}
              params = {{ least_line = 2_000_000, room_in = 4000, room_out = 4000 }}"
         ),
@@ -37,14 +39,19 @@ fn last_share(seed: u64, mbit_s: u32) -> f64 {
 
 #[test]
 fn a_cascade_carries_more_than_the_charters_line_would_only_if_its_own_lines_are_faster() {
-    let [slow, fast] = [16, 160].map(|mbit_s| last_share(1, mbit_s));
+    let [slow, fast] = [16, 160].map(|mbit_s| last_share(1, Some(mbit_s)));
     assert!(slow < 0.6 && fast == 1.0, "{slow} {fast}");
+}
+
+#[test]
+fn so_it_does_on_lines_without_limits() {
+    assert_eq!(last_share(1, None), 1.0);
 }
 
 #[test]
 fn on_the_charters_line_it_carries_a_fifth_of_that_load() {
     for seed in 1..=16 {
-        let share = last_share(seed, 16);
+        let share = last_share(seed, Some(16));
         assert!(share >= 0.2, "it carries too little: {share} with seed {seed}");
     }
 }

@@ -12,9 +12,6 @@ use super::stream::State;
 use super::{Cargo, Delivery, End, FlowId, Wires};
 use crate::Node;
 
-/// The descriptors that each server may have.
-const DESCRIPTORS: usize = 20_000;
-
 /// What a request that the machine has not finished takes of its port.
 const HELD: Load = Load { connections: 1, kept: 0, bytes: 0 };
 const KEPT: Load = Load { kept: 1, ..HELD };
@@ -71,6 +68,10 @@ impl Port {
 }
 
 impl Wires {
+    fn port_limit(&self) -> Load {
+        self.bounds.public(self.bounds.sockets(self.descriptors, usize::MAX))
+    }
+
     pub(super) fn call(&mut self, request: Request) {
         let Request { id, call, caller, server, .. } = request;
         let out = self.open(caller, server, Some(id), State::New);
@@ -102,8 +103,7 @@ impl Wires {
 
     pub(super) fn take_request(&mut self, request: Request) {
         let Request { id, caller, origin, server, sealed, bytes, .. } = request;
-        let (now, limit) =
-            (Awake(self.now), self.bounds.public(self.bounds.sockets(DESCRIPTORS, usize::MAX)));
+        let (now, limit) = (Awake(self.now), self.port_limit());
         if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
             self.close(id);
         } else if self.connections[&id].back.is_none() {
@@ -140,8 +140,7 @@ impl Wires {
     }
 
     pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
-        let (now, limit) =
-            (Awake(self.now), self.bounds.public(self.bounds.sockets(DESCRIPTORS, usize::MAX)));
+        let (now, limit) = (Awake(self.now), self.port_limit());
         let may_keep = self.end(server).port.load().may_keep(&limit);
         let port = &mut self.ends[server.0].port;
         let is_open = match then {

@@ -39,6 +39,8 @@ pub struct Limits {
 pub struct Wires {
     limits: Limits,
     bounds: lanternwire_transport::Limits,
+    /// The descriptors that each server may have.
+    pub descriptors: usize,
     now: Duration,
     /// By their times, and then in the order that they were set.
     events: BTreeMap<(Duration, u64), Event>,
@@ -127,6 +129,7 @@ impl Wires {
         Self {
             limits,
             bounds: lanternwire_transport::Limits::new(&limits.params),
+            descriptors: 20_000,
             now: Duration::ZERO,
             events: BTreeMap::new(),
             serial: 0,

@@ -1,0 +1,74 @@
+//! Servers that run out of open files.
+
+use lanternwire_machine::Duration;
+use lanternwire_protocol::bulk;
+use lanternwire_protocol::wire::Message;
+use lanternwire_sim::Simulation;
+use lanternwire_trial::{Report, Role};
+use lanternwire_world::{Fate, Node};
+
+/// A fortieth of `one-cascade.toml`, at doors that hold a fortieth of so many calls. The thin lines
+/// stand for the time that batches of the full size take.
+fn confirmed_share(calls: usize) -> f64 {
+    let mut simulation = Simulation::of(
+        "name = 'few-files'
+        seed = 21
+        duration_s = 16
+        network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 2000, epoch_rounds = 30 }
+        limits = { relay_mbit_s = 50, rtt_ms = 40 }
+        traffic = { phones = 10000, rate = 500, tip_share = 0.01 }
+        params = { relay_loops = 1, witness_loops = 1 }",
+    );
+    // With so few, half are kept for links and files.
+    simulation.world.set_descriptors(2 * calls / 40);
+    let report = simulation.finish();
+    assert_eq!((report.packets.named, report.packets.silent_losses), (0, 0));
+    report.packets.confirmed_share
+}
+
+/// A limit. Each phone keeps its call until it is answered, and 20,000 files leave room for these.
+#[test]
+#[should_panic(expected = "the doors turned phones away")]
+fn doors_take_every_phone_though_they_have_too_few_open_files() {
+    let share = confirmed_share(17_000);
+    assert!(share >= 0.999, "the doors turned phones away: {share} were confirmed");
+}
+
+#[test]
+fn they_do_with_as_many_as_the_packaged_service_allows() {
+    assert!(confirmed_share(60_000) >= 0.999);
+}
+
+/// For twelve rounds from just after a draw, the witnesses' files can't all be opened, and the
+/// newly placed exits get no connection for their slices.
+fn after_witnesses_run_out(seed: u64) -> Report {
+    let mut simulation = Simulation::of(&format!(
+        "name = 'full-witnesses'
+        seed = {seed}
+        duration_s = 240
+        network = {{ relays = 20, authorities = 9, newsrooms = 1, round_ms = 4000, epoch_rounds = 20 }}
+        traffic = {{ phones = 96, rate = 6 }}
+        params = {{ relay_loops = 8, witness_loops = 1 }}
+        fault = [{{ at_s = 80, for_s = 48, kind = 'flaky_disk', role = 'authority', count = 9 }}]"
+    ));
+    simulation.run_to(Duration::from_secs(80));
+    let witnesses = simulation.cast().plan.nodes_of(Role::Witness);
+    let witnesses = Vec::from_iter(witnesses.map(|one| Node::from(simulation.node(one))));
+    simulation.watch(move |passing| match bulk::decode(passing.bytes) {
+        Ok(Message::Slice(_)) if witnesses.contains(&passing.to) => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    simulation.run_to(Duration::from_secs(128));
+    simulation.watch(|_| Fate::Pass);
+    simulation.finish()
+}
+
+#[test]
+fn witnesses_that_run_out_are_named_for_their_own_slices_and_cost_no_relay_its_place() {
+    for seed in 1..=3 {
+        let report = after_witnesses_run_out(seed);
+        report.assert_passed();
+        assert!(report.packets.named > 0 && report.sanctions.cuts.is_empty());
+        assert!(report.sanctions.rested.is_empty(), "{:?}", report.sanctions.rested);
+    }
+}
