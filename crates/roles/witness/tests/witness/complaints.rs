@@ -21,8 +21,7 @@ fn run(seed: u64, more: &str, figure: &str) -> (Report, u64) {
     let mut sim = Simulation::of(&scenario(seed, 30, more));
     let report = sim.finish();
     assert_eq!(report.broken, Vec::<String>::new(), "seed {seed}: {more}");
-    let witnesses = sim.cast().plan.nodes_of(Role::Witness);
-    (report, witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum())
+    (report, total(&sim, figure))
 }
 
 #[test]
@@ -93,23 +92,30 @@ fn false_requests_draw_only_so_much_from_one_cascade() {
 
 /// The cascade makes trails over twice as fast as a witness may fetch them. The flood lasts from
 /// `from_s` to `to_s`, and each witness gets ten complaints a round.
-fn assert_no_backlog(from_s: u32, to_s: u32) {
+fn flooded(from_s: f64, to_s: u32, more: &str) -> Simulation {
     let network = "relays = 5, authorities = 4, newsrooms = 1, round_ms = 500, epoch_rounds = 100";
-    let mut sim = Simulation::of(&format!(
+    Simulation::of(&format!(
         "name = 'backlog'\nseed = 9\nduration_s = {to_s}\nnetwork = {{ {network} }}\n\
-         traffic = {{ phones = 6000, rate = 3000 }}\n{}",
+         traffic = {{ phones = 6000, rate = 3000 }}\n{}{more}",
         adversary("client", "false_isolation", 200, "per_epoch = 100")
             .replace("from_s = 2", &format!("from_s = {from_s}"))
-    ));
+    ))
+}
+
+/// The witnesses' total of one figure.
+fn total(sim: &Simulation, figure: &str) -> u64 {
+    let witnesses = sim.cast().plan.nodes_of(Role::Witness);
+    witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum()
+}
+
+fn assert_no_backlog(from_s: u32, to_s: u32) {
+    let mut sim = flooded(from_s.into(), to_s, "");
     sim.watch(|passing| match (passing.via, codec::decode(passing.bytes)) {
         (Via::Request(_), Ok(Request::Trail(_))) => Fate::Lose,
         _ => Fate::Pass,
     });
     sim.run_to(2 * to_s * ROUND);
-    let [complaints, waiting] = ["complaints", "jobs_waiting"].map(|figure| -> u64 {
-        let witnesses = sim.cast().plan.nodes_of(Role::Witness);
-        witnesses.map(|one| sim.world.status(sim.node(one))[figure].as_u64().unwrap()).sum()
-    });
+    let [complaints, waiting] = ["complaints", "jobs_waiting"].map(|figure| total(&sim, figure));
     assert!(complaints >= 200, "{complaints}");
     assert!(waiting < 40, "over a round's complaints wait: {waiting} of {complaints}");
 }
@@ -119,11 +125,26 @@ fn witnesses_keep_up_with_false_complaints_about_every_large_batch() {
     assert_no_backlog(2, 20);
 }
 
-/// A known issue: each old batch costs its lists once.
+/// A limit: each old batch costs its lists once.
 #[test]
 #[should_panic(expected = "over a round's complaints wait")]
 fn witnesses_keep_up_with_a_sudden_flood_of_complaints_about_old_batches() {
     assert_no_backlog(36, 40);
+}
+
+/// The flood begins just after the drop, so that the one packet dropped is a real phone's.
+#[test]
+fn a_complaint_about_a_new_batch_passes_those_that_such_a_flood_has_left_waiting() {
+    let cheat = adversary("relay", "ack_then_drop", 1, "once = true");
+    let mut sim = flooded(24.5, 44, &(cheat.replace("from_s = 2", "from_s = 24") + NO_LOOPS));
+    let witness = sim.node(Role::Witness.node(0));
+    sim.run_to(48 * ROUND);
+    while sim.world.status(witness)["closings"][0]["cause"] != "proof" {
+        let time = sim.time().unwrap();
+        assert!(time < 84 * ROUND, "the lie took over 36 rounds to prove");
+        sim.run_to(time + ROUND);
+    }
+    assert!(total(&sim, "jobs_waiting") >= 40, "no complaints were waiting");
 }
 
 #[test]

@@ -164,7 +164,7 @@ fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_
     assert!(is_pursued(Request::Verdict, Message::WantStatements));
 }
 
-/// A known issue. Nothing tells a phone's request from these.
+/// A limit. Nothing tells a phone's request from these.
 #[test]
 #[should_panic(expected = "traces were held up")]
 fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
