@@ -369,7 +369,12 @@ params = { witness_loops = 1, relay_loops = 0 }
 #[test]
 fn in_a_spike_a_sound_mailbox_counts_as_named_only_if_its_delivery_misses_the_tenth_round() {
     let spike = "spike = [{ at_s = 1, for_s = 15, rate = 6 }]";
-    for (rounds, more, is_named) in [(3, spike, false), (10, spike, true), (3, "", true)] {
+    for (rounds, more, is_busy, is_named) in [
+        (3, spike, true, false),
+        (10, spike, true, true),
+        (3, "", true, true),
+        (3, spike, false, true),
+    ] {
         let scenario = r#"
 name = "late"
 seed = 1
@@ -384,7 +389,11 @@ traffic = { phones = 24, rate = 6 }
             (Via::Link, Ok(Message::Delivery(..))) => Fate::Delay(until.saturating_sub(passing.at)),
             _ => Fate::Pass,
         });
-        let packets = simulation.finish().packets;
+        simulation.finish();
+        let cpu_us = 4_000_000 * u64::from(is_busy);
+        let recorder = &simulation.stage.recorder;
+        recorder.with(|record| record.usage.values_mut().for_each(|used| used.cpu_us = cpu_us));
+        let packets = simulation.read(|run| run.check()).packets;
         assert!(packets.named > 0 && (packets.wrongly_named > 0) == is_named, "{packets:?}");
     }
 }
