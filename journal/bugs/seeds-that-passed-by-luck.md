@@ -28,5 +28,9 @@ The first three seeds are not counted as mended. They are kept in `seeds/chancy`
 | 21008372 | No fault of the product's: a dropper harmed one packet, whose digest shows that a hostile client sent it. Nobody honest missed it, and the checker can't tell it from an honest one |
 | 13004057 | [Garbled answers went to a dead relay](cheats-that-leave-no-proof.md) |
 
+Seeds 13002189 and 16005805 now have no waiver, and each passes on 48 other deals. On the commit that kept it, 16005805 rests three sound relays alone. They are hostile relays' neighbours,
+and two witnesses of four restart four times. That fits [the witnesses' absence](witnesses-absence-rested-sound-relays.md), which was mended later and has its own tests, but we did not find their pleas in the trace.
+13002189 passes on the commit that kept it and on 0.5.0, so we could not trace it again.
+
 Seeds 12000913, 12001169 and 12001649 ended in `TooLate` at the second hop. In each the authorities' disks failed or they restarted, and the refusal came seven rounds or more after the start of the next epoch.
 In 0.3.0 a second hop that heard of an epoch long after its start counted the old one's end from that start, and refused the batch that the entry had already begun. It now counts from the newest batch that it holds.

@@ -24,6 +24,8 @@ pub struct Seats {
     from_s: f64,
     /// The last look under load. Liars speak again when that ends.
     looked_ms: u64,
+    /// The newest epoch that an honest seat had while the liars were silent.
+    newest: Epoch,
     /// When each seat was last whole: its authority had its votes and could reach its witness, so
     /// that either could stop and the other would remember.
     whole: BTreeMap<Node, u64>,
@@ -38,10 +40,11 @@ impl Seats {
         let silent = liars.filter(|(_, orders)| orders.behaviour == Behaviour::Silent);
         let from_s = silent.clone().map(|(_, orders)| orders.from_s).reduce(f64::max)?;
         let seats = cast.network().genesis().thresholds();
-        let (looked_ms, whole, sat_out) = Default::default();
+        let (looked_ms, newest, whole, sat_out) = Default::default();
         (silent.count() + seats.liars + 1 >= seats.quorum).then_some(Self {
             from_s,
             looked_ms,
+            newest,
             whole,
             sat_out,
         })
@@ -67,6 +70,9 @@ impl Simulation {
             };
             // Liars may speak again in the round in which the load ends.
             let is_silence = time + plan.params.round() < plan.duration();
+            if is_silence {
+                seats.newest = seats.newest.max(Epoch(epoch));
+            }
             let last_whole = seats.whole.entry(seat).or_insert(0);
             if state.contains("sits out") {
                 seats.sat_out.entry((seat, Epoch(epoch))).or_insert(*last_whole..now_ms);
@@ -94,7 +100,7 @@ impl Simulation {
             let silence = run.zero_ms + (seats.from_s * 1000.0) as u64..seats.looked_ms;
             let mut record = run.record.clone();
             for ((seat, epoch), since) in &seats.sat_out {
-                if let Some(out) = kept_out(run, *seat, *epoch, since, &silence) {
+                if let Some(out) = kept_out(run, *seat, (*epoch, seats.newest), since, &silence) {
                     record.outage(*seat, FaultKind::Partition, out.start, Some(out.end));
                 }
             }
@@ -117,7 +123,7 @@ fn servers(seat: Node) -> [Node; 2] {
 fn kept_out(
     run: &Run,
     seat: Node,
-    epoch: Epoch,
+    (epoch, newest): (Epoch, Epoch),
     since: &Range<u64>,
     silence: &Range<u64>,
 ) -> Option<Range<u64>> {
@@ -132,7 +138,8 @@ fn kept_out(
     let greeting_ms = GREETING_ROUNDS * cast.plan.params.round_ms;
     let is_afresh = since.start <= authority.end && since.start <= witness.end + greeting_ms;
     let could_have_voted = authority.end >= cast.start_of(starts(epoch)? - 1);
-    let has_waited = starts(epoch + 1)? >= cast.round_at(silence.end);
+    // An agreement that was interrupted may end in an epoch whose start has long passed.
+    let has_waited = starts(epoch + 1)? >= cast.round_at(silence.end) || newest == epoch;
     (is_afresh && could_have_voted && has_waited)
         .then(|| authority.start.max(silence.start)..silence.end)
 }
