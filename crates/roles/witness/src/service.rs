@@ -3,6 +3,7 @@
 //! An entry can't tell a loop from a phone's packet, so it treats phones no better. A witness only
 //! counts. It tells each second hop, which alone knows whether the entry had the room and the answers.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use lanternwire_machine::NodeId;
@@ -10,11 +11,14 @@ use lanternwire_protocol::wire::{Fared, Served};
 use lanternwire_protocol::{BatchId, Round, Schedule};
 
 #[derive(Default)]
-pub struct Service(BTreeMap<Round, Sheet>);
+pub struct Service {
+    sheets: BTreeMap<Round, Sheet>,
+    /// The entries, from the one that has answered the largest share of its loops.
+    ranking: Vec<NodeId>,
+}
 
 #[derive(Default)]
 struct Sheet {
-    all: Fared,
     entries: BTreeMap<NodeId, Fared>,
     /// The loops that count as answered because their entry said that the batch was lost.
     excused: Vec<(BatchId, NodeId)>,
@@ -30,46 +34,69 @@ pub enum Stage {
 
 impl Service {
     pub fn begin_round(&mut self, now: Round, is_crowded: bool) {
-        self.0.retain(|round, _| *round < now && *round + Schedule::SERVED_ROUNDS >= now);
-        self.0.insert(now, Sheet::default());
+        self.sheets.retain(|round, _| *round < now && *round + Schedule::SERVED_ROUNDS >= now);
+        self.sheets.insert(now, Sheet::default());
         // Full lines hold up an honest entry's answers for rounds, and some entries' more than others'.
-        self.0.retain(|round, _| !is_crowded || *round + Schedule::JOURNEY_ROUNDS < now);
+        self.sheets.retain(|round, _| !is_crowded || *round + Schedule::JOURNEY_ROUNDS < now);
+        self.rank();
+    }
+
+    /// It goes by all the rounds. The best of one round would only be the luckiest.
+    fn rank(&mut self) {
+        let mut totals: BTreeMap<NodeId, Fared> = BTreeMap::new();
+        for (entry, fared) in self.sheets.values().flat_map(|sheet| &sheet.entries) {
+            totals.entry(*entry).and_modify(|total| *total = add(*total, fared)).or_insert(*fared);
+        }
+        let share = |fared: Fared| (u32::from(fared.answered) << 16) / u32::from(fared.due.max(1));
+        self.ranking = Vec::from_iter(totals.keys().copied());
+        self.ranking.sort_by_key(|entry| Reverse(share(totals[entry])));
     }
 
     pub fn count(&mut self, round: Round, entry: NodeId, stage: Stage) {
-        let Some(Sheet { all, entries, .. }) = self.0.get_mut(&round) else { return };
-        for fared in [all, entries.entry(entry).or_default()] {
-            let count = match stage {
-                Stage::Due => &mut fared.due,
-                Stage::Accepted => &mut fared.accepted,
-                Stage::Answered => &mut fared.answered,
-            };
-            *count = count.saturating_add(1);
-        }
+        let Some(sheet) = self.sheets.get_mut(&round) else { return };
+        let fared = sheet.entries.entry(entry).or_default();
+        let count = match stage {
+            Stage::Due => &mut fared.due,
+            Stage::Accepted => &mut fared.accepted,
+            Stage::Answered => &mut fared.answered,
+        };
+        *count = count.saturating_add(1);
     }
 
     /// Counts a loop for which the entry gave a verdict in place of the answer.
     pub fn excuse(&mut self, batch: BatchId, entry: NodeId) {
         self.count(batch.round, entry, Stage::Answered);
-        self.0.entry(batch.round).and_modify(|sheet| sheet.excused.push((batch, entry)));
+        self.sheets.entry(batch.round).and_modify(|sheet| sheet.excused.push((batch, entry)));
     }
 
     /// Takes that back for a batch that has returned. A notice that is void costs its signer
     /// nothing else, so an entry could otherwise keep every answer for free.
     pub fn doubt_excuses(&mut self, returned: &BatchId) {
-        let Some(Sheet { all, entries, excused }) = self.0.get_mut(&returned.round) else { return };
+        let Some(Sheet { entries, excused }) = self.sheets.get_mut(&returned.round) else { return };
         for (_, entry) in excused.extract_if(.., |(batch, _)| batch == returned) {
-            for fared in [&mut *all, entries.entry(entry).or_default()] {
-                fared.answered = fared.answered.saturating_sub(1);
-            }
+            let fared = entries.entry(entry).or_default();
+            fared.answered = fared.answered.saturating_sub(1);
         }
     }
 
+    /// An entry is set beside the better half of the others, so that bad ones can't shield each other.
     pub fn of(&self, entry: NodeId) -> Vec<Served> {
         let served = |(round, sheet): (&Round, &Sheet)| {
-            Some(Served { round: *round, own: *sheet.entries.get(&entry)?, all: sheet.all })
+            let own = *sheet.entries.get(&entry)?;
+            let others = self.ranking.iter().filter(|other| **other != entry);
+            let others = others.filter_map(|other| sheet.entries.get(other));
+            let all = others.take(sheet.entries.len() / 2).fold(own, add);
+            Some(Served { round: *round, own, all })
         };
-        self.0.iter().filter_map(served).collect()
+        self.sheets.iter().filter_map(served).collect()
+    }
+}
+
+fn add(sum: Fared, more: &Fared) -> Fared {
+    Fared {
+        due: sum.due.saturating_add(more.due),
+        accepted: sum.accepted.saturating_add(more.accepted),
+        answered: sum.answered.saturating_add(more.answered),
     }
 }
 

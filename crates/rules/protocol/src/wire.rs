@@ -117,7 +117,8 @@ pub struct Pong {
     pub answered: Epoch,
 }
 
-/// How one witness's loops of one round have fared so far, at one entry and at all of them.
+/// How one witness's loops of one round have fared so far, at one entry, and at that together with
+/// those that it is compared with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Served {
     pub round: Round,

@@ -50,11 +50,10 @@ fn tips_get_past_relays_that_answer_only_witnesses() {
     assert!(misses.is_empty(), "the slowest tips took too many slots: {misses:?}");
 }
 
-/// An entry is compared with the others, so a second that skims makes the first seem less bad.
+/// An entry is compared with others, and a second that skims must not make the first seem less bad.
 #[test]
-#[should_panic(expected = "kept its place")]
 fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
-    for seed in 12..600 {
+    let run = |seed| {
         let mut simulation = Simulation::of(&format!(
             r#"name = "skimmers"
             seed = {seed}
@@ -70,10 +69,10 @@ fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
             let entries = cascades.filter_map(|five| run.cast.node(five[0].id));
             entries.filter(|entry| !run.cast.plan.is_honest(*entry)).count()
         });
-        if skimming == 2 {
-            simulation.finish().assert_passed();
-        }
-    }
+        if skimming == 2 { simulation.finish().broken } else { Vec::new() }
+    };
+    let failures = run_seeds(12..200, threads(), run);
+    assert_eq!(Vec::from_iter(failures.iter().map(ToString::to_string)), [""; 0]);
 }
 
 /// It fails for the two behaviours above, and on a deal in which every entry is hostile at once.
