@@ -416,11 +416,18 @@ impl Place {
         }
     }
 
-    /// Sends a batch's own traffic. For a neighbour that has gone quiet it also goes to a mate, and
-    /// to another each round, unless this relay's own line may be full.
+    /// Whether a neighbour has gone quiet, and not because this relay's own line is full. A strained
+    /// relay can tell that only while it hears every other mate.
+    pub fn is_path_broken(&self, to: NodeId, cx: &Cx) -> bool {
+        let hears_others = || self.mates().all(|mate| mate == to || !cx.is_unheard(mate));
+        [self.previous(), self.next()].contains(&Some(to))
+            && cx.is_unheard(to)
+            && (!cx.node.strain.is_on() || hears_others())
+    }
+
+    /// Sends a batch's own traffic. If the path is broken it also goes to a mate, and to another each round.
     pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
-        let is_neighbour = [self.previous(), self.next()].contains(&Some(to));
-        if is_neighbour && cx.is_unheard(to) && !cx.node.strain.is_on() {
+        if self.is_path_broken(to, cx) {
             let by = self.mates().filter(|mate| *mate != to).nth(cx.round.0 as usize % (HOPS - 2));
             by.into_iter().for_each(|by| self.send(by, bytes.clone(), cx));
         }

@@ -190,9 +190,9 @@ impl Pipeline {
             let owed = if step.is_receipt() { Owed::Batch } else { Owed::Return };
             // Its neighbour is most likely dead. So these copies must not pile up ahead of later
             // rounds' batches. One mate may be taking its copy slowly on purpose.
-            let has_room = !cx.node.strain.is_on()
-                && self.place.mates().filter(|mate| self.is_moving(*mate, true, cx)).count() < 2;
-            let is_cut_off = step != Step::DELIVERED && cx.is_unheard(to);
+            let has_room =
+                self.place.mates().filter(|mate| self.is_moving(*mate, true, cx)).count() < 2;
+            let is_cut_off = step != Step::DELIVERED && self.place.is_path_broken(to, cx);
             return if is_cut_off && has_room && self.is_open(&batch) {
                 self.resend(to, batch, owed, cx)
             };

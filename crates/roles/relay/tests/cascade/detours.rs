@@ -35,20 +35,20 @@ fn a_path_that_stays_broken_loses_no_batch_and_brings_no_dispute() {
     });
 }
 
-/// A strained relay sends no second copies, which would fill its line. So that link really fails.
 #[test]
-fn a_broken_path_between_strained_relays_costs_no_other_relay_anything() {
-    let mut rig = long_term();
-    let ends = [1, 2].map(|hop| (rig.id(hop), rig.at(hop)));
-    break_path(&mut rig, 1, 10);
-    for _ in 0..10 * 8 {
-        ends.iter().for_each(|(_, relay)| rig.world.hinder(*relay, ROUND / 32));
-        rig.run_for(ROUND / 8);
-    }
-    rig.run(14);
-    let resting = Vec::from_iter(rig.document().record.rests.relays());
-    assert!(resting.iter().all(|relay| ends.iter().any(|(id, _)| id == relay)));
-    rig.assert_blame_stops_at(&[1, 2]);
+fn a_broken_path_between_strained_relays_costs_no_batch_and_no_rest() {
+    at_each(0..HOPS - 1, |hop| {
+        let mut rig = long_term();
+        rig.run_into_round(ROUND * hop as u32 * 3 / 10);
+        break_path(&mut rig, hop, 20);
+        for _ in 0..20 * 8 {
+            [hop, hop + 1].into_iter().for_each(|end| rig.world.hinder(rig.at(end), ROUND / 32));
+            rig.run_for(ROUND / 8);
+        }
+        rig.run(14);
+        assert_eq!(rig.tap().disputes, [].into());
+        rig.assert_only_late();
+    });
 }
 
 #[test]
