@@ -7,6 +7,7 @@
 
 mod excuses;
 mod ground;
+mod losses;
 mod neglect;
 mod pleas;
 mod restarts;
@@ -30,7 +31,7 @@ use self::neglect::Neglect;
 use self::pleas::{AFTERMATH_ROUNDS, Pleading, show};
 pub use self::restarts::answer_for_stop;
 use self::rounds::{Rounds, Side};
-use self::spells::Spells;
+use self::spells::{LONG_ROUNDS, Spells};
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
 pub use self::waits::Spent;
@@ -44,6 +45,8 @@ pub struct Blame {
     vitals: Vitals,
     /// The last thing that befell this relay, which no neighbour is to answer for.
     mishap: Option<(Round, Ground)>,
+    /// The last of those that it has pleaded. A short pause waits for a dispute.
+    pleaded: Option<(Round, Ground)>,
     excuses: Excuses,
     spells: Spells,
     /// The last round in which one of its links was late, by its own word or a neighbour's, and that neighbour.
@@ -105,8 +108,10 @@ impl Blame {
             pipeline::Event::Named(by) => self.note_trouble(scene.place.relay(by), cx),
             pipeline::Event::Slow(round) if self.company.relays == scene.place.ids() => {
                 self.company.rounds.note_slow(cx.round);
+                self.vitals.note_slow(cx.round);
                 self.note_slow(round);
             }
+            pipeline::Event::CameSlowly => self.vitals.note_slow(cx.round),
             pipeline::Event::Lost(batch, loss) => self.note_loss(batch, loss, scene, cx),
             _ => {}
         }
@@ -195,6 +200,7 @@ impl Blame {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
             self.spells.lose(batch, cx.round);
+            self.answer_for(batch.round);
             self.note_trouble(place.relay(other), cx);
             if let Some(ground) = self.excuses.for_lateness(place.relay(other), &self.vitals, cx) {
                 self.befall(cx.round, ground);
@@ -217,9 +223,25 @@ impl Blame {
 
     /// Pleads a setback.
     fn befall(&mut self, round: Round, ground: Ground) {
+        self.suffer(round, ground);
+        self.plead();
+    }
+
+    fn suffer(&mut self, round: Round, ground: Ground) {
         self.mishap = Some((round, ground));
         self.own_to(round, ground);
+    }
+
+    fn plead(&mut self) {
+        self.pleaded = self.mishap;
         self.excuses.spend();
+    }
+
+    /// Pleads a mishap that it has kept to itself, if that can have failed a link in this round.
+    fn answer_for(&mut self, round: Round) {
+        if self.pleaded != self.mishap && is_aftermath(self.mishap, round) {
+            self.plead();
+        }
     }
 
     /// What it held against its neighbours may have been its own doing.
@@ -281,8 +303,12 @@ impl Blame {
         let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);
-        if let Some(mishap) = seen.or(cx.node.disk_failed.then_some(Ground::Disk)) {
-            self.befall(round, mishap);
+        let is_free = self.vitals.slept_lately(round) <= cx.params().round() * LONG_ROUNDS;
+        match seen.or(cx.node.disk_failed.then_some(Ground::Disk)) {
+            // One such spell fails no link, and a setback would answer for 32 rounds of others' faults.
+            Some(Ground::Paused) if is_free => self.suffer(round, Ground::Paused),
+            Some(mishap) => self.befall(round, mishap),
+            None => {}
         }
         // Witnesses that restart meanwhile can't say afterwards that they missed it.
         let is_cut_off = self.vitals.is_unsure()
@@ -311,9 +337,10 @@ impl Blame {
             self.befall(round, ground);
         }
         let has_pleaded =
-            self.mishap.is_some_and(|(last, _)| round <= last + Schedule::HOLD_ROUNDS);
+            self.pleaded.is_some_and(|(last, _)| round <= last + Schedule::HOLD_ROUNDS)
+                && self.pleaded == self.mishap;
         let is_unsure = self.vitals.is_unsure() || self.excuses.may_plead(round) && !has_pleaded;
-        self.pleading.plead(self.mishap, is_unsure, cx);
+        self.pleading.plead(self.pleaded, is_unsure, cx);
     }
 
     /// Mates speak in every round while their cascade runs, or has a batch that is late.
@@ -372,7 +399,7 @@ impl Blame {
         if !place.has_key(cx) {
             self.befall(round, Ground::Disk);
         } else if self.has_forgotten(place, cx)
-            && (place.hop == Hop::ENTRY || self.mishap.is_none())
+            && (place.hop == Hop::ENTRY || self.pleaded.is_none())
         {
             self.befall(round, Ground::Restarted);
         }
@@ -500,7 +527,7 @@ impl Blame {
         place: &Place,
         cx: &mut Cx,
     ) {
-        let (company, Dispute { batch, hop, against }) = (&mut self.company, shown.body.clone());
+        let (company, Dispute { batch, hop, against }) = (&self.company, shown.body.clone());
         let (round, is_since) =
             (batch.round, |rounds| (cx.round - rounds..=cx.round + 1).contains(&batch.round));
         let is_news = company.relays == place.ids()
@@ -521,10 +548,14 @@ impl Blame {
             let is_decided = self.pleading.has_disputed(place, hop)
                 || matches!(cx.node.follower.standing(cx.io.now), Standing::Resting { .. });
             self.excuses.take_charge(shown.signer, round, !is_decided, cx);
+            if !is_decided {
+                self.answer_for(round);
+            }
         }
         if !is_news {
             return;
         }
+        let company = &mut self.company;
         (company.shown, company.disputed) = (Some(round), Some(batch.epoch));
         company.rounds.write_off(cx.round);
         company.start_afresh();

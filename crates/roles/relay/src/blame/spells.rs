@@ -12,7 +12,7 @@ use super::tally::Tally;
 /// A link that is catching up may be late again. Within this many rounds, that is the same spell.
 const GAP_ROUNDS: u64 = 2;
 /// A spell in which notices stand for longer than this counts twice.
-const LONG_ROUNDS: u32 = 3;
+pub const LONG_ROUNDS: u32 = 3;
 /// So many spells in [`Tally::ROUNDS`] bring a dispute.
 const MOST: usize = 2;
 

@@ -10,17 +10,18 @@ use std::ops::RangeBounds;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Awake, Duration, NodeId, Now, Steady};
+use lanternwire_protocol::Round;
 use lanternwire_protocol::wire::Pong;
-use lanternwire_protocol::{Round, Schedule};
 
 use super::Ground;
+use super::losses::Losses;
 use super::tally::Tally;
 
 /// A pong that takes this much longer than its witness's usual has waited in a full line. A pause
 /// that is this long may make a link look slow.
 const FALTER: Duration = Duration::from_millis(100);
-/// A pong that takes this much longer may have been sent twice: TCP waits at least so long for that.
-const RESENT: Duration = Duration::from_millis(200);
+/// It sounds its line for this many rounds after a link was slow.
+const SOUNDING_ROUNDS: u64 = 8;
 /// What a witness's usual round trip rises by for each slow pong, so that a flood is long taken for one.
 const CREEP: Duration = Duration::from_millis(1);
 
@@ -40,8 +41,9 @@ pub struct Vitals {
     echoes: BTreeMap<NodeId, Echo>,
     /// The rounds in which its line was full.
     swamped: BTreeSet<Round>,
-    /// The witnesses whose first pong of each round may have been sent twice.
-    resent: BTreeMap<Round, BTreeSet<NodeId>>,
+    /// The last round in which a link of its cascade was slow.
+    slowed: Option<Round>,
+    losses: Losses,
     /// The last round in which those showed a line that loses packets.
     lossy: Option<Round>,
     /// When it last woke, or lacked a quorum of witnesses. Pongs to earlier pings say nothing of its line.
@@ -97,8 +99,7 @@ impl Vitals {
             self.woke = now.steady;
         }
         // A neighbour's patience outlasts half a round.
-        let lately: Duration = self.naps.range(round - 1..).map(|(_, nap)| *nap).sum();
-        let is_paused = !nap.is_zero() && lately > length * 3 / 5;
+        let is_paused = !nap.is_zero() && self.slept_lately(round) > length * 3 / 5;
 
         let most = follower.newest().seats.len() / 2 + 1;
         let wary = self.wary;
@@ -141,10 +142,7 @@ impl Vitals {
                 }
                 let counts = is_prompt && sent >= self.woke;
                 let delay = if counts { trip.saturating_sub(echo.usual) } else { Duration::ZERO };
-                let beat = |at: Steady| at.0.as_micros() / length.as_micros();
-                if delay > RESENT && beat(sent) != beat(echo.sent) {
-                    self.resent.entry(round).or_default().insert(witness);
-                }
+                counts.then(|| self.losses.hear(witness, (sent, round), delay));
                 let gap = came - echo.came;
                 echo.has_skipped &= gap.is_zero();
                 echo.has_skipped |= is_wary(echo.came)
@@ -183,7 +181,7 @@ impl Vitals {
         });
         // The witnesses that are back last have a round in which to speak.
         self.doubt.take_if(|(_, until)| is_cut_off || now.awake - *until > length);
-        self.lossy = if self.is_lossy(most) { Some(round) } else { self.lossy };
+        self.lossy = if self.losses.is_lossy(most) { Some(round) } else { self.lossy };
         match () {
             () if is_paused => Some(Ground::Paused),
             () if lacks_most && self.was_swamped(round - 1) => Some(Ground::FullLine),
@@ -198,16 +196,20 @@ impl Vitals {
         self.wary = is_at_stake.then(|| self.wary.unwrap_or(now.awake));
         // Pings that are a round apart may each leave just behind a batch.
         let queued = self.echoes.values().filter(|echo| echo.queued.is_some()).count();
-        if is_at_stake || 2 * queued > self.echoes.len() {
+        // At one ping a round, a lossy line often fills a tally before it shows in the pongs.
+        let is_sounding = self.slowed >= Some(follower.round(now) - SOUNDING_ROUNDS);
+        if is_at_stake || is_sounding || 2 * queued > self.echoes.len() {
             follower.ping_by(now.steady + follower.newest().params.schedule().nudge());
         }
     }
 
-    /// Whether its line loses packets, which slows every long message and few short ones. The pongs
-    /// of `most` witnesses then come late, a few at a time and in as many different rounds.
-    fn is_lossy(&self, most: usize) -> bool {
-        let apart = self.resent.values().filter(|late| late.len() < most);
-        apart.clone().count().min(BTreeSet::from_iter(apart.flatten()).len()) >= most
+    pub fn note_slow(&mut self, now: Round) {
+        self.slowed = Some(now);
+    }
+
+    /// What it has slept in this round and the last. A pause counts whole in the round that ends it.
+    pub fn slept_lately(&self, now: Round) -> Duration {
+        self.naps.range(now - 1..).map(|(_, nap)| *nap).sum()
     }
 
     /// Whether it may yet learn that it has been cut off.
@@ -233,7 +235,6 @@ impl Vitals {
         self.doubted.retain(|round| *round + Tally::ROUNDS > now);
         self.blinks.retain(|round| *round + Tally::ROUNDS > now);
         self.deaf.retain(|round| *round + Tally::ROUNDS > now);
-        self.resent.retain(|round, _| *round + Tally::ROUNDS > now);
         self.echoes.retain(|witness, _| follower.newest().is_witness(*witness));
     }
 
@@ -247,10 +248,7 @@ impl Vitals {
         match () {
             () if self.was_swamped(since) => Some(Ground::FullLine),
             () if has_napped || self.blinked(since) => Some(Ground::Napped),
-            // So few pongs are lost that the sign comes and goes.
-            () => {
-                (self.lossy >= Some(since - Schedule::RECENT_ROUNDS)).then_some(Ground::LossyLine)
-            }
+            () => (self.lossy >= Some(since)).then_some(Ground::LossyLine),
         }
     }
 

@@ -16,6 +16,8 @@ pub enum Event {
     Lost(BatchId, Loss),
     /// A link after this hop took longer with a round than the least line would.
     Slow(Round),
+    /// So did the link before it, with one batch. Only the sender holds that against anyone.
+    CameSlowly,
     /// A lost batch's steps, and the notice or refusal that names its link.
     Verdict(BatchId, Verdict),
     /// At the entry: a new batch's synced receipt, or `None` if it will have none.

@@ -16,6 +16,7 @@ use lanternwire_signer::Record;
 
 use super::event::{Cause, Event, Loss};
 use crate::node::{Cx, Place};
+use crate::room::allowance;
 
 pub struct Tracked {
     /// Without lists.
@@ -204,6 +205,9 @@ impl Tracked {
             Some(Step::FIRST) => Step::FIRST.next().filter(|_| is_promised),
             next => next,
         };
+        if self.next != next && self.came_slowly(place, cx.io.now.awake) {
+            events.push(Event::CameSlowly);
+        }
         let has_moved = std::mem::replace(&mut self.next, next) != next;
         let link = next.map(Step::link).filter(|ends| ends.contains(&place.hop));
         // An end that has refused has said all that a notice would.
@@ -223,6 +227,13 @@ impl Tracked {
             self.timer =
                 Some(Timer { started: None, asked, has_looked_again: false, stands: false });
         }
+    }
+
+    /// Whether this relay's own receipt has been owed for longer than a link is allowed.
+    fn came_slowly(&self, place: &Place, now: Awake) -> bool {
+        let packets = self.chain.receipts().last().map_or(0, |one| one.body.input.count as usize);
+        let then = Awake(now.0.saturating_sub(allowance(&place.roster.params, packets, 0)));
+        self.owed_since(then) == Some(Step::receipt_of(place.hop))
     }
 
     /// The step that this relay is timing, unless the time has run out.

@@ -11,7 +11,7 @@ use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{HOPS, Mishap, Params, Step, codec};
 use lanternwire_world::{Fate, Node};
 
-use crate::rig::{ROUND, Rig, at_each, params};
+use crate::rig::{ROUND, Rig, at_each, on_each, params};
 
 fn lone() -> Rig {
     let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
@@ -201,15 +201,18 @@ fn a_relay_that_was_paused_cut_off_or_restarted_pleads_that_and_disputes_nobody(
 /// Their setbacks keep all five from disputing until the same round, and every tally fills meanwhile.
 #[test]
 fn hops_that_were_all_paused_still_dispute_the_nearest_first() {
-    at_each([3, 4], |hop| {
+    let after_a_pause = |rounds, hop| {
         let mut rig = lone();
-        (0..HOPS).for_each(|hop| rig.world.pause(rig.at(hop), ROUND * 3));
-        rig.run(3);
+        (0..HOPS).for_each(|hop| rig.world.pause(rig.at(hop), ROUND * rounds));
+        rig.run(rounds);
         rig.corrupt_one(hop, Deaf);
         rig.run(110);
-        assert_eq!(rig.tap().setbacks.len(), HOPS);
         assert_only_disputed(&rig, &[hop]);
-    });
+        rig.tap().setbacks.len()
+    };
+    at_each([3, 4], |hop| assert_eq!(after_a_pause(4, hop), HOPS));
+    // A shorter one is pleaded only by the hop that is disputed.
+    at_each([3, 4], |hop| assert!(after_a_pause(3, hop) <= 1));
 }
 
 /// Otherwise its other neighbour would dispute it first, with no setback left to answer that.
@@ -254,8 +257,8 @@ fn pauses_of_half_a_round_bring_no_dispute_and_no_setback() {
 /// A dispute reaches the witnesses two rounds before the relay. Nobody times an entry.
 #[test]
 fn a_relay_whose_line_loses_packets_pleads_that_before_a_dispute_counts_and_disputes_nobody() {
-    at_each([0, 2, 4], |hop| {
-        let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
+    let case = |hop, seed| {
+        let mut rig = Rig::with(seed, Params { epoch_rounds: 400, ..params() }, 5, 4);
         let (lossy, mut short, mut shown) = (Node::from(rig.at(hop)), 0, None);
         rig.meddle(move |passing, message| match message {
             _ if ![passing.from, passing.to].contains(&lossy) => Fate::Pass,
@@ -278,7 +281,8 @@ fn a_relay_whose_line_loses_packets_pleads_that_before_a_dispute_counts_and_disp
         let plea = (hop > 0).then_some((rig.id(hop), Mishap::Swamped));
         assert_eq!(rig.tap().setbacks, plea.into_iter().collect());
         assert!(!rig.tap().disputes.contains_key(&rig.id(hop)));
-    });
+    };
+    at_each([0, 2, 4], |hop| on_each(24..40, |seed| case(hop, seed)));
 }
 
 #[test]

@@ -346,6 +346,12 @@ impl Tally {
     }
 }
 
+/// Runs a case on each of these seeds, and names all that fail.
+pub fn on_each(seeds: std::ops::Range<u64>, case: impl Fn(u64) + std::panic::RefUnwindSafe) {
+    let fails = |seed: &u64| std::panic::catch_unwind(|| case(*seed)).is_err();
+    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0; 0], "these seeds fail");
+}
+
 /// Runs a case at each of these positions.
 pub fn at_each(hops: impl IntoIterator<Item = usize>, case: impl Fn(usize)) {
     for hop in hops {

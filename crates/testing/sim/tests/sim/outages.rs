@@ -202,9 +202,8 @@ fn a_batch_that_was_lost_in_an_outage_shuts_no_epoch_that_begins_well_after_it()
     });
 }
 
-/// Its setback would answer for its own dispute, so it signs none, and the hop before disputes it.
+/// A setback would answer for its own dispute, so it would sign none, and the hop before would dispute it.
 #[test]
-#[should_panic(expected = "the paused relay rests")]
 fn a_relay_that_has_just_paused_does_not_rest_for_a_neighbour_that_no_repair_takes_out() {
     let mut network = Network::new(11, "");
     let [.., fourth, exit] = network.cascades[0];

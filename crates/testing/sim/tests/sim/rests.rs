@@ -368,9 +368,26 @@ fn nor_does_it_if_two_false_disputers_are_neighbours() {
 #[test]
 #[should_panic(expected = "the dispute was free")]
 fn a_false_dispute_costs_its_signer_though_its_neighbour_has_just_had_a_setback() {
-    let more = "fault = [{ at_s = 4, kind = 'pause', role = 'relay', count = 9, for_s = 4 }]
-        adversary = [{ role = 'relay', behaviour = 'quarrel', count = 1, from_s = 24 }]";
-    let mut simulation = Simulation::new(scenario("free", 12, &(light(10) + more))).unwrap();
+    // The seats pause too, so that no repair spends the setbacks.
+    assert_a_false_dispute_costs_after(
+        "{ at_s = 4, kind = 'pause', role = 'relay', count = 9, for_s = 14 },
+        { at_s = 4, kind = 'pause', role = 'authority', count = 4, for_s = 14 }",
+    );
+}
+
+#[test]
+fn a_false_dispute_costs_its_signer_after_its_neighbours_short_pause() {
+    assert_a_false_dispute_costs_after(
+        "{ at_s = 4, kind = 'pause', role = 'relay', count = 9, for_s = 4 }",
+    );
+}
+
+fn assert_a_false_dispute_costs_after(faults: &str) {
+    let more = format!(
+        "fault = [{faults}]
+        adversary = [{{ role = 'relay', behaviour = 'quarrel', count = 1, from_s = 24 }}]"
+    );
+    let mut simulation = Simulation::new(scenario("free", 12, &(light(10) + &more))).unwrap();
     simulation.run_to(Duration::from_secs(47));
     simulation.read(|run| {
         assert!(run.record.epochs().len() > 1, "nobody disputed");
