@@ -7,3 +7,12 @@
 - **Test.** `a_relay_whose_line_loses_packets_pleads_that_before_it_is_disputed_and_disputes_nobody`, and its twin `one_witness_whose_pongs_are_often_late_brings_no_setback`.
 - **Cost.** Such a relay disputes nobody, and a hostile neighbour can have it answer alone. Where every line loses 1%, obstructors rest only through neighbours whose lines don't.
 - **Not taken.** Counting no slow rounds would let a relay choke its cascade for ever. Pleading only once disputed races with the witnesses' hearing. Pleading only on its own slow crossings misses a line that loses on the way in.
+
+## The sign came too late
+
+The test passed by its deal: one seed of 56 failed with the lossy relay as hop 3. At one ping a round, a given witness has no late pong in 32 rounds one time in seven, and by then a tally is full.
+
+A relay now pings four times a round while a link is slow, and the receiving end of a link times it for that purpose. The sign is counted over 64 pings, and not 64 rounds. So a sound line looks lossy no more of the time, and a choker gains no excuse.
+The test runs on 16 seeds in each position. It costs four times the pings in a slow cascade.
+
+**Still open.** On real processes, a line that loses 3% sometimes makes its links slow for long enough to be disputed. Its relay then rests alone, which the first case counts as a failure.

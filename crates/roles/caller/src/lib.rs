@@ -66,6 +66,8 @@ pub struct Plan {
     pub group: Group,
     /// How long the sender's calls take to bring a first response.
     pub path: Duration,
+    /// The lesser of its last two such times. One slow call may have met a paused door.
+    pub sure_path: Duration,
     /// Whether the network seems crowded. Silence and "busy" then earn no other door.
     pub is_wary: bool,
     /// Whether the sender may have slept through epochs. A door could then give it whichever of them

@@ -350,7 +350,7 @@ impl Try {
     /// calls that are open.
     pub fn move_on(&mut self, cx: &mut Cx) -> Option<End> {
         // A further call whose invitation would come too late is only load, on lines that are slow already.
-        let takes = if self.lines.is_empty() { Duration::ZERO } else { self.plan.path };
+        let takes = if self.lines.is_empty() { Duration::ZERO } else { self.plan.sure_path };
         if self.lines.len() < self.earned
             && cx.io.now.steady + takes < self.plan.ends
             && self.dial(&self.hello(), cx)
@@ -394,7 +394,7 @@ impl Try {
             [Line { is_untried: true, .. }] => {
                 share.min(left.saturating_sub(path * 3 / 2 + round / 8)).max(path.min(round / 8))
             }
-            _ => share.max(2 * path),
+            _ => share.max(2 * self.plan.sure_path),
         };
         self.due = (!self.is_building()).then_some(now + patience);
     }

@@ -47,6 +47,8 @@ pub struct Calendar {
 struct Habit {
     /// How long a first response takes, in milliseconds. 0 until one has come.
     path_ms: u16,
+    /// What that was before, if anything.
+    earlier_ms: Option<u16>,
     is_wary: bool,
     /// Picks the door that it calls first, unless it strays for a slot.
     home: u16,
@@ -80,7 +82,8 @@ impl Calendar {
 
     /// Takes the time that a call's first response took. One slow door can only double the last.
     pub fn note_path(&mut self, phone: PhoneId, took: Duration, params: &Params) {
-        let path = &mut self.habits[phone.0 as usize].path_ms;
+        let Habit { path_ms: path, earlier_ms, .. } = &mut self.habits[phone.0 as usize];
+        *earlier_ms = Some(*path).filter(|ms| *ms > 0);
         let most =
             if *path == 0 { u64::MAX } else { 2 * u64::from(*path).max(params.round_ms / 8) };
         *path = (took.as_millis() as u64).clamp(1, most.min(u16::MAX.into())) as u16;
@@ -89,6 +92,11 @@ impl Calendar {
 
     pub fn path(&self, phone: PhoneId) -> Duration {
         Duration::from_millis(self.habits[phone.0 as usize].path_ms.into())
+    }
+
+    pub fn sure_path(&self, phone: PhoneId) -> Duration {
+        let Habit { path_ms, earlier_ms, .. } = self.habits[phone.0 as usize];
+        Duration::from_millis(earlier_ms.map_or(path_ms, |ms| ms.min(path_ms)).into())
     }
 
     pub fn sender(&self, phone: PhoneId) -> Sender {

@@ -162,6 +162,7 @@ impl Loops {
                     ends,
                     group,
                     path,
+                    sure_path: path,
                     is_wary,
                     is_waking: false,
                     ride: None,

@@ -36,7 +36,9 @@ impl Phones {
         let (is_wary, is_waking) = (calendar.is_wary(phone), calendar.is_waking(phone));
         let ends = clock.at(round + 1, 0);
         let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
-        let plan = Plan { sender, roster, round, ends, group, path, is_wary, is_waking, ride };
+        let sure_path = calendar.sure_path(phone);
+        let plan =
+            Plan { sender, roster, round, ends, group, path, sure_path, is_wary, is_waking, ride };
         self.flights.begin(attempt, cargo, plan, io);
     }
 

@@ -15,7 +15,7 @@ use lanternwire_protocol::{
 use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_world::Fate;
 
-use crate::rig::{ROUND, Rig, at_each, params};
+use crate::rig::{ROUND, Rig, at_each, on_each, params};
 
 #[test]
 fn ignoring_a_batch_costs_the_link_after_one_round() {
@@ -184,7 +184,11 @@ fn answers_that_come_without_their_receipts_are_asked_for_again_at_once() {
 
 #[test]
 fn two_second_pauses_on_every_relay_in_turn_cut_no_link() {
-    let mut rig = Rig::new(1);
+    on_each(21..33, pause_every_relay_in_turn);
+}
+
+fn pause_every_relay_in_turn(seed: u64) {
+    let mut rig = Rig::new(seed);
     for hop in 0..HOPS {
         rig.world.drift(rig.at(hop), if hop % 2 == 0 { 200 } else { -200 });
     }
