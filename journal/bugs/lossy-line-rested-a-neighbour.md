@@ -15,4 +15,4 @@ The test passed by its deal: one seed of 56 failed with the lossy relay as hop 3
 A relay now pings four times a round while a link is slow, and the receiving end of a link times it for that purpose. The sign is counted over 64 pings, and not 64 rounds. So a sound line looks lossy no more of the time, and a choker gains no excuse.
 The test runs on 16 seeds in each position. It costs four times the pings in a slow cascade.
 
-**Still open.** On real processes, a line that loses 3% sometimes makes its links slow for long enough to be disputed. Its relay then rests alone, which the first case counts as a failure.
+**What remains.** On real processes, a line that loses 3% sometimes makes its links slow for long enough to be disputed. Its relay then rests alone, as a choker would, and its neighbours keep their places.

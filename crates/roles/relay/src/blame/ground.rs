@@ -3,6 +3,8 @@
 use lanternwire_protocol::{Mishap, Round};
 use serde::{Deserialize, Serialize};
 
+use super::pleas::AFTERMATH_ROUNDS;
+
 /// The setback that rides in a relay's pings, as its volunteer is told of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plea {
@@ -28,6 +30,12 @@ pub enum Ground {
 }
 
 impl Ground {
+    /// It troubles a place that begins up to this many rounds later. A lapse troubles none, and a plea
+    /// there would only hold back its disputes.
+    pub(super) fn reach(self) -> u64 {
+        if matches!(self, Self::Restarted | Self::Disk) { 0 } else { AFTERMATH_ROUNDS }
+    }
+
     pub(super) fn kind(self) -> Mishap {
         match self {
             Self::Paused | Self::Napped => Mishap::Paused,

@@ -81,7 +81,8 @@ struct Company {
     /// The round of the newest batch that it has taken.
     newest: Option<Round>,
     drain: Option<Signed<Drain>>,
-    /// The last round that it missed through a mishap.
+    /// The last round that it missed through a mishap. Its tallies leave out no rounds but that one's
+    /// aftermath, so it knows whenever a neighbour's may be ahead.
     missed: Option<(Round, Ground)>,
     /// The newest round for which a mate has shown a dispute.
     shown: Option<Round>,
@@ -200,7 +201,6 @@ impl Blame {
             // A refusal shuts the link as a notice does.
             self.spells.stand(batch, place.relay(other), cx.io.now.awake);
             self.spells.lose(batch, cx.round);
-            self.answer_for(batch.round);
             self.note_trouble(place.relay(other), cx);
             if let Some(ground) = self.excuses.for_lateness(place.relay(other), &self.vitals, cx) {
                 self.befall(cx.round, ground);
@@ -260,8 +260,7 @@ impl Blame {
     fn count(&mut self, round: Round, side: Side, trouble: Trouble) {
         self.last_bad = self.last_bad.max(Some(round).filter(|_| trouble == Trouble::Lost));
         // Every hop must leave out the same rounds, or a further one's tally could fill first.
-        if !is_aftermath(self.company.missed.or(self.mishap), round) && !self.vitals.was_deaf(round)
-        {
+        if !is_aftermath(self.company.missed, round) && !self.vitals.was_deaf(round) {
             self.company.tallies[side as usize].add(round, trouble);
         }
     }
@@ -386,7 +385,9 @@ impl Blame {
             batches.clone().filter(|one| !one.is_lost && one.batch.epoch == place.roster.epoch);
         self.mind_entry(place, sightings, cx);
         if self.company.relays != place.ids() {
-            self.company = Company { relays: place.ids(), ..Company::default() };
+            let missed =
+                self.mishap.filter(|(at, ground)| *at + ground.reach() >= place.roster.starts);
+            self.company = Company { relays: place.ids(), missed, ..Company::default() };
         }
         let company = &mut self.company;
         if company.disputed.take_if(|epoch| *epoch < place.roster.epoch).is_some() {

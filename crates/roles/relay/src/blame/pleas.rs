@@ -60,11 +60,9 @@ impl Pleading {
         let (Node { follower, signer, .. }, now) = (&mut *cx.node, cx.round);
         // It may have lost its place while it was away, and be disputed for that place all the same.
         let setback = |(round, ground): (Round, Ground)| {
-            // A lapse troubles no later place, and a plea there would only hold back its disputes.
-            let is_lapse = matches!(ground, Ground::Restarted | Ground::Disk);
-            let reach = if is_lapse { 0 } else { AFTERMATH_ROUNDS };
             (round + Tally::ROUNDS >= now).then_some(())?;
-            let rosters = follower.rosters().rev().filter(|one| one.starts <= round + reach);
+            let rosters =
+                follower.rosters().rev().filter(|one| one.starts <= round + ground.reach());
             let mut recent = rosters.take_while(|one| {
                 let next = follower.roster(one.epoch + 1);
                 next.is_none_or(|next| next.starts + Schedule::RECENT_ROUNDS >= round)

@@ -11,6 +11,7 @@ use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{HOPS, Mishap, Params, Step, codec};
 use lanternwire_world::{Fate, Node};
 
+use crate::grants::grant_in;
 use crate::rig::{ROUND, Rig, at_each, on_each, params};
 
 fn lone() -> Rig {
@@ -241,6 +242,26 @@ fn a_relay_whose_setback_is_spent_disputes_at_once() {
     rig.run(8);
     assert!(rig.round() < stopped + 32 && rig.tap().setbacks.contains_key(&id));
     assert!(rig.tap().disputes.contains_key(&id));
+}
+
+/// Its setback is for its old place. The new one's first batch goes through, and then hop 4 grants nothing.
+#[test]
+fn a_relay_that_restarts_just_before_a_draw_still_disputes_before_the_hop_above_it() {
+    on_each(1..4, |seed| {
+        let mut rig = Rig::with(seed, Params { epoch_rounds: 24, ..params() }, 10, 4);
+        rig.roster = rig.next_draw().verify(&rig.network).unwrap();
+        rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+        let (starts, relay, fourth) = (rig.roster.starts, rig.at(2), rig.id(3));
+        rig.run_until(8, |rig| rig.round() + 1 == starts);
+        rig.world.kill(relay);
+        rig.world.start(relay).unwrap();
+        rig.meddle(move |_, message| match grant_in(message) {
+            Some(grant) if grant.signer == fourth && grant.body.batch.round > starts => Fate::Lose,
+            _ => Fate::Pass,
+        });
+        rig.run_until(24, |rig| !disputes(rig).is_empty());
+        assert_eq!(disputes(&rig), [(2, 3)]);
+    });
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn lone(params: Params) -> Rig {
     rig
 }
 
-fn grant_in(message: &Message) -> Option<Signed<Grant>> {
+pub fn grant_in(message: &Message) -> Option<Signed<Grant>> {
     let Message::Private(bytes) = message else { return None };
     let Body::Grant(grant) = codec::decode::<Signal>(bytes).ok()?.body else { return None };
     Some(*grant)
