@@ -18,3 +18,12 @@ Until they wake, such hosts send exactly what failed ones do. A repair that carr
 | The repair within four rounds | After every site's failure, its cascades stay closed for about two rounds more. A fault test forbids that |
 | The charge, or give it back to a relay that returns soon | A twentieth of the relays can hide for two rounds and have a repair for nothing, as often as they like. [An enemy with free damage](../fishing.md) holds whole cascades five times as often as chance |
 | **The free pause, for frozen hosts** | Each uses one of its three free lapses. None is suspended or rests for it |
+
+We built the first two, and ran them in the simulator. Each makes the expected failure pass.
+
+| Change | Test | Before | After |
+| --- | --- | --- | --- |
+| Silent relays are never gone early | Cascades that carry four rounds after five relays of 50 are cut off, at three moments | 9 of 9 | 5 of 9 |
+| A repair charges no absence that three or more share | Three relays of 20 hide for 2.7 rounds, eight times in 38 | 3 repairs, 6 lapses, and all three rest | 16 repairs, no lapse, and nobody rests |
+
+No finer rule can do better. Until they wake, frozen hosts send what failed ones do, and hostile relays can send exactly what frozen ones do.

@@ -464,3 +464,31 @@ fn a_dawdler_rests_though_its_cascade_changes_every_20_rounds() {
     let report = run("dawdle", 100, &(network + &hostile("dawdle", 1)));
     assert!(!report.sanctions.rested.is_empty(), "no dawdler rested");
 }
+
+/// Only the second hop judges an entry, so phones must ride until the next draw.
+#[test]
+#[should_panic(expected = "the entry kept its place")]
+fn an_entry_that_keeps_answers_rests_though_its_second_hop_colludes() {
+    let text = network(10) + "traffic = { phones = 72, rate = 3 }\n" + &hostile("keep_answers", 2);
+    let scenario = placed(scenario("colluders", 30, &text), |first, is_hostile| {
+        first.cascades.iter().any(|one| one[..2].iter().all(|relay| is_hostile(relay.id)))
+    });
+    let report = finish(scenario);
+    assert!(report.packets.first_try_share < 0.9, "it kept no answers");
+    let is_timely = report.sanctions.rested.iter().any(|rest| rest.at_s <= 4.0 * 24.0);
+    assert!(is_timely, "the entry kept its place");
+}
+
+/// Its cascade keeps its share of the lanes, and offers them the least room.
+#[test]
+#[should_panic(expected = "the choker cost")]
+fn phones_on_limited_lines_get_by_an_entry_that_chokes() {
+    let load = "traffic = { phones = 7200, rate = 300, tip_share = 0.0 }\n\
+                limits = { relay_mbit_s = 12.5, connection_bytes = 2000, rtt_ms = 80 }\n\
+                params = { witness_loops = 2 }\n\
+                part_packets = 130\n";
+    let text = network(15) + load + &hostile("choke", 1);
+    let packets = finish(placed(scenario("choked", 20, &text), as_entry)).packets;
+    let (share, wait) = (packets.confirmed_share, packets.wait_rounds.p99);
+    assert!(share >= 0.99 && wait <= 3.5, "the choker cost slots: {share} confirmed, p99 {wait}");
+}
