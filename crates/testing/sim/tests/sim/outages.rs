@@ -205,10 +205,29 @@ fn a_batch_that_was_lost_in_an_outage_shuts_no_epoch_that_begins_well_after_it()
 /// A setback would answer for its own dispute, so it would sign none, and the hop before would dispute it.
 #[test]
 fn a_relay_that_has_just_paused_does_not_rest_for_a_neighbour_that_no_repair_takes_out() {
+    let rests =
+        rests_for_a_later_outage(|network, relay| network.simulation.world.pause(relay, ROUND));
+    assert!(!rests, "the paused relay rests");
+}
+
+#[test]
+#[should_panic(expected = "the relay rests for its neighbour")]
+fn nor_does_one_that_has_just_been_cut_off() {
+    let rests = rests_for_a_later_outage(|network, relay| {
+        network.simulation.world.partition([relay]);
+        network.run(2);
+        network.simulation.world.heal();
+    });
+    assert!(!rests, "the relay rests for its neighbour");
+}
+
+/// Whether hop 4 rests, if six rounds after its own mishap the exit is cut off while the seats are away.
+fn rests_for_a_later_outage(mishap: fn(&mut Network, Node)) -> bool {
     let mut network = Network::new(11, "");
     let [.., fourth, exit] = network.cascades[0];
-    network.simulation.world.pause(fourth, ROUND);
+    mishap(&mut network, fourth);
     network.run(6);
+    assert!(network.rested().is_empty());
     for seat in network.all(Role::Authority) {
         network.simulation.world.pause(seat, ROUND * 11);
     }
@@ -216,7 +235,7 @@ fn a_relay_that_has_just_paused_does_not_rest_for_a_neighbour_that_no_repair_tak
     network.run(10);
     network.simulation.world.heal();
     network.run(20);
-    assert!(!network.rested().contains(&fourth), "the paused relay rests");
+    network.rested().contains(&fourth)
 }
 
 #[test]
