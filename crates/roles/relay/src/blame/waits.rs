@@ -60,6 +60,12 @@ impl Waits {
         self.spent.retain(|(ended, _), _| *ended >= first);
         self.going.retain(|_, last| now.steady - *last <= round);
         self.waits.retain(|_, wait| now.steady - wait.last <= round);
+        // What one break has explained must not count against the next, if the wait goes on.
+        for Wait { busy, idle, .. } in self.waits.values_mut().filter(|_| has_blinked) {
+            if *idle < *busy + round * BLINK_ROUNDS {
+                *idle = (*idle).min(*busy);
+            }
+        }
         self.add(
             Spent::Paused,
             (now.steady - last.steady).saturating_sub(now.awake - last.awake),
