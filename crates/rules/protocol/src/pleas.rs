@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Hop, Signed};
+use crate::{BatchId, ByRelay, Hop, Round, Signed, Version};
 
 crate::statements! {
     Dispute => "dispute",
@@ -38,6 +38,17 @@ pub struct Setback {
 }
 
 impl Setback {
+    /// A mishap may still fail a batch this many rounds later.
+    pub const AFTERMATH_ROUNDS: u64 = 4;
+
+    /// Whether its signer can dispute a batch of this round, and not answer for that itself. One that
+    /// has stopped [owns to a lapse](crate::Drain) for any dispute.
+    pub fn is_over_by(&self, round: Round, version: Version) -> bool {
+        version >= Version::LATER_DISPUTES
+            && round > self.batch.round + Self::AFTERMATH_ROUNDS
+            && !matches!(self.cause, Mishap::Restarted | Mishap::Disk)
+    }
+
     /// Whether it takes the place of another by the same relay.
     pub fn follows(&self, other: &Self) -> bool {
         (self.batch.round, self.batch.epoch) > (other.batch.round, other.batch.epoch)

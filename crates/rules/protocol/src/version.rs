@@ -32,6 +32,8 @@ impl Version {
     pub const SIGNED_TIME: Self = Self(3);
     /// From this one on, an [admission](crate::Admission) names the listing that it follows.
     pub const ORDERED_ADMISSIONS: Self = Self(3);
+    /// From this one on, a [setback](crate::Setback) answers for no later dispute of its own signer.
+    pub const LATER_DISPUTES: Self = Self(3);
     pub const NEWEST: Self = Self::SIGNED_TIME;
 
     /// Writes it before a value that begins with a string. The first version is left out.

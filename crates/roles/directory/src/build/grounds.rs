@@ -69,6 +69,13 @@ impl<'a> Grounds<'a> {
         Self { round, items, live, quarrels }
     }
 
+    /// Whether this end of a link has itself disputed the other.
+    pub(crate) fn has_signed(&self, ledger: &Ledger, end: NodeId, link: &Quarrel) -> bool {
+        let own = self.items.iter().filter(|(subject, _)| *subject == Subject::Dispute(end));
+        own.filter_map(|(_, item)| quarrel(ledger, item, self.round))
+            .any(|one| one.ends == link.ends)
+    }
+
     /// The items, less the reports of silence that another of them voids.
     pub fn unvoided(&self, ledger: &Ledger) -> impl Iterator<Item = &(Subject, &'a Item)> {
         let answers: Vec<_> = self.items.iter().filter(|(subject, _)| subject.may_void()).collect();

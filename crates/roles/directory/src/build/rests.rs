@@ -29,8 +29,13 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &
         // A relay pleads for each place that its trouble may reach. If a plea for an old place
         // counted, one obstructor could go from one such relay to the next, and rest them all.
         let began = ledger.roster_of(quarrel.epoch).map(|roster| roster.starts);
-        let counts = |Setback { batch, .. }: &Setback| {
-            !judge.is_strict() || batch.epoch >= quarrel.epoch || Some(batch.round) >= began
+        let counts = |end: NodeId, setback @ Setback { batch, .. }: &Setback| {
+            let is_over = setback.is_over_by(round, ledger.roster().version())
+                && grounds.has_signed(ledger, end, quarrel);
+            !is_over
+                && (!judge.is_strict()
+                    || batch.epoch >= quarrel.epoch
+                    || Some(batch.round) >= began)
         };
         if record.is_open(quarrel) && !judge.excuse(rest, counts, record) {
             ledger.rulebook.rest(&judge, rest, record);
@@ -58,7 +63,7 @@ impl Judge<'_> {
         // A relay that was cut off says so before its dispute is heard. Later it may only be that
         // the witnesses were away, which would free every obstructor. An earlier setback has been
         // heard too, and was found to be about another place.
-        let counts_late = |one: &Setback| {
+        let counts_late = |_, one: &Setback| {
             let is_idle = one.cause == Mishap::CutOff || one.batch.round < rest.round;
             one.batch.round <= rest.round + Rest::ROUNDS && !(self.is_strict() && is_idle)
         };
@@ -119,10 +124,15 @@ impl Judge<'_> {
     }
 
     /// Whether an end has had a setback that `counts`, and accounts for the dispute.
-    fn excuse(&self, rest: Rest, counts: impl Fn(&Setback) -> bool, record: &mut Record) -> bool {
+    fn excuse(
+        &self,
+        rest: Rest,
+        counts: impl Fn(NodeId, &Setback) -> bool,
+        record: &mut Record,
+    ) -> bool {
         let pleads = |end: &NodeId| {
             let mut all = self.setbacks.get(end).into_iter().flatten();
-            all.any(|one| one.batch.round >= rest.round - Rest::ROUNDS && counts(one))
+            all.any(|one| one.batch.round >= rest.round - Rest::ROUNDS && counts(*end, one))
         };
         let pleaders: Vec<_> = rest.ends().filter(pleads).collect();
         pleaders.iter().for_each(|relay| self.ledger.rulebook.plead(self, rest, *relay, record));

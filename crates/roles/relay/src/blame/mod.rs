@@ -28,7 +28,7 @@ use lanternwire_protocol::{
 use self::excuses::Excuses;
 pub use self::ground::{Ground, Plea};
 use self::neglect::Neglect;
-use self::pleas::{AFTERMATH_ROUNDS, Pleading, show};
+use self::pleas::{AFTERMATH_ROUNDS, Failure, Pleading, show};
 pub use self::restarts::answer_for_stop;
 use self::rounds::{Rounds, Side};
 use self::spells::{LONG_ROUNDS, Spells};
@@ -205,7 +205,7 @@ impl Blame {
             if let Some(ground) = self.excuses.for_lateness(place.relay(other), &self.vitals, cx) {
                 self.befall(cx.round, ground);
             } else if !self.is_own_doing(batch.round) && !self.vitals.is_unsure() {
-                return self.dispute(place, other, batch.round.min(cx.round), cx);
+                return self.dispute(place, other, Failure::Batch(batch.round.min(cx.round)), cx);
             }
         }
         if is_company {
@@ -265,8 +265,8 @@ impl Blame {
         }
     }
 
-    fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) {
-        if self.pleading.dispute(place, against, round, cx) {
+    fn dispute(&mut self, place: &Place, against: Hop, failure: Failure, cx: &mut Cx) {
+        if self.pleading.dispute(place, against, failure, cx) {
             self.excuses.note_own_dispute(cx.round);
             if self.company.relays == place.ids() {
                 self.company.disputed = Some(place.roster.epoch);
@@ -369,7 +369,7 @@ impl Blame {
             if let Some((place, with)) =
                 scene(&batch).and_then(|one| Some((one.place, one.place.hop_of(with)?)))
             {
-                self.dispute(place, with, batch.round.min(cx.round), cx);
+                self.dispute(place, with, Failure::Batch(batch.round.min(cx.round)), cx);
             }
         }
     }
@@ -460,8 +460,8 @@ impl Blame {
                     Some((Place::of(cx.node.follower.running(last), cx.node.signer.id())?, last))
                 });
                 match past.filter(|(then, _)| then.ids() == place.ids()) {
-                    Some((then, last)) => self.dispute(&then, against, last, cx),
-                    None => self.dispute(place, against, cx.round, cx),
+                    Some((then, last)) => self.dispute(&then, against, Failure::Rounds(last), cx),
+                    None => self.dispute(place, against, Failure::Rounds(cx.round), cx),
                 }
             }
             None => {}
@@ -497,7 +497,7 @@ impl Blame {
         neglect.next_look(now.steady).into_iter().for_each(|then| cx.node.follower.ping_by(then));
         if is_found {
             neglect.forget(Round(0)..=round);
-            self.dispute(place, Hop::ENTRY, round, cx);
+            self.dispute(place, Hop::ENTRY, Failure::Rounds(round), cx);
         }
     }
 

@@ -10,7 +10,16 @@ use crate::node::{Cx, Node, Place};
 
 /// A mishap may still fail a batch this many rounds later, and a failure may have been caused by a
 /// line that was full this long before.
-pub const AFTERMATH_ROUNDS: u64 = 4;
+pub const AFTERMATH_ROUNDS: u64 = Setback::AFTERMATH_ROUNDS;
+
+/// What a dispute is for.
+#[derive(Clone, Copy)]
+pub enum Failure {
+    /// A batch of this round was lost or late on the link itself.
+    Batch(Round),
+    /// Bad rounds, up to this one. A relay's own mishap can keep its cascade shut long after it.
+    Rounds(Round),
+}
 
 #[derive(Default)]
 pub struct Pleading(Pleas, Option<Ground>);
@@ -22,11 +31,22 @@ impl Pleading {
 
     /// Returns whether it signed one. A dispute is never signed again for the same failure, or it
     /// would outlast the setback that answers it.
-    pub fn dispute(&mut self, place: &Place, against: Hop, round: Round, cx: &mut Cx) -> bool {
+    pub fn dispute(&mut self, place: &Place, against: Hop, failure: Failure, cx: &mut Cx) -> bool {
+        let (Failure::Batch(round) | Failure::Rounds(round)) = failure;
         let Pleas { dispute: held, setback, .. } = &self.0;
         // Its own setback would answer for the dispute, and let the other end go. It signs for the
         // first round after that a round early, before a mate whom the setback no longer answers.
-        let answering = setback.as_ref().filter(|own| answers_for(&own.body, place, cx));
+        // Such a dispute is renewed like any other, or the next hop's tally would fill first.
+        let standing = held.as_ref().filter(|_| self.has_disputed(place, against));
+        let failed = match failure {
+            Failure::Batch(round) => Some(round),
+            Failure::Rounds(_) => standing.map(|one| one.body.batch.round),
+        };
+        let is_over = |own: &Setback| {
+            failed.is_some_and(|round| own.is_over_by(round, place.roster.version()))
+        };
+        let answering =
+            setback.as_ref().filter(|own| answers_for(&own.body, place, cx) && !is_over(&own.body));
         let free = answering.map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);
         let batch = place.batch(round.max(place.roster.starts).max(free.unwrap_or_default()));
         if free > Some(cx.round + 1)

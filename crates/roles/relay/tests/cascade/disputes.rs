@@ -6,9 +6,10 @@ use std::rc::Rc;
 
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
+use lanternwire_directory::Cut;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{HOPS, Mishap, Params, Step, codec};
+use lanternwire_protocol::{HOPS, Mishap, Params, Step, Version, codec};
 use lanternwire_world::{Fate, Node};
 
 use crate::grants::grant_in;
@@ -244,6 +245,64 @@ fn a_relay_whose_setback_is_spent_disputes_at_once() {
     assert!(rig.tap().disputes.contains_key(&id));
 }
 
+/// Hop 3 has just pleaded a cut of two rounds, which no repair has spent.
+fn after_a_setback(seed: u64) -> Rig {
+    let mut rig = Rig::on(Version::NEWEST, seed, Params { epoch_rounds: 400, ..params() }, 11, 4);
+    rig.run_into_round(ROUND * seed as u32 / 5);
+    rig.world.partition([Node::from(rig.at(2))]);
+    rig.run(2);
+    rig.world.heal();
+    rig.run(8);
+    assert_eq!(
+        (setback(&rig, 2), rig.document().epoch()),
+        (Some(Mishap::CutOff), rig.roster.epoch)
+    );
+    rig
+}
+
+#[test]
+fn from_version_3_a_relay_that_was_just_cut_off_does_not_rest_for_its_neighbours_outage() {
+    on_each(1..5, |seed| {
+        let mut rig = after_a_setback(seed);
+        rig.authorities.clone().into_iter().for_each(|one| rig.world.pause(one, ROUND * 17));
+        rig.world.partition([Node::from(rig.at(3))]);
+        rig.run(16);
+        rig.world.heal();
+        rig.run(12);
+        assert_eq!(Vec::from_iter(rig.document().record.rests.relays()), [rig.id(3)]);
+    });
+}
+
+#[test]
+fn and_a_neighbour_that_ignores_its_batches_then_rests_with_it() {
+    on_each(1..5, |seed| {
+        let mut rig = after_a_setback(seed);
+        rig.corrupt_one(3, Deaf);
+        let pairs = Vec::from_iter(rig.next_document().record.rests.pairs());
+        assert_eq!(pairs, [Cut::ends(rig.id(2), rig.id(3))]);
+    });
+}
+
+/// A link loses a batch just after they wake, and its notices keep the cascade shut for long.
+#[test]
+fn but_hops_that_paused_together_dispute_nobody_for_the_aftermath() {
+    at_each(1..HOPS, |hop| {
+        let mut rig = Rig::on(Version::NEWEST, 1, Params { epoch_rounds: 400, ..params() }, 5, 4);
+        rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
+        let (to, soon_after) = (Node::from(rig.at(hop)), rig.round() + 7..=rig.round() + 8);
+        rig.meddle(move |passing, message| {
+            let is_then = lanternwire_relay::subject(message)
+                .is_some_and(|it| soon_after.contains(&it.round));
+            let is_batch = passing.to == to && matches!(message, Message::Batch(_));
+            if is_then && is_batch { Fate::Lose } else { Fate::Pass }
+        });
+        rig.run_into_round(ROUND / 2);
+        (0..HOPS).for_each(|hop| rig.world.pause(rig.at(hop), ROUND * 4));
+        rig.run(32);
+        assert_eq!((rig.tap().lost(), disputes(&rig)), ([hop].into(), vec![]));
+    });
+}
+
 /// Its setback is for its old place. The new one's first batch goes through, and then hop 4 grants nothing.
 #[test]
 fn a_relay_that_restarts_just_before_a_draw_still_disputes_before_the_hop_above_it() {
@@ -418,6 +477,29 @@ fn a_relay_that_is_twice_cut_off_for_under_a_round_pleads_that() {
         rig.run(8);
     }
     assert_eq!((disputes(&rig), setback(&rig, 2)), (vec![(1, 2)], Some(Mishap::CutOff)));
+}
+
+/// One batch is late, which makes it wary. Then two breaks hold up three batches, and the last is late too.
+#[test]
+fn a_relay_whose_line_breaks_twice_in_one_long_wait_pleads_that() {
+    let mut rig = lone();
+    let (relay, first) = (Node::from(rig.at(2)), rig.round().0 + 2);
+    rig.meddle(move |passing, message| {
+        let at = passing.at.div_duration_f64(ROUND) - first as f64;
+        let round =
+            lanternwire_relay::subject(message).and_then(|it| it.round.0.checked_sub(first));
+        match (message, round) {
+            _ if passing.to != relay => Fate::Pass,
+            (Message::Batch(_), Some(0 | 10)) => Fate::Delay(ROUND * 5 / 4),
+            (Message::Batch(_), Some(8 | 9)) => Fate::Delay(ROUND * 7 / 8),
+            (Message::Pong(_), _) if (9.3..9.7).contains(&at) || (11.3..11.7).contains(&at) => {
+                Fate::Lose
+            }
+            _ => Fate::Pass,
+        }
+    });
+    rig.run(20);
+    assert_eq!((disputes(&rig), setback(&rig, 2)), (vec![(1, 2)], Some(Mishap::Paused)));
 }
 
 /// A relay whose link is in trouble pings oftener, so it may be the only one that notices.
