@@ -10,6 +10,7 @@
 - **And a model tester of the fix** found that the old desk's erasure didn't reach a copy that the new desk had inherited, until that was next unlocked. We first thought that a phone would have to read both tables at every look.
 - **Fix for that.** The old desk still has the root key, and every phone keeps its card current. So it signs the present card again with a mark for the reply, and phones leave a marked reply out. No phone reads or sends anything more for it.
 - **Tests.** `so_it_does_while_the_heir_stays_locked`, which was an expected failure, and the three after it. `a_reply_that_a_displaced_desk_erases_…` has a whole phone, and its Python namesake has real processes.
+- **What we missed at first.** A desk is also displaced when its own backup is put to use. That one's table replaces its own, which then names no reply to withdraw. It now also goes by its record of what it has posted: `a_desk_that_its_own_backup_has_displaced_…`.
 - **Cost.** Each such erasure makes a new card, so phones send their unread tips again. The card shows how many replies were withdrawn, and every phone fetches 16 bytes for each.
   If the new desk signs a card in the same few seconds and is then locked, the old desk's may win, and keep the earlier key in use until the next unlock.
 - **What is left of that.** Earlier releases refuse a card with over 16 entries, which is room for 30 marks. Any further reply waits for the new desk, as all do for a phone of 0.5.0. The old desk says so.

@@ -36,11 +36,11 @@ impl OwnTables {
         self.0.values().any(|own| own.replies.contains(&reply))
     }
 
-    /// The replies in those that any replica lists, of the desks before this one.
-    pub(crate) fn replies_before(&self, desk: u32, feeds: &[Feed]) -> BTreeSet<MessageId> {
+    /// The replies in those that any replica lists.
+    pub(crate) fn replies(&self, feeds: &[Feed]) -> BTreeSet<MessageId> {
         let listed = feeds.iter().flat_map(|feed| &feed.index.tables);
         let own = listed.filter_map(|one| self.0.get(&one.body.heading.name));
-        own.filter(|own| own.desk < desk).flat_map(|own| &own.replies).copied().collect()
+        own.flat_map(|own| &own.replies).copied().collect()
     }
 
     /// One with an erased reply that answers for its desk, until two replicas list no such table.

@@ -36,6 +36,9 @@ pub(crate) struct Posting {
     pub(crate) left: Vec<(ThreadKey, Item)>,
     /// The replies whose [`Event::ReplyStored`] is owed, each with a version of the letters that has it.
     unconfirmed: BTreeMap<MessageId, u64>,
+    /// The waiting replies that it has erased while displaced. A desk that had its key may hold
+    /// them in a table that has replaced its own.
+    taken_back: BTreeSet<MessageId>,
     /// The series that its owner knows of, until the notes have been read.
     pub(crate) series: Vec<(ThreadId, u16)>,
     /// The era in which expiry last ran.
@@ -63,6 +66,7 @@ impl Posting {
             heirs,
             pending,
             below: BTreeMap::new(),
+            taken_back: BTreeSet::new(),
             left,
             unconfirmed,
             series,
@@ -184,6 +188,12 @@ impl Inbox {
             || self.more_to_withdraw().is_some()
     }
 
+    pub(crate) fn note_erasure(&mut self, id: MessageId) {
+        if self.publisher.stands_aside(&self.config) && self.register.has(Name::Posted(id)) {
+            self.posting.taken_back.insert(id);
+        }
+    }
+
     /// What the card should withdraw, if it lacks an erased reply that the heir may have copied.
     /// Only a desk whose card has an annex copies any.
     fn more_to_withdraw(&self) -> Option<Withdrawn> {
@@ -192,7 +202,7 @@ impl Inbox {
             return None;
         }
         let mut withdrawn = Annex::of(card).map(|_| Withdrawn::of(card))?;
-        let own = self.posting.editions.own.replies_before(take_overs(card.serial), &self.feeds);
+        let own = &self.posting.editions.own.replies(&self.feeds) | &self.posting.taken_back;
         let added = own.into_iter().filter(|id| self.is_erased(*id) && withdrawn.add(*id)).count();
         (added > 0).then_some(withdrawn)
     }

@@ -202,6 +202,7 @@ impl Inbox {
         if !self.erased.is_empty() {
             for id in std::mem::take(&mut self.erased) {
                 self.mark(Mark::Deleted, id, self.era().plus(1));
+                self.note_erasure(id);
             }
             self.drop_erased();
             self.reader.forget_released();

@@ -102,6 +102,22 @@ fn a_second_desk_gets_tips_only_by_taking_over_and_the_first_then_says_so() {
 }
 
 #[test]
+fn a_desk_that_its_own_backup_has_displaced_withdraws_a_reply_while_that_is_locked() {
+    let mut office = office();
+    let (mut source, thread) = office.tip("tip");
+    office.reply(thread, "erased");
+    let (backup, old) = (office.backup(), office.disk());
+    office.restore(&backup);
+    rotate(&mut office);
+    office.reply(thread, "the other desk's");
+    office.swap(old);
+    assert!(alarm(&mut office));
+    office.erase(thread);
+    office.settle();
+    assert_eq!(office.rig.replies(0, &mut source), ["the other desk's"]);
+}
+
+#[test]
 fn a_tip_is_judged_by_the_work_of_the_card_that_it_was_written_to() {
     let mut office = office();
     let mut honest = office.rig.conversation();
