@@ -353,10 +353,13 @@ impl Tally {
     }
 }
 
-/// Runs a case on each of these seeds, and names all that fail.
-pub fn on_each(seeds: std::ops::Range<u64>, case: impl Fn(u64) + std::panic::RefUnwindSafe) {
-    let fails = |seed: &u64| std::panic::catch_unwind(|| case(*seed)).is_err();
-    assert_eq!(Vec::from_iter(seeds.filter(fails)), [0; 0], "these seeds fail");
+/// Runs a case on each of these seeds side by side, and names all that fail.
+pub fn on_each(seeds: std::ops::Range<u64>, case: impl Fn(u64) + Copy + Send) {
+    let failed = std::thread::scope(|scope| {
+        let runs = Vec::from_iter(seeds.map(|seed| (seed, scope.spawn(move || case(seed)))));
+        Vec::from_iter(runs.into_iter().filter_map(|(seed, run)| run.join().err().map(|_| seed)))
+    });
+    assert_eq!(failed, [0; 0], "these seeds fail");
 }
 
 /// Runs a case at each of these positions.
