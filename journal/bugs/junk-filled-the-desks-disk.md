@@ -12,7 +12,10 @@ A shed spill stays listed, as a lost one does, so no format changed. With room e
 
 **Tests.** `a_flood_leaves_room_on_the_disk_for_prompt_tips_…` and `a_pool_that_outgrows_the_disk_holds_up_no_later_one_…`.
 
-**Cost.** A spill that is lost or damaged is made again only once 128 MiB more than it needs are free.
+**A model tester of the fix** found two faults in it. A shed spill's pools still counted as read, so retention erased a thread, with its notes, while a follow-up waited. The desk now erases nothing by age while it lacks a spill.
+And a pool that didn't fit brought no warning, since the desk reported only its own files' failures. The first test above now covers the one, and `a_desk_blames_its_disk_for_a_pool_…` the other.
+
+**Cost.** Erasure by age waits for room, as it did on a full disk. With under about 48 MiB free, a flood still stops all tips, and the desk says that its disk is full. A spill that is lost or damaged is made again only once 128 MiB more than it needs are free.
 
 **What is left.** If nobody adds room, a tip expires whose opener was in a shed spill, or that has a piece in a pool which didn't fit. The expected failure is `a_slow_tip_comes_though_junk_outgrows_the_disk_…`.
 No bound on the disk can avoid that in one reading. Any opener may be a slow source's, and nothing shows which until its last piece comes. So the desk must either remember something of each, or fetch the old pools again.

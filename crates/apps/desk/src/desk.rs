@@ -396,8 +396,7 @@ impl Desk {
 
     /// A failing disk is logged as the day turns. A line at the failure would date a tip.
     fn turn_to(&mut self, today: Day) {
-        let is_failing = self.unsaved.failing || self.inbox.summary().disk_failing;
-        if std::mem::replace(&mut self.today, today) != today && is_failing {
+        if std::mem::replace(&mut self.today, today) != today && self.is_disk_failing() {
             tracing::error!("the desk's disk is full or failing, so new tips wait at the mailbox");
         }
     }

@@ -50,7 +50,7 @@ impl Desk {
         let inbox = self.inbox.summary();
         let canary = self.canary.report(inbox.round);
         let line = match canary {
-            _ if self.unsaved.failing => Line::DiskFailing,
+            _ if self.is_disk_failing() => Line::DiskFailing,
             _ if inbox.displaced || self.is_succeeded() => Line::Displaced,
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
@@ -68,6 +68,10 @@ impl Desk {
         };
         let cut = matches!(line, Line::MailboxUnreachable | Line::MailboxStalled);
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
+    }
+
+    pub(crate) fn is_disk_failing(&self) -> bool {
+        self.unsaved.failing || self.inbox.summary().disk_failing
     }
 
     /// Whether a directory has listed another root key in its newsroom's place.
@@ -95,7 +99,7 @@ impl Desk {
     pub(crate) fn progress(&self, last: (u64, usize, Option<u64>)) -> (u64, usize, Option<u64>) {
         let inbox = self.inbox.summary();
         let pages = last.2.and(self.inbox.owes_a_table().then_some(inbox.table_pages));
-        match self.unsaved.failing || inbox.disk_failing {
+        match self.is_disk_failing() {
             true => (last.0, last.1, pages),
             false => (inbox.bytes_waiting, inbox.tips_waiting, pages),
         }
@@ -142,7 +146,7 @@ impl Desk {
     pub(crate) fn warnings(&self, report: &Report) -> Vec<String> {
         let Report { replicas_up, replicas, canary, line, .. } = report;
         let mut warnings = Vec::new();
-        if self.unsaved.failing {
+        if self.is_disk_failing() {
             warnings.push(
                 "The disk is full or failing. New tips wait at the mailbox until there is room."
                     .into(),

@@ -327,10 +327,12 @@ impl Inbox {
         self.pooled_until().filter(|_| self.events().len() == self.events.len())
     }
 
+    /// A pool counts as read though its spill is shed, but its tips have yet to be handed over.
     fn pooled_until(&self) -> Option<Confirmed> {
         let told: Vec<Round> = self.drained().map(|feed| feed.pooled).collect();
         let enough = copies(self.feeds.len());
-        (told.len() >= enough).then(|| Confirmed::by_servers(told, enough))
+        (told.len() >= enough && !self.reader.lacks_room())
+            .then(|| Confirmed::by_servers(told, enough))
     }
 
     /// Has [`Inbox::has_fetched_all`] wait for whatever the mailbox has stored by now.

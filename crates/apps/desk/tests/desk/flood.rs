@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternwire_machine::{Input, Machine};
+use lanternwire_message::Cell;
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Message;
@@ -72,4 +73,26 @@ fn a_desk_says_when_its_mailbox_is_so_full_that_it_rations_tips() {
     let from = office.rig.coalition.newsrooms[0].replicas[0].id();
     office.with(|desk, _, io| desk.handle(Input::Peer { from, bytes }, io));
     assert!(office.warns("ration"));
+}
+
+#[test]
+fn a_desk_blames_its_disk_for_a_pool_that_does_not_fit_until_it_does() {
+    let mut office = office();
+    let disk = office.rig.world.disk(office.desk);
+    disk.set_capacity(Some(disk.bytes_used() + (20 << 20)));
+    let rig = &mut office.rig;
+    let cell = |number: u32| Cell(Box::new(std::array::from_fn(|at| number.to_le_bytes()[at % 4])));
+    for (replica, lot) in (0..3).flat_map(|replica| (0..520).map(move |lot| (replica, lot))) {
+        let from = rig.coalition.newsrooms[0].replicas[(replica + 1) % 3].id();
+        let cells = (64 * lot..).take(64).map(cell).collect();
+        let bytes = Talk::Cells { id: 0, round: rig.round(), cells }.encode(&rig.params, 0);
+        rig.world
+            .with(rig.replicas[replica], |one, io| one.handle(Input::Peer { from, bytes }, io));
+    }
+    for has_room in [false, true] {
+        office.rig.run(60);
+        let is_blamed = office.report().line == Line::DiskFailing;
+        assert_eq!((is_blamed, office.warns("disk is full")), (!has_room, !has_room));
+        office.rig.world.disk(office.desk).set_capacity(None);
+    }
 }

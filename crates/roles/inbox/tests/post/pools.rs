@@ -448,9 +448,16 @@ fn a_flood_leaves_room_on_the_disk_for_prompt_tips_and_a_slow_one_comes_once_the
     rig.run(8);
     let lacks_room = |rig: &Rig| rig.world.get(desk.node).unwrap().inbox.summary().lacks_room;
     assert!(lacks_room(&rig) && fetched.take() < 16 << 20, "it went back with no room");
+    let may_erase = |rig: &Rig| rig.world.get(desk.node).unwrap().inbox.fetched_until().is_some();
+    assert!(!may_erase(&rig), "its owner would erase a thread whose follow-up waits");
     make_room(&mut rig, &desk);
     assert_eq!(desk.shown(), ["prompt", "slow"]);
-    assert!(!lacks_room(&rig));
+    assert!(
+        !lacks_room(&rig)
+            && rig.world.run_until(rig.params.rounds(8), |world| {
+                world.get(desk.node).unwrap().inbox.fetched_until().is_some()
+            })
+    );
 }
 
 /// A known issue.
