@@ -252,3 +252,16 @@ def test_a_form_that_gets_no_answer_leaves_nothing_in_the_browsers_files(
     for secret in (owner.passphrase, text):
         for form in (secret, quote_plus(secret)):
             assert form.encode() not in files and form.encode("utf-16-le") not in files
+
+
+def test_no_tip_goes_to_a_newsroom_that_has_taken_the_chosen_ones_number(
+    page: Page, demo: Demo
+) -> None:
+    write(page, demo, "For the Post alone")
+    # As if the form had been drawn when another newsroom had that number.
+    chosen = page.locator("#newsroom option:checked")
+    chosen.evaluate("it => { it.value = `${parseInt(it.value)}-1` }")
+    press(page, "Send")
+    expect(page.locator(".notice:not([hidden])").first).to_contain_text("no such newsroom")
+    assert page.input_value("#text") == "For the Post alone"
+    assert page.input_value("#newsroom") == ""

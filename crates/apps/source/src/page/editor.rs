@@ -17,6 +17,7 @@ use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
+use super::choice::Choice;
 use super::pictures::{Attached, Attachments, Owner};
 use super::returned::{Returned, is_blank};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
@@ -96,6 +97,10 @@ pub struct Written {
     vault: Option<u64>,
     #[serde(default)]
     salt: String,
+    #[serde(rename = "newsroom")]
+    choice: Option<Choice>,
+    /// See [`Written::checked`].
+    #[serde(skip)]
     newsroom: Option<u16>,
     text: String,
     /// How many edits its script had counted. A lock's request may overtake a draft's.
@@ -414,6 +419,13 @@ pub fn locks(uri: &Uri) -> bool {
 }
 
 impl Written {
+    /// Takes its choice of newsroom, if that is still what its screen showed.
+    fn checked(mut self, page: &Page) -> Self {
+        let listed = || block_in_place(|| page.source.newsrooms()).ok();
+        self.newsroom = self.choice.as_ref().and_then(|choice| choice.among(&listed()?));
+        self
+    }
+
     fn shows(&self, attached: &Attached) -> bool {
         self.picture == Some(attached.id)
     }
@@ -457,6 +469,7 @@ pub async fn autosave(
     headers: HeaderMap,
     Form(written): Form<Written>,
 ) -> StatusCode {
+    let written = written.checked(&page);
     let signed_in = SignedIn::of(&page, page.sessions.peek(&headers)).is_some();
     let kept = block_in_place(|| {
         let mut editors = held(&page.editors);
@@ -480,6 +493,7 @@ pub async fn kept(
     headers: HeaderMap,
     Form(written): Form<Written>,
 ) -> StatusCode {
+    let written = written.checked(&page);
     if SignedIn::of(&page, page.sessions.peek(&headers)).is_none() {
         return StatusCode::UNAUTHORIZED;
     }
@@ -497,6 +511,7 @@ pub async fn submit(
     Form(written): Form<Written>,
 ) -> Reply {
     let _sending = (written.then == Then::Send).then(|| page.sends.begin());
+    let written = written.checked(&page);
     let outcome = block_in_place(|| act(&page, &written, &headers));
     // A lock doesn't wait for a draft or a message to reach the disk.
     if written.then == Then::Lock || locks(&uri) {
