@@ -144,20 +144,20 @@ impl Unread {
         Some(heading.written.plus(SEALING_ERAS))
     }
 
-    /// Whether its envelope's first pieces may have expired at the mailbox, which makes the rest useless.
+    /// The most rounds for which the mailbox may have had its opener, without which the rest is useless.
     /// It keeps `sealed` no later than the opener's leaving, which a locked phone doesn't note.
-    fn may_have_lost_its_opener(&mut self, course: Course, now: Round, params: &Params) -> bool {
+    fn openers_age(&mut self, course: Course, now: Round, params: &Params) -> u64 {
         let written = self.text.as_ref().map(|(heading, _)| heading.written.start(params));
         let since = self.sealed.or(written);
         match course {
             Course::Leaving { opened: false } => {
                 self.sealed.take_if(|sealed| now >= *sealed + week(params));
-                return false;
+                return 0;
             }
             Course::Leaving { opened: true } => self.sealed = since,
             _ => {}
         }
-        since.is_some_and(|since| now >= since + params.keep_rounds)
+        since.map_or(0, |since| now.0.saturating_sub(since.0))
     }
 
     /// Catches up with the outbox, the date and the newsroom's `card`.
@@ -181,18 +181,19 @@ impl Unread {
         // Marks don't outlast the program, and even padding needs one, to give way to a new tip.
         let course = self.stub.map(|stub| outbox.follow(id, &stub));
         if let Some(course) = course.filter(|_| self.stage == Stage::Leaving) {
-            let is_too_old = self.may_have_lost_its_opener(course, now, &params);
+            let age = self.openers_age(course, now, &params);
             let is_opened;
             (self.stage, is_opened) = match course {
                 Course::Leaving { opened } => (Stage::Leaving, opened),
                 Course::Dropped { opened } => (Stage::Dropped, opened),
-                Course::Stored if is_too_old => (Stage::Dropped, true),
+                // A stored tip is to wait for its desk for half of the time that a mailbox keeps it.
+                Course::Stored if age >= params.keep_rounds / 2 => (Stage::Dropped, true),
                 Course::Stored => (Stage::Stored, true),
                 Course::Unknown => (Stage::Unsealed, true),
             };
             self.stub.filter(|_| course == Course::Unknown).inspect(|stub| outbox.disown(stub));
             self.is_opened |= is_opened;
-            if is_too_old {
+            if age >= params.keep_rounds {
                 self.withdraw(outbox);
             }
             if is_opened && course != Course::Unknown {

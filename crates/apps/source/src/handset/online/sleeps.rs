@@ -288,7 +288,8 @@ fn nor_is_it_called_stored_once_its_last_pieces_have_left_a_locked_phone() {
     for (eras, was_online, state) in [
         (8, true, Progress::Accepted),
         (8, false, Progress::Accepted),
-        (2, false, Progress::Stored),
+        (4, true, Progress::Accepted),
+        (0, true, Progress::Stored),
     ] {
         let mut rig = half_sent_before_a_sleep(eras, was_online);
         rig.world.start(rig.phone).unwrap();
