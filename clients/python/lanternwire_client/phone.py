@@ -290,6 +290,11 @@ class Phone:
         thread, card = self.thread, self._card(self.thread.mailbox)
         take_overs = Addressee.of(card).take_overs if card else 0
         await self._read_chain(0 if take_overs else None, claim)
+        # A salt's mark counts take-overs, so it may show one that the card doesn't yet.
+        mark = self._salts.get(0 if take_overs else None, (0, 0))[1] >> 40
+        if mark >> 8 == 0xFFFF and 1 <= (mark - take_overs) % 256 <= 8:
+            await self.network.refresh(keys=True)
+            return False
         salt = self._salts.get(0, (0, 0))
         inherits = salt[1] >> 48 == 0xFFFF
         if take_overs <= thread.heir or (inherits and salt == thread.served):

@@ -260,7 +260,7 @@ impl Editions {
         let (version, least) = (letters.version, least_len(&params));
         let task = io.spawn(Worker::Pool, least, move |_| {
             let table = Table::build_marked(
-                Salt::TELLS_LEFT_OUT,
+                Salt::mark(desk),
                 &params,
                 round,
                 &letters.slips(CAPACITY),

@@ -69,7 +69,7 @@ impl Table {
         Self::build_marked(0, params, round, phones, least, rng)
     }
 
-    /// The same, with these bits set in its salt.
+    /// The same, with a [`Salt::mark`], or 0 for none.
     pub fn build_marked(
         mark: u64,
         params: &Params,
@@ -84,7 +84,8 @@ impl Table {
             .find(|len| *len >= least && Self::capacity(*len) >= needed)
             .expect("the slips fit the largest table");
         let attempt = |_| {
-            let salt = Salt { round, random: rng.random::<u64>() | mark };
+            let drawn = if mark == 0 { u64::MAX } else { (1 << 40) - 1 };
+            let salt = Salt { round, random: rng.random::<u64>() & drawn | mark };
             let (mut places, mut values) = (Vec::new(), Vec::new());
             for (key, slips) in phones {
                 for (tag, sealed) in slips.iter().flat_map(|slip| key.seal(params, salt, slip)) {
@@ -110,6 +111,16 @@ impl Table {
 impl Salt {
     /// Set in `random` by a desk that files [`Slip::LEFT_OUT`].
     pub const TELLS_LEFT_OUT: u64 = 0xffff << 48;
+
+    /// The mark of such a desk, with the last byte of its count of take-overs.
+    pub fn mark(take_overs: u32) -> u64 {
+        Self::TELLS_LEFT_OUT | u64::from(take_overs as u8) << 40
+    }
+
+    /// Whether its desk has taken over since the one with that count. A miss then shows nothing.
+    pub fn is_after(self, take_overs: u32) -> bool {
+        (1..=8).any(|more| self.random >> 40 == Self::mark(take_overs + more) >> 40)
+    }
 
     /// One in each third of a table of `len` bytes.
     fn places(self, tag: Tag, row: u8, len: usize) -> Places {

@@ -160,6 +160,12 @@ impl Mail {
             look.tries = look.tries.max(TRIES);
             return None;
         }
+        // The new desk's card is on its way, and the phone will then know where else to look.
+        if let Answer::Found(lookup) = answer
+            && lookup.salt.is_after(take_overs(thread.addressee.serial))
+        {
+            return None;
+        }
         if thread.conversation.take(&read, answer, (cx.founded(), round)) == Learnt::Slip {
             look.tries = look.tries.saturating_add(MORE_TRIES).max(TRIES);
         } else if !answer.is_stored() {

@@ -433,3 +433,26 @@ fn a_take_over_is_heeded_though_the_hidden_tip_for_the_last_one_expires_at_the_s
     rig.start();
     assert_eq!(rig.look(), ["reply"]);
 }
+
+#[test]
+fn no_miss_counts_in_the_table_of_a_desk_whose_card_the_phone_has_yet_to_fetch() {
+    let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+    (0..6).for_each(|tip| rig.deliver(&tip.to_string()));
+    rig.lock();
+    (0..6).for_each(|tip| rig.answer(tip, "reply"));
+    let phone = rig.phone.0;
+    rig.world.watch(move |passing| {
+        let is_ring = matches!(codec::decode(passing.bytes), Ok(Response::Keys(_)));
+        if passing.to == phone && is_ring { Fate::Lose } else { Fate::Pass }
+    });
+    rig.change_desk();
+    rig.unlock();
+    rig.look();
+    rig.run(100);
+    let is_true = |thread: Thread| !thread.looked || thread.replies() == 1;
+    assert!((0..6).all(|number| is_true(rig.thread(number))), "a look has missed its reply");
+    rig.set_offline(false);
+    rig.until(200, "it has the card", |rig| rig.phone().phones.card(NEWSROOM).unwrap().serial > 0);
+    rig.look();
+    rig.until(600, "they come", |rig| (0..6).all(|number| rig.thread(number).replies() == 1));
+}
