@@ -70,6 +70,11 @@ impl Desk {
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
     }
 
+    /// Whether the mailbox may have lost tips that phones have yet to be asked for.
+    pub fn awaits_lost_tips(&self) -> bool {
+        self.inbox.summary().recall_waits
+    }
+
     pub(crate) fn is_disk_failing(&self) -> bool {
         self.unsaved.failing || self.inbox.summary().disk_failing
     }
@@ -149,6 +154,13 @@ impl Desk {
         if self.is_disk_failing() {
             warnings.push(
                 "The disk is full or failing. New tips wait at the mailbox until there is room."
+                    .into(),
+            );
+        }
+        if self.awaits_lost_tips() {
+            warnings.push(
+                "The mailbox has lost its mail over three times in five days, so phones have not been \
+                 asked to send their tips again. Mend its disks, then run `lanternwire desk rotate`."
                     .into(),
             );
         }

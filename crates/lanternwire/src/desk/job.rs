@@ -221,11 +221,17 @@ impl Action {
         // It is done. A lock from here on must not make it look undone, or it would be done again.
         reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
         let health = service.with(|desk, _| {
-            Ok((desk.line().0, desk.flood(), desk.leaves_tips(), desk.is_succeeded()))
+            let lacks = match desk.awaits_lost_tips() {
+                true => Some("that may lack tips which the mailbox has lost; see `desk status`"),
+                false => {
+                    desk.leaves_tips().then_some("that lacks some tips; make room, and try again")
+                }
+            };
+            Ok((desk.line().0, desk.flood(), lacks, desk.is_succeeded()))
         });
         let is_locked = health.is_err();
-        let (line, flood, leaves_tips, is_succeeded) =
-            health.unwrap_or((Line::Reaching, None, false, false));
+        let (line, flood, lacks, is_succeeded) =
+            health.unwrap_or((Line::Reaching, None, None, false));
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let unfinished = match (fetched, disk_failing) {
             _ if wants_all && is_succeeded => {
@@ -237,8 +243,7 @@ impl Action {
             (false, false) if wants_all => {
                 Some("that may lack some tips; try again when the mailbox answers")
             }
-            _ if wants_all && leaves_tips => Some("that lacks some tips; make room, and try again"),
-            _ => None,
+            _ => lacks.filter(|_| wants_all),
         };
         let (mut unfinished, mut recovery, mut showing) =
             (unfinished.map(str::to_owned), None, None);

@@ -185,6 +185,8 @@ pub struct Status {
     pub flooded: bool,
     /// The newsroom's card is another desk's, so new tips go to that one.
     pub displaced: bool,
+    /// The replicas have lost mail so often that the next card for that has to wait.
+    pub recall_waits: bool,
     /// How many cards came before it.
     pub card_serial: Option<u32>,
     pub card_lapses: Option<Round>,

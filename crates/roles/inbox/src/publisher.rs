@@ -135,7 +135,8 @@ impl Publisher {
         }
         let (keeps, own) = (self.keeps_the_card(config), self.own_card(config));
         let outlived = own.filter(|card| {
-            is_recall_due(&card.body, config, (feeds, register), (now, io.now.steady))
+            is_outlived(&card.body, config, (feeds, register), (now, io.now.steady))
+                && may_recall(&card.body, config, register, now)
         });
         if let Some(Signed { body, .. }) = outlived {
             let serial = self.next_serial(config);
@@ -176,6 +177,17 @@ impl Publisher {
             self.release(config, feeds);
         }
         is_new || changed
+    }
+
+    /// Whether tips may be lost, and the card that would bring them back is not yet on its way.
+    pub(crate) fn is_recall_waiting(
+        &self,
+        config: &Config,
+        (feeds, register): (&[Feed], &Register),
+        now: (Round, Steady),
+    ) -> bool {
+        let card = self.own_card(config).filter(|_| self.next_card.is_none());
+        card.is_some_and(|card| is_outlived(&card.body, config, (feeds, register), now))
     }
 
     fn next_serial(&self, config: &Config) -> u32 {
@@ -302,25 +314,28 @@ impl Publisher {
 }
 
 /// Whether every replica that confirmed some tip to this card may since have lost it.
-fn is_recall_due(
+fn is_outlived(
     card: &NewsroomCard,
     config: &Config,
     (feeds, register): (&[Feed], &Register),
     (now, steady): (Round, Steady),
 ) -> bool {
-    let (params, recalls) = (&config.network.genesis().params, || register.recalls(card.serial));
-    let begun = recalls().filter(|(serial, _)| *serial == card.serial).map(|(_, round)| round);
+    let (params, recalls) = (&config.network.genesis().params, register.recalls(card.serial));
+    let begun = recalls.filter(|(serial, _)| *serial == card.serial).map(|(_, round)| round);
     let issued = begun.fold(card.lapses - 2 * params.keep_rounds, Round::max);
     let origins =
         feeds.iter().filter(|feed| feed.is_up(params, steady)).filter_map(|feed| feed.origin);
     let later = origins.filter(|origin| issued + MARGIN_ROUNDS < *origin && *origin <= now);
-    let recent = recalls().filter(|(_, round)| now < *round + Era(1).start(params).0);
     // One that is down can't tell of its loss, and may never come back.
     let (lost, silent) =
         (later.count(), feeds.iter().filter(|feed| !feed.is_up(params, steady)).count());
-    lost > 0
-        && lost + silent >= copies(feeds.len())
-        && BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
+    lost > 0 && lost + silent >= copies(feeds.len())
+}
+
+fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Round) -> bool {
+    let era = Era(1).start(&config.network.genesis().params).0;
+    let recent = register.recalls(card.serial).filter(|(_, round)| now < *round + era);
+    BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
 }
 
 fn desks(annex: Annex, withdrawn: &Withdrawn) -> Vec<NodeId> {

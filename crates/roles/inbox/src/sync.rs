@@ -124,6 +124,8 @@ impl Inbox {
             if self.publisher.renew(&mut self.config, heard, time, io) {
                 self.events.push(Event::KeysChanged);
             }
+            let (heard, now) = ((&self.feeds[..], &self.register), (round, io.now.steady));
+            self.status.recall_waits = self.publisher.is_recall_waiting(&self.config, heard, now);
             if self.feeds.iter().any(|feed| feed.reported) {
                 self.publisher.supply(&self.config, &mut self.feeds, round, io);
             }

@@ -109,3 +109,17 @@ fn a_stranger_who_knows_a_tips_name_cannot_have_it_dropped_as_a_copy() {
     }
     assert_eq!(office.texts(source.thread()), ["tip"]);
 }
+
+#[test]
+fn a_desk_says_when_the_mailbox_has_lost_tips_too_often_to_ask_for_them_until_it_is_rotated() {
+    let mut office = office();
+    for losses in 1..=4 {
+        office.rig.run(4);
+        office.rig.replicas.clone().into_iter().for_each(|replica| office.rig.wipe(replica));
+        office.rig.run(20);
+        assert_eq!(office.warns("lost its mail"), losses == 4);
+    }
+    office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+    office.rig.run(8);
+    assert!(!office.with(|desk, _, _| desk.awaits_lost_tips()));
+}
