@@ -270,8 +270,10 @@ impl Desk {
     pub fn follow(&mut self, newest: &Roster, io: &mut Io) -> Result<(), Error> {
         let LaterSettings { listed_in: Later(epoch), signers: Later(signers), .. } =
             &self.settings.later.0;
-        let keys = newest.compare_keys(self.network.known().last_charter(), signers);
-        let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge();
+        let known = self.network.known();
+        let keys = newest.compare_keys(known.last_charter(), signers);
+        let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge() && !known.outlives(newest)
+            || newest.outlives(&known);
         let is_undated = signers.is_empty() && newest.epoch > Epoch(0);
         let closes = newest.closure(self.settings.mailbox).map(|one| one.ends);
         if is_current && closes != self.settings.later.0.closes.0 {
@@ -288,8 +290,8 @@ impl Desk {
             self.reopen_inbox(io).inspect_err(|_| self.settings.newsroom = old)?;
         }
         // The directory that gives a seat its new keys and address is signed with its old keys.
-        let known = self.network.known();
         let has_new_seats = newest.has_newer_keys(&known)
+            || newest.outlives(&known)
             || newest.seats != known.seats && newest.supersedes(&known);
         if has_moved || is_undated || keys.is_gt() || has_new_seats {
             let later = &mut self.settings.later.0;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{
-    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, NodeId, Roster, Round,
+    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, Roster, Round,
 };
 use lanternwire_store::snapshot;
 
@@ -47,31 +47,12 @@ pub enum Unusable {
 
 /// Whether a holder of `held` must drop all its directories, and start again from `new`.
 pub fn voids(new: &Roster, held: &Roster) -> bool {
-    new.discredits(held) && !has_lost(held, new) || has_abandoned(new, held)
+    new.discredits(held) || may_have_abandoned(new, held) && !new.lacks_a_change(held)
 }
 
-/// Only seats that have been put back sign an epoch's number again, or go on without a charter or a
-/// seat's new key. The latter takes a quorum of `held`'s own keys, which could have made its holder take
-/// any directory. So retired keys gain nothing.
-fn has_abandoned(new: &Roster, held: &Roster) -> bool {
-    let signatures = || new.certified().signatures.iter().take(new.signers().count());
-    let has_signed = |key: &NodeId| signatures().any(|(_, one)| key.signed(&new.digest(), one));
-    let signers = || held.seats.iter().map(|seat| seat.body.authority).filter(has_signed).count();
-    may_have_abandoned(new, held)
-        && (!lacks_a_change(new, held) || signers() >= held.thresholds().quorum)
-}
-
+/// Only seats that have been put back sign an epoch's number again, or go on without a change.
 fn may_have_abandoned(new: &Directory, held: &Directory) -> bool {
-    new.starts > held.starts && (new.epoch <= held.epoch || lacks_a_change(new, held))
-}
-
-fn lacks_a_change(new: &Directory, held: &Directory) -> bool {
-    new.compare_keys(held.last_charter(), &held.key_serials()).is_lt()
-}
-
-/// Whether `other` has a change that a roll-back has undone. Any door could lead a phone back to it.
-fn has_lost(held: &Roster, other: &Roster) -> bool {
-    lacks_a_change(held, other) && has_abandoned(held, other)
+    new.starts > held.starts && (new.epoch <= held.epoch || new.lacks_a_change(held))
 }
 
 impl Directories {
@@ -189,10 +170,7 @@ impl Directories {
         let before = &self.held.range(..new.directory.epoch).next_back()?.1.clone();
         let new = self.check(new, network, io.now)?;
         let after = self.held.range(new.epoch..).next();
-        if !new.supersedes(before)
-            || has_lost(before, &new)
-            || after.is_some_and(|(_, after)| !after.supersedes(&new))
-        {
+        if !new.supersedes(before) || after.is_some_and(|(_, after)| !after.supersedes(&new)) {
             return None;
         }
         self.held.insert(new.epoch, new.clone());

@@ -78,7 +78,10 @@ impl Follower {
 
     /// The cheap check: whether it would become the newest, if it holds.
     fn is_news(&self, Certified { directory, .. }: &Certified) -> bool {
-        directory.epoch > self.newest().epoch || directory.has_newer_keys(self.newest())
+        let held = self.newest();
+        directory.epoch > held.epoch
+            || directory.has_newer_keys(held)
+            || directory.starts > held.starts && directory.lacks_a_change(held)
     }
 
     /// Takes a directory from anybody, if it is the newest and holds.

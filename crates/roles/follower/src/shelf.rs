@@ -142,7 +142,7 @@ impl Shelf {
     }
 
     /// Takes a newer directory, an older one that its successor names, or one that shows those held
-    /// to be forged.
+    /// to be forged or lost.
     pub fn take(&mut self, roster: Roster) -> bool {
         if roster.discredits(self.newest()) {
             self.held.retain(|epoch, _| *epoch == Epoch(0));
@@ -215,7 +215,7 @@ impl Shelf {
 mod tests {
     use lanternwire_founding::{Coalition, Spec};
     use lanternwire_machine::Rng;
-    use lanternwire_protocol::{Directory, Params};
+    use lanternwire_protocol::{Directory, Params, Seat, Signed};
     use lanternwire_store::MemoryDisk;
     use rand::SeedableRng;
 
@@ -245,6 +245,37 @@ mod tests {
         assert_eq!(epochs(&Shelf::open(&network, disk)), epochs(&shelf));
         assert!(disk.list().unwrap().len() <= epochs(&shelf).len().next_multiple_of(16));
         epochs(&shelf)
+    }
+
+    #[test]
+    fn a_change_that_a_roll_back_has_lost_gives_way_and_cannot_win_a_server_back() {
+        let spec = Spec::named(Params::default(), 4, 5, 1);
+        let Coalition { network, authorities, .. } =
+            Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
+        let founding = Roster::founding(&network);
+        let made = |epoch, starts, serial| {
+            let (epoch, starts) = (Epoch(epoch), Round(starts));
+            let mut directory = Directory { epoch, starts, ..Directory::clone(&founding) };
+            let seat = Seat { serial, ..directory.seats[0].body.clone() };
+            directory.seats[0] = Signed::new(seat, &authorities[0].root);
+            let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
+            Certified { signatures: (0..).zip(signatures).collect(), directory }.verify(&network)
+        };
+        let lost = made(6, 600, 1).unwrap();
+        for live in [4, 6, 10].map(|epoch| made(epoch, 1000, 0).unwrap()) {
+            for order in [[&lost, &live], [&live, &lost]] {
+                let disk = &mut MemoryDisk::new();
+                let mut shelf = Shelf::open(&network, disk);
+                for roster in order {
+                    shelf.take(roster.clone());
+                    shelf.save(disk);
+                }
+                let exported = network.clone().with_checkpoint(lost.clone());
+                for shelf in [shelf, Shelf::open(&exported, disk)] {
+                    assert_eq!(shelf.newest().digest(), live.digest(), "{:?}", live.epoch);
+                }
+            }
+        }
     }
 
     #[test]

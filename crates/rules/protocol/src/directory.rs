@@ -111,6 +111,11 @@ impl Directory {
         self.compare_keys(other.last_charter(), &other.key_serials()).is_gt()
     }
 
+    /// Whether `other` has a charter or a seat's new key that this one hasn't.
+    pub fn lacks_a_change(&self, other: &Self) -> bool {
+        self.compare_keys(other.last_charter(), &other.key_serials()).is_lt()
+    }
+
     /// The digest of the charter in force, unless that is the genesis's.
     pub fn last_charter(&self) -> Option<Digest> {
         self.charters.last().map(|one| one.charter.digest())

@@ -214,7 +214,7 @@ impl Network {
         };
         let is_sound = [known.digest(), known.previous].contains(&roster.digest())
             || roster.supersedes(known)
-            || roster.discredits(known)
+            || roster.has_newer_keys(known)
             || roster.epoch < known.epoch && known.vouches_for(roster);
         match is_sound {
             true => Ok(()),

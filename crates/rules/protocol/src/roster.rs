@@ -224,12 +224,26 @@ impl Roster {
             && self.params.rules >= held.params.rules
             && follows_its_charter
             && !self.signers().any(|own| held.seats.iter().any(|other| is_earlier(own, other)))
+            && !held.outlives(self)
     }
 
-    /// Whether this shows `held` to be a forgery by retired keys, whatever epoch it claims. Its
-    /// holder then drops every directory that it has, and starts again from this one.
+    /// Whether this shows `held` to be a forgery by retired keys, or lost in a roll-back, whatever epoch it
+    /// claims. Its holder then drops every directory that it has, and starts again from this one.
     pub fn discredits(&self, held: &Self) -> bool {
-        self.has_newer_keys(held) && !self.supersedes(held)
+        self.has_newer_keys(held) && !self.supersedes(held) && !held.outlives(self)
+            || self.outlives(held)
+    }
+
+    /// Whether the seats were put back, and have gone on to this one without a charter or a new key that
+    /// `lost` has. That takes a quorum of `lost`'s own keys, which could have made its holder take any
+    /// directory. So retired keys gain nothing.
+    pub fn outlives(&self, lost: &Self) -> bool {
+        let signatures = || self.certified.signatures.iter().take(self.signers().count());
+        let has_signed = |key: &NodeId| signatures().any(|(_, one)| key.signed(&self.digest, one));
+        let signers = lost.seats.iter().map(|seat| seat.body.authority).filter(has_signed);
+        self.starts > lost.starts
+            && self.lacks_a_change(lost)
+            && signers.count() >= lost.thresholds().quorum
     }
 
     /// Whether enough of this directory's own keys have certified `other` to include an honest seat's.

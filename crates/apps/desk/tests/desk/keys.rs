@@ -726,3 +726,24 @@ fn a_desk_that_sees_only_the_directory_in_which_a_witness_moves_remembers_where_
     office.restart();
     assert_eq!(office.with(|desk, _, _| desk.network().known()).seats, seats);
 }
+
+#[test]
+fn a_desk_follows_a_network_that_has_lost_a_change_which_cannot_win_it_back() {
+    use lanternwire_protocol::{Certified, Directory, Seat, Signed};
+    let mut office = office();
+    let (keys, old) = (office.rig.coalition.authorities[0].clone(), (*office.rig.roster).clone());
+    let mut lost = Directory { epoch: old.epoch + 9, starts: old.starts + 1, ..old.clone() };
+    lost.seats[0] = Signed::new(Seat { serial: 1, ..old.seats[0].body.clone() }, &keys.root);
+    lost.newsrooms[0].root = lanternwire_crypto::Identity::generate(&mut office.rig.rng).id();
+    let live = Directory { epoch: old.epoch + 1, starts: old.starts + 2, ..old };
+    let [lost, live] = [lost, live].map(|directory| {
+        let signatures = vec![(0, keys.authority.sign(&directory.digest()))];
+        Certified { signatures, directory }.verify(&office.rig.coalition.network).unwrap()
+    });
+    for (roster, follows_the_lost) in [(&lost, true), (&live, false), (&lost, false)] {
+        office.with(|desk, _, io| desk.follow(roster, io)).unwrap();
+        office.rig.run(2);
+        office.restart();
+        assert_eq!(office.with(|desk, _, _| desk.is_succeeded()), follows_the_lost);
+    }
+}
