@@ -31,7 +31,7 @@ pub fn resume(progress: &[u8], spill: &[u8], keys: &DeskKeys, now: Round, io: &m
     let mut progress = Progress::load(io.disk, keys).expect("damage counts as no progress");
     for listed in progress.unfinished.spills.clone() {
         plant(&listed.file(), spill, io);
-        let spilt = listed.load(keys, io.disk).into_iter().flatten();
+        let spilt = progress.unfinished.load(listed, keys, io.disk).into_iter();
         spilt.for_each(|begun| progress.unfinished.put(begun));
     }
     let held = progress.unfinished.take_held();

@@ -63,7 +63,7 @@ pub(crate) struct Spill {
 }
 
 impl Spill {
-    fn file(&self) -> String {
+    pub(crate) fn file(&self) -> String {
         format!("{SPILL}{:016x}", self.number)
     }
 }
