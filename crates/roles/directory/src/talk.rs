@@ -63,7 +63,8 @@ pub struct Hello {
     pub census: Option<[Bits; 2]>,
     /// Between an authority and its own witness: the last epoch on which the authority may have begun.
     pub begun: Option<Epoch>,
-    /// From an authority: whether it has recovered its votes, so that `begun` covers its earlier starts too.
+    /// From an authority to its witness: whether it has recovered its votes, so that `begun` covers its
+    /// earlier starts too. To a peer: whether it has recovered its directory, and listens for no later one.
     pub has_recovered: bool,
     /// From an authority: whether it only stands in for a lost one, and so will never vote.
     pub stands_in: bool,

@@ -15,8 +15,8 @@
 //! will do.
 //!
 //! Peers that were all put back with it know nothing, so it first listens for a later directory, and
-//! waits for most of the placed relays to bear its own out. It needn't if six peers have recovered
-//! their own votes, and so have done that or had no need to.
+//! waits for most of the placed relays to bear its own out. It needn't if six peers have said
+//! that they have done that, or had no need to.
 //!
 //! With 4, 7 or any 3f + 1 seats the number takes in a liar, whose silence then keeps it out. That
 //! is a wait, where any smaller number would allow a fork.
@@ -41,6 +41,9 @@ pub struct Recovery {
     answers: BTreeMap<u8, Answer>,
     /// The peers that had cast no vote at some time since this start.
     idle: BTreeSet<u8>,
+    /// Those that have said since this start that they listen no more. A peer's next start takes
+    /// nothing back, or seats that restart in turn would keep each other listening.
+    sure: BTreeSet<u8>,
     /// Since when it has been one peer short.
     short_since: Option<Steady>,
     /// The last epoch that the disk showed it to have begun on.
@@ -71,7 +74,6 @@ struct Answer {
     begun: Option<(u32, Option<Digest>)>,
     /// It will never vote, and so has left every view.
     stands_in: bool,
-    has_recovered: bool,
 }
 
 impl Recovery {
@@ -88,20 +90,21 @@ impl Recovery {
         }
         let begun = hello.ballot.as_ref().map(|ballot| (ballot.view, ballot.lock));
         let Hello { epoch, stands_in, has_recovered, .. } = *hello;
-        self.answers.insert(seat, Answer { epoch, begun, stands_in, has_recovered });
+        self.sure.extend(has_recovered.then_some(seat));
+        self.answers.insert(seat, Answer { epoch, begun, stands_in });
     }
 
-    /// Whether enough peers have recovered that an honest one would know of a later directory.
+    /// Whether enough peers are done listening that an honest one would know of a later directory.
     /// A lone seat has none that could.
     pub fn has_sure_peers(&self, last: &Directory) -> bool {
-        let sure = self.answers.values().filter(|one| one.has_recovered).count();
-        sure >= Self::peers(last).max(1)
+        self.sure.len() >= Self::peers(last).max(1)
     }
 
     /// Answers are kept by a seat's place in the list, so each peer must give its own again.
     pub fn seats_changed(&mut self) {
         self.answers.clear();
         self.idle.clear();
+        self.sure.clear();
     }
 
     /// Votes for an epoch that has its document no longer matter.

@@ -276,6 +276,7 @@ impl Authority {
     fn greet(&mut self, io: &mut Io) {
         let is_held_back = self.is_held_back();
         let (ledger, has_recovered) = (&self.clerk.ledger, self.has_recovered());
+        let has_listened = self.recovery.stage != Stage::Asking;
         // One that has reported must say so, even if it may say no more.
         let speaks = self.agreement.is_on_disk() || self.agreement.has_begun() && !is_held_back;
         let begun = self.pledge.begun(ledger.epoch());
@@ -289,7 +290,7 @@ impl Authority {
             let hello = Hello {
                 ballot,
                 begun,
-                has_recovered,
+                has_recovered: if begun.is_some() { has_recovered } else { has_listened },
                 is_passing: begun.is_some() && self.is_passing(),
                 stands_in: self.stands_in,
                 ..self.clerk.hello(to, io.now)

@@ -1,4 +1,4 @@
-//! What the next document would have held, it holds though every seat loses power first.
+//! Seats that lose power forget nothing that the next document would have held, and go on agreeing.
 
 use lanternwire_directory::Cut;
 use lanternwire_protocol::*;
@@ -29,4 +29,29 @@ fn no_kind_of_evidence_is_forgotten_when_every_seat_restarts() {
     assert_eq!(rig.lapses_left(named), 2);
     let is_good = |relay| document.standing(relay) == Standing::Good;
     assert_eq!([twice, silent, cleared].map(is_good), [false, false, true]);
+}
+
+/// Two seats of four restart together as reports begin. Then the next of `order` does, every three rounds.
+fn agree_while_restarting(order: &[usize]) -> bool {
+    let mut rig = Rig::new(1, spec(4, 10), &[]);
+    let last = rig.next().epoch();
+    rig.run_to_reports(ROUND);
+    let singly = order.iter().cycle().take(12).map(|seat| vec![*seat]);
+    for seats in [vec![0, 1]].into_iter().chain(singly) {
+        rig.crash(seats.clone());
+        rig.start(seats);
+        rig.run(ROUND * 3);
+    }
+    rig.latest().epoch() > last
+}
+
+#[test]
+fn seats_that_restart_in_turn_keep_none_of_each_other_listening() {
+    assert!(agree_while_restarting(&[2, 3, 0, 1]));
+}
+
+/// Each sees what it would if both had been put back, and never runs long enough to hear otherwise.
+#[test]
+fn two_seats_of_four_that_never_run_for_eight_rounds_agree_on_nothing() {
+    assert!(!agree_while_restarting(&[0, 1]));
 }

@@ -99,7 +99,6 @@ fn an_epoch_runs_over_while_one_seat_of_four_is_silent_and_others_restart() {
 }
 
 #[test]
-#[should_panic(expected = "epochs that ran over")]
 fn epochs_go_on_while_one_authority_after_another_restarts() {
     Simulation::of(include_str!("seats-in-turn.toml")).finish().assert_passed();
 }
