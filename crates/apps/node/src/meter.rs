@@ -15,6 +15,9 @@ pub struct Traffic {
     pub public_bytes_sent: u64,
     pub public_bytes_received: u64,
     pub requests: u64,
+    /// Connections to the servers' port, from anyone.
+    #[serde(skip)]
+    pub knocks: u64,
     /// Frames that were too long, and failed handshakes.
     pub bad_frames: u64,
     /// Public connections closed to make room, or for being slow.

@@ -21,6 +21,8 @@ use super::{Genesis, name, quoted, read_value, rng};
 /// The file in which an authority that came after the genesis finds its witness's public port.
 pub const OWN_WITNESS: &str = "witness.address";
 
+const FINISH_FIRST: &str = "run `coalition finish` with this folder first";
+
 /// How many authority keys a root key can make for one number.
 const SALTS: u16 = 1024;
 
@@ -195,7 +197,11 @@ impl Keys<'_> {
 
     pub fn keep(&self, network: &Network, share: &BeaconShare) -> Result<()> {
         write_share(self.0, share)?;
-        Ok(files::write_genesis(&self.0.join(Home::GENESIS), network)?)
+        // One that is there already may be an exported one.
+        if !self.genesis().is_ok_and(|held| held.id() == network.id()) {
+            files::write_genesis(&self.0.join(Home::GENESIS), network)?;
+        }
+        Ok(())
     }
 
     /// Writes the folders that go to the servers. Neither holds the root key.
@@ -235,14 +241,14 @@ impl Keys<'_> {
             files::write_secret(&folder.join(Home::EARLIER), &codec::encode(&earlier))?;
         }
         if Roster::founding(network).charter().has_root(self.root()?.id()) {
-            write_share(folder, &read_value(&self.0.join(Home::BEACON), "a beacon share")?)?;
+            let share = read_value(&self.0.join(Home::BEACON), "a beacon share");
+            write_share(folder, &share.context(FINISH_FIRST)?)?;
         }
         Ok(())
     }
 
     pub fn genesis(&self) -> Result<Network> {
-        files::read_genesis(&self.0.join(Home::GENESIS))
-            .context("run `coalition finish` with this folder first")
+        files::read_genesis(&self.0.join(Home::GENESIS)).context(FINISH_FIRST)
     }
 }
 

@@ -350,7 +350,7 @@ fn check_move(
     let is_closed =
         roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();
     ensure!(!is_closed || !roster.newsrooms.contains(new), BadChange::Closed);
-    leaving.map(|one| given_up.check_keys(one, &new.replicas)).transpose()?;
+    leaving.map(|one| given_up.check_keys(&listed, one, &new.replicas)).transpose()?;
     // Until it has had a card, nobody can have written to it.
     let has_mail = |_: &_| witnesses.has_card(network, new.root) != Some(false);
     let Some(leaving) = leaving.filter(has_mail) else { return Ok(()) };

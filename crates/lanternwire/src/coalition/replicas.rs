@@ -73,7 +73,17 @@ pub struct GivenUp {
 
 impl GivenUp {
     /// A replica keeps its key when it moves, so a new address alone shuts no thief out.
-    pub fn check_keys(&self, leaving: &Replica, new: &[Replica]) -> Result<()> {
+    pub fn check_keys(&self, listed: &[Replica], leaving: &Replica, new: &[Replica]) -> Result<()> {
+        let is_unlisted = |at: &&Address| listed.iter().all(|one| one.address != **at);
+        if let Some(at) = self.stolen.iter().find(is_unlisted) {
+            let all =
+                Vec::from_iter(listed.iter().map(|one| super::quoted(&one.address.to_string())));
+            bail!(
+                "no replica is listed at {}; give `--stolen` one of {}",
+                super::quoted(&at.to_string()),
+                all.join(", ")
+            );
+        }
         let kept = new.iter().position(|one| one.id == leaving.id);
         match kept.filter(|_| self.stolen.contains(&leaving.address)) {
             Some(place) => bail!(
@@ -115,7 +125,8 @@ pub fn check_move(
         bail!(
             "the replica that is listed at {} is still running, so it isn't lost, and may hold mail \
              that no other does. Give `--lost` only those that are gone for good, and replace them \
-             first. If someone else runs it, name it with `--stolen`",
+             first. If its new server has been started already, stop that for now. If someone else \
+             runs it, name it with `--stolen`",
             at(one)
         );
     }

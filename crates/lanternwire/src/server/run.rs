@@ -13,7 +13,7 @@ use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_mailbox::{Mailbox, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
-use lanternwire_protocol::{Params, Schedule, codec};
+use lanternwire_protocol::{Address, Params, Schedule, codec};
 use lanternwire_relay::Relay;
 use lanternwire_store::FileDisk;
 use lanternwire_witness::Witness;
@@ -29,6 +29,10 @@ const DRAIN_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
 /// A drain lasts as long as the network's rounds make it, so no fixed limit suits the service. For
 /// as long as its node answers, a draining relay asks for this much more time.
 const STOP_GRACE: Duration = Duration::from_secs(120);
+
+/// A replica that dialled every server first would never be called. So it waits for so many looks at its
+/// address, which take four rounds or more, and for good if something answers there.
+const UNCALLED_LOOKS: u64 = 16;
 
 pub fn run(home: &Home) -> Result<()> {
     lanternwire_node::ignore_hangups()?;
@@ -141,23 +145,38 @@ fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
     stop_on_signal(replica)
 }
 
-/// Checks each address that the replica is listed at, until it is known to lead here. Ends only when
-/// the node does.
+/// Checks that the replica's listed address leads here. Once it has, only a rival's answer there
+/// overturns that. Ends only when the node does.
 fn watch_whereabouts(
     replica: &Handle<Mailbox>,
     listen: SocketAddr,
     pause: Duration,
 ) -> Result<(), Stopped> {
-    let mut known = Whereabouts::Unknown;
+    let (mut known, mut looks, mut is_answered) = (Whereabouts::Unknown, 0u64, false);
     let mut last = replica.with(|_, io| Whereabouts::load(io.disk))?;
     loop {
-        known = match (replica.with(|one, _| one.listed_at().cloned())?, known) {
+        let listed = replica.with(|one, _| one.listed_at().cloned())?;
+        let traffic = replica.traffic()?;
+        let doubt =
+            listed.as_ref().and_then(|at| ports::misplaced(at, last.as_ref(), listen, &traffic));
+        (looks, is_answered) = if doubt.is_some() { (looks + 1, is_answered) } else { (0, false) };
+        known = match (listed, doubt) {
             (None, _) => Whereabouts::Unknown,
-            (Some(listed), Whereabouts::At(here)) if listed == here => Whereabouts::At(here),
-            (Some(listed), _) => {
-                ports::misplaced(&listed, last.as_ref(), listen, &replica.traffic()?)
-                    .unwrap_or(Whereabouts::At(listed))
+            (Some(listed), Some(Whereabouts::Elsewhere(why))) => {
+                let was_here = known == Whereabouts::At(listed.clone());
+                is_answered = is_answered
+                    || match was_here {
+                        true => has_a_rival(replica, &listed, pause)?,
+                        false => lanternwire_node::connect(&listed, 2 * pause).is_ok(),
+                    };
+                match (is_answered, was_here) {
+                    (false, true) => known,
+                    (false, false) if looks > UNCALLED_LOOKS => Whereabouts::Elsewhere(why),
+                    _ => Whereabouts::Uncalled(why),
+                }
             }
+            (Some(listed), _) if known == Whereabouts::At(listed.clone()) => known,
+            (Some(listed), doubt) => doubt.unwrap_or(Whereabouts::At(listed)),
         };
         if let Whereabouts::At(here) = known.clone()
             && last.as_ref() != Some(&here)
@@ -168,8 +187,27 @@ fn watch_whereabouts(
         }
         let found = known.clone();
         replica.post(|one, _| one.set_whereabouts(found))?;
-        std::thread::sleep(pause);
+        let is_settled = matches!(known, Whereabouts::At(_));
+        std::thread::sleep(if is_settled { 4 * pause } else { pause });
     }
+}
+
+/// Whether a call to its listed address is answered, and doesn't arrive here.
+fn has_a_rival(
+    replica: &Handle<Mailbox>,
+    listed: &Address,
+    pause: Duration,
+) -> Result<bool, Stopped> {
+    let before = replica.traffic()?.knocks;
+    let Ok(_call) = lanternwire_node::connect(listed, 2 * pause) else { return Ok(false) };
+    // After a pause of the whole process, the first look may come before the node has caught up.
+    for _ in 0..2 {
+        std::thread::sleep(pause);
+        if replica.traffic()?.knocks > before {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn tend_witness(witness: Handle<Witness>, home: &Home) -> Result<()> {

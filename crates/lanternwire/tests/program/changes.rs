@@ -1,9 +1,12 @@
 //! `docs/reference/changes.md` on real processes, in coalitions that have no relays to help them.
 
-use std::fs;
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::{fs, thread};
 
-use crate::coalition::{Coalition, FOUNDERS, found, found_with};
+use crate::coalition::{
+    Coalition, FOUNDERS, assert_comes_to_have_no_links, found, found_with, has_no_links,
+};
 use crate::support::{eventually, lanternwire, passes};
 
 const GENESIS: &str = "--genesis genesis.bin";
@@ -360,14 +363,107 @@ fn a_lost_replica_that_boots_again_takes_no_link_from_its_successor() {
 
     it.start("old");
     eventually("the old knows", || it.own_status("old").to_string().contains("its key has moved"));
-    // Both would dial again and again, so it takes many looks in a row.
-    let is_alone = || {
-        let old = crate::support::run(it.path(), "status --home old").stdout;
-        std::thread::sleep(std::time::Duration::from_millis(200));
-        String::from_utf8_lossy(&old).contains("to 0 servers")
-    };
-    eventually("the old has no links", || (0..25).all(|_| is_alone()));
+    assert_comes_to_have_no_links(&it, "old");
     eventually("the new is still ready", || it.own_status("post/mailbox-1")["ready"] == true);
+}
+
+/// Has a replica listen at a new address, which is returned.
+fn start_inside(it: &mut Coalition, home: &str) -> String {
+    let (inside, path) = (it.address(), it.path().join(home).join("node.toml"));
+    let mut settings: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    settings.insert("listen".into(), inside.as_str().into());
+    fs::write(path, settings.to_string()).unwrap();
+    it.start(home);
+    inside
+}
+
+/// Forwards calls to the last address that is sent to it. Each says whether to end the earlier calls.
+fn route(router: TcpListener, targets: mpsc::Receiver<(String, bool)>) {
+    let pipe = |from: &TcpStream, to: &TcpStream| {
+        let [mut from, mut to] = [from, to].map(|one| one.try_clone().unwrap());
+        thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+    };
+    let ((mut target, _), mut calls) =
+        (targets.recv().unwrap_or_default(), Vec::<TcpStream>::new());
+    for outer in router.incoming().flatten() {
+        if let Ok((next, cuts)) = targets.try_recv() {
+            target = next;
+            calls.iter().filter(|_| cuts).for_each(|call| _ = call.shutdown(Shutdown::Both));
+        }
+        if let Ok(inner) = TcpStream::connect(&target) {
+            pipe(&outer, &inner);
+            pipe(&inner, &outer);
+            calls.push(outer);
+        }
+    }
+}
+
+/// The first replica's listed address is a router's. It forwards nothing until `before` has run.
+fn behind_a_router(before: fn(&Coalition)) -> (Coalition, mpsc::Sender<(String, bool)>) {
+    let (mut it, at) = with_a_mailbox();
+    it.stop("post/mailbox-1");
+    let (router, (point, targets)) = (TcpListener::bind(&at[0]).unwrap(), mpsc::channel());
+    thread::spawn(move || route(router, targets));
+    let inside = start_inside(&mut it, "post/mailbox-1");
+    before(&it);
+    point.send((inside, false)).unwrap();
+    eventually("it is ready", || it.own_status("post/mailbox-1")["ready"] == true);
+    (it, point)
+}
+
+#[test]
+fn a_replica_that_nobody_can_call_still_copies_its_peers() {
+    let (mut it, _) = with_a_mailbox();
+    it.stop("post/mailbox-1");
+    start_inside(&mut it, "post/mailbox-1");
+    eventually("it has", || it.own_status("post/mailbox-1")["caught_up"] == true);
+}
+
+#[test]
+fn a_replica_behind_a_router_is_ready_once_it_has_been_called() {
+    behind_a_router(|it| assert_comes_to_have_no_links(it, "post/mailbox-1"));
+}
+
+/// The first replica runs on, and its address leads to a new server with its key.
+fn with_a_rebuilt_replica(cuts: bool) -> Coalition {
+    let (mut it, point) = behind_a_router(|_| {});
+    let [old, new] = ["post/mailbox-1", "new"].map(|home| it.path().join(home));
+    fs::create_dir(&new).unwrap();
+    for file in ["identity.key", "genesis.bin", "node.toml"] {
+        fs::copy(old.join(file), new.join(file)).unwrap();
+    }
+    point.send((start_inside(&mut it, "new"), cuts)).unwrap();
+    it
+}
+
+#[test]
+fn a_running_replica_gives_way_once_its_address_leads_to_another_with_its_key() {
+    let it = with_a_rebuilt_replica(true);
+    eventually("the new is ready", || it.own_status("new")["ready"] == true);
+    eventually("the old has no links", || has_no_links(&it, "post/mailbox-1"));
+}
+
+#[test]
+#[should_panic(expected = "the old server keeps its links")]
+fn so_it_does_while_its_earlier_callers_stay_on_the_line() {
+    let it = with_a_rebuilt_replica(false);
+    thread::sleep(std::time::Duration::from_secs(8));
+    assert!(has_no_links(&it, "post/mailbox-1"), "the old server keeps its links");
+}
+
+#[test]
+fn finish_leaves_an_exported_genesis_in_a_folder_of_keys() {
+    let it = found(0);
+    it.step("rekey --keys keys-ben --out new-ben");
+    it.step(&format!("submit --wait {GENESIS} new-ben/seat.petition"));
+    it.step(&format!("export {GENESIS} --out keys-ada/genesis.bin"));
+    let held = || fs::read(it.path().join("keys-ada/genesis.bin")).unwrap();
+    let exported = held();
+    fs::remove_file(it.path().join("keys-ada/beacon.key")).unwrap();
+    it.refused("coalition rekey --keys keys-ada --out new-ada", "coalition finish");
+    it.step("finish --keys keys-ada --out again ceremony");
+    assert!(held() == exported);
+    it.step("rekey --keys keys-ada --out new-ada");
 }
 
 #[test]
@@ -378,6 +474,7 @@ fn a_stolen_replica_moves_only_with_a_new_key() {
     let stolen = std::mem::replace(&mut at[1], it.address());
     let submit = || format!("{} --stolen {stolen}", petition_for(&it, &at));
     it.refused(&submit(), "mailbox-2");
+    it.refused(&submit().replace(&stolen, "mistyped:1"), "no replica is listed at");
     fs::remove_dir_all(it.path().join("post/mailbox-2")).unwrap();
     passes(it.path(), &submit());
 }

@@ -260,9 +260,8 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
             it.refused(&hasty, "doesn't answer");
             it.stop("left");
             let settings = fs::read(it.path().join(&home).join("node.toml")).unwrap();
-            // It says so only once it has all that the running peer does.
-            start_with_anothers_key(it, &settings, |status| {
-                status["problems"].to_string().contains("can't reach a replica that may hold mail")
+            start_with_anothers_key(it, &settings, |it| {
+                assert_comes_to_have_no_links(it, "mistake")
             });
         }
         it.stop(&home);
@@ -284,7 +283,13 @@ fn move_the_mailbox(it: &mut Coalition, mut at: [String; 3]) {
     // With both peers running, only its address keeps this one from being ready.
     // The true one is stopped, or its later writes would make this disk seem put back.
     it.stop("post/mailbox-2");
-    start_with_anothers_key(it, &old_settings, |status| status["caught_up"] == true);
+    start_with_anothers_key(it, &old_settings, |it| {
+        eventually("it has copied the mail and the keys", || {
+            let status = it.own_status("mistake");
+            assert_ne!(status["ready"], true);
+            status["caught_up"] == true && status["key_periods"].as_u64() > Some(0)
+        });
+    });
     it.start("post/mailbox-2");
     let list = "desk --home desk --name editor --passphrase-file desk.phrase list";
     eventually("the desk follows its replicas", || {
@@ -308,8 +313,24 @@ fn restart_at_the_old_address(it: &mut Coalition, home: &str, settings: &[u8]) {
     }
 }
 
-/// A server is given the wrong replica's key, while that replica runs where it is listed.
-fn start_with_anothers_key(it: &mut Coalition, settings: &[u8], has_copied: fn(&Value) -> bool) {
+/// Two servers with one key would take links from each other in turn, so it takes many looks in a row.
+pub fn has_no_links(it: &Coalition, home: &str) -> bool {
+    (0..25).all(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let said = run(it.path(), &format!("status --home {home}")).stdout;
+        String::from_utf8_lossy(&said).contains("to 0 servers")
+    })
+}
+
+pub fn assert_comes_to_have_no_links(it: &Coalition, home: &str) {
+    eventually("it has no links", || {
+        assert_ne!(it.own_status(home)["ready"], true);
+        has_no_links(it, home)
+    });
+}
+
+/// A server is given the wrong replica's key.
+fn start_with_anothers_key(it: &mut Coalition, settings: &[u8], check: fn(&Coalition)) {
     let home = it.path().join("mistake");
     fs::create_dir(&home).unwrap();
     fs::write(home.join("node.toml"), settings).unwrap();
@@ -322,11 +343,7 @@ fn start_with_anothers_key(it: &mut Coalition, settings: &[u8], has_copied: fn(&
         assert!(!said.contains("state      ready"), "{said}");
         said.contains("its key is listed at")
     });
-    eventually("it has copied the mail and the keys", || {
-        let status = it.own_status("mistake");
-        assert_ne!(status["ready"], true);
-        has_copied(&status) && status["key_periods"].as_u64() > Some(0)
-    });
+    check(it);
     assert_eq!(it.doctor("mistake", "ports")["result"], "fail");
     it.stop("mistake");
     fs::remove_dir_all(home).unwrap();

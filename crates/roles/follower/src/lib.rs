@@ -65,7 +65,7 @@ pub struct Follower {
     /// Where the first certified directory since the start lists this replica.
     first_listed: Option<Address>,
     has_moved: bool,
-    is_shut: bool,
+    reach: Reach,
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
     heard: BTreeMap<NodeId, Heard>,
@@ -92,6 +92,15 @@ struct Heard {
     fetched: Option<(Digest, Digest)>,
 }
 
+/// Which servers it has links with.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Full,
+    /// It dials none.
+    Callers,
+    Nobody,
+}
+
 impl Follower {
     /// Reads the files `directory-*`, `record-*`, `key-ring`, `last-time` and `wall-error`, and admits the
     /// servers that they list.
@@ -115,7 +124,7 @@ impl Follower {
             is_caught_up: false,
             first_listed: None,
             has_moved: false,
-            is_shut: false,
+            reach: Reach::Full,
             others: Vec::new(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
@@ -270,9 +279,13 @@ impl Follower {
         }
     }
 
-    /// While it is shut it has no link to any server, and follows the directory at public ports.
-    pub fn set_shut(&mut self, is_shut: bool, io: &mut Io) {
-        if std::mem::replace(&mut self.is_shut, is_shut) != is_shut {
+    /// Without links, it follows the directory at public ports.
+    pub fn set_reach(&mut self, reach: Reach, io: &mut Io) {
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            if reach != Reach::Full {
+                // That closes its links, and forgets where they led.
+                io.actions.push(Action::Admit(Vec::new()));
+            }
             self.admit(io);
         }
     }
@@ -474,7 +487,12 @@ impl Follower {
     fn admit(&self, io: &mut Io) {
         let all = self.others.iter().cloned().chain(self.shelf.servers());
         let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
-        let peers = peers.into_values().filter(|peer| peer.id != self.me && !self.is_shut);
+        let reached = |Peer { id, address }| match self.reach {
+            Reach::Full => Some(Peer { id, address }),
+            Reach::Callers => Some(Peer { id, address: None }),
+            Reach::Nobody => None,
+        };
+        let peers = peers.into_values().filter(|peer| peer.id != self.me).filter_map(reached);
         io.actions.push(Action::Admit(peers.collect()));
         let neighbours = self.neighbours(self.shelf.under_way());
         io.actions.push(Action::Reserve(neighbours.into_iter().collect()));

@@ -289,7 +289,7 @@ impl Machine for Mailbox {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        self.follower.set_shut(matches!(self.whereabouts, Whereabouts::Left(_)), io);
+        self.follower.set_reach(self.whereabouts.reach(), io);
         let wait = self.follower.poll(io);
         self.hears_witnesses = self.follower.hears_most_witnesses(io.now);
         self.wall_error_ms = self.follower.clock().wall_error_ms(io.now);

@@ -51,7 +51,7 @@ impl Mailbox {
             status.problems.push(outdated);
         }
         // Whatever else it would report follows from having no links.
-        if let Whereabouts::Left(why) = &self.whereabouts {
+        if let Whereabouts::Left(why) | Whereabouts::Uncalled(why) = &self.whereabouts {
             return Status { problems: vec![why.clone()], ..status };
         }
         if self.follower.has_moved() {

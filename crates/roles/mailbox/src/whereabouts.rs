@@ -3,9 +3,10 @@
 //! A replica keeps its key when it moves, and a folder can be copied to the wrong host. Either way
 //! a second process has the key, and catches up as well as the first. It must not call itself
 //! ready, or tell the witnesses that it has caught up: an operator takes both as leave to erase mail.
-//! One that knows that it was left behind keeps no links either. Servers use a key's newest link,
+//! Where it can tell that it is the second, it dials nobody either. Servers use a key's newest link,
 //! so it would confirm tips that the listed replica never gets.
 
+use lanternwire_follower::Reach;
 use lanternwire_machine::{Address, Disk};
 use lanternwire_store::{Error, snapshot};
 
@@ -22,11 +23,21 @@ pub enum Whereabouts {
     At(Address),
     /// With what its operator is told.
     Elsewhere(String),
+    /// Likewise, while it waits for a call to show that its listed address leads here.
+    Uncalled(String),
     /// Likewise, if this disk was at an address that its key has moved from.
     Left(String),
 }
 
 impl Whereabouts {
+    pub(crate) fn reach(&self) -> Reach {
+        match self {
+            Self::AsListed | Self::Unknown | Self::At(_) | Self::Elsewhere(_) => Reach::Full,
+            Self::Uncalled(_) => Reach::Callers,
+            Self::Left(_) => Reach::Nobody,
+        }
+    }
+
     /// Where this disk was last known to be.
     pub fn load(disk: &mut dyn Disk) -> Option<Address> {
         snapshot::salvage(disk, FILE, 1).ok().flatten()
@@ -55,7 +66,7 @@ impl Mailbox {
             Whereabouts::At(address) => {
                 self.listed_at() == Some(address) && !self.follower.has_moved()
             }
-            Whereabouts::Unknown | Whereabouts::Elsewhere(_) | Whereabouts::Left(_) => false,
+            _ => false,
         }
     }
 }

@@ -247,7 +247,10 @@ impl Links {
                 self.add(stream, State::Stranger(net.origin(caller)), false, net)
             });
             match added {
-                Ok(slot) => self.make_room(slot, net),
+                Ok(slot) => {
+                    net.traffic.knocks += 1;
+                    self.make_room(slot, net)
+                }
                 Err(error) if would_block(&error) => self.knocked = false,
                 Err(error) => {
                     tracing::warn!("can't accept a server's connection: {error}");
