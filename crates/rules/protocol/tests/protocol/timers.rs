@@ -35,7 +35,7 @@ fn table() -> String {
         ("both ends of a link", "The step that it owes", format!("{} awake, or {} for step 6", rounds(schedule.link_time(Step::LAST)), rounds(schedule.link_time(Step::DELIVERED))), "Sign a notice, and grant no round while it stands"),
         ("relay, witness", "The limits of steps 1 to 10", format!("`r` + {} to `r` + {}, a round apart", Schedule::limit(R, Step::FIRST), Schedule::limit(R, Step::LAST)), "Nobody signs the step any more, and the batch is lost"),
         ("relay", "Between reminders", rounds(schedule.nudge()).to_string(), "Repeats its newest step, and asks for what it is owed. The exit tries another replica, or a mate"),
-        ("exit", "A mailbox", format!("1 unhindered, or {} awake if it failed last time, and {} more for 6 MB of slices. Never past step 6's limit", rounds(schedule.nudge()), rounds(schedule.transit(6_000_000))), "Signs a notice for the slice, and returns the rest"),
+        ("exit", "A mailbox", format!("1 unhindered, or {} awake if it failed last time, and {} more for 6 MB of slices. Earlier batches' slices add their transit, if they were still awaited from mailboxes that aren't down. Never past step 6's limit", rounds(schedule.nudge()), rounds(schedule.transit(6_000_000))), "Signs a notice for the slice, and returns the rest"),
         ("anyone", "Delivery", format!("`r` + {}", Schedule::DELIVERY_ROUNDS), "The packet has arrived, or is owed a verdict, which its phone has by `r` + 12"),
         ("entry", "Answers held for phones", format!("the end of `r` + {}, or of the round after they came", Schedule::OVERDUE_FROM / 100), "Only the verdict can be shown"),
         ("phone", "An answer that a witness says is back", (f64::from(Schedule::LAST_CALL) / 100.0).to_string(), "Complains"),
