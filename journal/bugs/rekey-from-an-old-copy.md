@@ -15,3 +15,5 @@
 **Cost.** An authority's `earlier.key` grows by 32 KiB for each change, up to 64 of them. It holds only numbers that can't be listed after its own. A key that an earlier release made can't be found. If the share is sealed to such a key, the seat still votes, and its status asks for `--renew-seed-key`.
 
 **Tests.** `an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share`. `a_copy_that_has_missed_two_changes_of_keys_still_signs_stands_in_and_keeps_the_share` and `an_old_copy_that_is_told_of_no_later_keys_keeps_the_share_too` fail with the first fix.
+
+A model tester of this fix found that `endorse` from an old copy still signed a charter with replaced keys, since it went by the folder alone. It now goes by the export too, as `rekey` does, and the same test shows it.

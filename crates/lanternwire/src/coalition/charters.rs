@@ -247,7 +247,7 @@ pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
     let told = describe(&network, &motion)?;
     if let Some(own) = own {
         ensure!(
-            old_keys || keys.own_seat()?.serial <= own.body.serial,
+            old_keys || keys.latest_seat(&network.known())?.serial <= own.body.serial,
             "it lists your keys number {}, which you have replaced since, so it would renew them. \
              Have it proposed again once your `rekey` has taken effect. If they are safe, give \
              --old-keys",

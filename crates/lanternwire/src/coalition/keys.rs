@@ -144,6 +144,12 @@ impl Keys<'_> {
         Ok(known.seats.iter().find(|seat| seat.signer == root).map(|seat| seat.body.clone()))
     }
 
+    /// The folder's own, unless this is an old copy and `known` lists later keys.
+    pub(super) fn latest_seat(&self, known: &Roster) -> Result<Seat> {
+        let own = self.own_seat()?;
+        Ok(self.listed_seat(known)?.filter(|it| it.serial >= own.serial).unwrap_or(own))
+    }
+
     /// The seeds of every authority key that may have had one of these numbers, the folder's own first.
     /// Another copy of the folder may have made the one that took effect.
     fn authority_seeds(&self, numbers: Range<u32>) -> Result<Vec<Secret>> {
@@ -371,8 +377,7 @@ impl Rekey {
             self.keys.display()
         );
         let unfinished = Unfinished::new(["authority", "witness"].map(|it| self.out.join(it)))?;
-        let own = keys.own_seat()?;
-        let old = keys.listed_seat(&known)?.filter(|it| it.serial >= own.serial).unwrap_or(own);
+        let old = keys.latest_seat(&known)?;
         let witness = Endpoint {
             peers: self.witness.unwrap_or(old.witness_address.peers),
             public_port: self.public_port.unwrap_or(old.witness_address.public_port),

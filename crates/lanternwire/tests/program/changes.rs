@@ -196,9 +196,11 @@ fn an_old_copy_of_a_seats_keys_rekeys_it_where_it_is_and_with_its_share() {
 #[test]
 fn a_copy_that_has_missed_two_changes_of_keys_still_signs_stands_in_and_keeps_the_share() {
     let (mut it, _) = with_an_old_copy();
+    it.step(&format!("amend {GENESIS} --out early"));
     it.step("rekey --keys keys-ada --out second");
     it.step(&format!("submit --wait {GENESIS} second/seat.petition"));
     it.step(&format!("export {GENESIS} --out copy/genesis.bin"));
+    it.refused("coalition endorse --keys copy early", "--old-keys");
     it.step("stand-in --keys copy --number 2 --out stand-in");
     let key = |home| fs::read(it.path().join(home).join("identity.key")).unwrap();
     assert!(key("stand-in") == key("second/authority"));
