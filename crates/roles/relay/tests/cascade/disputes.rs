@@ -362,7 +362,7 @@ fn a_relay_whose_line_loses_packets_pleads_that_before_a_dispute_counts_and_disp
         assert_eq!(rig.tap().setbacks, plea.into_iter().collect());
         assert!(!rig.tap().disputes.contains_key(&rig.id(hop)));
     };
-    at_each([0, 2, 4], |hop| on_each(24..40, |seed| case(hop, seed)));
+    at_each([0, 2, 4], |hop| on_each((1..2).chain(24..40), |seed| case(hop, seed)));
 }
 
 #[test]

@@ -354,7 +354,7 @@ impl Tally {
 }
 
 /// Runs a case on each of these seeds side by side, and names all that fail.
-pub fn on_each(seeds: std::ops::Range<u64>, case: impl Fn(u64) + Copy + Send) {
+pub fn on_each(seeds: impl Iterator<Item = u64>, case: impl Fn(u64) + Copy + Send) {
     let failed = std::thread::scope(|scope| {
         let runs = Vec::from_iter(seeds.map(|seed| (seed, scope.spawn(move || case(seed)))));
         Vec::from_iter(runs.into_iter().filter_map(|(seed, run)| run.join().err().map(|_| seed)))

@@ -184,7 +184,7 @@ fn answers_that_come_without_their_receipts_are_asked_for_again_at_once() {
 
 #[test]
 fn two_second_pauses_on_every_relay_in_turn_cut_no_link() {
-    on_each(21..33, pause_every_relay_in_turn);
+    on_each((1..2).chain(21..33), pause_every_relay_in_turn);
 }
 
 fn pause_every_relay_in_turn(seed: u64) {

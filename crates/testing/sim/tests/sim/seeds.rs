@@ -89,13 +89,17 @@ fn a_seed_that_meets_a_known_issue_by_chance_fails_for_no_other_cause() {
 /// the same run with a liar that speaks has no such stall.
 #[test]
 fn an_epoch_runs_over_while_one_seat_of_four_is_silent_and_others_restart() {
-    let silent = include_str!("../seeds/kept-out/9000132.toml");
     let is_kept_out = |scenario: &str| {
         let report = Simulation::of(scenario).finish();
         report.assert_passed();
         report.notes.iter().any(|note| note.contains("kept a restarted seat out"))
     };
-    assert!(is_kept_out(silent) && !is_kept_out(&silent.replace("\"silent\"", "\"censor\"")));
+    for silent in [
+        include_str!("../seeds/kept-out/9000132.toml"),
+        include_str!("../seeds/kept-out/300002308.toml"),
+    ] {
+        assert!(is_kept_out(silent) && !is_kept_out(&silent.replace("\"silent\"", "\"censor\"")));
+    }
 }
 
 #[test]

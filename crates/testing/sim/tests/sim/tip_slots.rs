@@ -71,7 +71,7 @@ fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
         });
         if skimming == 2 { simulation.finish().broken } else { Vec::new() }
     };
-    let failures = run_seeds(12..200, threads(), run);
+    let failures = run_seeds(12..600, threads(), run);
     assert_eq!(Vec::from_iter(failures.iter().map(ToString::to_string)), [""; 0]);
 }
 

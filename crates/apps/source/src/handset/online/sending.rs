@@ -123,6 +123,7 @@ fn a_tip_that_all_left_is_not_called_failed_for_want_of_an_answer_even_if_it_lef
     rig.run(7 * ERA + 60);
     rig.start();
     rig.until(60, "it has gone again", |rig| rig.thread(0).leaving() == 0);
+    assert_eq!(rig.state(), Progress::Stored);
     rig.run(20);
     assert_eq!((rig.state(), rig.tips().len()), (Progress::Stored, 1));
 }
