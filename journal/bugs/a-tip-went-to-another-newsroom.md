@@ -8,5 +8,5 @@
 - **Earlier vaults** have only the root key, as the tester saw on reading the fix. There, another key counts as a stranger's unless the directory marks it as a replacement. So a key that was replaced under rules 4, since the last unlock, ends such a conversation too.
 - **The page's form** posted the number alone, as a second tester showed, so a tip that was being typed while the phone caught up went to the stranger. A choice now carries a print of the name that was shown, and a mismatch keeps the text and asks again.
 - **Cost.** Such a newsroom ends a conversation if it changes both its name and its root key between two unlocks. The vault keeps about 40 bytes more for each such conversation.
-- **What is left.** A restore phrase has only the number. A conversation that is restored after such a roll-back shows the other newsroom's name, and has no text to send again. A saved draft has only the number too, and opens with the other newsroom named as its choice. An app that calls `send` with a number must take it from a fresh list.
+- **What is left.** A restore phrase has only the number. A conversation that is restored after such a roll-back shows the other newsroom's name, and has no text to send again. A saved draft has only the number too, and opens with the other newsroom named as its choice: `nor_does_a_saved_draft_pass_to_that_newsroom` is expected to fail. An app that calls `send` with a number must take it from a fresh list.
 - **Tests.** `no_tip_goes_to_the_newsroom_that_gets_its_own_ones_number_…`, which fails without the fix, its twin, and `a_vault_of_the_fifth_release_tells_…`. The form has `test_no_tip_goes_to_a_newsroom_that_has_taken_…`.

@@ -108,6 +108,18 @@ fn epochs_go_on_while_one_authority_after_another_restarts() {
 }
 
 #[test]
+#[should_panic(expected = "epochs that ran over")]
+fn an_epoch_ends_in_time_once_two_seats_are_back_though_relays_keep_draining() {
+    Simulation::of(include_str!("seats-amid-drains.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "sound relays that rested alone")]
+fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
+    Simulation::of(include_str!("busy-entry.toml")).finish().assert_passed();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
     assert_eq!(report(), report());

@@ -224,6 +224,23 @@ fn no_tip_goes_to_the_newsroom_that_gets_its_own_ones_number_after_a_roll_back()
 }
 
 #[test]
+#[should_panic(expected = "the draft is now for another newsroom")]
+fn nor_does_a_saved_draft_pass_to_that_newsroom() {
+    let mut rig = after_writing_to_a_latecomer(|rig, _, copies| {
+        rig.start();
+        let (newsroom, text) = (Some(LATER.0), "for the Post".into());
+        let draft = crate::Draft { newsroom, text, ..Default::default() };
+        rig.with(|phone, io| phone.keep_draft(draft, None, io)).unwrap();
+        rig.run(20);
+        rig.stop();
+        rig.put_servers_back(copies);
+        rig.admit_on(None, (LATER, "The Gazette"), None);
+    });
+    let drafts = rig.with(|phone, _| phone.drafts()).unwrap();
+    assert_ne!(drafts[0].newsroom, Some(LATER.0), "the draft is now for another newsroom");
+}
+
+#[test]
 fn it_does_go_again_to_its_own_newsroom_under_a_new_root_with_or_without_a_roll_back() {
     for is_put_back in [false, true] {
         let rig = after_writing_to_a_latecomer(|rig, root, copies| {
