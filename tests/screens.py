@@ -35,4 +35,4 @@ class Screens:
 
     def newsroom(self) -> str:
         until(lambda: "Connecting" not in self.get() and "not reachable" not in self.get("write"))
-        return re.findall(r'option value="(\d+)"', self.get("write"))[0]
+        return re.findall(r'option value="([^"]+)"', self.get("write"))[0]
