@@ -1,20 +1,19 @@
 """Chromium, and a source and an editor who each have it open on the demo."""
 
-import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from playwright.sync_api import Browser, Error, Page, expect, sync_playwright
+from playwright.sync_api import BrowserType, Error, Page, expect, sync_playwright
 
 from newsroom import COLLEAGUE, Newsroom
 from terminal import Demo, Phone
 
 from .desk_steps import enter
 from .source_steps import SMALL
-from .steps import Visit, sign_in
+from .steps import Visit, close, launch, sign_in
 from .timing import Calendar
 
 PATIENCE_MS = 60_000
@@ -22,34 +21,34 @@ expect.set_options(timeout=PATIENCE_MS)
 
 
 @pytest.fixture(scope="package")
-def browser() -> Iterator[Browser]:
+def chromium() -> Iterator[BrowserType]:
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        yield playwright.chromium
 
 
 @pytest.fixture
-def visit(browser: Browser) -> Iterator[Visit]:
-    """Opens a page in a profile of its own. An error or a load from elsewhere fails the test."""
-    contexts, errors, strays = [], list[Error](), list[str]()
+def visit(chromium: BrowserType) -> Iterator[Visit]:
+    """Opens a page in a browser of its own. An error or a load from elsewhere fails the test."""
+    pages, errors, strays = [], list[Error](), list[str]()
 
     def open_page(url: str, **options: Any) -> Page:
         origin = "/".join(url.split("/")[:3]) + "/"
-        context = browser.new_context(**options)
+        context = launch(chromium).new_context(**options)
         context.set_default_timeout(PATIENCE_MS)
-        contexts.append(context)
         context.on("weberror", lambda event: errors.append(event.error))
         context.on("request", lambda sent: strays.extend([sent.url] * (origin not in sent.url)))
         # A test that fails shows these, by which a race can be told from a page that hangs.
         context.on("request", lambda sent: print(f"{time.time():.3f} {sent.method} {sent.url}"))
         context.on("response", lambda got: print(f"{time.time():.3f} {got.status} {got.url}"))
         page = context.new_page()
+        pages.append(page)
         page.on("dialog", lambda dialog: dialog.accept())
         page.goto(url)
         return page
 
     yield open_page
-    for context in contexts:
-        context.close()
+    for page in pages:
+        close(page)
     assert errors == [] and strays == []
 
 

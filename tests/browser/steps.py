@@ -1,13 +1,24 @@
 """What people do on the pages. SCREENSHOTS names a folder for pictures."""
 
 import os
+import shutil
 from collections.abc import Callable
 
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Browser, BrowserType, Page, expect
 
 from support import until
 
 Visit = Callable[..., Page]
+
+
+def launch(chromium: BrowserType) -> Browser:
+    return chromium.launch(executable_path=shutil.which("chromium"))
+
+
+def close(page: Page) -> None:
+    """Ends its whole browser. Closing a tab or a profile while it navigates can hang for good."""
+    assert page.context.browser is not None
+    page.context.browser.close()
 
 
 def shoot(page: Page, name: str) -> None:

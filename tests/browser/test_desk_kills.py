@@ -14,7 +14,7 @@ from playwright.sync_api import Page, expect
 from newsroom import COLLEAGUE, Newsroom
 
 from .desk_steps import click, enter
-from .steps import Visit, sign_in
+from .steps import Visit, close, sign_in
 
 NEW = "five words that are new"
 
@@ -32,7 +32,7 @@ class Ordeal:
             page = enter(self.visit(url), self.newsroom)
             page.goto(url + (f"?thread={self.id}" if path is None else path))
             yield page
-        page.close()
+        close(page)
 
     def press(self, *buttons: str) -> None:
         with self.life() as page:

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
-from playwright.sync_api import Browser, Page, expect
+from playwright.sync_api import BrowserType, Page, expect
 
-from .steps import Visit, sign_in, start
+from .steps import Visit, launch, sign_in, start
 
 
 @pytest.fixture
@@ -31,10 +31,11 @@ def neighbour() -> Iterator[tuple[str, list[str]]]:
 
 @pytest.mark.parametrize("scripts", [True, False])
 def test_another_local_page_gets_no_cookie_and_no_address(
-    browser: Browser, demo: dict[str, str], neighbour: tuple[str, list[str]], scripts: bool
+    chromium: BrowserType, demo: dict[str, str], neighbour: tuple[str, list[str]], scripts: bool
 ) -> None:
     address, heard = neighbour
-    with browser.new_context(java_script_enabled=scripts) as context:
+    with launch(chromium) as browser:
+        context = browser.new_context(java_script_enabled=scripts)
         page = context.new_page()
         page.goto(demo["desk_url"])
         sign_in(page, demo["desk_name"], demo["desk_passphrase"])

@@ -11,7 +11,7 @@ from support import until
 from terminal import Demo, Phone, answer, at_desk, found, frozen
 
 from .source_steps import SMALL, address, begin_conversation, expect_draft, second_tab, unlock
-from .steps import Visit, press, send, settle, shoot, start, type_phrase, words, write
+from .steps import Visit, close, press, send, settle, shoot, start, type_phrase, words, write
 from .timing import IDLE_LIMIT, Calendar, click_over_and_over
 
 DRAFT = "\nHalf a thought, </textarea> and\nthe rest"
@@ -222,7 +222,7 @@ def test_a_conversation_opens_at_its_new_reply_whose_badge_then_clears(
         answer(demo, word, "Down here")
         unlock(page, owner)
         expect(page.get_by_text("new reply")).to_be_visible()
-        page.close()
+        close(page)
 
         page = unlock(visit(url, viewport=SMALL, java_script_enabled=scripts), owner)
         page.click("a.thread")
@@ -300,7 +300,7 @@ def test_a_reply_below_the_screen_is_not_seen_and_outlasts_a_clearing(
     for _ in range(3):
         page.wait_for_event("response", lambda it: "/live-1" in it.url)
     other.reload()
-    page.close()
+    page.goto("about:blank")
     press(other, "Clear them")
     expect(other.locator("article")).to_have_text(["Out of sight" + demo["newsroom"]])
     expect(other.locator("[data-unseen]")).to_have_count(0)

@@ -7,7 +7,7 @@ from pathlib import Path
 from urllib.parse import quote_plus
 
 import pytest
-from playwright.sync_api import Browser, Page, expect
+from playwright.sync_api import BrowserType, Page, expect
 
 from support import until
 from terminal import Demo, Phone, answer
@@ -231,10 +231,10 @@ def test_a_lock_that_is_pressed_while_the_link_is_cut_locks_once_it_is_back(page
 
 
 def test_a_form_that_gets_no_answer_leaves_nothing_in_the_browsers_files(
-    browser: Browser, owner: Phone, demo: Demo, tmp_path: Path
+    chromium: BrowserType, owner: Phone, demo: Demo, tmp_path: Path
 ) -> None:
     profile, text = tmp_path / "profile", "A walrus in the vault"
-    launch = browser.browser_type.launch_persistent_context
+    launch = chromium.launch_persistent_context
     program = shutil.which("chromium")
     with launch(profile, executable_path=program, java_script_enabled=False) as context:
         door, editor = context.new_page(), context.new_page()
