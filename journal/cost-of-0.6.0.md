@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost a packet
 
-Nothing that three runs can show, but for a fiftieth of a round in the slowest waits, and perhaps 6% at a mailbox. Each bug's own file has its other costs.
+The lab's phone takes over a quarter more computing. A mailbox may take 6% to 12% more, the relays up to 7% more, and the slowest waits may be a little longer, but three runs can't settle those. Each bug's own file has its other costs.
 
 We ran `lanternwire-lab run small.toml` on release builds, in turn, on 32 cores that did nothing else. Every run confirmed all packets and kept every promise.
 
@@ -19,6 +19,19 @@ A later pair of builds, run the same way, also confirmed everything. A mailbox m
 | A mailbox, µs a packet | 246, 254, 246 | 276, 261, 253 |
 | The 99th percentile of waits, in rounds | 1.22, 1.24, 1.23 | 1.25, 1.23, 1.22 |
 | A middle relay's bytes for each packet | 5,751, 5,778, 5,742 | 5,734, 5,766, 5,751 |
+
+The last pair also confirmed everything and kept every promise. By medians the relays cost 7% more, a mailbox 12% and the lab's phone 28%. Only the phone's ranges don't overlap. We didn't record it for the earlier pairs, and haven't traced which change costs it.
+
+| Measure | 0.5.0 | da3b8576 |
+| --- | --- | --- |
+| Five relays, µs a packet | 762, 863, 689 | 869, 816, 733 |
+| A mailbox, µs a packet | 237, 268, 222 | 290, 265, 240 |
+| The lab's phone, µs a packet | 337, 381, 295 | 434, 430, 395 |
+| The median wait, in rounds | 0.88, 0.97, 0.85 | 0.99, 0.93, 0.88 |
+| The 99th percentile of waits, in rounds | 1.21, 1.35, 1.19 | 1.71, 1.28, 1.22 |
+| A middle relay's bytes for each packet | 5,763, 5,756, 5,753 | 5,769, 5,747, 5,737 |
+
+These runs were noisier, since the cores were virtual and their host was busy. In all they waited for it 49 s in the second run of 0.5.0, 74 s and 10 s in the first two of da3b8576, and under 1 s in each other run. A pair of runs to warm up, which also waited under 1 s, gave 711 and 810 µs for the relays, 222 and 265 for a mailbox, 308 and 425 for the phone, and 1.17 and 1.25 rounds at the 99th percentile.
 
 ## Under siege
 
