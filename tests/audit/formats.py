@@ -108,7 +108,11 @@ def card_terms(reader: Reader) -> Value:
 
 def founding_version(reader: Reader) -> int:
     """Any but the first follows four bytes of FF."""
-    return reader.take(5)[4] if reader.data.startswith(b"\xff" * 4, reader.at) else 1
+    if not reader.data.startswith(b"\xff" * 4, reader.at):
+        return 1
+    version = reader.take(5)[4]
+    require(version > 1, "only later versions are stated")
+    return version
 
 
 def decode(shape: Shape, message: bytes) -> Any:

@@ -14,7 +14,7 @@ import pytest
 from support import LAB
 
 from .claims import Batch, Fate, convicts
-from .formats import DOCUMENT_HEAD, RESPONSE, Reader, Value, decode
+from .formats import DOCUMENT_HEAD, RESPONSE, Broken, Reader, Value, decode, founding_version
 from .host import starved_rounds
 from .lab import Json, Run, observe
 from .phones import Try
@@ -390,3 +390,9 @@ def test_a_repair_goes_back_to_the_draw_only_past_its_ration(
     epochs[2].rebuilt = rebuilt
     found = check_repairs(epochs, audit.params, Counter())["false repair"]
     assert len([one for one in found if one.startswith("epoch 3")]) == faults
+
+
+@pytest.mark.parametrize("version", [0, 1])
+def test_a_genesis_may_state_only_a_later_version(version: int) -> None:
+    with pytest.raises(Broken, match="only later versions"):
+        founding_version(Reader(b"\xff" * 4 + bytes([version])))
