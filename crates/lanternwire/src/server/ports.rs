@@ -95,9 +95,9 @@ fn is_own(found: &[SocketAddr], listen: SocketAddr) -> bool {
 fn anothers(address: &Address, listen: SocketAddr) -> String {
     format!(
         "its key is listed at {address}, but it listens on {listen} of this machine, and no server \
-         has called it. If another server is at that address, this is a copy of that one's folder: \
-         stop it, and use the folder that was made for this address. If a router forwards it here, \
-         wait for a call"
+         has called it. A replica confirms no tip until one has. If another server is at that \
+         address, this is a copy of that one's folder: stop it, and use the folder that was made \
+         for this address. If a router forwards it here, wait for a call"
     )
 }
 

@@ -34,6 +34,10 @@ const STOP_GRACE: Duration = Duration::from_secs(120);
 /// address, which take four rounds or more, and for good if something answers there.
 const UNCALLED_LOOKS: u64 = 16;
 
+/// Its peers may all be waiting too. So one that has been at its address before then dials for so many
+/// looks, and waits again.
+const DIALLING_LOOKS: u64 = 48;
+
 pub fn run(home: &Home) -> Result<()> {
     lanternwire_node::ignore_hangups()?;
     let (network, identity) = (home.network.clone(), home.identity.clone());
@@ -169,9 +173,10 @@ fn watch_whereabouts(
                         true => has_a_rival(replica, &listed, pause)?,
                         false => lanternwire_node::connect(&listed, 2 * pause).is_ok(),
                     };
+                let has_waited = looks % (UNCALLED_LOOKS + DIALLING_LOOKS) > UNCALLED_LOOKS;
                 match (is_answered, was_here) {
                     (false, true) => known,
-                    (false, false) if looks > UNCALLED_LOOKS => Whereabouts::Elsewhere(why),
+                    (false, false) if last.is_some() && has_waited => Whereabouts::Elsewhere(why),
                     _ => Whereabouts::Uncalled(why),
                 }
             }

@@ -329,12 +329,12 @@ pub fn assert_comes_to_have_no_links(it: &Coalition, home: &str) {
     });
 }
 
-/// A server is given the wrong replica's key.
+/// A server is given the wrong replica's key, and its note of where it has been.
 fn start_with_anothers_key(it: &mut Coalition, settings: &[u8], check: fn(&Coalition)) {
     let home = it.path().join("mistake");
-    fs::create_dir(&home).unwrap();
+    fs::create_dir_all(home.join("data")).unwrap();
     fs::write(home.join("node.toml"), settings).unwrap();
-    for file in ["identity.key", "genesis.bin"] {
+    for file in ["identity.key", "genesis.bin", "data/address"] {
         fs::copy(it.path().join("post/mailbox-2").join(file), home.join(file)).unwrap();
     }
     it.start("mistake");

@@ -7,7 +7,7 @@
 //! - A slice costs the same messages and syncs however many of its packets are cells.
 //! - After any start or any loss, it compares all that it holds with its peers before it answers.
 //! - After a failed write or a silence it catches up again first, or its table could be old.
-//! - While its writes fail it answers nothing.
+//! - While its writes fail it answers nothing, nor until it knows that it is at its listed address.
 //! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
@@ -126,6 +126,8 @@ struct Replica {
     receipts: Receipts,
     commits: Commits,
     peers: Vec<CatchUp>,
+    /// Another process may be the one that is listed under its key, so this one only copies.
+    is_unplaced: bool,
     /// Whether it has had all that its peers would hand over, since its start or its last loss.
     caught_up: bool,
     /// Whether it has had all that those which answer hold, and has missed nothing of theirs since.
@@ -298,6 +300,7 @@ impl Machine for Mailbox {
         }
         let is_whole = self.replica.as_ref().is_some_and(Replica::has_caught_up);
         self.follower.set_caught_up(is_whole && self.is_where_listed(), io);
+        let is_unplaced = !self.is_at_its_address();
         let Some(replica) = &mut self.replica else {
             if self.unopened.is_none()
                 && let Err(error) = self.retired.tidy(&self.follower, io)
@@ -306,6 +309,7 @@ impl Machine for Mailbox {
             }
             return wait;
         };
+        replica.is_unplaced = is_unplaced;
         if replica.ring_digest != self.follower.keys_digest() {
             replica.heed(&mut self.follower, io);
         }
@@ -371,6 +375,7 @@ impl Replica {
             receipts: Receipts::open(io.disk, round)?,
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
+            is_unplaced: true,
             caught_up: false,
             is_whole: false,
             had_all: io.now.steady,

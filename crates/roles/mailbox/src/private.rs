@@ -35,7 +35,9 @@ impl Replica {
         }
         self.keep_time(follower, io);
         let (params, newsroom) = (self.params, (follower.network().id(), self.mailbox, self.root));
-        match (Talk::decode(private), peer) {
+        let talk = Talk::decode(private)
+            .filter(|talk| !self.is_unplaced || peer.is_some() && asks_nothing(talk));
+        match (talk, peer) {
             (Some(Talk::Cells { id, round, cells }), _) => {
                 self.stage_cells((round, cells), Waiter::Copy { from, id }, io)
             }
@@ -221,4 +223,10 @@ impl Replica {
             }
         }
     }
+}
+
+/// Whether a peer's message only serves this replica's own copying.
+fn asks_nothing(talk: &Talk) -> bool {
+    use Talk::{Fetched, Keys, Listing, Note, Page, Tabled};
+    matches!(talk, Listing(_) | Fetched { .. } | Page { .. } | Note(_) | Keys { .. } | Tabled)
 }

@@ -29,6 +29,7 @@ impl Replica {
         let (mut cells, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
         self.backlog.keep_time(self.totals.round, io.now.awake);
         let able = self.may_answer()
+            && !self.is_unplaced
             && !self.is_outdated
             && self.backlog.waiting() > 0
             && !self.commits.is_full();

@@ -3,8 +3,8 @@
 //! A replica keeps its key when it moves, and a folder can be copied to the wrong host. Either way
 //! a second process has the key, and catches up as well as the first. It must not call itself
 //! ready, or tell the witnesses that it has caught up: an operator takes both as leave to erase mail.
-//! Where it can tell that it is the second, it dials nobody either. Servers use a key's newest link,
-//! so it would confirm tips that the listed replica never gets.
+//! Nor may it answer anyone, until its listed address is known to lead to it. Servers use a key's
+//! newest link, so it would confirm tips that the listed replica never gets.
 
 use lanternwire_follower::Reach;
 use lanternwire_machine::{Address, Disk};
@@ -21,9 +21,10 @@ pub enum Whereabouts {
     AsListed,
     Unknown,
     At(Address),
-    /// With what its operator is told.
+    /// No call has shown that its listed address leads here. It dials, but only to copy its peers
+    /// and to publish its keys. With what its operator is told.
     Elsewhere(String),
-    /// Likewise, while it waits for a call to show that its listed address leads here.
+    /// Likewise, while it dials nobody, so that they must call.
     Uncalled(String),
     /// Likewise, if this disk was at an address that its key has moved from.
     Left(String),
@@ -60,13 +61,17 @@ impl Mailbox {
         self.whereabouts = found;
     }
 
-    pub(crate) fn is_where_listed(&self) -> bool {
+    pub(crate) fn is_at_its_address(&self) -> bool {
         match &self.whereabouts {
             Whereabouts::AsListed => true,
-            Whereabouts::At(address) => {
-                self.listed_at() == Some(address) && !self.follower.has_moved()
-            }
+            Whereabouts::At(address) => self.listed_at() == Some(address),
             _ => false,
         }
+    }
+
+    /// After a move it takes a restart, since links to its old address may mislead its host.
+    pub(crate) fn is_where_listed(&self) -> bool {
+        self.is_at_its_address()
+            && (self.whereabouts == Whereabouts::AsListed || !self.follower.has_moved())
     }
 }

@@ -172,6 +172,57 @@ fn a_server_that_its_key_has_left_holds_no_tip_until_the_key_is_back() {
     assert!(claims_all(&mut rig, 12) && rig.disk_holds(old, &cell.0[..]));
 }
 
+/// Replica 2 has its links, but nothing shows that its listed address leads to it.
+fn with_one_elsewhere() -> Rig {
+    let (mut rig, _desk) = with_mail();
+    rig.world
+        .with(rig.replicas[2], |one, _| one.set_whereabouts(Whereabouts::Elsewhere("".into())));
+    rig
+}
+
+#[test]
+fn a_server_that_may_not_be_the_listed_one_helps_to_confirm_no_tip_until_it_is_known_to_be() {
+    for asked in [0, 2] {
+        let mut rig = with_one_elsewhere();
+        rig.world.kill(rig.replicas[1]);
+        rig.run(8);
+        let mut conversation = rig.conversation();
+        let tip = rig.write(&mut conversation, "later");
+        let cells = rig.cells(&tip);
+        assert!(!rig.confirms(asked, &cells), "replica {asked} confirms it");
+        rig.world.with(rig.replicas[2], |one, _| one.set_whereabouts(Whereabouts::AsListed));
+        rig.run(8);
+        assert!(rig.confirms(asked, &cells));
+    }
+}
+
+#[test]
+fn nor_does_it_open_a_slice_while_both_of_its_peers_run() {
+    let mut rig = with_one_elsewhere();
+    assert!(!rig.confirms(2, &[Payload::Loop]) && rig.confirms(0, &[Payload::Loop]));
+}
+
+#[test]
+fn an_emptied_replica_does_not_take_its_word_for_the_listed_ones() {
+    let mut rig = with_one_elsewhere();
+    let emptied = rig.replicas[0];
+    let is_ready = |rig: &mut Rig| {
+        rig.world.run_until(rig.params.rounds(16), |world| world.status(emptied)["ready"] == true)
+    };
+    rig.wipe(emptied);
+    assert!(!is_ready(&mut rig));
+    rig.world.with(rig.replicas[2], |one, _| one.set_whereabouts(Whereabouts::AsListed));
+    assert!(is_ready(&mut rig));
+}
+
+#[test]
+fn a_server_that_may_not_be_the_listed_one_still_copies_its_peers() {
+    let mut rig = with_one_elsewhere();
+    let cell = send(&mut rig, 0, "later").remove(0);
+    rig.run(12);
+    assert!(rig.disk_holds(rig.replicas[2], &cell.0[..]));
+}
+
 #[test]
 fn two_replicas_answer_within_a_round_of_their_failing_disks_recovery() {
     for eighths in 0..24 {
