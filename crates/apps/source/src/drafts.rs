@@ -3,13 +3,14 @@
 //! A draft never changes. An edit is a new draft that replaces the one that it began from, so two
 //! editors of one draft end with one each, and neither loses a word.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{MixKey, Rng, hpke};
 use lanternwire_protocol::codec;
 use rand::Rng as _;
 
+use crate::choice::Choice;
 use crate::vault::Key;
 
 /// Twice the conversations that a phone may have.
@@ -27,9 +28,13 @@ pub struct Draft {
     pub id: u64,
     /// The conversation that it continues, or none for a new tip.
     pub thread: Option<u32>,
+    /// It comes back as none once its number may stand for another newsroom.
     pub newsroom: Option<u16>,
     pub text: String,
 }
+
+/// By draft, for those whose choice [is at risk](Choice::is_at_risk).
+pub type Choices = BTreeMap<u64, Choice>;
 
 /// Where a message is written.
 #[derive(Clone, Copy)]
@@ -79,7 +84,7 @@ pub struct Late {
 }
 
 impl Late {
-    pub fn open(&self, key: &Key) -> Option<Draft> {
+    pub fn open(&self, key: &Key) -> Option<(Draft, Option<Choice>)> {
         borsh::from_slice(&hpke::open(&key.for_drafts(), INFO, &self.sealed)?).ok()
     }
 }
@@ -102,10 +107,15 @@ impl Waiting {
         self.get(id).map_or(Some(id), |late| late.saved_as)
     }
 
-    pub fn add(&mut self, draft: &Draft, replaces: Option<u64>, rng: &mut Rng) {
+    pub fn add(
+        &mut self,
+        (draft, choice): (&Draft, Option<Choice>),
+        replaces: Option<u64>,
+        rng: &mut Rng,
+    ) {
         let saved_as = replaces.and_then(|id| self.saved_form(id));
         self.late.retain(|late| Some(late.id) != replaces);
-        let sealed = hpke::seal(&self.to, INFO, &codec::bare(draft), rng);
+        let sealed = hpke::seal(&self.to, INFO, &codec::bare(&(draft, choice)), rng);
         let (id, len) = (draft.id, draft.text.len());
         self.late.push(Late { id, saved_as, len, had_no_room: false, sealed });
     }

@@ -3,6 +3,7 @@
 //! A [`Source`] runs a phone on a thread of its own and sends cover whenever its app lets it. All
 //! that would show it had been used is in the vault, which every phone has and writes alike.
 
+mod choice;
 mod connection;
 mod contents;
 mod diary;

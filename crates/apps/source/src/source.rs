@@ -23,6 +23,7 @@ use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
 pub use self::evidence::{HandOver, Picture};
+use crate::choice::Choice;
 use crate::drafts::Place;
 use crate::handset::forget;
 use crate::hosted::Hosted;
@@ -269,12 +270,22 @@ impl Source {
     /// Nothing may be confirmed to the source before [`Source::await_message`].
     pub(crate) fn queue_tip(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
         let place = Place::Tip { newsroom };
-        let text = self.with(move |phone, _| phone.check_room(place, &text).map(|()| text))?;
+        let (text, choice) = self.with(move |phone, _| {
+            phone.check_room(place, &text).map(|()| (text, phone.choice(newsroom)))
+        })?;
         leaving_no_trace(|| {
             let seed = Seed::draw(MailboxId(newsroom));
             let conversation = self.worked(seed.conversation())?;
-            self.with(|phone, io| Ok(phone.send((seed, conversation), text, io)?.0 + 1))
+            self.with(move |phone, io| {
+                // The phone may have caught up during the work.
+                phone.standing(choice)?;
+                Ok(phone.send((seed, conversation), text, io)?.0 + 1)
+            })
         })
+    }
+
+    pub(crate) fn standing(&self, choice: Choice) -> Result<u16, SourceError> {
+        self.with(move |phone, _| phone.standing(choice))
     }
 
     pub(crate) fn queue_reply(&self, thread: u32, text: Body) -> Result<(), SourceError> {

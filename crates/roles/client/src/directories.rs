@@ -84,6 +84,11 @@ impl Directories {
         self.first.iter().chain(self.all()).find(|one| one.newsroom(mailbox).is_some())
     }
 
+    /// The newest that was on the disk at the start, unless the network has abandoned that.
+    pub fn stored(&self) -> &Roster {
+        self.first.last().expect("the founding roster stays")
+    }
+
     pub fn newest(&self) -> &Roster {
         self.all().next_back().expect("the founding roster is held until another replaces it")
     }

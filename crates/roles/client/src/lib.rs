@@ -36,7 +36,9 @@ pub use directories::{Unusable, voids};
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
-pub use mail::{Addressee, Looking, Mail, ReleasedMail, ReleasedSealings};
+pub use mail::{
+    Addressee, Latecomer, Latecomers, Looking, Mail, ReleasedMail, ReleasedSealings, is_founder,
+};
 pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};

@@ -10,6 +10,7 @@ use lanternwire_crypto::Digest;
 
 pub use self::released::Released;
 use crate::SourceError;
+use crate::drafts::Choices;
 use crate::history::{Crossings, History, Notes, Orders, Receipts};
 use crate::vault::CAPACITY;
 
@@ -38,6 +39,9 @@ pub struct Papers {
     /// The outbox's, when the vault was last opened.
     pub tenure: Option<Tenure>,
     pub receipts: Receipts,
+    /// These come last in the vault.
+    #[borsh(skip)]
+    pub choices: Choices,
 }
 
 pub enum Decoded {
@@ -50,7 +54,8 @@ pub enum Decoded {
 impl Contents<&Mail, &Papers> {
     pub fn encoding(self) -> impl BorshSerialize {
         let (seen, bindings) = (self.mail.seen(), self.mail.bindings());
-        (MAGIC, *VERSIONS.end(), self, seen, bindings)
+        let choices = &self.papers.choices;
+        (MAGIC, *VERSIONS.end(), self, seen, bindings, choices)
     }
 }
 
@@ -59,9 +64,11 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
     let Some(rest) = plain.strip_prefix(&MAGIC) else {
         return read(plain).map(Decoded::Released).ok_or_else(newer);
     };
-    let (version, mut contents, seen, bindings) = read::<(u16, Contents, Vec<_>, Vec<_>)>(rest)
-        .filter(|(version, ..)| VERSIONS.contains(version))
-        .ok_or_else(newer)?;
+    let (version, mut contents, seen, bindings, choices) =
+        read::<(u16, Contents, Vec<_>, Vec<_>, _)>(rest)
+            .filter(|(version, ..)| VERSIONS.contains(version))
+            .ok_or_else(newer)?;
+    contents.papers.choices = choices;
     seen.into_iter()
         .for_each(|(thread, number, seen)| contents.mail.note_seen(thread, number, seen));
     bindings.into_iter().for_each(|(thread, binding)| contents.mail.note_binding(thread, binding));

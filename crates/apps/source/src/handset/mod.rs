@@ -1,5 +1,6 @@
 //! One real phone with its vault, as a machine.
 
+mod first_listings;
 mod first_roots;
 mod keeping;
 mod news;
@@ -21,6 +22,7 @@ use lanternwire_protocol::{MailboxId, Network, Roster, Schedule};
 use lanternwire_store::Error;
 use rand::SeedableRng;
 
+use self::first_listings::FirstListings;
 use self::first_roots::FirstRoots;
 use self::keeping::Waiter;
 pub use self::writing::{check_body, check_message};
@@ -90,6 +92,7 @@ pub struct Handset {
     problem: Option<String>,
     rosters: VecDeque<Roster>,
     first_roots: FirstRoots,
+    first_listings: FirstListings,
     carrying: BTreeMap<Slot, MessageId>,
     tracing: Vec<(Arc<Sent>, mpsc::Sender<Option<Trace>>)>,
     slots: u64,
@@ -162,6 +165,7 @@ impl Handset {
         let phones = open_phones(&network, io)?;
         let mut phone = Self {
             diary: Diary::new(phones.pieces_tried(), io.rng),
+            first_listings: FirstListings::open(&phones, io.disk)?,
             phones,
             rosters: [Roster::founding(&network)].into(),
             first_roots: FirstRoots::open(io.disk)?,
@@ -239,14 +243,20 @@ impl Handset {
             Decoded::Current(contents) => contents,
             Decoded::Fifth(mut contents) => {
                 contents.mail.send_keys_again(io.rng);
-                contents
+                self.first_listings.applied_to(contents)
             }
             Decoded::Released(released) => {
                 let replaced = &self.first_roots.replaced;
                 let first_root = |id| replaced.get(&id).copied().or(self.phones.oldest_root(id));
                 let postscript = self.vault.postscript(&key).unwrap_or_default();
                 let network = (self.network.id(), &self.roster().params);
-                released.migrate(&postscript, network, CAPACITY.saturating_sub(used), first_root)?
+                let room = CAPACITY.saturating_sub(used);
+                self.first_listings.applied_to(released.migrate(
+                    &postscript,
+                    network,
+                    room,
+                    first_root,
+                )?)
             }
         };
         if network != self.network.id() {

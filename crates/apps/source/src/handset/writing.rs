@@ -7,6 +7,7 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
+use crate::choice::Choice;
 use crate::drafts::{MAX_DRAFT, MAX_DRAFTS, Place, is_kin, next_id};
 use crate::history::Record;
 use crate::phrase::Seed;
@@ -31,6 +32,15 @@ fn is_blank(text: &str) -> bool {
 }
 
 impl Handset {
+    /// The newsroom that has this number now.
+    pub(crate) fn choice(&self, id: u16) -> Choice {
+        Choice::of(id, self.roster().newsroom_name(MailboxId(id)).unwrap_or_default())
+    }
+
+    pub(crate) fn standing(&self, choice: Choice) -> Result<u16, SourceError> {
+        Ok(choice.standing(&self.network, self.roster()).ok_or(Refused::UnknownNewsroom)?)
+    }
+
     /// A phone that can't keep a message's keys must not send it. A draft gives its room to the
     /// message that it becomes.
     pub(crate) fn check_room(&mut self, place: Place, text: &Body) -> Result<(), SourceError> {
@@ -186,8 +196,13 @@ impl Handset {
         let open = self.unlocked.as_ref().ok_or(SourceError::Locked)?;
         let late = || self.waiting.iter().flat_map(|waiting| &waiting.late);
         let is_current = |draft: &&Draft| late().all(|late| late.saved_as != Some(draft.id));
-        let saved = open.papers.notes.drafts.iter().filter(is_current).cloned();
-        Ok(saved.chain(late().filter_map(|late| late.open(&open.key))).collect())
+        let saved = open.papers.notes.drafts.iter().filter(is_current);
+        let saved = saved.map(|one| (one.clone(), open.papers.choices.get(&one.id).copied()));
+        let checked = |(mut draft, choice): (Draft, Option<Choice>)| {
+            draft.newsroom.take_if(|_| choice.is_some_and(|it| self.standing(it).is_err()));
+            draft
+        };
+        Ok(saved.chain(late().filter_map(|late| late.open(&open.key))).map(checked).collect())
     }
 
     pub(crate) fn keep_draft(
@@ -196,6 +211,7 @@ impl Handset {
         replaces: Option<u64>,
         io: &mut Io,
     ) -> Result<u64, SourceError> {
+        let choice = draft.newsroom.map(|id| self.choice(id));
         let waiting = self.waiting.as_mut().ok_or(SourceError::Locked)?;
         if draft.text.len() > MAX_DRAFT {
             return Err(Refused::from(BadText::TooLong(draft.text.len())).into());
@@ -212,7 +228,7 @@ impl Handset {
         if all.filter(|id| Some(*id) != replaces).count() >= MAX_DRAFTS {
             return Err(SourceError::TooManyDrafts(MAX_DRAFTS));
         }
-        waiting.add(&draft, replaces, io.rng);
+        waiting.add((&draft, choice), replaces, io.rng);
         self.file_drafts();
         Ok(draft.id)
     }
@@ -252,12 +268,16 @@ impl Handset {
                 continue;
             }
             let open = self.unlocked.as_mut()?;
-            let Some(mut draft) = late.open(&open.key) else { continue };
+            let Some((mut draft, choice)) = late.open(&open.key) else { continue };
             // If its conversation was deleted meanwhile, it is kept as a new tip.
             draft.thread.take_if(|id| !open.papers.history.keys().any(|held| held.0 + 1 == *id));
             open.papers.notes.drafts.retain(|saved| Some(saved.id) != late.saved_as);
+            let at_risk = choice.filter(|it| it.is_at_risk(&self.network));
+            open.papers.choices.extend(at_risk.map(|it| (draft.id, it)));
             open.papers.notes.drafts.push(draft);
         }
+        let papers = &mut self.unlocked.as_mut()?.papers;
+        papers.choices.retain(|id, _| papers.notes.drafts.iter().any(|one| one.id == *id));
         Some(())
     }
 }

@@ -17,10 +17,10 @@ use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
-use super::choice::Choice;
 use super::pictures::{Attached, Attachments, Owner};
 use super::returned::{Returned, is_blank};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
+use crate::choice::Choice;
 use crate::drafts::MAX_DRAFTS;
 use crate::{Draft, Progress, SourceError, Thread};
 
@@ -47,7 +47,7 @@ struct Editor {
     /// The draft that it showed or last saved.
     draft: Option<u64>,
     /// The newsroom that it had chosen when it asked for a picture.
-    chosen: Option<u16>,
+    chosen: Option<Choice>,
     /// The highest [`Written::edit`] that it has handed in.
     edit: u64,
     /// The [`mark`] of that draft, until another editor replaces it.
@@ -142,6 +142,7 @@ impl Page {
         let has_most = others.len() >= MAX_DRAFTS;
         others.retain(|draft| draft.thread == thread);
         let (ticket, salt) = (rand::random(), format!("{:x}", rand::random::<u128>()));
+        editors.returned.review(|choice| self.standing(choice));
         let returned = editors.returned.hand_to(ticket, thread, which.draft);
         let place_of = |id| others.iter().position(|draft| Some(draft.id) == id);
         let pictures = || editors.attached.iter().filter(|one| one.owner.thread == thread);
@@ -156,7 +157,7 @@ impl Page {
         let attached = picture_of(id).cloned();
         let shown = place_of(id).map(|place| others.remove(place));
         let is_one_too_many = has_most && shown.is_none();
-        let newsroom = attached.as_ref().and_then(|one| one.owner.newsroom);
+        let newsroom = attached.as_ref().and_then(|one| self.standing(one.owner.choice));
         let saved = shown.unwrap_or(Draft { newsroom, ..Draft::default() });
         let mark = Some(mark(&salt, saved.newsroom, &saved.text));
         let draft = returned.map_or(saved, |(draft, _)| draft);
@@ -167,6 +168,10 @@ impl Page {
         editors.put(Editor { ticket, thread, draft: id, mark, before, ..Editor::default() });
         let (room, vault) = (self.source.room_to_send(id)?, editors.vault);
         Ok(Sheet { ticket, vault, salt, draft, others, room, is_one_too_many, attached })
+    }
+
+    fn standing(&self, choice: Option<Choice>) -> Option<u16> {
+        self.source.standing(choice?).ok()
     }
 
     /// For a browser that was reloaded during a Send, and so never got its answer.
@@ -200,6 +205,7 @@ impl Page {
         editors.has_dropped |= !std::mem::take(&mut editors.attached).is_empty();
         editors.has_unshown = false;
         editors.all.iter_mut().for_each(|editor| editor.chosen = None);
+        editors.returned.review(|choice| self.standing(choice));
         for (draft, replaces) in editors.returned.take_all() {
             let is_text = !is_blank(&draft.text);
             let kept = self.source.keep_draft(draft, replaces).map_err(not_kept);
@@ -225,8 +231,7 @@ impl Page {
         if !self.is_kept(editor, written) {
             let id = self.source.keep_draft(written.draft(editor), editor.draft)?;
             if let Some(shown) = editors.attached.iter_mut().find(|one| written.shows(one)) {
-                shown.owner =
-                    Owner { draft: id, thread: editor.thread, newsroom: written.newsroom };
+                shown.owner = Owner { draft: id, thread: editor.thread, choice: written.choice };
             }
             editors.showing(editor.draft).for_each(|other| {
                 other.replaced = other.mark.take().or(other.replaced);
@@ -358,7 +363,7 @@ impl Editors {
     pub fn place_of(&self, ticket: u64) -> Option<(Owner, String)> {
         let editor = self.all.iter().find(|one| one.ticket == ticket)?;
         let (draft, thread) = (editor.draft.unwrap_or(ticket), editor.thread);
-        Some((Owner { draft, thread, newsroom: editor.chosen }, screen_of(thread, Some(draft))))
+        Some((Owner { draft, thread, choice: editor.chosen }, screen_of(thread, Some(draft))))
     }
 
     fn detach(&mut self, written: &Written) {
@@ -421,8 +426,7 @@ pub fn locks(uri: &Uri) -> bool {
 impl Written {
     /// Takes its choice of newsroom, if that is still what its screen showed.
     fn checked(mut self, page: &Page) -> Self {
-        let listed = || block_in_place(|| page.source.newsrooms()).ok();
-        self.newsroom = self.choice.as_ref().and_then(|choice| choice.among(&listed()?));
+        self.newsroom = block_in_place(|| page.standing(self.choice));
         self
     }
 
@@ -579,7 +583,11 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         if !signed_in {
             return Ok(refusal);
         }
-        let was_told = editors.returned.hold(editor.ticket, written.draft(&editor), editor.draft);
+        let was_told = editors.returned.hold(
+            editor.ticket,
+            (written.draft(&editor), written.choice),
+            editor.draft,
+        );
         return Ok(match written.then {
             Then::Lock => Outcome::default(),
             // Making room for it takes another screen.
@@ -600,7 +608,7 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         _ => None,
     };
     if written.then == Then::Attach {
-        (editor.chosen, editor.draft) = (written.newsroom, editor.draft.or(Some(editor.ticket)));
+        (editor.chosen, editor.draft) = (written.choice, editor.draft.or(Some(editor.ticket)));
         editors.put(editor);
     }
     if written.then == Then::Detach {
@@ -609,7 +617,11 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
     // A blank text is no draft, but its choice of newsroom must stay made.
     let comes_back = matches!(written.then, Then::Stay | Then::Send | Then::Attach | Then::Detach);
     if comes_back && is_blank(&written.text) {
-        editors.returned.hold(editor.ticket, written.draft(&editor), editor.draft);
+        editors.returned.hold(
+            editor.ticket,
+            (written.draft(&editor), written.choice),
+            editor.draft,
+        );
     }
     let about = |verb: &str| editor.thread.map_or(String::new(), |id| format!("{verb}-{id}"));
     let next = match written.then {

@@ -4,7 +4,6 @@
 //! Every form is answered with a redirect, so a browser's history holds nothing that was typed, and
 //! Back asks afresh for a screen that may no longer be shown.
 
-mod choice;
 mod conversation;
 mod editor;
 mod entry;

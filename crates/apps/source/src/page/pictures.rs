@@ -12,6 +12,7 @@ use maud::Markup;
 use tokio::task::block_in_place;
 
 use super::{Reply, Shared, SignedIn, Words, go, held, oversized, views};
+use crate::choice::Choice;
 use crate::drafts::MAX_DRAFTS;
 use crate::{BadPicture, MAX_FILE, Picture, SourceError};
 
@@ -36,7 +37,7 @@ pub struct Attached {
 pub struct Owner {
     pub draft: u64,
     pub thread: Option<u32>,
-    pub newsroom: Option<u16>,
+    pub choice: Option<Choice>,
 }
 
 /// The editor that a picture is for.

@@ -6,6 +6,7 @@
 use lanternwire_client::Refused;
 use lanternwire_message::BadText;
 
+use crate::choice::Choice;
 use crate::{Draft, SourceError, check_message};
 
 /// An editor shows the newest again, so only tabs that were open already can add to them.
@@ -21,21 +22,32 @@ struct Text {
     /// The draft that it began from.
     replaces: Option<u64>,
     draft: Draft,
+    choice: Option<Choice>,
 }
 
 impl Returned {
     /// Returns whether that editor had been given this very text back already.
-    pub fn hold(&mut self, ticket: u64, draft: Draft, replaces: Option<u64>) -> bool {
+    pub fn hold(
+        &mut self,
+        ticket: u64,
+        (draft, choice): (Draft, Option<Choice>),
+        replaces: Option<u64>,
+    ) -> bool {
         let was_held = self.0.iter().any(|one| one.ticket == ticket && one.draft == draft);
         self.release(ticket, &draft);
         self.0.drain(..self.0.len().saturating_sub(MAX_RETURNED - 1));
-        self.0.push(Text { ticket, replaces, draft });
+        self.0.push(Text { ticket, replaces, draft, choice });
         was_held
     }
 
     /// Lets go of an editor's text, now that it has sent or kept `draft`, and of any copy of that.
     pub fn release(&mut self, ticket: u64, draft: &Draft) {
         self.0.retain(|one| one.ticket != ticket && one.draft != *draft);
+    }
+
+    /// Keeps only those choices of newsroom that are still `standing`.
+    pub fn review(&mut self, standing: impl Fn(Option<Choice>) -> Option<u16>) {
+        self.0.iter_mut().for_each(|one| one.draft.newsroom = standing(one.choice));
     }
 
     /// Gives a new editor the newest text of its place, with the draft that it began from, unless

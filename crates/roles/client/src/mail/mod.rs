@@ -20,6 +20,7 @@ use lanternwire_protocol::{MailboxId, Params, Round};
 pub use self::addressee::Addressee;
 use self::allowance::Allowance;
 use self::binding::Binding;
+pub use self::binding::{Latecomer, Latecomers, is_founder};
 pub use self::reads::Looking;
 pub(crate) use self::reads::Occasion;
 use self::reads::Reads;

@@ -8,7 +8,7 @@ use lanternwire_store::Error;
 use rand::Rng as _;
 
 use super::Phones;
-use crate::mail::{Context, Occasion};
+use crate::mail::{Context, Latecomer, Latecomers, Occasion};
 use crate::outbox::{Notch, Outbox, OutboxFile, Tenure};
 use crate::{Label, Mail, MessageId, PhoneId, Refused, ThreadId};
 
@@ -179,6 +179,13 @@ impl Phones {
     /// The oldest root key of a newsroom that the directories held show.
     pub fn oldest_root(&self, mailbox: MailboxId) -> Option<NodeId> {
         self.view.directories.first_with(mailbox)?.mailbox_owner(mailbox)
+    }
+
+    /// Those of the directory with which it started.
+    pub fn stored_latecomers(&self) -> Latecomers {
+        let stored = self.view.directories.stored();
+        let listing = |id| Some((id, Latecomer::of(id, stored, &self.view.network)?));
+        stored.mailbox_ids().filter_map(listing).collect()
     }
 
     /// Lets the sealed tips leave. Call it once the mail, as it is now, is on disk.

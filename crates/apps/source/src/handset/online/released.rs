@@ -123,15 +123,17 @@ fn their_unread_tips_are_sealed_again_under_their_old_ids() {
 }
 
 impl Rig {
-    /// Version 5 of the contents is that of 0.5.0, which had no bindings.
+    /// Version 5 of the contents is that of 0.5.0, which had no bindings or choices.
     pub(super) fn stop_with_a_vault_of(&mut self, version: u8) {
         self.with(|phone, io| {
             phone.save(io).unwrap();
             let mut plain = codec::bare(&phone.contents().unwrap());
             plain[b"LWVC".len()] = version;
             if version == 5 {
-                let bindings = codec::bare(&phone.phones.mail_of(ME).bindings());
-                plain.truncate(plain.len() - bindings.len());
+                let choices = &phone.unlocked.as_ref().unwrap().papers.choices;
+                let later = codec::bare(&(phone.phones.mail_of(ME).bindings(), choices));
+                plain.truncate(plain.len() - later.len());
+                io.disk.remove("first-listings").unwrap();
             }
             let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
             vault.write(io.disk, io.rng).unwrap();

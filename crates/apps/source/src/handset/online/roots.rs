@@ -201,6 +201,13 @@ impl Rig {
         }
         self.run(2 * self.params.epoch_rounds);
     }
+
+    /// The stopped phone catches up, and stops again without an unlock.
+    fn run_locked(&mut self) {
+        self.world.start(self.phone).unwrap();
+        self.until(200, "the locked phone connects", |rig| rig.phone().answered > 9);
+        self.stop();
+    }
 }
 
 #[test]
@@ -223,21 +230,60 @@ fn no_tip_goes_to_the_newsroom_that_gets_its_own_ones_number_after_a_roll_back()
     }
 }
 
-#[test]
-#[should_panic(expected = "the draft is now for another newsroom")]
-fn nor_does_a_saved_draft_pass_to_that_newsroom() {
+/// The newsroom of a draft for the Post, once a roll-back has given its number to `name`.
+fn drafts_newsroom(version: u8, name: &str) -> Option<u16> {
     let mut rig = after_writing_to_a_latecomer(|rig, _, copies| {
         rig.start();
         let (newsroom, text) = (Some(LATER.0), "for the Post".into());
         let draft = crate::Draft { newsroom, text, ..Default::default() };
         rig.with(|phone, io| phone.keep_draft(draft, None, io)).unwrap();
         rig.run(20);
-        rig.stop();
+        rig.stop_with_a_vault_of(version);
+        rig.put_servers_back(copies);
+        rig.admit_on(None, (LATER, name), None);
+        rig.run_locked();
+    });
+    let draft = rig.with(|phone, _| phone.drafts()).unwrap().remove(0);
+    assert!(draft.text == "for the Post");
+    draft.newsroom
+}
+
+#[test]
+fn nor_does_a_saved_draft_pass_to_that_newsroom() {
+    for version in [5, 6] {
+        assert_eq!(drafts_newsroom(version, "The Gazette"), None, "it is for another newsroom");
+        assert_eq!(drafts_newsroom(version, "The Post"), Some(LATER.0));
+    }
+}
+
+#[test]
+fn nor_does_a_draft_that_came_while_the_vault_was_locked() {
+    let mut rig = after_writing_to_a_latecomer(|rig, _, copies| {
+        rig.start();
+        rig.lock();
+        let (newsroom, text) = (Some(LATER.0), "for the Post".into());
+        let draft = crate::Draft { newsroom, text, ..Default::default() };
+        rig.with(|phone, io| phone.keep_draft(draft, None, io)).unwrap();
+        rig.set_offline(true);
         rig.put_servers_back(copies);
         rig.admit_on(None, (LATER, "The Gazette"), None);
+        rig.set_offline(false);
+        let knows = |rig: &Rig| rig.phone().roster().newsroom_name(LATER) == Some("The Gazette");
+        rig.until(400, "the phone catches up", knows);
+        rig.unlock();
+        rig.stop();
     });
-    let drafts = rig.with(|phone, _| phone.drafts()).unwrap();
-    assert_ne!(drafts[0].newsroom, Some(LATER.0), "the draft is now for another newsroom");
+    assert_eq!(rig.with(|phone, _| phone.drafts()).unwrap()[0].newsroom, None);
+}
+
+#[test]
+fn a_form_may_give_a_bare_number_only_for_a_founder() {
+    let rig = after_writing_to_a_latecomer(|rig, root, _| {
+        rig.admit_on(None, (LATER, "The Post"), Some(root));
+    });
+    let stands = |value: String| rig.phone().standing(value.try_into().unwrap()).is_ok();
+    assert_eq!([NEWSROOM, LATER].map(|id| stands(id.0.to_string())), [true, false]);
+    assert!(stands(rig.phone().choice(LATER.0).to_string()));
 }
 
 #[test]
@@ -253,15 +299,19 @@ fn it_does_go_again_to_its_own_newsroom_under_a_new_root_with_or_without_a_roll_
 
 #[test]
 fn a_vault_of_the_fifth_release_tells_a_new_root_from_a_stranger_too() {
-    for is_put_back in [false, true] {
-        let rig = after_writing_to_a_latecomer(|rig, root, copies| {
+    for (is_put_back, has_new_root) in [(false, true), (true, false), (true, true)] {
+        let rig = after_writing_to_a_latecomer(|rig, mut root, copies| {
             rig.start();
             rig.stop_with_a_vault_of(5);
-            is_put_back.then(|| rig.put_servers_back(copies));
-            rig.admit_on(None, (LATER, "The Gazette"), (!is_put_back).then_some(root));
-            rig.world.start(rig.phone).unwrap();
-            rig.until(200, "the locked phone connects", |rig| rig.phone().answered > 9);
-            rig.stop();
+            let name = if is_put_back { "The Gazette" } else { "The Post" };
+            if is_put_back {
+                rig.put_servers_back(copies);
+                (root, _) = rig.admit_on(None, (LATER, name), None);
+            }
+            if has_new_root {
+                rig.admit_on(None, (LATER, name), Some(root));
+            }
+            rig.run_locked();
         });
         assert_eq!(rig.tips().len(), if is_put_back { 1 } else { 2 });
         assert_eq!(rig.thread(0).closed, is_put_back);

@@ -300,3 +300,21 @@ fn nor_is_it_called_stored_once_its_last_pieces_have_left_a_locked_phone() {
         rig.open_the_desk_and_see_it_arrive();
     }
 }
+
+fn finish_locked_after(eras: u64) {
+    let mut rig = half_sent_before_a_sleep(eras, true);
+    rig.world.start(rig.phone).unwrap();
+    rig.run(150);
+    rig.open_the_desk_and_see_it_arrive();
+}
+
+#[test]
+fn a_half_sent_tip_arrives_without_an_unlock_after_a_short_sleep() {
+    finish_locked_after(0);
+}
+
+#[test]
+#[should_panic(expected = "the desk has it")]
+fn so_does_one_whose_first_pieces_have_expired() {
+    finish_locked_after(8);
+}

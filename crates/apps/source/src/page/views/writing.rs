@@ -7,7 +7,7 @@ use lanternwire_web::{inert, unrecorded};
 use maud::{Markup, html};
 
 use super::{Frame, Notice, Words, health_when_open, mailbox_down, screen, then, told};
-use crate::page::choice::Choice;
+use crate::choice::Choice;
 use crate::page::editor::Sheet;
 use crate::{Draft, LONG_TEXT, MAX_TEXT, Newsroom, Source, SourceError, Status};
 
@@ -62,7 +62,7 @@ fn chooser(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
 fn choices(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
     html! {
         @for one in newsrooms {
-            option value=(Choice::of(one)) selected[chosen == Some(one.id)] {
+            option value=(Choice::of(one.id, &one.name)) selected[chosen == Some(one.id)] {
                 (one.name) @if !one.open { " " (t.say("unreachable")) }
             }
         }

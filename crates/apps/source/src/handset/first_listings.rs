@@ -1,0 +1,41 @@
+//! The newsrooms that are no founders, as an earlier release last saw them listed.
+//!
+//! Its vault knows them by number, and may stay locked until a number has gone to another. Every
+//! phone keeps such a note, from the first start at which it knows of such a newsroom.
+
+use lanternwire_client::{Latecomers, Phones};
+use lanternwire_machine::Disk;
+use lanternwire_protocol::MailboxId;
+use lanternwire_store::{Error, snapshot};
+
+use crate::choice::Choice;
+use crate::contents::Contents;
+
+const FILE: &str = "first-listings";
+
+pub(super) struct FirstListings(Latecomers);
+
+impl FirstListings {
+    pub(super) fn open(phones: &Phones, disk: &mut dyn Disk) -> Result<Self, Error> {
+        if let Some(noted) = snapshot::salvage(disk, FILE, 1)? {
+            return Ok(Self(noted));
+        }
+        let listings = phones.stored_latecomers();
+        if !listings.is_empty() {
+            // A full disk takes no newer directory either, so the next start finds the same.
+            snapshot::save(disk, FILE, 1, &listings).ok();
+        }
+        Ok(Self(listings))
+    }
+
+    /// Says which newsrooms an earlier release's conversations and drafts are for.
+    pub(super) fn applied_to(&self, mut contents: Contents) -> Contents {
+        contents.mail.bind_to(&self.0);
+        let chosen = contents.papers.notes.drafts.iter().filter_map(|draft| {
+            let id = draft.newsroom?;
+            Some((draft.id, Choice::of(id, self.0.get(&MailboxId(id))?.name())))
+        });
+        contents.papers.choices = chosen.collect();
+        contents
+    }
+}
