@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Epoch, bulk};
+use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::{Epoch, bulk, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
-use lanternwire_world::{Fate, Node};
+use lanternwire_world::{Fate, Node, Via};
 
 /// Their share is a quarter, and each may be a slice ahead of it.
 #[test]
@@ -70,4 +70,35 @@ fn an_exit_sends_no_second_copy_of_a_slice_that_waits_behind_a_burst_of_others()
     let slices = Vec::from_iter(slices.try_iter());
     let copies = slices.len() - BTreeSet::from_iter(&slices).len();
     assert!(slices.len() > 100 && copies == 0, "{copies} of {} were copies", slices.len());
+}
+
+/// Every phone of a small batch checks the exit, and calls again each time that it is turned away.
+/// Trails have an eighth of the entry's line, and may be a second ahead of that.
+#[test]
+#[should_panic(expected = "of its line")]
+fn phones_that_check_an_exit_take_no_more_of_a_thin_line_than_trails_may() {
+    const SECONDS: u64 = 10;
+    let mut simulation = Simulation::of(include_str!("busy-entry.toml"));
+    simulation.run_to(Duration::from_secs(32));
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let entry = simulation.world.node_of(first.directory.cascades[0][0].id).unwrap();
+    let (cast, (spent, costs)) = (simulation.stage.cast.clone(), std::sync::mpsc::channel());
+    let connection = u64::from(cast.plan.scenario.limits.unwrap().connection_bytes);
+    simulation.watch(move |passing| {
+        let bytes = passing.bytes;
+        let cost = match passing.via {
+            Via::Request(_) if passing.to == entry => {
+                matches!(codec::decode(bytes), Ok(Request::Trail(_))).then_some(connection)
+            }
+            Via::Response(_) if passing.from == entry => {
+                matches!(codec::decode(bytes), Ok(Response::Trail(_))).then_some(bytes.len() as u64)
+            }
+            _ => None,
+        };
+        cost.into_iter().for_each(|cost| spent.send(cost).unwrap());
+        Fate::Pass
+    });
+    simulation.run_to(Duration::from_secs(32 + SECONDS));
+    let percent = 100 * costs.try_iter().sum::<u64>() / (SECONDS * cast.plan.params.least_line);
+    assert!(percent <= 16, "they took {percent}% of its line");
 }

@@ -492,3 +492,26 @@ fn phones_on_limited_lines_get_by_an_entry_that_chokes() {
     let (share, wait) = (packets.confirmed_share, packets.wait_rounds.p99);
     assert!(share >= 0.99 && wait <= 3.5, "the choker cost slots: {share} confirmed, p99 {wait}");
 }
+
+/// A real driver stops with its process, as the simulator's doesn't, so batches wait at the hop before.
+/// On real lines of this rate the last has come about a round and a half after the pause, as it does here.
+#[test]
+#[should_panic(expected = "it rested")]
+fn one_short_pause_rests_no_exit_whose_link_is_slow_to_catch_up() {
+    let usual = Scenario::parse(include_str!("busy-entry.toml")).unwrap();
+    let mut simulation =
+        Simulation::new(Scenario { faults: Vec::new(), duration_s: 30.0, ..usual }).unwrap();
+    let round = simulation.cast().plan.params.round();
+    simulation.run_to(round * 5);
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let world = &mut simulation.world;
+    let (exit, pause) = (world.node_of(first.directory.cascades[0][4].id).unwrap(), round * 11 / 4);
+    let resumes = world.elapsed() + pause + round;
+    world.pause(exit, pause);
+    simulation.watch(move |passing| match bulk::round_of(passing.bytes) {
+        Some(_) if passing.to == exit => Fate::Delay(resumes.saturating_sub(passing.at)),
+        _ => Fate::Pass,
+    });
+    let rested = simulation.finish().sanctions.rested;
+    assert!(rested.is_empty(), "it rested: {rested:?}");
+}

@@ -113,10 +113,16 @@ fn an_epoch_ends_in_time_once_two_seats_are_back_though_relays_keep_draining() {
     Simulation::of(include_str!("seats-amid-drains.toml")).finish().assert_passed();
 }
 
+/// About half of all deals rest it.
 #[test]
 #[should_panic(expected = "sound relays that rested alone")]
 fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
-    Simulation::of(include_str!("busy-entry.toml")).finish().assert_passed();
+    let scenario = Scenario::parse(include_str!("busy-entry.toml")).unwrap();
+    for seed in 2..26 {
+        let broken =
+            Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().broken;
+        assert!(!broken.iter().any(|one| one.contains("rested alone")), "{broken:?}");
+    }
 }
 
 #[test]
