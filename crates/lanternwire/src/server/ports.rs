@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 
 use anyhow::{bail, ensure};
-use lanternwire_mailbox::Whereabouts;
+use lanternwire_mailbox::{Stay, Whereabouts};
 use lanternwire_node::{Error, Home, Role, Traffic};
 use lanternwire_protocol::{Address, Roster};
 
@@ -67,23 +67,50 @@ pub fn check(
 
 /// Why a running server's key seems to be listed for another. Servers call a key only at its listed
 /// address, so one call shows that this leads here, whatever routers lie between.
-/// But if its data was `last` at another address, a caller may not have heard of the move.
+/// But if its key or its host name has moved since its data was `last` there, a caller may not have
+/// heard of that. The address now resolves to `found`, which is empty if it can't be looked up.
 pub fn misplaced(
-    address: &Address,
-    last: Option<&Address>,
+    (address, found): (&Address, &[SocketAddr]),
+    last: Option<&Stay>,
     listen: SocketAddr,
     traffic: &Traffic,
 ) -> Option<Whereabouts> {
-    let why = match last.filter(|last| *last != address) {
-        Some(last) => Whereabouts::Left(format!(
-            "its key has moved from {last} to {address}, and it listens on {listen} of this machine, so \
-             it takes no part. If this is the old server, stop it, and keep its folder until the new \
-             one is ready. If a router forwards the new address here, remove data/address and restart it"
-        )),
-        None if traffic.strain.dialled_in == 0 => Whereabouts::Elsewhere(anothers(address, listen)),
-        None => return None,
+    let moved = match last {
+        _ if is_own(found, listen) => return None,
+        Some(Stay { listed, .. }) if listed != address => {
+            format!("its key has moved from {listed} to {address}")
+        }
+        Some(Stay { resolved, .. }) if is_repointed(resolved, found, listen) => {
+            format!("{address} has moved from this machine to {}", found[0].ip())
+        }
+        _ if traffic.strain.dialled_in > 0 => return None,
+        _ => return Some(Whereabouts::Elsewhere(anothers(address, listen))),
     };
-    (!is_own(&lanternwire_node::resolve(address).unwrap_or_default(), listen)).then_some(why)
+    Some(Whereabouts::Left(format!(
+        "{moved}, and it listens on {listen} of this machine, so it takes no part. If this is the old \
+         server, stop it, and keep its folder until the new one is ready. If a router forwards the new \
+         address here, remove data/address and restart it"
+    )))
+}
+
+/// What to remember of a replica that is at `address`.
+pub fn stay(
+    (address, found): (&Address, &[SocketAddr]),
+    last: Option<&Stay>,
+    listen: SocketAddr,
+) -> Stay {
+    let earlier = last.filter(|last| last.listed == *address).map(|last| last.resolved.clone());
+    let mut resolved =
+        if is_own(found, listen) { found.to_vec() } else { earlier.unwrap_or_default() };
+    // A hosts file may point a machine's own name at loopback, where no other server calls it.
+    resolved.retain(|one| !one.ip().is_loopback() || listen.ip().is_loopback());
+    resolved.sort();
+    Stay { listed: address.clone(), resolved }
+}
+
+/// Whether a name has left all of its addresses, while this machine still has one of them.
+fn is_repointed(before: &[SocketAddr], found: &[SocketAddr], listen: SocketAddr) -> bool {
+    !found.is_empty() && found.iter().all(|one| !before.contains(one)) && is_own(before, listen)
 }
 
 fn is_own(found: &[SocketAddr], listen: SocketAddr) -> bool {
@@ -146,15 +173,62 @@ fn advertised(home: &Home, roster: &Roster) -> Vec<Address> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_call_does_not_show_that_a_server_has_moved_with_its_key() {
-        let [old, new]: [Address; 2] = ["127.0.0.1:1", "127.0.0.1:2"].map(|it| it.parse().unwrap());
+    fn socket(text: &str) -> SocketAddr {
+        text.parse().unwrap()
+    }
+
+    /// Whether a replica that has a caller takes itself to be at `address`, which resolves to `found`.
+    fn is_there(address: &Address, found: &[&str], last: Option<&Stay>, listen: &str) -> bool {
         let mut called = Traffic::default();
         called.strain.dialled_in = 1;
-        let is_there =
-            |last, listen: &str| misplaced(&new, last, listen.parse().unwrap(), &called).is_none();
+        let found = Vec::from_iter(found.iter().copied().map(socket));
+        misplaced((address, &found), last, socket(listen), &called).is_none()
+    }
+
+    #[test]
+    fn a_call_does_not_show_that_a_server_has_moved_with_its_key() {
+        let [old, new] = ["127.0.0.1:1", "127.0.0.1:2"]
+            .map(|it| Stay { listed: it.parse().unwrap(), resolved: Vec::new() });
+        let is_there = |last, listen| is_there(&new.listed, &["127.0.0.1:2"], last, listen);
         assert!(!is_there(Some(&old), "127.0.0.1:1"));
         assert!(is_there(Some(&old), "127.0.0.1:2"));
         assert!(is_there(None, "127.0.0.1:1") && is_there(Some(&new), "127.0.0.1:1"));
+    }
+
+    const OWN: &str = "192.0.2.1:1";
+    const ROUTER: &str = "192.0.2.2:1";
+    const OTHER: &str = "192.0.2.3:1";
+
+    fn name() -> Address {
+        "replica.example:1".parse().unwrap()
+    }
+
+    fn stayed(found: &[&str], last: Option<&Stay>, listen: &str) -> Stay {
+        let found = Vec::from_iter(found.iter().copied().map(socket));
+        stay((&name(), &found), last, socket(listen))
+    }
+
+    #[test]
+    fn nor_that_a_host_name_still_leads_to_a_machine_that_it_has_left() {
+        let here = stayed(&[OWN], None, OWN);
+        let after_a_failed_lookup = stayed(&[], Some(&here), OWN);
+        for last in [here, after_a_failed_lookup] {
+            assert!(!is_there(&name(), &[OTHER], Some(&last), OWN));
+            assert!(is_there(&name(), &[OWN], Some(&last), OWN));
+        }
+    }
+
+    #[test]
+    fn a_call_is_enough_if_a_host_name_changes_in_any_other_way() {
+        for (what, (before, listened), (found, listens)) in [
+            ("it can't be looked up", (&[OWN][..], OWN), (&[][..], OWN)),
+            ("the disk went with it", (&[OWN], OWN), (&[ROUTER], OTHER)),
+            ("its router has a new address", (&[ROUTER], OWN), (&[OTHER], OWN)),
+            ("it keeps one of two addresses", (&[OWN, ROUTER], OWN), (&[ROUTER], OWN)),
+            ("it left the hosts file", (&["127.0.0.1:1"], "0.0.0.0:1"), (&[ROUTER], "0.0.0.0:1")),
+        ] {
+            let last = stayed(before, None, listened);
+            assert!(is_there(&name(), found, Some(&last), listens), "{what}");
+        }
     }
 }

@@ -11,7 +11,7 @@ use lanternwire_crypto::{Identity, Secret};
 use lanternwire_directory::{Authority, Ledger};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, Machine};
-use lanternwire_mailbox::{Mailbox, Whereabouts};
+use lanternwire_mailbox::{Mailbox, Stay, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
 use lanternwire_protocol::{Address, Params, Schedule, codec};
 use lanternwire_relay::Relay;
@@ -149,20 +149,21 @@ fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
     stop_on_signal(replica)
 }
 
-/// Checks that the replica's listed address leads here. Once it has, only a rival's answer there
-/// overturns that. Ends only when the node does.
+/// Checks that the replica's listed address leads here. Once it has, only a move or a rival's answer
+/// there overturns that. Ends only when the node does.
 fn watch_whereabouts(
     replica: &Handle<Mailbox>,
     listen: SocketAddr,
     pause: Duration,
 ) -> Result<(), Stopped> {
     let (mut known, mut looks, mut is_answered) = (Whereabouts::Unknown, 0u64, false);
-    let mut last = replica.with(|_, io| Whereabouts::load(io.disk))?;
+    let mut last = replica.with(|_, io| Stay::load(io.disk))?;
     loop {
         let listed = replica.with(|one, _| one.listed_at().cloned())?;
-        let traffic = replica.traffic()?;
-        let doubt =
-            listed.as_ref().and_then(|at| ports::misplaced(at, last.as_ref(), listen, &traffic));
+        let found = listed.as_ref().and_then(|at| lanternwire_node::resolve(at).ok());
+        let (found, traffic) = (found.unwrap_or_default(), replica.traffic()?);
+        let misplaced = |at| ports::misplaced((at, &found), last.as_ref(), listen, &traffic);
+        let doubt = listed.as_ref().and_then(misplaced);
         (looks, is_answered) = if doubt.is_some() { (looks + 1, is_answered) } else { (0, false) };
         known = match (listed, doubt) {
             (None, _) => Whereabouts::Unknown,
@@ -180,18 +181,16 @@ fn watch_whereabouts(
                     _ => Whereabouts::Uncalled(why),
                 }
             }
-            (Some(listed), _) if known == Whereabouts::At(listed.clone()) => known,
             (Some(listed), doubt) => doubt.unwrap_or(Whereabouts::At(listed)),
         };
-        if let Whereabouts::At(here) = known.clone()
-            && last.as_ref() != Some(&here)
-        {
-            last = replica
-                .with(|_, io| Whereabouts::save(&here, io.disk).ok().map(|()| here))?
-                .or(last);
+        if let Whereabouts::At(here) = &known {
+            let stay = ports::stay((here, &found), last.as_ref(), listen);
+            if last.as_ref() != Some(&stay) {
+                last = replica.with(|_, io| stay.save(io.disk).ok().map(|()| stay))?.or(last);
+            }
         }
-        let found = known.clone();
-        replica.post(|one, _| one.set_whereabouts(found))?;
+        let now = known.clone();
+        replica.post(|one, _| one.set_whereabouts(now))?;
         let is_settled = matches!(known, Whereabouts::At(_));
         std::thread::sleep(if is_settled { 4 * pause } else { pause });
     }

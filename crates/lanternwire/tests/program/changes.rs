@@ -351,6 +351,21 @@ fn two_dead_replicas_are_replaced_and_their_survivor_is_not_taken_for_lost() {
 }
 
 #[test]
+fn a_dead_replica_is_taken_for_lost_though_its_successor_was_started_early() {
+    let (mut it, mut at) = with_a_mailbox();
+    it.stop("post/mailbox-1");
+    it.stop("post/mailbox-2");
+    let lost = std::mem::replace(&mut at[0], it.address());
+    let submit = petition_for(&it, &at);
+    fs::remove_dir_all(it.path().join("post/mailbox-1/data")).unwrap();
+    it.start("post/mailbox-1");
+    let status = || it.own_status("post/mailbox-1").to_string();
+    eventually("it waits for a call", || status().contains("no server has called it"));
+    assert_comes_to_have_no_links(&it, "post/mailbox-1");
+    passes(it.path(), &format!("{submit} --lost {lost}"));
+}
+
+#[test]
 fn a_lost_replica_that_boots_again_takes_no_link_from_its_successor() {
     let (mut it, mut at) = with_a_mailbox();
     it.stop("post/mailbox-1");

@@ -72,7 +72,7 @@ use rollback::Rollback;
 use shelf::Shelf;
 pub use status::Status;
 use table_copier::TableCopier;
-pub use whereabouts::Whereabouts;
+pub use whereabouts::{Stay, Whereabouts};
 pub use wholeness::DOUBT_ROUNDS;
 
 /// The rounds between checkpoints.

@@ -6,6 +6,9 @@
 //! Nor may it answer anyone, until its listed address is known to lead to it. Servers use a key's
 //! newest link, so it would confirm tips that the listed replica never gets.
 
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Reach;
 use lanternwire_machine::{Address, Disk};
 use lanternwire_store::{Error, snapshot};
@@ -26,8 +29,16 @@ pub enum Whereabouts {
     Elsewhere(String),
     /// Likewise, while it dials nobody, so that they must call.
     Uncalled(String),
-    /// Likewise, if this disk was at an address that its key has moved from.
+    /// Likewise, if its key or its host name has moved from where this disk was.
     Left(String),
+}
+
+/// Where this disk was last known to be.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stay {
+    pub listed: Address,
+    /// Where that pointed when it last named this machine itself. Behind a router it never does.
+    pub resolved: Vec<SocketAddr>,
 }
 
 impl Whereabouts {
@@ -38,14 +49,15 @@ impl Whereabouts {
             Self::Left(_) => Reach::Nobody,
         }
     }
+}
 
-    /// Where this disk was last known to be.
-    pub fn load(disk: &mut dyn Disk) -> Option<Address> {
+impl Stay {
+    pub fn load(disk: &mut dyn Disk) -> Option<Self> {
         snapshot::salvage(disk, FILE, 1).ok().flatten()
     }
 
-    pub fn save(address: &Address, disk: &mut dyn Disk) -> Result<(), Error> {
-        snapshot::save(disk, FILE, 1, address)
+    pub fn save(&self, disk: &mut dyn Disk) -> Result<(), Error> {
+        snapshot::save(disk, FILE, 1, self)
     }
 }
 

@@ -110,13 +110,29 @@ fn a_stranger_who_knows_a_tips_name_cannot_have_it_dropped_as_a_copy() {
     assert_eq!(office.texts(source.thread()), ["tip"]);
 }
 
+fn lose_every_disk(office: &mut Office) {
+    office.rig.run(4);
+    office.rig.replicas.clone().into_iter().for_each(|replica| office.rig.wipe(replica));
+    office.rig.run(20);
+}
+
+#[test]
+#[should_panic(expected = "no new card follows loss 4")]
+fn phones_are_asked_for_their_tips_after_a_fourth_loss_in_five_days() {
+    let mut office = office();
+    let serial = |office: &Office| office.rig.keys().card(MAILBOX).unwrap().serial;
+    for loss in 1..=4 {
+        let before = serial(&office);
+        lose_every_disk(&mut office);
+        assert!(serial(&office) > before, "no new card follows loss {loss}");
+    }
+}
+
 #[test]
 fn a_desk_says_when_the_mailbox_has_lost_tips_too_often_to_ask_for_them_until_it_is_rotated() {
     let mut office = office();
     for losses in 1..=4 {
-        office.rig.run(4);
-        office.rig.replicas.clone().into_iter().for_each(|replica| office.rig.wipe(replica));
-        office.rig.run(20);
+        lose_every_disk(&mut office);
         assert_eq!(office.warns("lost its mail"), losses == 4);
     }
     office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
