@@ -195,6 +195,7 @@ fn search_does_not_take_one_amount_for_another() {
         ["1.5 million", "15 million"],
         ["1,5 million", "15 million"],
         ["250.50", "25050"],
+        ["14.30", "1430"],
         ["3-4 million", "34 million"],
         ["1/2", "12"],
         ["2024.50", "202450"],

@@ -134,13 +134,18 @@ impl ReleasedMail {
 
 impl Mail {
     /// For a vault of 0.5.0. That release took over earlier conversations without sending their keys,
-    /// so each that has no letter does now. Looks don't wait for that.
+    /// so each that has no letter does now. Looks wait for the desk unless its tips show that it is newer.
     pub fn send_keys_again(&mut self, rng: &mut Rng) {
         for thread in self.threads.values_mut() {
             if thread.arrived == Some(Round(0))
                 && !thread.conversation.reader.is_served()
                 && !thread.unread.contains_key(&ANNOUNCEMENT)
             {
+                let is_timed = |tip: &Unread| {
+                    tip.text.as_ref().is_some_and(|it| thread.conversation.began(&it.0).is_some())
+                };
+                let may_be_older = thread.has_read_tips() || !thread.unread.values().any(is_timed);
+                thread.arrived.take_if(|_| may_be_older);
                 thread.announce(rng);
             }
         }
@@ -165,6 +170,28 @@ mod tests {
             let sealings = ReleasedSealings { tips, threads };
             let mail = old.migrate(sealings, &Params::default(), |_, _| None, |_| None);
             assert_eq!(mail.threads[&id].was_served, written > 0);
+        }
+    }
+
+    #[test]
+    fn looks_wait_for_the_desk_if_a_conversation_may_be_older_than_the_fifth_release() {
+        let rng = &mut <Rng as rand::SeedableRng>::seed_from_u64(1);
+        for (is_timed, is_read, waits) in
+            [(true, false, false), (false, false, true), (true, true, true)]
+        {
+            let mut conversation = Conversation::new(&Secret([1; 32]), MailboxId(0), 0);
+            let mut heading = conversation.begin(Default::default(), 1, rng);
+            if !is_timed {
+                let tip = Unread::new(heading, "").tip;
+                heading = conversation.heading_of(&Params::default(), &tip, 0);
+            }
+            let unread = (!is_read).then(|| (0, Unread::new(heading, "tip"))).into_iter().collect();
+            let arrived = Some(Round(0));
+            let thread = Thread { written: 1, unread, arrived, ..Thread::new(conversation) };
+            let mut mail = Mail { threads: [(ThreadId(0), thread)].into(), ..Mail::default() };
+            mail.send_keys_again(rng);
+            assert_eq!(mail.state(ThreadId(0), ANNOUNCEMENT), Some(State::Queued));
+            assert_eq!(mail.looking(ThreadId(0)).awaits_desk, waits, "{is_timed} {is_read}");
         }
     }
 }

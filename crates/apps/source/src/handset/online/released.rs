@@ -78,6 +78,25 @@ fn a_conversation_that_has_had_no_letter_under_the_fifth_release_sends_the_desk_
     }
 }
 
+/// A desk of 0.4.0 may have left a reply that the new desk can post only once it has the key again.
+#[test]
+fn no_look_of_an_older_conversation_is_complete_before_the_desk_has_its_key() {
+    for rounds_locked in [0, 20] {
+        let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
+        rig.inherit(NEWSROOM, "old", false);
+        rig.world.kill(rig.desk);
+        rig.world.start(rig.phone).unwrap();
+        rig.run(rounds_locked);
+        rig.unlock();
+        rig.run(60);
+        assert!(!rig.thread(0).looked && rig.thread(0).awaits_desk, "{rounds_locked}");
+        rig.world.start(rig.desk).unwrap();
+        rig.run(100);
+        rig.look();
+        assert!(rig.thread(0).looked && !rig.thread(0).awaits_desk, "{rounds_locked}");
+    }
+}
+
 #[test]
 fn a_trace_does_not_deny_that_an_earlier_releases_tip_was_accepted() {
     let (mut world, phone, _) = sample(4);
