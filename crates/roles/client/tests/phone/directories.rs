@@ -155,3 +155,16 @@ fn a_delta_that_does_not_fit_its_base_makes_nothing() {
         assert_eq!(Delta { places, ..same.clone() }.apply(&roster), None);
     }
 }
+
+#[test]
+fn a_phone_that_knows_only_dead_addresses_finds_the_new_relays() {
+    let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 10);
+    let relays = Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id)));
+    let (old, new) = relays.split_at(5);
+    new.iter().for_each(|relay| rig.world.kill(*relay));
+    let phone = rig.phones(1);
+    old.iter().for_each(|relay| rig.world.kill(*relay));
+    new.iter().for_each(|relay| rig.world.start(*relay).unwrap());
+    rig.send(phone, "A tip");
+    rig.until(120, "the tip arrives", |rig| rig.texts() == ["A tip"]);
+}

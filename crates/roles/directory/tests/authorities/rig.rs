@@ -56,6 +56,11 @@ pub fn spec(authorities: usize, relays: usize) -> Spec {
     Spec::named(params, authorities, relays, 1)
 }
 
+/// Where the documents list a relay.
+pub fn endpoint_of(relay: NodeId) -> Endpoint {
+    Endpoint { peers: Address { host: relay.short(), port: 1 }, public_port: 2 }
+}
+
 pub fn ballot_in(message: &[u8]) -> Option<Ballot> {
     match Talk::from_message(message) {
         Some(Talk::Ballot(ballot)) => Some(*ballot),
@@ -321,8 +326,7 @@ impl Relays {
 
     fn offer(&mut self, network: Digest, epoch: Epoch, relay: NodeId) -> Signed<Descriptor> {
         let offer = self.offers.entry((epoch, relay)).or_insert_with(|| {
-            let peers = Address { host: relay.short(), port: 1 };
-            let (mix_key, endpoint) = (MixKey::default(), Endpoint { peers, public_port: 2 });
+            let (mix_key, endpoint) = (MixKey::default(), endpoint_of(relay));
             let descriptor = Descriptor { network, epoch, issued: self.issued, mix_key, endpoint };
             Signed::new(descriptor, &self.keys[&relay])
         });

@@ -316,6 +316,11 @@ fn every_change_that_is_taken_takes_effect_in_a_large_coalition() {
 }
 
 #[test]
+fn a_tip_arrives_in_time_though_its_phone_starts_before_the_relays_are_placed_anew() {
+    run(41004, 18, (ALL, Version::FIRST));
+}
+
+#[test]
 fn so_do_new_names_replicas_parameters_versions_and_seed_keys() {
     let sizes = |seed| [1 + seed % 7, 1 + seed * 5 % 31].map(|seats| (seed, seats as usize));
     for (skipped, version) in [Version::FIRST, Version::NEWEST].into_iter().enumerate() {

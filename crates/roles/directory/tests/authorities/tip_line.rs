@@ -2,16 +2,16 @@
 
 use lanternwire_client::{PhoneId, Phones};
 use lanternwire_directory::Authority;
-use lanternwire_founding::{Coalition, NewsroomKeys};
+use lanternwire_founding::NewsroomKeys;
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::*;
 use lanternwire_relay::Relay;
-use lanternwire_rig::{Tips, add_authority, add_later_desk, add_relay, add_replica};
+use lanternwire_rig::{Tips, add_authority, add_later_desk, add_replica};
 use lanternwire_witness::Witness;
 use lanternwire_world::{Place, World};
 
 use crate::charters::roster;
-use crate::rig::{EPOCH, Rig};
+use crate::rig::{EPOCH, Rig, endpoint_of};
 
 /// The seats restart on their disks. Relays, replicas, the desk and a phone start from the genesis,
 /// which is an exported one only if no founder's address is left.
@@ -35,12 +35,13 @@ pub fn a_tip_arrives(rig: &mut Rig, NewsroomKeys { root, replicas }: &NewsroomKe
     if !network.genesis().seats.iter().any(|seat| last.charter().has_root(seat.signer)) {
         network = network.with_checkpoint(last.clone());
     }
-    let relays = rig.relays.borrow().keys.values().cloned().collect();
-    let coalition = Coalition { network, relays, authorities: Vec::new(), newsrooms: Vec::new() };
-    for n in 0..coalition.relays.len() {
-        add_relay(&mut world, &coalition, n, Relay::open);
+    for identity in rig.relays.borrow().keys.values().cloned() {
+        let endpoint = endpoint_of(identity.id());
+        let place = Place::public(identity.id(), endpoint.public());
+        let config = lanternwire_relay::Config { network: network.clone(), identity, endpoint };
+        world.add(place, move |io| Relay::open(config.clone(), io));
     }
-    let (network, shown) = (coalition.network, Tips::default());
+    let shown = Tips::default();
     replicas.iter().for_each(|key| _ = add_replica(&mut world, &network, key, Mailbox::open));
     let (to, newsroom) = last.newsroom_mailboxes().find(|(_, one)| one.root == root.id()).unwrap();
     add_later_desk(&mut world, &network, (to, newsroom.clone()), root, &shown);
