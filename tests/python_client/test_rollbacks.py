@@ -9,6 +9,7 @@ from lanternwire_client import cli, network
 from lanternwire_client.codec import Invalid, encode
 from lanternwire_client.documents import Certified
 from lanternwire_client.messages import Payload, cover
+from lanternwire_client.placards import Bulletins
 from lanternwire_client.slots import Slots
 
 
@@ -52,15 +53,41 @@ def test_it_follows_the_network_and_its_packets_are_answered(demo, monkeypatch, 
     assert all(one.directory.seats == real.directory.seats for one in client.held)
 
 
+def test_it_starts_from_a_lost_epoch_whose_number_the_network_has_reached_again(demo, monkeypatch):
+    earlier, real = holding(demo, replace)
+    client = cli.open_network(Path(demo["genesis"]))
+    client.held = earlier.held
+    # Whichever epoch the demo has got to meanwhile.
+    monkeypatch.setattr(Bulletins, "epoch", real.directory.epoch)
+
+    async def until_it_has_another():
+        while client.held == earlier.held:
+            client.doubt_clock()
+            await client.refresh()
+            await asyncio.sleep(client.round_seconds)
+
+    asyncio.run(asyncio.wait_for(until_it_has_another(), 60))
+    assert client.newest.starts > earlier.newest.starts
+
+
 def test_retired_keys_cannot_pass_for_such_a_network(demo):
     client, real = holding(demo, lambda one: with_seats(one, authority=bytes(32)))
     with pytest.raises(Invalid, match="undoes a change"):
         client.take(real)
 
 
-def test_a_lost_change_cannot_win_it_back(demo, monkeypatch):
-    client, real = holding(demo, lambda one: with_later_epoch(with_seats(one)))
+def with_one_new_key(directory):
+    first, *others = directory.seats
+    first = replace(first, body=replace(first.body, serial=99, authority=bytes(32)))
+    return replace(directory, seats=[first, *others])
+
+
+@pytest.mark.parametrize("change", [with_seats, with_one_new_key, replace])
+def test_a_lost_change_or_epoch_cannot_win_it_back(demo, monkeypatch, change):
+    client, real = holding(demo, lambda one: with_later_epoch(change(one)))
     [abandoned] = client.held
+    if change is with_one_new_key:
+        client.held = []
     assert client.take(real) and client.held == [real]
     monkeypatch.setattr(Certified, "verified", lambda one, _: one.directory)
     with pytest.raises(Invalid, match="undoes a change"):

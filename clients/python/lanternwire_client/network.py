@@ -45,6 +45,8 @@ class Network:
         self._borne_out = self._rested = 0.0
         self._failures = self._idle = self._contrary = self._doubts = 0
         self._epoch_heard = 0
+        # Whether it has only the directory that came with the genesis, if any.
+        self._is_new = True
         # Each surveyed server's bulletins: who signed them, and whether their epoch was over.
         self._shown: list[tuple[Endpoint, set[bytes], bool]] = []
         # The statuses in a row that have named another key ring, and the fetches that brought none.
@@ -153,8 +155,8 @@ class Network:
             await asyncio.sleep(self.round_seconds)
         if self._epoch_heard > self.newest.epoch:
             await self._fetch_directory()
-        self._epoch_heard = 0
         await self._fetch_rivals()
+        self._epoch_heard = 0
         are_others = self._other_keys >= OTHER_KEYS << min(self._vain_fetches, 10)
         if keys or are_others or not self._has_keys():
             await self._fetch_keys()
@@ -243,7 +245,9 @@ class Network:
         """Such bulletins may mean that the directory held is forged, or has been abandoned."""
         while self._shown:
             server, signers, is_set_back = self._shown.pop()
-            if is_set_back or signers - {seat.body.witness for seat in self.newest.seats}:
+            # The genesis may have been exported in a lost epoch that had the present one's number.
+            is_in_doubt = is_set_back or self._is_new and self._epoch_heard == self.newest.epoch
+            if is_in_doubt or signers - {seat.body.witness for seat in self.newest.seats}:
                 rival = await self._ask(Certified, server, wire.NEWEST_DIRECTORY)
                 with suppress(Invalid):
                     if rival:
@@ -253,6 +257,7 @@ class Network:
         """Says whether it was new. Raises `Invalid` if no honest server would have sent it."""
         if isinstance(update, Certified) and self.held:
             self._checked(update)
+            self._is_new = False
             if update.voids(self.held[-1]):
                 self.held = []
         held = {each.directory.epoch: each.directory for each in self.held}
@@ -265,9 +270,10 @@ class Network:
         new = self._checked(update)
         require(not held or epoch > min(held), "the directory is older than those held")
         for old in self.held:
-            follows = new.supersedes(old.directory) and not old.has_lost(new)
+            follows = new.supersedes(old.directory) and not old.withstands(new)
             require(follows or old.directory.supersedes(new), "the directory undoes a change")
         self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
+        self._is_new = False
         self.ring.disown(self.newest)
         return True
 

@@ -81,7 +81,7 @@ impl Follower {
         let held = self.newest();
         directory.epoch > held.epoch
             || directory.has_newer_keys(held)
-            || directory.starts > held.starts && directory.lacks_a_change(held)
+            || directory.may_have_abandoned(held)
     }
 
     /// Takes a directory from anybody, if it is the newest and holds.
@@ -125,6 +125,10 @@ impl Follower {
         let Some(roster) = self.verify(certified) else {
             return self.allowance.charge(account, ALLOWANCE);
         };
+        // Its sender takes this server to be behind, and so would never ask.
+        if self.newest().may_have_abandoned(&roster) {
+            send_directory(self.newest(), [from], io);
+        }
         if self.adopt(roster, io) {
             self.ask_for_older(from, io);
         }

@@ -10,6 +10,7 @@ mod doors;
 mod forks;
 mod guesses;
 mod homes;
+mod lost_chains;
 mod messages;
 mod month;
 mod retired;

@@ -76,6 +76,20 @@ fn so_does_one_that_was_awake_throughout() {
     sends_after_a_rollback(8, None);
 }
 
+/// Nothing that it is shown names the directory, only its number.
+#[test]
+#[should_panic(expected = "it waits for the next epoch")]
+fn so_does_one_that_wakes_in_an_epoch_with_the_number_of_its_lost_one() {
+    let (mut rig, phone, abandoned) = put_back(|_, _| {}, 4, Some(0));
+    rig.world.kill(phone);
+    let (authority, limit) = (rig.authorities[0], rig.params.rounds(20 * EPOCH));
+    assert!(rig.world.run_until(limit, |it| it.status(authority)["epoch"] == abandoned.epoch.0));
+    rig.run(8);
+    rig.world.start(phone).unwrap();
+    rig.run(EPOCH / 2);
+    assert!(rig.roster(phone).starts > abandoned.starts, "it waits for the next epoch");
+}
+
 #[test]
 fn so_does_one_that_has_seen_a_charter_which_was_lost_too() {
     sends_after_losing(|rig, phone| amend(rig, phone, |it| it.params.lanes = 2), 1, Some(1));
@@ -91,7 +105,7 @@ fn so_does_one_whose_lost_charter_is_long_past_and_that_charter_cannot_win_it_ba
 }
 
 /// So many seats of the four take new keys, whose servers the roll-back does away with.
-fn lose_new_keys(rig: &mut Rig, phone: Handle<Phone>, seats: usize) {
+pub fn lose_new_keys(rig: &mut Rig, phone: Handle<Phone>, seats: usize) {
     (0..seats).for_each(|seat| rekey(rig, seat));
     assert_eq!(rig.roster(phone).seats.iter().filter(|seat| seat.body.serial == 1).count(), seats);
     for keys in &rig.coalition.authorities[..seats] {
