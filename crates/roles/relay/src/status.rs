@@ -141,8 +141,8 @@ impl Relay {
                     .into()
             }
             _ if node.follower.pongs(self.now).next().is_none() => {
-                "No witness answers. Check that outgoing connections are allowed, and that the \
-                 invitation was redeemed."
+                "No witness answers. Check that outgoing connections are allowed, that the \
+                 invitation was redeemed, and that no other server runs with this key."
                     .into()
             }
             _ if self.is_drained() => "Drained: it is safe to stop.".into(),
@@ -151,7 +151,7 @@ impl Relay {
                 .is_some_and(|placement| !node.signer.holds(placement.place.entry().mix_key)) =>
             {
                 "This epoch's mix key was lost with the disk. Leave it running: it is back in the \
-                 next epoch."
+                 next epoch. If the relay has moved, make sure that only its new server runs."
                     .into()
             }
             _ if node.retiring => {

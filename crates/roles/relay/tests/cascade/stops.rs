@@ -2,8 +2,9 @@
 
 use lanternwire_directory::Offence;
 use lanternwire_machine::Duration;
-use lanternwire_protocol::Params;
-use lanternwire_world::{Fate, Node};
+use lanternwire_protocol::{Endpoint, Params};
+use lanternwire_relay::{Config, Relay};
+use lanternwire_world::{Fate, Node, Place};
 
 use crate::rig::{ROUND, Rig, at_each, params};
 
@@ -116,4 +117,31 @@ fn with_a_second_cascade_it_is_charged_once_as_absent_and_nobody_rests() {
     assert_eq!(Vec::from_iter(charged), [(sleeper, Some(Offence::Absence), 2)]);
     assert!(document.record.rests.settled.iter().all(|one| one.restored < now));
     assert_eq!(document.record.rests.resting, []);
+}
+
+#[test]
+#[should_panic(expected = "its old server has taken its place")]
+fn a_moved_relay_stays_at_its_new_address_though_its_old_server_boots_again() {
+    let mut rig = Rig::with(1, params(), 5, 4);
+    let (id, old) = (rig.id(2), rig.at(2));
+    let endpoint = Endpoint { peers: "moved:1".parse().unwrap(), public_port: 2 };
+    let listed = |rig: &Rig| {
+        let document = rig.document();
+        let mut placed = document.directory().cascades.iter().flatten();
+        placed.find(|one| one.id == id).map(|one| one.endpoint.clone())
+    };
+    let former = listed(&rig);
+    rig.world.kill(old);
+    let (network, identity) = (rig.network.clone(), rig.identities[&id].clone());
+    let config = Config { network, identity, endpoint: endpoint.clone() };
+    rig.world.add(Place::public(id, endpoint.public()), move |io| Relay::open(config.clone(), io));
+    rig.run_until(200, |rig| listed(rig).as_ref() == Some(&endpoint));
+
+    // Servers use a key's newest link.
+    rig.world.set_id(old, id);
+    rig.world.start(old).unwrap();
+    for _ in 0..4 * params().epoch_rounds {
+        rig.run(1);
+        assert!(listed(&rig) != former, "its old server has taken its place");
+    }
 }
