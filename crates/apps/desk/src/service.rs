@@ -227,6 +227,14 @@ impl Service {
         self.left_a_reply.store(is_queued, Ordering::Relaxed);
     }
 
+    /// Closes the desk's files, which hides when they last changed, and ends the process. It doesn't
+    /// wait for the mailbox.
+    pub fn exit(&self) -> ! {
+        let mut held = self.running();
+        drop(held.take());
+        std::process::exit(0)
+    }
+
     /// Whether it is locked, and a reply was still queued at the lock.
     pub(crate) fn has_left_a_reply(&self) -> bool {
         self.left_a_reply.load(Ordering::Relaxed)

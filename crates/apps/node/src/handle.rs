@@ -117,35 +117,45 @@ impl<M: Machine + 'static> Handle<M> {
         self.send(Command::Stop).ok();
     }
 
-    /// On SIGINT or SIGTERM, runs `prepare` on another thread and then stops the node. A further
-    /// SIGINT stops it without waiting for that. A further SIGTERM is only the same request again.
-    /// So is SIGHUP, unless this process was started to ignore it, or [`ignore_hangups`] was called.
+    /// At a signal to stop, runs `prepare` and then stops the node. A further SIGINT stops it
+    /// without waiting for that.
     pub fn stop_on_signal(
         &self,
         prepare: impl FnOnce(&Self) + Send + 'static,
     ) -> Result<(), Error> {
-        let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
-        if is_unheeded(SIGHUP)? {
-            signals.add_signal(SIGHUP)?;
-        }
         let (patient, hasty) = (self.clone(), self.clone());
-        std::thread::Builder::new().name("signals".into()).spawn(move || {
-            let mut signals = signals.forever();
-            signals.next();
-            std::thread::spawn(move || {
-                prepare(&patient);
-                patient.stop();
-            });
-            signals.find(|signal| *signal == SIGINT);
-            hasty.stop();
-        })?;
-        Ok(())
+        let orderly = move || {
+            prepare(&patient);
+            patient.stop();
+        };
+        on_stop_signal(orderly, move || hasty.stop())
     }
 
     fn send(&self, command: Command<M>) -> Result<(), Stopped> {
         self.commands.send(command).map_err(|_| Stopped)?;
         self.waker.wake().map_err(|_| Stopped)
     }
+}
+
+/// Runs `orderly` on another thread at the first SIGINT or SIGTERM, and `hasty` at a further SIGINT.
+/// A further SIGTERM is only the same request again. SIGHUP counts as one, unless this process was
+/// started to ignore it, or [`ignore_hangups`] was called.
+pub fn on_stop_signal(
+    orderly: impl FnOnce() + Send + 'static,
+    hasty: impl FnOnce() + Send + 'static,
+) -> Result<(), Error> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
+    if is_unheeded(SIGHUP)? {
+        signals.add_signal(SIGHUP)?;
+    }
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        let mut signals = signals.forever();
+        signals.next();
+        std::thread::spawn(orderly);
+        signals.find(|signal| *signal == SIGINT);
+        hasty();
+    })?;
+    Ok(())
 }
 
 /// A server carries on through the signals that a closed terminal and a log rotation send.

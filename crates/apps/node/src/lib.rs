@@ -37,7 +37,7 @@ mod strain;
 mod workers;
 
 pub use ask::{ask, ask_bytes, connect};
-pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups};
+pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups, on_stop_signal};
 pub use home::{Home, Role, Settings};
 pub use lanternwire_transport::Limits;
 #[cfg(feature = "coalition")]

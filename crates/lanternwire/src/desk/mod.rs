@@ -19,7 +19,7 @@ use lanternwire_desk::{
     Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Grouping, Member, Query, Rights,
     Service, Setup, web,
 };
-use lanternwire_node::files;
+use lanternwire_node::{files, on_stop_signal};
 use rand::SeedableRng;
 
 use self::digest::Digest;
@@ -480,6 +480,8 @@ fn serve(
         Some(name) => unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?,
         None => passphrase.discard(),
     }
+    let served = service.clone();
+    on_stop_signal(move || served.exit(), || std::process::exit(1))?;
     match json {
         true => println!("{}", serde_json::json!({ "url": server.url() })),
         false => println!("{}", server.url()),

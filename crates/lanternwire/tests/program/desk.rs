@@ -3,8 +3,10 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
 
 use lanternwire_crypto::Rng;
 use lanternwire_founding::{Coalition, Spec};
@@ -220,4 +222,26 @@ fn a_backup_is_restored_with_a_newer_genesis_and_calls_the_replicas_that_it_list
     drop(server);
     std::fs::write(folder.join("new/genesis.bin"), "damaged").unwrap();
     assert!(said(folder, "list --home new").contains("genesis.bin is damaged"));
+}
+
+#[test]
+fn no_file_says_when_a_server_that_was_stopped_last_wrote() {
+    let folder = tempfile::tempdir().unwrap();
+    let (folder, _mailbox) = (folder.path(), found(folder.path()));
+    said(folder, "init --genesis genesis.bin --key root.key");
+    let changed = |path: &Path| path.metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let (settings, mark) = (folder.join("lanternwire-desk/data/settings"), folder.join("mark"));
+    for (days, signal) in [(7, Signal::SIGTERM), (8, Signal::SIGINT)] {
+        let mut serve = desk(folder, "serve --unlock --listen 127.0.0.1:0");
+        let mut server = Served(serve.stdout(Stdio::piped()).spawn().unwrap());
+        BufReader::new(server.0.stdout.take().unwrap()).lines().next();
+        said(folder, &format!("set --timeout 0 --retention-days {days}"));
+        // Longer than a tick of the clock that dates files.
+        std::thread::sleep(Duration::from_millis(100));
+        std::fs::write(&mark, days.to_string()).unwrap();
+        kill(Pid::from_raw(server.0.id() as i32), signal).unwrap();
+        let status = server.0.wait().unwrap();
+        assert!(changed(&settings) >= changed(&mark), "the file dates its last write");
+        assert!(status.success());
+    }
 }
