@@ -1,9 +1,10 @@
 //! A directory that retired keys have forged, and how a new phone gets rid of it.
 
 use lanternwire_client::{Event, voids};
-use lanternwire_directory::Authority;
+use lanternwire_directory::talk::Talk;
+use lanternwire_directory::{Archive, Authority};
 use lanternwire_founding::AuthorityKeys;
-use lanternwire_machine::CallId;
+use lanternwire_machine::{CallId, Disk};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::*;
 use lanternwire_rig::{add_authority, add_witness};
@@ -142,5 +143,33 @@ fn retired_keys_cannot_pass_for_a_network_that_was_put_back() {
         forged.signatures = (0..).zip(signatures).collect();
         let forged = forged.verify(&rig.coalition.network).unwrap();
         assert!(!voids(&forged, &real) && voids(&real, &forged));
+    }
+}
+
+/// The fourth seat lies, and passes on a second document for the first epoch.
+#[test]
+fn nor_can_they_make_a_witness_set_its_documents_aside_as_the_present_keys_can() {
+    let (mut rig, real, retired) = rekeyed();
+    let present = rig.coalition.authorities.clone();
+    let witness = present[0].witness.id();
+    let node = rig.node(witness);
+    rig.world.kill(rig.authorities[3]);
+    let liar = add_authority(&mut rig.world, &rig.coalition.network, &present[3], Authority::open);
+    rig.run(20);
+    for (keys, is_obeyed) in [(retired, false), (present, true)] {
+        let mut rival = Archive::load(rig.world.disk(node), Epoch(1)).unwrap().unwrap();
+        let Certified { directory, signatures } = &mut rival.certified;
+        directory.starts = real.starts + 1000;
+        if is_obeyed {
+            directory.seats = real.seats.clone();
+        }
+        *signatures =
+            (0..).zip(keys.iter().map(|one| one.authority.sign(&directory.digest()))).collect();
+        assert!(rival.verify(&rig.coalition.network).is_ok());
+        let message = Talk::Document(rival.into()).to_message();
+        rig.world.with(liar, |_, io| io.send(witness, message)).unwrap();
+        rig.run(2);
+        let files = rig.world.disk(node).list().unwrap();
+        assert_eq!(files.iter().any(|name| name.starts_with("abandoned-")), is_obeyed);
     }
 }
