@@ -179,8 +179,8 @@ impl Witnesses {
         told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
     }
 
-    /// A public port doesn't prove whose it is, so only its address and its directory can tell.
-    fn state(&self, seat: &Seat) -> String {
+    /// A public port doesn't prove whose it is, so only its address and its own word can tell.
+    fn state(&self, seat: &Seat, strangers: &BTreeSet<Address>) -> String {
         let public = seat.witness_address.public();
         let there =
             self.newest.seats.iter().filter(|one| one.body.witness_address.public() == public);
@@ -192,8 +192,19 @@ impl Witnesses {
             {
                 format!("IS BEHIND, in epoch {}", held.epoch)
             }
+            Some(_) if strangers.contains(&public) => {
+                "RUNS ANOTHER KEY; start it from the folder of the seat's last `rekey`".to_owned()
+            }
             Some(_) => "answers".to_owned(),
         }
+    }
+
+    /// The seats' addresses at which another witness answers. Each names itself among the running servers.
+    fn strangers(&self, network: &Network) -> BTreeSet<Address> {
+        let seats = self.newest.seats.iter().map(|seat| &seat.body);
+        let listed = BTreeMap::from_iter(seats.map(|it| (it.witness_address.public(), it.witness)));
+        let is_anothers = |(at, answer): &(Address, Response)| matches!(answer, Response::Versions(all) if all.iter().all(|(id, _)| *id != listed[at]));
+        self.ask_each(network, &Request::Versions).filter(is_anothers).map(|(at, _)| at).collect()
     }
 
     /// What a change waits for. Servers that have only just started get a few rounds to be heard.
@@ -214,11 +225,19 @@ impl Witnesses {
 
     /// The answers of the present witnesses, one for each seat at most.
     fn ask_all(&self, network: &Network, request: &Request) -> Vec<Response> {
+        self.ask_each(network, request).map(|(_, answer)| answer).collect()
+    }
+
+    fn ask_each(
+        &self,
+        network: &Network,
+        request: &Request,
+    ) -> impl Iterator<Item = (Address, Response)> {
         let seats = self.newest.seats.iter().map(|seat| seat.body.witness_address.public());
         let seats = BTreeSet::from_iter(seats.filter(|address| self.addresses.contains(address)));
         let seats = Vec::from_iter(seats);
         let answers = Canvass::new(network, TIMEOUT).ask(&seats, request, |_, it| Ok(it));
-        answers.into_iter().flat_map(|(_, answer)| answer).collect()
+        answers.into_iter().filter_map(|(at, answer)| Some((at, answer.ok()?)))
     }
 
     /// The newest document. It is enough to judge a change by.
@@ -302,10 +321,11 @@ pub fn show(network: &Network) -> Result<()> {
     }
     charters::lack_of_fixes(roster).inspect(|lack| println!("WARNING: {lack}."));
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
+    let strangers = witnesses.strangers(network);
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
     for seat in roster.seats.iter().map(|seat| &seat.body) {
         let public = seat.witness_address.public();
-        let state = witnesses.state(seat);
+        let state = witnesses.state(seat, &strangers);
         let (key, name, at) =
             (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
         println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);

@@ -1,6 +1,7 @@
 //! `docs/reference/changes.md` on real processes, in coalitions that have no relays to help them.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::mpsc;
 use std::{fs, thread};
 
@@ -466,6 +467,30 @@ fn so_it_does_while_its_earlier_callers_stay_on_the_line() {
     let it = with_a_rebuilt_replica(false);
     thread::sleep(std::time::Duration::from_secs(8));
     assert!(has_no_links(&it, "post/mailbox-1"), "the old server keeps its links");
+}
+
+#[test]
+fn a_witness_that_runs_on_with_a_replaced_key_says_so_and_is_named() {
+    let it = found(0);
+    it.step("rekey --keys keys-ben --out new-ben");
+    it.step(&format!("submit --wait {GENESIS} new-ben/seat.petition"));
+    let is_unseated = |it: &Coalition, home: &str| {
+        it.own_status(home)["problems"].to_string().contains("holds no seat")
+    };
+    let named = |it: &Coalition| it.step(&format!("show {GENESIS}")).matches("ANOTHER KEY").count();
+    eventually("it says so", || is_unseated(&it, "ben/witness"));
+    eventually("it alone is named", || named(&it) == 1);
+    assert!(!is_unseated(&it, "ada/witness"));
+}
+
+/// The dealings of 0.1.0 have no proof, and later releases take them for damaged.
+#[test]
+#[should_panic(expected = "this is not a founder's deal")]
+fn finish_completes_keys_from_a_ceremony_of_the_first_release() {
+    let folder = tempfile::tempdir().unwrap();
+    let kept = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/program/first-ceremony/.");
+    assert!(Command::new("cp").args(["-r", kept]).arg(folder.path()).status().unwrap().success());
+    passes(folder.path(), "coalition finish ceremony --keys keys --out servers");
 }
 
 #[test]

@@ -58,7 +58,8 @@ pub enum BadChange {
     Taken,
     #[error(
         "another change to it is waiting for the next document, or one that takes its name, its \
-         address or the last free place; hand this one in after that"
+         address or the last free place; hand this one in after that. If a switch to version 3 is \
+         waiting, make a newsroom's petition again once that is in"
     )]
     Waiting,
     #[error(

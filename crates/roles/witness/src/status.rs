@@ -7,6 +7,8 @@ use crate::{Closed, Witness};
 
 const DISK_ADVICE: &str =
     "Its disk is full or failing, so a restart would lose verdicts and proofs. Free some room.";
+const UNSEATED: &str = "Its key holds no seat: it has been replaced, or its change is still to come. \
+                        After a `rekey`, run the witness from the new folder.";
 
 /// Totals are counted since this start. A flag is 0 or 1, so that it is a metric too.
 #[derive(Clone, Debug, Serialize)]
@@ -74,6 +76,7 @@ impl Witness {
     pub fn describe(&self) -> Status {
         let Self { station, mailbox, port, loops, examiner, cases, charges, strain, .. } = self;
         let running = station.follower.running(station.round);
+        let is_seated = station.follower.newest().is_witness(station.identity.id());
         Status {
             round: station.round,
             epoch: running.epoch,
@@ -81,6 +84,7 @@ impl Witness {
             reaches_quorum: station.reached_quorum.into(),
             disk_failing: self.disk_failing.into(),
             problems: (self.disk_failing.then(|| DISK_ADVICE.to_owned()).into_iter())
+                .chain((!is_seated).then(|| UNSEATED.to_owned()))
                 .chain(station.liaison.damage())
                 .chain(station.follower.outdated())
                 .collect(),

@@ -285,7 +285,7 @@ fn no_petition_is_confirmed_that_a_waiting_switch_could_void() {
         [("Post", first), ("Mail", second)].map(|it| admission(&rig, it.0, it.1, 9));
     rig.hand_in(0, early).unwrap();
     rig.hand_in(0, switch).unwrap();
-    assert!(rig.hand_in(0, late).is_err());
+    assert!(rig.hand_in(0, late).unwrap_err().to_string().contains("a switch to version 3"));
     assert!(rig.next().directory().mailbox_of_newsroom(first).is_some());
     let again = admission(&rig, "Mail", second, 9);
     enact(&mut rig, 0, again);
