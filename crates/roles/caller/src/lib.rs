@@ -19,7 +19,9 @@ use std::sync::Arc;
 use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Answered, Response, Status};
-use lanternwire_protocol::{Acceptance, BatchId, Group, Network, Ride, Roster, Round, Verdict};
+use lanternwire_protocol::{
+    Acceptance, BatchId, Consensus, Group, Network, Ride, Roster, Round, Verdict,
+};
 use rustc_hash::FxHashMap;
 
 use crate::calls::Calls;
@@ -82,8 +84,8 @@ pub enum Report {
     Path(Duration),
     /// A door's status, unchecked, and when its call began if it was read after that.
     Status(Status, Option<Steady>),
-    /// A time that witnesses have signed, in milliseconds since round 0 began.
-    Signed(u64),
+    /// The checked bulletins that a door has shown.
+    Signed(Consensus),
     /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether
     /// that is in another cascade than its lane's own. After a wrong guess this comes a second
     /// time, and the door may have kept the first packet.

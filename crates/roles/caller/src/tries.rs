@@ -238,7 +238,7 @@ impl Try {
     fn read(&mut self, line: usize, shown: Shown, cx: &mut Cx) -> Option<End> {
         let Plan { roster, round, group, ride, .. } = &self.plan;
         let news = cx.checks.bulletins(shown.bulletins, roster);
-        news.iter().for_each(|news| (cx.report)(Report::Signed(news.time_ms())));
+        news.iter().for_each(|news| (cx.report)(Report::Signed(news.clone())));
         let order = cx.checks.order(roster, *round)?;
         let own = order.route(roster, *group, None);
         let Some(routed) = order.way(roster, (*group, *ride), news.as_ref()) else {

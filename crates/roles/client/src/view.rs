@@ -4,6 +4,8 @@
 //! first, and witnesses only when no relay is known or none answers. Doors bring directories
 //! unasked, so one is fetched only when a survey shows that it was missed, or that it may be forged.
 
+mod overrun;
+
 use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady, Wall};
@@ -16,6 +18,7 @@ use lanternwire_store::snapshot;
 use rand::Rng as _;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use self::overrun::Overrun;
 use crate::clock::Clock;
 use crate::currency::Currency;
 use crate::directories::Directories;
@@ -49,9 +52,10 @@ pub struct View {
     pub network: Network,
     pub clock: Option<Clock>,
     /// The time to give anything up by, since in the last resort the clock is only relays' word: the
-    /// newest directory's date, and the time for which it has been awake since. A sleep is measured
-    /// by the device's date.
+    /// newest directory's date, and the time for which it has been awake since or by which that
+    /// epoch has overrun, whichever is longer. A sleep is measured by the device's date.
     pub confirmed: Confirmed,
+    overrun: Overrun,
     directory_taken: Awake,
     /// The round by the device's date, which is believed only that far: it can make a tip wait.
     by_device: Round,
@@ -140,6 +144,7 @@ impl View {
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
         let directories = Directories::open(&network, phones, io.disk)?;
+        let overrun = Overrun::open(io.disk)?;
         let stored_keys: Option<Bundle> = match snapshot::load(io.disk, KEYS_FILE, VERSION) {
             Ok(stored) => stored,
             // Its checksum holds, so it is the first release's, whose cards had another form.
@@ -152,7 +157,8 @@ impl View {
         keys.merge(Bundle { keys: Vec::new(), cards }, directories.newest(), Round(0));
         Ok(Self {
             keys_until: stored_keys.as_ref().map(|_| signed_by(directories.newest())),
-            confirmed: Confirmed::by_directory(directories.newest()),
+            confirmed: overrun.date(directories.newest(), 0),
+            overrun,
             directories,
             network,
             clock: None,
@@ -288,9 +294,10 @@ impl View {
         some.into_iter().map(|(id, endpoint)| (id, endpoint.public())).collect()
     }
 
-    /// Takes a time that witnesses have signed.
-    pub fn hear_witnesses(&mut self, time_ms: u64, now: Steady) {
-        self.time.hear_witnesses(time_ms, now);
+    /// Takes the checked bulletins that a door has shown.
+    pub fn hear_witnesses(&mut self, news: &Consensus, now: Steady) {
+        self.time.hear_witnesses(news.time_ms(), now);
+        self.overrun.hear(news, self.directories.newest());
     }
 
     /// Takes a door's status as a nudge to the clock, or a reason to ask others. `asked` is when the
@@ -413,6 +420,7 @@ impl View {
         if let Some((status, shown, is_fresh)) = response.and_then(|it| self.open_time(index, it)) {
             let signers = shown.iter().map(|bulletin| bulletin.signer).collect();
             let news = checks.bulletins(shown, self.directories.newest());
+            news.iter().for_each(|news| self.overrun.hear(news, self.directories.newest()));
             let is_set_back =
                 news.as_ref().is_some_and(|it| self.is_over(it.epoch(), it.time_ms()));
             if let Some(one) = self.surveyed.get_mut(index) {
@@ -472,6 +480,7 @@ impl View {
         let held = self.directories.take(response, phone, &self.network, io);
         if self.newest().digest() != before {
             self.keys.disown_cards(self.directories.newest());
+            self.overrun.end(io.disk);
             self.confirmed = Confirmed::by_directory(self.newest());
             (self.reachable.0, self.directory_taken) = (None, io.now.awake);
             (self.directory.wanted, self.directory.misses, self.lacks_base) = (false, 0, false);
@@ -504,8 +513,6 @@ impl View {
     pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
         let params = *self.params();
         let now = io.now.steady;
-        let since = (io.now.awake - self.directory_taken).as_millis() as u64 / params.round_ms;
-        self.confirmed = Confirmed::by_directory(self.newest()).later(since);
         self.age(io.now);
         self.note_waking(now);
         while self.first_survey_ends().is_some_and(|end| now >= end) {
@@ -528,7 +535,12 @@ impl View {
                 self.take_keys(stored, now);
             }
             self.fetch_keys(io);
+            if self.is_current() {
+                self.overrun.count(self.directories.newest(), clock.round(now), io.disk);
+            }
         }
+        let since = (io.now.awake - self.directory_taken).as_millis() as u64 / params.round_ms;
+        self.confirmed = self.overrun.date(self.newest(), since);
         for failed in self.errands.poll(io) {
             if let Need::Time(_) = failed {
                 self.note_time((None, None), io);

@@ -85,7 +85,7 @@ impl Phones {
             match report {
                 Report::Path(took) => self.calendar.note_path(slot.phone, took, self.view.params()),
                 Report::Status(status, asked) => self.view.hear(&status, asked, now),
-                Report::Signed(time_ms) => self.view.hear_witnesses(time_ms, now),
+                Report::Signed(news) => self.view.hear_witnesses(&news, now),
                 Report::Invited(batch, roster, has_moved) => {
                     self.calendar.note_invited(slot.phone);
                     if let Some(flight) = self.flights.get(attempt).filter(|one| one.is_built)

@@ -3,6 +3,7 @@
 mod disks;
 mod lives;
 mod locked;
+mod old_epochs;
 mod rationing;
 mod reading;
 mod released;
@@ -44,6 +45,7 @@ struct Rig {
     params: Params,
     replicas: Vec<Handle<Mailbox>>,
     witness: Handle<Witness>,
+    authority: Node,
     /// The founding servers, of every kind.
     servers: Vec<Node>,
     desk: Handle<Desk>,
@@ -74,15 +76,26 @@ impl Rig {
             Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open).0));
         let witness = add_witness(&mut world, &coalition, 0, Witness::open);
         let seat = add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
-        servers.extend([witness.0, seat.0]);
+        let authority = seat.0;
+        servers.extend([witness.0, authority]);
         let keys = coalition.newsrooms.last().unwrap();
         let add = |one| add_replica(&mut world, &network, one, Mailbox::open);
         let replicas = Vec::from_iter(keys.replicas.iter().map(add));
         servers.extend(replicas.iter().map(|one| one.0));
         let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
         let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
-        let mut rig =
-            Self { world, coalition, params, replicas, witness, servers, desk, shown, phone };
+        let mut rig = Self {
+            world,
+            coalition,
+            params,
+            replicas,
+            witness,
+            authority,
+            servers,
+            desk,
+            shown,
+            phone,
+        };
         rig.until(200, "the phone connects", |rig| {
             rig.phone().answered >= 3 && rig.phone().phones.card(mailbox).is_ok()
         });
