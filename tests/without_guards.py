@@ -134,6 +134,12 @@ GUARDS = [
         "it never arrived",
     ),
     Guard(
+        "a phone's seven eras for a tip",
+        [("roles/client/src/mail/tips.rs", "plus(Era::LIFE).start", "plus(1).start")],
+        LIVES,
+        "given up early",
+    ),
+    Guard(
         "a phone's note of a withdrawn tip",
         [
             (
