@@ -77,6 +77,10 @@ impl Command {
             }
             Self::Doctor(report) => doctor::run(&report.at.open()?, report.json),
             Self::Status(report) => status::run(&report.at.open()?, report.json),
+            Self::Drain(at) if coalition::is_awaited(&at.home) => anyhow::bail!(
+                "the coalition is not founded yet, so there is nothing to drain. If this server \
+                 runs, stop its service or press Ctrl-C"
+            ),
             Self::Drain(at) => process::drain(&at.home),
             Self::Backup { at, to } => backup(&at.open()?, &to),
         }

@@ -66,7 +66,10 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         status.print();
     }
     let path = home.path.display();
-    ensure!(process.is_some(), "it is not running; start it with `lanternwire run --home {path}`");
+    ensure!(
+        process.is_some(),
+        "it is not running, or is still starting. To start it, run `lanternwire run --home {path}`"
+    );
     Ok(())
 }
 

@@ -150,6 +150,7 @@ fn a_meeting_outlasts_restarts_admits_no_stranger_and_leaves_each_root_key_offli
     it.join("ada");
     it.await_log("ada/authority", "doesn't answer");
     assert!(fails(it.path(), "status --home ada/authority").contains("not founded yet"));
+    assert!(fails(it.path(), "drain --home ada/authority").contains("not founded yet"));
     it.start("meeting", "coalition meet ceremony");
     it.await_log("ada/authority", "1 of 3 authorities");
 
