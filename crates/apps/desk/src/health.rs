@@ -22,6 +22,8 @@ pub enum Line {
     Displaced,
     MailboxUnreachable,
     MailboxStalled,
+    /// See [`Desk::awaits_lost_tips`].
+    TipsLost,
     Fetching,
     CanaryMissing,
     Reaching,
@@ -36,6 +38,7 @@ impl Line {
             Self::Displaced => "Another desk gets the tips",
             Self::MailboxUnreachable => "Mailbox unreachable",
             Self::MailboxStalled => "The mailbox can't store",
+            Self::TipsLost => "Lost tips wait for a rotation",
             Self::Fetching => "Fetching tips…",
             Self::CanaryMissing => "Tips may not get through",
             Self::Reaching => "Reaching the mailbox…",
@@ -56,6 +59,7 @@ impl Desk {
                 Line::MailboxUnreachable
             }
             _ if inbox.stalled => Line::MailboxStalled,
+            _ if inbox.recall_waits => Line::TipsLost,
             _ if inbox.caught_up
                 && (inbox.tips_waiting > 0 || inbox.bytes_waiting > BACKLOG_BYTES) =>
             {

@@ -129,6 +129,16 @@ fn phones_are_asked_for_their_tips_after_a_fourth_loss_in_five_days() {
 }
 
 #[test]
+fn the_digest_tells_of_lost_tips_that_wait_for_a_rotation() {
+    let mut office = office();
+    for losses in 1..=4 {
+        lose_every_disk(&mut office);
+        let digest = office.with(|desk, ada, _| desk.digest(ada)).unwrap();
+        assert_eq!(digest.contains("Lost tips wait for a rotation"), losses == 4, "{digest}");
+    }
+}
+
+#[test]
 fn a_desk_says_when_the_mailbox_has_lost_tips_too_often_to_ask_for_them_until_it_is_rotated() {
     let mut office = office();
     for losses in 1..=4 {
