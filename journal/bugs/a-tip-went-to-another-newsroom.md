@@ -8,6 +8,7 @@
 - **Earlier vaults** have only the root key, as the tester saw on reading the fix. At first another key counted as a stranger's unless the directory marked it as a replacement, which still leaked to a stranger that had replaced its own. So every phone now notes the names and root keys in the directory that it finds on its disk, before it goes online, and an earlier vault is bound to those. The mark decides only for what the earlier release had already seen.
 - **The page's form** posted the number alone, as a second tester showed, so a tip that was being typed while the phone caught up went to the stranger. A choice now carries a print of the name that was shown, and a mismatch keeps the text and asks again. A bare number was still taken, so the tester's script went on failing. It now counts only for a founder.
 - **Drafts** had only the number too. Each now keeps the same print, in the vault, while sealed behind a lock, and where the page holds a refused text or a picture. One that no longer matches comes back with no newsroom. A send checks again after its proof of work, which no test shows.
-- **Cost.** Such a newsroom ends a conversation if it changes both its name and its root key between two unlocks, or between the upgrade and the first. A new name alone makes a draft ask again. The vault keeps about 40 bytes more for each such conversation, and 19 for each such draft.
+- **What failed.** With a print of the name alone, a plain renaming made an open form refuse its Send, as a third tester showed. A choice now has the root key too, and outlasts a change of either: `a_choice_outlasts_a_new_name_or_a_new_root_…`.
+- **Cost.** Such a newsroom ends a conversation if it changes both its name and its root key between two unlocks, or between the upgrade and the first. The vault keeps about 40 bytes more for each such conversation, and 28 for each such draft.
 - **What is left.** A restore phrase has only the number. A conversation that is restored after such a roll-back shows the other newsroom's name, and has no text to send again. A phone of 0.5.0 that met the stranger while locked has lost the old name with the old directory. If that stranger has replaced its root key, the disk is that of an honest succession. An app that calls `send` with a number must take it from a fresh list.
 - **Tests.** `no_tip_goes_to_the_newsroom_that_gets_its_own_ones_number_…`, `a_vault_of_the_fifth_release_tells_…`, `nor_does_a_saved_draft_pass_…`, `nor_does_a_draft_that_came_while_…` and `a_form_may_give_a_bare_number_…` each fail without their fix. The form also has `test_no_tip_goes_to_a_newsroom_that_has_taken_…`. Both testers' scripts pass on real programs.

@@ -1,7 +1,8 @@
 //! A choice of newsroom, as a form or a draft holds it.
 //!
 //! A network that has been put back may give a number to another newsroom while a tip is being
-//! written. So a choice also has a print of the name that its source saw.
+//! written. So a choice also has prints of the name that its source saw and of the root key. As in
+//! a conversation, either may change, but not both.
 
 use std::fmt;
 
@@ -10,17 +11,26 @@ use lanternwire_crypto::Digest;
 use lanternwire_protocol::{Directory, MailboxId, Network};
 use serde::Deserialize;
 
-#[derive(Clone, Copy, PartialEq, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(try_from = "String")]
 pub struct Choice {
     id: u16,
-    print: Option<u64>,
+    name: Option<u64>,
+    root: Option<u64>,
 }
 
 impl Choice {
-    pub fn of(id: u16, name: &str) -> Self {
+    /// `root` is the start of the root key.
+    pub fn of(id: u16, name: &str, root: Option<[u8; 8]>) -> Self {
         let digest = Digest::of("lanternwire/1/chosen-name", &[name.as_bytes()]);
-        Self { id, print: digest.0.first_chunk().copied().map(u64::from_le_bytes) }
+        let name = digest.0.first_chunk().copied().map(u64::from_le_bytes);
+        Self { id, name, root: root.map(u64::from_le_bytes) }
+    }
+
+    /// The newsroom that has this number in a directory.
+    pub fn at(id: u16, directory: &Directory) -> Self {
+        let root = directory.newsroom(MailboxId(id)).and_then(|one| one.root.0.first_chunk());
+        Self::of(id, directory.newsroom_name(MailboxId(id)).unwrap_or_default(), root.copied())
     }
 
     /// Whether its number could go to another newsroom.
@@ -30,18 +40,19 @@ impl Choice {
 
     /// Its number, unless that may now stand for another newsroom.
     pub fn standing(self, network: &Network, directory: &Directory) -> Option<u16> {
-        let is_meant = |name| match self.print {
-            Some(_) => self == Self::of(self.id, name),
+        let now = Self::at(self.id, directory);
+        let is_meant = match self.name {
+            Some(_) => self.name == now.name || self.root.is_some() && self.root == now.root,
             None => !self.is_at_risk(network),
         };
-        directory.newsroom_name(MailboxId(self.id)).is_none_or(is_meant).then_some(self.id)
+        (is_meant || directory.newsroom(MailboxId(self.id)).is_none()).then_some(self.id)
     }
 }
 
 impl fmt::Display for Choice {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.id)?;
-        self.print.map_or(Ok(()), |print| write!(f, "-{print}"))
+        self.name.iter().chain(&self.root).try_for_each(|print| write!(f, "-{print}"))
     }
 }
 
@@ -49,9 +60,9 @@ impl TryFrom<String> for Choice {
     type Error = std::num::ParseIntError;
 
     fn try_from(value: String) -> Result<Self, Self::Error> {
-        Ok(match value.split_once('-') {
-            Some((id, print)) => Self { id: id.parse()?, print: Some(print.parse()?) },
-            None => Self { id: value.parse()?, print: None },
-        })
+        let mut parts = value.splitn(3, '-');
+        let id = parts.next().unwrap_or_default().parse()?;
+        let mut print = || parts.next().map(str::parse).transpose();
+        Ok(Self { id, name: print()?, root: print()? })
     }
 }

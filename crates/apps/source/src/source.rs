@@ -284,6 +284,13 @@ impl Source {
         })
     }
 
+    /// The newsrooms, each with what a form posts for it.
+    pub(crate) fn choices(&self) -> Result<Vec<(Choice, Newsroom)>, SourceError> {
+        self.with(|phone, _| {
+            Ok(phone.newsrooms().into_iter().map(|one| (phone.choice(one.id), one)).collect())
+        })
+    }
+
     pub(crate) fn standing(&self, choice: Choice) -> Result<u16, SourceError> {
         self.with(move |phone, _| phone.standing(choice))
     }

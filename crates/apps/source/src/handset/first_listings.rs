@@ -33,7 +33,8 @@ impl FirstListings {
         contents.mail.bind_to(&self.0);
         let chosen = contents.papers.notes.drafts.iter().filter_map(|draft| {
             let id = draft.newsroom?;
-            Some((draft.id, Choice::of(id, self.0.get(&MailboxId(id))?.name())))
+            let listed = self.0.get(&MailboxId(id))?;
+            Some((draft.id, Choice::of(id, listed.name(), listed.root())))
         });
         contents.papers.choices = chosen.collect();
         contents

@@ -34,7 +34,7 @@ fn is_blank(text: &str) -> bool {
 impl Handset {
     /// The newsroom that has this number now.
     pub(crate) fn choice(&self, id: u16) -> Choice {
-        Choice::of(id, self.roster().newsroom_name(MailboxId(id)).unwrap_or_default())
+        Choice::at(id, self.roster())
     }
 
     pub(crate) fn standing(&self, choice: Choice) -> Result<u16, SourceError> {

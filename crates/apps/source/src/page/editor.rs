@@ -464,7 +464,7 @@ pub async fn live_compose(
     Query(showing): Query<Showing>,
 ) -> Result<Markup, SourceError> {
     let source = &visit.page.source;
-    Ok(views::live_outlook(t, &source.status()?, &source.newsrooms()?, visit.page.room(showing)?))
+    Ok(views::live_outlook(t, &source.status()?, &source.choices()?, visit.page.room(showing)?))
 }
 
 /// For the page's script, which counts only 204 as kept.

@@ -53,6 +53,11 @@ impl Latecomer {
     pub fn name(&self) -> &str {
         &self.binding.name
     }
+
+    /// The start of its root key.
+    pub fn root(&self) -> Option<[u8; 8]> {
+        self.binding.root
+    }
 }
 
 /// Whether the genesis gives out this number.

@@ -277,6 +277,20 @@ fn nor_does_a_draft_that_came_while_the_vault_was_locked() {
 }
 
 #[test]
+fn a_choice_outlasts_a_new_name_or_a_new_root_but_not_both() {
+    let rig = after_writing_to_a_latecomer(|rig, root, _| {
+        rig.admit_on(None, (LATER, "The Post"), Some(root));
+    });
+    let listed = rig.phone().roster().newsroom(LATER).unwrap().root.0.first_chunk().copied();
+    let stands = |(name, root)| {
+        let posted = crate::choice::Choice::of(LATER.0, name, root).to_string();
+        rig.phone().standing(posted.try_into().unwrap()).is_ok()
+    };
+    let seen = [("The Mail", listed), ("The Post", Some([0; 8])), ("The Mail", Some([0; 8]))];
+    assert_eq!(seen.map(stands), [true, true, false]);
+}
+
+#[test]
 fn a_form_may_give_a_bare_number_only_for_a_founder() {
     let rig = after_writing_to_a_latecomer(|rig, root, _| {
         rig.admit_on(None, (LATER, "The Post"), Some(root));

@@ -17,7 +17,7 @@ pub fn compose(
     sheet: &Sheet,
     notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
-    let (status, newsrooms, chosen) = (source.status()?, source.newsrooms()?, sheet.draft.newsroom);
+    let (status, newsrooms, chosen) = (source.status()?, source.choices()?, sheet.draft.newsroom);
     let body = html! {
         div data-live="./live-write" { (outlook(t, &status, &newsrooms)) }
         form #editor method="post" action="./editor" {
@@ -32,7 +32,12 @@ pub fn compose(
 }
 
 /// With the newsrooms, from which the script renews the form's list.
-pub fn live_outlook(t: Words, status: &Status, newsrooms: &[Newsroom], room: u32) -> Markup {
+pub fn live_outlook(
+    t: Words,
+    status: &Status,
+    newsrooms: &[(Choice, Newsroom)],
+    room: u32,
+) -> Markup {
     html! {
         (outlook(t, status, newsrooms))
         template #choices { (choices(t, newsrooms, None)) }
@@ -41,16 +46,16 @@ pub fn live_outlook(t: Words, status: &Status, newsrooms: &[Newsroom], room: u32
 }
 
 /// What may hold up a new tip.
-fn outlook(t: Words, status: &Status, newsrooms: &[Newsroom]) -> Markup {
+fn outlook(t: Words, status: &Status, newsrooms: &[(Choice, Newsroom)]) -> Markup {
     html! {
         (health_when_open(t, status))
-        @for one in newsrooms.iter().filter(|one| one.mailbox_down == Some(true)) { (mailbox_down(t, &one.name)) }
+        @for (_, one) in newsrooms.iter().filter(|(_, one)| one.mailbox_down == Some(true)) { (mailbox_down(t, &one.name)) }
     }
 }
 
 /// If nothing were selected, a browser would choose the first newsroom.
-fn chooser(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
-    let is_listed = newsrooms.iter().any(|one| chosen == Some(one.id));
+fn chooser(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Option<u16>) -> Markup {
+    let is_listed = newsrooms.iter().any(|(_, one)| chosen == Some(one.id));
     html! {
         select #newsroom name="newsroom" required autocomplete="off" {
             option value="" disabled selected[!is_listed] { (t.say("choose")) }
@@ -59,10 +64,10 @@ fn chooser(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
     }
 }
 
-fn choices(t: Words, newsrooms: &[Newsroom], chosen: Option<u16>) -> Markup {
+fn choices(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Option<u16>) -> Markup {
     html! {
-        @for one in newsrooms {
-            option value=(Choice::of(one.id, &one.name)) selected[chosen == Some(one.id)] {
+        @for (choice, one) in newsrooms {
+            option value=(choice) selected[chosen == Some(one.id)] {
                 (one.name) @if !one.open { " " (t.say("unreachable")) }
             }
         }
@@ -146,7 +151,8 @@ mod tests {
 
     #[test]
     fn a_draft_whose_newsroom_is_no_longer_listed_opens_with_none_chosen() {
-        let listed = [Newsroom { id: 1, name: "Herald".into(), open: true, mailbox_down: None }];
+        let herald = Newsroom { id: 1, name: "Herald".into(), open: true, mailbox_down: None };
+        let listed = [(Choice::of(1, "Herald", None), herald)];
         let asks = |chosen| {
             let list = chooser(Words(&LANGUAGES[0]), &listed, chosen).into_string();
             list.contains(r#"value="" disabled selected"#)
