@@ -272,7 +272,7 @@ class Phone:
     async def fetch(self, wait: bool, claim: Claim) -> None:
         """Reads every letter that is new, and with `wait` goes on until there is a reply to print."""
         await self.network.refresh()
-        while True:
+        while not self._has_ended():
             is_complete = await self._look(claim)
             await self._send_again()
             if self.thread.unprinted if wait else is_complete:
@@ -284,6 +284,13 @@ class Phone:
             )
             for _ in range(PERIOD_SLOTS):
                 await self._pass_slot()
+        has_news = bool(self.thread.unprinted)
+        require(has_news or not wait, "the newsroom has closed, so no more replies can come")
+
+    def _has_ended(self) -> bool:
+        """Whether its newsroom has closed, and the mailbox is gone."""
+        newest, mailbox = self.network.newest, self.thread.mailbox
+        return newest.is_closed(mailbox) and mailbox not in newest.newsroom_at
 
     async def _look(self, claim: Claim) -> bool:
         """False if a former desk's letters can come only once the present one has filed them."""
@@ -355,7 +362,7 @@ class Phone:
     async def _read(self, under: bytes, index: int, side: int | None, claim: Claim) -> Slip | None:
         """Tries date after date, until a table answers that has one, or has been read already."""
         key = ReplyKey(self.thread.key)
-        while True:
+        while not self._has_ended():
             await self.slots.wait()
             params, now = self.network.genesis.params, self.slots.round
             calendar = Calendar(params.key_rounds, params.slot_rounds)
@@ -378,6 +385,7 @@ class Phone:
                     return key.open(tag, answer)
                 if (under, index) == (NEWEST, 0) and salt in self.thread.checked:
                     return None
+        return None
 
     async def _pass_slot(self) -> None:
         """Waits for a slot, and fills it with the outbox's front piece if that wins the lot."""
