@@ -609,6 +609,27 @@ fn a_desk_whose_root_key_has_been_replaced_says_so_and_blames_no_connection() {
 }
 
 #[test]
+#[should_panic(expected = "it has taken a stranger's listing")]
+fn a_desk_knows_its_newsroom_under_the_number_that_it_gets_after_a_roll_back() {
+    let mut office = office();
+    let mut directory = (*office.rig.roster).clone();
+    (directory.epoch, directory.starts) = (directory.epoch + 1, office.rig.round());
+    directory.params.rules = lanternwire_protocol::Rules::CURRENT;
+    directory.add_newsroom(directory.newsrooms[0].clone());
+    let stranger = &mut directory.newsrooms[0];
+    stranger.name = "The Gazette".into();
+    stranger.root = lanternwire_crypto::Identity::generate(&mut office.rig.rng).id();
+    stranger.replicas.iter_mut().for_each(|replica| {
+        replica.id = lanternwire_crypto::Identity::generate(&mut office.rig.rng).id();
+    });
+    office.rig.publish(directory);
+    let roster = office.rig.roster.clone();
+    office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
+    let is_misled = office.warns("has replaced the newsroom's root key");
+    assert!(!is_misled, "it has taken a stranger's listing");
+}
+
+#[test]
 fn nor_does_it_take_a_reply_or_a_change_of_key_that_can_never_go() {
     let mut office = office();
     let (_, thread) = office.tip("tip");
