@@ -1,7 +1,7 @@
 //! `doctor`'s check that a server's addresses lead to it, and if one doesn't, why.
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 
 use anyhow::{bail, ensure};
 use lanternwire_mailbox::{Stay, Whereabouts};
@@ -75,8 +75,15 @@ pub fn misplaced(
     listen: SocketAddr,
     traffic: &Traffic,
 ) -> Option<Whereabouts> {
+    // A line in its hosts file stays when the name is given to another machine.
+    let is_dated = |last: &Stay| {
+        last.listed == *address
+            && address.host != "localhost"
+            && address.host.parse::<IpAddr>().is_err()
+            && found.iter().all(|one| is_from_hosts_file(one, listen))
+    };
     let moved = match last {
-        _ if is_own(found, listen) => return None,
+        _ if is_own(found, listen) && !last.is_some_and(is_dated) => return None,
         Some(Stay { listed, .. }) if listed != address => {
             format!("its key has moved from {listed} to {address}")
         }
@@ -102,10 +109,14 @@ pub fn stay(
     let earlier = last.filter(|last| last.listed == *address).map(|last| last.resolved.clone());
     let mut resolved =
         if is_own(found, listen) { found.to_vec() } else { earlier.unwrap_or_default() };
-    // A hosts file may point a machine's own name at loopback, where no other server calls it.
-    resolved.retain(|one| !one.ip().is_loopback() || listen.ip().is_loopback());
+    resolved.retain(|one| !is_from_hosts_file(one, listen));
     resolved.sort();
     Stay { listed: address.clone(), resolved }
+}
+
+/// A hosts file may point a machine's own name at loopback, where no other server calls it.
+fn is_from_hosts_file(found: &SocketAddr, listen: SocketAddr) -> bool {
+    found.ip().is_loopback() && !listen.ip().is_loopback()
 }
 
 /// Whether a name has left all of its addresses, while this machine still has one of them.
@@ -215,6 +226,21 @@ mod tests {
         for last in [here, after_a_failed_lookup] {
             assert!(!is_there(&name(), &[OTHER], Some(&last), OWN));
             assert!(is_there(&name(), &[OWN], Some(&last), OWN));
+        }
+    }
+
+    #[test]
+    fn a_restarted_server_whose_hosts_file_has_its_name_waits_for_a_call() {
+        let (found, listen) = ([socket("127.0.0.1:1")], socket("0.0.0.0:1"));
+        let waits = |address: &Address, last: Option<&Stay>| {
+            misplaced((address, &found), last, listen, &Traffic::default()).is_some()
+        };
+        let last = stay((&name(), &found), None, listen);
+        assert!(waits(&name(), Some(&last)) && !waits(&name(), None));
+        assert!(is_there(&name(), &["127.0.0.1:1"], Some(&last), "0.0.0.0:1"));
+        assert!(!waits(&"new.example:1".parse().unwrap(), Some(&last)));
+        for local in ["localhost:1", "127.0.0.1:1"].map(|it| it.parse().unwrap()) {
+            assert!(!waits(&local, Some(&stay((&local, &found), None, listen))));
         }
     }
 
