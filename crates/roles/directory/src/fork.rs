@@ -1,10 +1,11 @@
 //! How an authority or a witness leaves a chain of documents that a roll-back of the others has lost.
 //!
 //! It goes back only for a document that starts later, and that a quorum of its own newest one's keys
-//! have signed. Those could have made it take any document. It then starts again as if its disk had been
-//! put back too, and votes on nothing until it has that document.
+//! have signed. Those could have made it take any document. Most authorities must be elsewhere too.
+//! It then starts again as if its disk had been put back too,
+//! and votes on nothing until it has that document.
 
-use lanternwire_machine::Io;
+use lanternwire_machine::{Io, Now};
 use lanternwire_protocol::{NodeId, Roster};
 use lanternwire_store as store;
 
@@ -19,27 +20,37 @@ impl Clerk {
         if old.directory().starts <= self.ledger.roster().starts {
             self.mend(from, old, io);
         } else if self.budget.take(from, Work::Documents, Budget::HEAVY) {
-            self.weigh(old);
+            self.weigh(old, io.now);
         }
     }
 
     /// Takes a certified document for the next epoch that follows another than its own. If the
     /// sender is the one with the lost chain, it is ahead, and would never ask.
     pub fn take_stray(&mut self, from: NodeId, stray: &Document, io: &mut Io) {
-        self.weigh(stray);
+        self.weigh(stray, io.now);
         if self.live.is_none() && from != self.me {
             self.serve(from, &Talk::Document(self.ledger.latest().clone()), io);
         }
     }
 
-    fn weigh(&mut self, document: &Document) {
+    fn weigh(&mut self, document: &Document, now: Now) {
         let network = self.ledger.network();
         let Ok(live) = document.verify(network) else { return };
         let exported = network.known();
         let is_retired = exported.has_newer_keys(&live) && !live.outlives(&exported);
-        if abandons(&live, self.ledger.roster()) && !is_retired {
+        if abandons(&live, self.ledger.roster()) && !is_retired && self.have_most_left(&live, now) {
             self.live = Some(live);
         }
+    }
+
+    /// Whether most authorities are in epochs on `live`'s side of its own. If they are with it, they
+    /// have been put back to its chain on purpose, and `live` is the lost one.
+    fn have_most_left(&self, live: &Roster, now: Now) -> bool {
+        let own = self.ledger.epoch();
+        let has_left = |epoch| if live.epoch < own { epoch < own } else { epoch > own };
+        let peers = self.ledger.authorities().filter_map(|id| self.contact(id, now));
+        peers.filter(|peer| has_left(peer.epoch)).count()
+            >= self.ledger.roster().thresholds().majority
     }
 
     /// Sets aside the documents that `live` shows to be lost, and gives the clerk that the rest make.

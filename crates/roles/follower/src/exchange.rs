@@ -89,8 +89,26 @@ impl Follower {
         if self.is_news(&certified)
             && let Some(roster) = self.verify(certified)
         {
-            self.adopt(roster, io);
+            self.take_shown(roster, io);
         }
+    }
+
+    /// Of two chains under the same keys, the seats may have been put back to either. So it changes from
+    /// one to the other only when most witnesses are in the other's epoch.
+    fn take_shown(&mut self, shown: Roster, io: &mut Io) -> bool {
+        let held = self.newest();
+        let has_same_keys = !shown.lacks_a_change(held) && !shown.has_newer_keys(held);
+        if has_same_keys && (shown.may_have_abandoned(held) || held.may_have_abandoned(&shown)) {
+            let there = self.pongs(io.now).filter(|(_, pong)| pong.epoch == shown.epoch).count();
+            if shown.epoch == held.epoch
+                || there < held.thresholds().majority
+                || !held.has_certified(&shown)
+            {
+                return false;
+            }
+            self.shelf.clear();
+        }
+        self.adopt(shown, io)
     }
 
     fn verify(&mut self, certified: Certified) -> Option<Roster> {
@@ -129,7 +147,7 @@ impl Follower {
         if self.newest().may_have_abandoned(&roster) {
             send_directory(self.newest(), [from], io);
         }
-        if self.adopt(roster, io) {
+        if self.take_shown(roster, io) {
             self.ask_for_older(from, io);
         }
     }

@@ -4,6 +4,7 @@ use lanternwire_directory::Archive;
 use lanternwire_founding::Spec;
 use lanternwire_machine::Disk;
 use lanternwire_protocol::{Epoch, Params};
+use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node};
 
 use crate::charters::amend;
@@ -29,6 +30,8 @@ struct Returned {
     phone: Handle<Phone>,
     /// The last epoch of the lost chain.
     lost: u64,
+    /// The disks that were put back, as they were at its end.
+    backups: Vec<MemoryDisk>,
 }
 
 fn followers(rig: &Rig) -> Vec<Node> {
@@ -54,8 +57,9 @@ impl Returned {
         let saved = epoch(&mut rig, rest[0]);
         change(&mut rig, phone);
         rig.run(12 * EPOCH);
-        let lost = epoch(&mut rig, kept[0]);
+        let lost = epoch(&mut rig, *kept.first().unwrap_or(&rest[0]));
         rest.iter().chain(&kept).chain([&phone.0]).for_each(|one| rig.world.kill(*one));
+        let backups = Vec::from_iter(rest.iter().map(|one| rig.world.disk(*one).clone()));
         for (server, copy) in rest.iter().zip(copies) {
             *rig.world.disk(*server) = copy;
             rig.world.start(*server).unwrap();
@@ -64,7 +68,26 @@ impl Returned {
         assert!(rig.world.run_until(limit, |world| world.status(first)["epoch"] == saved + away));
         let phone = rig.phones(1);
         kept.iter().for_each(|server| rig.world.start(*server).unwrap());
-        Self { rig, kept, rest, phone, lost }
+        Self { rig, kept, rest, phone, lost, backups }
+    }
+
+    /// The roll-back is undone, from a backup that was made just before it. Those that are `left` keep
+    /// the epoch that was signed meanwhile.
+    fn undone(left: fn(&Rig) -> Vec<Node>) -> Self {
+        let Self { mut rig, mut rest, phone, lost, backups, .. } =
+            Self::after(NOTHING, |_| Vec::new(), 1);
+        let kept = left(&rig);
+        rest.iter().for_each(|one| rig.world.kill(*one));
+        for (server, backup) in rest.iter().zip(&backups) {
+            if !kept.contains(server) {
+                *rig.world.disk(*server) = backup.clone();
+            }
+            rig.world.start(*server).unwrap();
+        }
+        rest.retain(|one| !kept.contains(one));
+        rig.run(2 * EPOCH);
+        assert!(epoch(&mut rig, rest[0]) > lost, "the restored chain doesn't go on");
+        Self { rig, kept, rest, phone, lost, backups }
     }
 
     /// Whether these servers stay with the first authority for two epochs, in which it goes on.
@@ -148,6 +171,24 @@ fn so_does_one_whose_witness_or_authority_returns_alone() {
 #[should_panic(expected = "they stay with the lost chain")]
 fn so_does_one_that_returns_with_another_seats_lost_keys() {
     Returned::after(NEW_KEYS, last_seat, 1).the_last_seat_takes_part();
+}
+
+#[test]
+fn a_roll_back_can_be_undone_though_a_replica_or_every_relay_keeps_what_was_signed_meanwhile() {
+    Returned::undone(|rig| vec![rig.replicas[2]]).all_go_on();
+    Returned::undone(|rig| rig.relays.iter().map(|id| rig.node(*id)).collect()).all_go_on();
+}
+
+#[test]
+fn so_it_can_though_a_seat_keeps_that() {
+    Returned::undone(last_seat).goes_on();
+}
+
+/// The document that would follow its own starts earlier than that, so it looks like the lost one.
+#[test]
+#[should_panic(expected = "they stay with the lost chain")]
+fn and_that_seat_takes_part_again() {
+    Returned::undone(last_seat).the_last_seat_takes_part();
 }
 
 #[test]
