@@ -1,7 +1,7 @@
 //! The newsrooms that are no founders, as an earlier release last saw them listed.
 //!
-//! Its vault knows them by number, and may stay locked until a number has gone to another. Every
-//! phone keeps such a note, from the first start at which it knows of such a newsroom.
+//! Its vault knows them by number, and may stay locked until a number has gone to another. Only
+//! the first start after an upgrade makes this note. A later birth could date a tip or a wipe.
 
 use lanternwire_client::{Latecomers, Phones};
 use lanternwire_machine::Disk;
@@ -10,19 +10,21 @@ use lanternwire_store::{Error, snapshot};
 
 use crate::choice::Choice;
 use crate::contents::Contents;
+use crate::vault::Vault;
 
 const FILE: &str = "first-listings";
 
 pub(super) struct FirstListings(Latecomers);
 
 impl FirstListings {
+    /// Call it before the vault is notched.
     pub(super) fn open(phones: &Phones, disk: &mut dyn Disk) -> Result<Self, Error> {
         if let Some(noted) = snapshot::salvage(disk, FILE, 1)? {
             return Ok(Self(noted));
         }
         let listings = phones.stored_latecomers();
-        if !listings.is_empty() {
-            // A full disk takes no newer directory either, so the next start finds the same.
+        if !listings.is_empty() && Vault::lacks_notch(disk)? {
+            // A full disk takes no notch or newer directory either, so the next start finds the same.
             snapshot::save(disk, FILE, 1, &listings).ok();
         }
         Ok(Self(listings))

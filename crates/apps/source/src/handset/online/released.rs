@@ -152,10 +152,12 @@ impl Rig {
                 let choices = &phone.unlocked.as_ref().unwrap().papers.choices;
                 let later = codec::bare(&(phone.phones.mail_of(ME).bindings(), choices));
                 plain.truncate(plain.len() - later.len());
-                io.disk.remove("first-listings").unwrap();
             }
             let vault = Vault::seal(&Key::quick(phone.salt()), &plain, io.rng).unwrap();
-            vault.write(io.disk, io.rng).unwrap();
+            match version {
+                5 => lanternwire_store::snapshot::save(io.disk, "vault", 3, &vault).unwrap(),
+                _ => vault.write(io.disk, io.rng).unwrap(),
+            }
         });
         self.world.kill(self.phone);
     }

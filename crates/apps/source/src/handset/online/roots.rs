@@ -291,6 +291,15 @@ fn a_choice_outlasts_a_new_name_or_a_new_root_but_not_both() {
 }
 
 #[test]
+fn no_later_start_or_wipe_makes_a_note_of_newsrooms_whose_birth_would_date_it() {
+    let mut rig = after_writing_to_a_latecomer(|rig, root, _| {
+        rig.admit_on(None, (LATER, "The Post"), Some(root));
+    });
+    rig.with(Handset::wipe).unwrap();
+    assert_eq!(rig.world.disk(rig.phone).size("first-listings").unwrap(), None);
+}
+
+#[test]
 fn a_form_may_give_a_bare_number_only_for_a_founder() {
     let rig = after_writing_to_a_latecomer(|rig, root, _| {
         rig.admit_on(None, (LATER, "The Post"), Some(root));
