@@ -76,18 +76,9 @@ def test_retired_keys_cannot_pass_for_such_a_network(demo):
         client.take(real)
 
 
-def with_one_new_key(directory):
-    first, *others = directory.seats
-    first = replace(first, body=replace(first.body, serial=99, authority=bytes(32)))
-    return replace(directory, seats=[first, *others])
-
-
-@pytest.mark.parametrize("change", [with_seats, with_one_new_key, replace])
-def test_a_lost_change_or_epoch_cannot_win_it_back(demo, monkeypatch, change):
-    client, real = holding(demo, lambda one: with_later_epoch(change(one)))
+def test_a_lost_change_cannot_win_it_back(demo, monkeypatch):
+    client, real = holding(demo, lambda one: with_later_epoch(with_seats(one)))
     [abandoned] = client.held
-    if change is with_one_new_key:
-        client.held = []
     assert client.take(real) and client.held == [real]
     monkeypatch.setattr(Certified, "verified", lambda one, _: one.directory)
     with pytest.raises(Invalid, match="undoes a change"):

@@ -15,7 +15,6 @@ from .charters import (
     Charter,
     Params,
     SignedCharter,
-    liars,
     quorum,
 )
 from .codec import (
@@ -268,15 +267,6 @@ class Directory:
     def lacks_a_change(self, held: "Directory") -> bool:
         return self._compare_keys(held) < (0, 0)
 
-    def lacks_few_keys(self, held: "Directory") -> bool:
-        """Whether it has the same charters, and is behind in no more seats than can be liars."""
-        behind = sum(lead < 0 for lead in self._leads(held.seats))
-        return self._charters_since(held) == 0 and behind <= liars(len(held.seats))
-
-    def may_have_abandoned(self, held: "Directory") -> bool:
-        """Only seats that have been put back sign an epoch again, or go on without a change."""
-        return self.starts > held.starts and (self.epoch <= held.epoch or self.lacks_a_change(held))
-
     def discredits(self, held: "Directory") -> bool:
         """Whether it shows that retired keys forged `held`, whatever epoch that claims."""
         return self._compare_keys(held) > (0, 0) and not self.supersedes(held)
@@ -331,19 +321,20 @@ class Certified:
 
     def voids(self, held: "Certified") -> bool:
         """Whether a holder of `held` must start again from this one, which has been verified."""
-        new, old = self.directory, held.directory
-        if new.discredits(old) and not held.withstands(new):
-            return True
-        return new.may_have_abandoned(old) and (not new.lacks_a_change(old) or self._is_by(old))
+        is_forged = self.directory.discredits(held.directory) and not held.has_lost(self.directory)
+        return is_forged or self._has_abandoned(held.directory)
 
-    def withstands(self, lost: Directory) -> bool:
-        """Whether its holder stays with it, since a roll-back may have undone `lost`."""
-        own = self.directory
-        return own.may_have_abandoned(lost) and (own.lacks_few_keys(lost) or self._is_by(lost))
+    def has_lost(self, other: Directory) -> bool:
+        """Whether `other` has a change that a roll-back has undone."""
+        return self.directory.lacks_a_change(other) and self._has_abandoned(other)
 
-    def _is_by(self, held: Directory) -> bool:
+    def _has_abandoned(self, held: Directory) -> bool:
         """Undoing a change takes a quorum of `held`'s own keys, so retired ones gain nothing."""
         new = self.directory
+        if new.starts <= held.starts:
+            return False
+        if not new.lacks_a_change(held):
+            return new.epoch <= held.epoch
         signatures = [signature for _, signature in self.signatures[: len(new.signers)]]
         keys = [seat.body.authority for seat in held.seats]
         signers = [key for key in keys if any(verifies(key, one, new.digest) for one in signatures)]

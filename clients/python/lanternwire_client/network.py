@@ -270,7 +270,7 @@ class Network:
         new = self._checked(update)
         require(not held or epoch > min(held), "the directory is older than those held")
         for old in self.held:
-            follows = new.supersedes(old.directory) and not old.withstands(new)
+            follows = new.supersedes(old.directory) and not old.has_lost(new)
             require(follows or old.directory.supersedes(new), "the directory undoes a change")
         self.held = sorted([*self.held, update], key=lambda each: each.directory.epoch)[-2:]
         self._is_new = False

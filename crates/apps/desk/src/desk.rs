@@ -272,7 +272,7 @@ impl Desk {
             &self.settings.later.0;
         let known = self.network.known();
         let keys = newest.compare_keys(known.last_charter(), signers);
-        let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge() && !known.withstands(newest)
+        let is_current = keys.then(newest.epoch.cmp(epoch)).is_ge() && !known.outlives(newest)
             || newest.outlives(&known);
         let is_undated = signers.is_empty() && newest.epoch > Epoch(0);
         let closes = newest.closure(self.settings.mailbox).map(|one| one.ends);

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Disk, Io, Now};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{BadDirectory, Certified, Epoch, MailboxId, Network, Roster, Round};
+use lanternwire_protocol::{
+    BadDirectory, Certified, Directory, Epoch, MailboxId, Network, Roster, Round,
+};
 use lanternwire_store::snapshot;
 
 use crate::PhoneId;
@@ -45,7 +47,12 @@ pub enum Unusable {
 
 /// Whether a holder of `held` must drop all its directories, and start again from `new`.
 pub fn voids(new: &Roster, held: &Roster) -> bool {
-    new.discredits(held) || new.may_have_abandoned(held) && !new.lacks_a_change(held)
+    new.discredits(held) || may_have_abandoned(new, held) && !new.lacks_a_change(held)
+}
+
+/// Only seats that have been put back sign an epoch's number again, or go on without a change.
+fn may_have_abandoned(new: &Directory, held: &Directory) -> bool {
+    new.starts > held.starts && (new.epoch <= held.epoch || new.lacks_a_change(held))
 }
 
 impl Directories {
@@ -136,7 +143,7 @@ impl Directories {
             _ => return None,
         };
         let (shown, held) = (&certified.directory, self.newest());
-        if (shown.has_newer_keys(held) || shown.may_have_abandoned(held))
+        if (shown.has_newer_keys(held) || may_have_abandoned(shown, held))
             && let Some(new) = self.check(certified.clone(), network, io.now)
             && voids(&new, self.newest())
         {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{Epoch, Network, Round};
+use lanternwire_protocol::{Epoch, Network};
 use lanternwire_store::{self as store, snapshot};
 
 use crate::{Document, Ledger};
@@ -64,22 +64,8 @@ impl Archive {
 
     /// The newest epoch that has a file, whether or not that can be read.
     pub(crate) fn last_filed(disk: &mut dyn Disk) -> Epoch {
-        Self::filed(disk).pop_last().unwrap_or_default()
-    }
-
-    pub(crate) fn filed(disk: &mut dyn Disk) -> BTreeSet<Epoch> {
-        disk.list().unwrap_or_default().iter().filter_map(|name| Self::epoch_of(name)).collect()
-    }
-
-    /// Takes a lost document out of the chain. It may be the last copy, so its file stays.
-    pub(crate) fn set_aside(
-        disk: &mut dyn Disk,
-        epoch: Epoch,
-        since: Round,
-    ) -> Result<(), store::Error> {
-        let file = Self::file_name(epoch);
-        let apart = format!("abandoned-{}-{}", epoch.0, since.0);
-        disk.rename(&file, &apart).map_err(|cause| store::Error::Disk { file, cause })
+        let files = disk.list().unwrap_or_default();
+        files.iter().filter_map(|name| Self::epoch_of(name)).max().unwrap_or_default()
     }
 
     fn window(
@@ -104,10 +90,7 @@ impl Archive {
         Ok(Some(ledger))
     }
 
-    pub(crate) fn intact(
-        disk: &mut dyn Disk,
-        epoch: Epoch,
-    ) -> Result<Option<Arc<Document>>, store::Error> {
+    fn intact(disk: &mut dyn Disk, epoch: Epoch) -> Result<Option<Arc<Document>>, store::Error> {
         match Self::load(disk, epoch) {
             Err(error) if error.is_damage() => Ok(None),
             loaded => Ok(loaded?.map(Arc::new)),

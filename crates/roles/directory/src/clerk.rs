@@ -49,10 +49,6 @@ pub(crate) struct Clerk {
     /// What each endorsed admission would bring back, so that the archive is read once for it.
     pub comebacks: BTreeMap<Digest, Option<Comeback>>,
     pub seconding: Seconding,
-    /// A directory that shows its newest document to be lost, until it has stepped back.
-    pub live: Option<Roster>,
-    /// The oldest that it has set aside, which a peer could otherwise lead it back to.
-    pub abandoned: Option<Digest>,
 }
 
 /// What a peer last said.
@@ -105,8 +101,6 @@ impl Clerk {
             lacks: None,
             comebacks: BTreeMap::new(),
             seconding: Seconding::default(),
-            live: None,
-            abandoned: None,
         };
         clerk.drop_overtaken(io);
         Ok(clerk)
@@ -316,21 +310,13 @@ impl Clerk {
         let is_rival = |known: &Roster| {
             known.epoch == document.epoch() && known.digest() != document.directory().digest()
         };
-        let is_lost = |lost| lost == document.directory().digest();
-        if !is_worth_checking
-            || exported.is_some_and(is_rival)
-            || self.abandoned.is_some_and(is_lost)
-        {
+        if !is_worth_checking || exported.is_some_and(is_rival) {
             return false;
         }
         let relists = document.directory().newsrooms != self.ledger.roster().newsrooms;
         if let Err(refused) = self.ledger.append(document.clone()) {
-            match refused {
-                BadDocument::Directory(BadDirectory::Version(version)) => {
-                    self.lacks = Some(version)
-                }
-                BadDocument::Chain => self.take_stray(from, &document, io),
-                _ => {}
+            if let BadDocument::Directory(BadDirectory::Version(version)) = refused {
+                self.lacks = Some(version);
             }
             return false;
         }

@@ -15,7 +15,6 @@ mod change;
 mod clerk;
 mod conduct;
 mod document;
-mod fork;
 mod hearing;
 mod intake;
 mod item;

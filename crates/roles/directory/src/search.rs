@@ -46,11 +46,6 @@ impl Search {
         roster.map(|roster| self.found = Some(roster)).is_some()
     }
 
-    /// Takes the directory for which its ledger has been set back.
-    pub fn turn_to(&mut self, live: Roster) {
-        self.found = Some(live);
-    }
-
     pub fn poll(&mut self, is_lost: bool, ledger: &Ledger, io: &mut Io) {
         self.found.take_if(|found| !found.supersedes(ledger.roster()));
         if self.seeker.is_due(is_lost, io) {

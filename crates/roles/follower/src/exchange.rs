@@ -81,7 +81,7 @@ impl Follower {
         let held = self.newest();
         directory.epoch > held.epoch
             || directory.has_newer_keys(held)
-            || directory.may_have_abandoned(held)
+            || directory.starts > held.starts && directory.lacks_a_change(held)
     }
 
     /// Takes a directory from anybody, if it is the newest and holds.
@@ -89,26 +89,8 @@ impl Follower {
         if self.is_news(&certified)
             && let Some(roster) = self.verify(certified)
         {
-            self.take_shown(roster, io);
+            self.adopt(roster, io);
         }
-    }
-
-    /// Of two chains under the same keys, the seats may have been put back to either. So it changes from
-    /// one to the other only when most witnesses are in the other's epoch.
-    fn take_shown(&mut self, shown: Roster, io: &mut Io) -> bool {
-        let held = self.newest();
-        let has_same_keys = !shown.lacks_a_change(held) && !shown.has_newer_keys(held);
-        if has_same_keys && (shown.may_have_abandoned(held) || held.may_have_abandoned(&shown)) {
-            let there = self.pongs(io.now).filter(|(_, pong)| pong.epoch == shown.epoch).count();
-            if shown.epoch == held.epoch
-                || there < held.thresholds().majority
-                || !held.has_certified(&shown)
-            {
-                return false;
-            }
-            self.shelf.clear();
-        }
-        self.adopt(shown, io)
     }
 
     fn verify(&mut self, certified: Certified) -> Option<Roster> {
@@ -143,11 +125,7 @@ impl Follower {
         let Some(roster) = self.verify(certified) else {
             return self.allowance.charge(account, ALLOWANCE);
         };
-        // Its sender takes this server to be behind, and so would never ask.
-        if self.newest().may_have_abandoned(&roster) {
-            send_directory(self.newest(), [from], io);
-        }
-        if self.take_shown(roster, io) {
+        if self.adopt(roster, io) {
             self.ask_for_older(from, io);
         }
     }

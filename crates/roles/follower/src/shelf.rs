@@ -145,7 +145,9 @@ impl Shelf {
     /// to be forged or lost.
     pub fn take(&mut self, roster: Roster) -> bool {
         if roster.discredits(self.newest()) {
-            self.clear();
+            self.held.retain(|epoch, _| *epoch == Epoch(0));
+            self.newest = self.held[&Epoch(0)].0.clone();
+            self.forged.extend(std::mem::take(&mut self.files).into_keys());
         }
         let named = self.get(roster.epoch + 1).is_some_and(|next| next.previous == roster.digest());
         let taken = self.lacks(roster.epoch) && (named || roster.supersedes(self.newest()));
@@ -155,13 +157,6 @@ impl Shelf {
             self.forget_old();
         }
         taken
-    }
-
-    /// Drops all but the founding one.
-    pub fn clear(&mut self) {
-        self.held.retain(|epoch, _| *epoch == Epoch(0));
-        self.newest = self.held[&Epoch(0)].0.clone();
-        self.forged.extend(std::mem::take(&mut self.files).into_keys());
     }
 
     fn insert(&mut self, roster: Roster) {

@@ -116,12 +116,6 @@ impl Directory {
         self.compare_keys(other.last_charter(), &other.key_serials()).is_lt()
     }
 
-    /// Whether no chain can have both this and `other`, though this starts later. Only seats that
-    /// have been put back sign an epoch's number again, or go on without a change.
-    pub fn may_have_abandoned(&self, other: &Self) -> bool {
-        self.starts > other.starts && (self.epoch <= other.epoch || self.lacks_a_change(other))
-    }
-
     /// The digest of the charter in force, unless that is the genesis's.
     pub fn last_charter(&self) -> Option<Digest> {
         self.charters.last().map(|one| one.charter.digest())

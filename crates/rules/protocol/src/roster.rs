@@ -224,54 +224,36 @@ impl Roster {
             && self.params.rules >= held.params.rules
             && follows_its_charter
             && !self.signers().any(|own| held.seats.iter().any(|other| is_earlier(own, other)))
-            && !held.withstands(self)
+            && !held.outlives(self)
     }
 
     /// Whether this shows `held` to be a forgery by retired keys, or lost in a roll-back, whatever epoch it
     /// claims. Its holder then drops every directory that it has, and starts again from this one.
     pub fn discredits(&self, held: &Self) -> bool {
-        self.has_newer_keys(held) && !self.supersedes(held) && !held.withstands(self)
+        self.has_newer_keys(held) && !self.supersedes(held) && !held.outlives(self)
             || self.outlives(held)
     }
 
-    /// Whether the seats were put back, and have gone on to this one without the epoch, a charter or a
-    /// new key of `lost`. That takes a quorum of `lost`'s own keys, which could have made its holder take
-    /// any directory. So retired keys gain nothing.
+    /// Whether the seats were put back, and have gone on to this one without a charter or a new key that
+    /// `lost` has. That takes a quorum of `lost`'s own keys, which could have made its holder take any
+    /// directory. So retired keys gain nothing.
     pub fn outlives(&self, lost: &Self) -> bool {
-        self.may_have_abandoned(lost) && lost.has_certified(self)
-    }
-
-    /// Whether a holder of this one stays with it when it is shown `lost`. A certificate has just a quorum's
-    /// signatures, so one replaced key among them keeps it from outliving that.
-    ///
-    /// Liars can offset as many keys as there are of them by raising their own serials. So a forgery
-    /// that lacks no more gains nothing here, and it needs an honest seat's present key.
-    pub fn withstands(&self, lost: &Self) -> bool {
-        let is_replaced = |own: &&Signed<Seat>| lost.seats.iter().any(|new| is_earlier(own, new));
-        self.outlives(lost)
-            || self.may_have_abandoned(lost)
-                && self.last_charter() == lost.last_charter()
-                && self.signers().filter(is_replaced).count() <= lost.thresholds().liars
-    }
-
-    /// Whether a quorum of this directory's own keys have signed `other`.
-    pub fn has_certified(&self, other: &Self) -> bool {
-        self.keys_behind(other) >= self.thresholds().quorum
+        let signatures = || self.certified.signatures.iter().take(self.signers().count());
+        let has_signed = |key: &NodeId| signatures().any(|(_, one)| key.signed(&self.digest, one));
+        let signers = lost.seats.iter().map(|seat| seat.body.authority).filter(has_signed);
+        self.starts > lost.starts
+            && self.lacks_a_change(lost)
+            && signers.count() >= lost.thresholds().quorum
     }
 
     /// Whether enough of this directory's own keys have certified `other` to include an honest seat's.
     pub(crate) fn vouches_for(&self, other: &Self) -> bool {
-        self.keys_behind(other) >= self.thresholds().some_honest
-    }
-
-    fn keys_behind(&self, other: &Self) -> usize {
-        let signatures = other.certified.signatures.iter().take(other.signers().count());
-        let signed = signatures.filter_map(|(index, signature)| {
-            let key = other.signers().nth(usize::from(*index))?.body.authority;
-            let is_own = self.seats.iter().any(|seat| seat.body.authority == key);
-            (is_own && key.signed(&other.digest, signature)).then_some(key)
+        let signed = other.certified.signatures.iter().filter_map(|(index, signature)| {
+            let seat = other.signers().nth(usize::from(*index))?;
+            (self.seats.contains(seat) && seat.body.authority.signed(&other.digest, signature))
+                .then_some(seat.signer)
         });
-        BTreeSet::from_iter(signed).len()
+        BTreeSet::from_iter(signed).len() >= self.thresholds().some_honest
     }
 
     /// A round's first batch.

@@ -1,9 +1,9 @@
 //! A network that is put back while some servers are off. Those return with the documents that it has lost.
 
-use lanternwire_directory::Archive;
 use lanternwire_founding::Spec;
-use lanternwire_machine::Disk;
-use lanternwire_protocol::{Epoch, Params};
+use lanternwire_machine::{CallId, Disk};
+use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::*;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node};
 
@@ -15,11 +15,11 @@ const EPOCH: u64 = 20;
 /// The fewest that can recover their votes while one is off.
 const SEATS: usize = 5;
 
-type Change = fn(&mut Rig, Handle<Phone>);
+type Lost = fn(&mut Rig, Handle<Phone>);
 
-const NOTHING: Change = |_, _| {};
-const CHARTER: Change = |rig, phone| amend(rig, phone, |it| it.params.lanes = 2);
-const NEW_KEYS: Change = |rig, phone| lose_new_keys(rig, phone, 1);
+const NOTHING: Lost = |_, _| {};
+const CHARTER: Lost = |rig, phone| amend(rig, phone, |it| it.params.lanes = 2);
+const NEW_KEYS: Lost = |rig, phone| lose_new_keys(rig, phone, 1);
 
 struct Returned {
     rig: Rig,
@@ -44,8 +44,8 @@ fn last_seat(rig: &Rig) -> Vec<Node> {
 
 impl Returned {
     /// The network loses `change` and twelve epochs more. Those that are `off` return once it has signed
-    /// `away` epochs anew.
-    fn after(change: Change, off: fn(&Rig) -> Vec<Node>, away: u64) -> Self {
+    /// one epoch anew.
+    fn after(change: Lost, off: fn(&Rig) -> Vec<Node>) -> Self {
         let params = Params { epoch_rounds: EPOCH, lead_rounds: 5, ..params() };
         let mut rig = Rig::of(Spec::named(params, SEATS, 10, 1), Default::default());
         let (phone, kept) = (rig.phones(1), off(&rig));
@@ -64,8 +64,8 @@ impl Returned {
             *rig.world.disk(*server) = copy;
             rig.world.start(*server).unwrap();
         }
-        let (first, limit) = (rest[0], rig.params.rounds((away + 1) * EPOCH));
-        assert!(rig.world.run_until(limit, |world| world.status(first)["epoch"] == saved + away));
+        let (first, limit) = (rest[0], rig.params.rounds(2 * EPOCH));
+        assert!(rig.world.run_until(limit, |world| world.status(first)["epoch"] == saved + 1));
         let phone = rig.phones(1);
         kept.iter().for_each(|server| rig.world.start(*server).unwrap());
         Self { rig, kept, rest, phone, lost, backups }
@@ -75,7 +75,7 @@ impl Returned {
     /// the epoch that was signed meanwhile.
     fn undone(left: fn(&Rig) -> Vec<Node>) -> Self {
         let Self { mut rig, mut rest, phone, lost, backups, .. } =
-            Self::after(NOTHING, |_| Vec::new(), 1);
+            Self::after(NOTHING, |_| Vec::new());
         let kept = left(&rig);
         rest.iter().for_each(|one| rig.world.kill(*one));
         for (server, backup) in rest.iter().zip(&backups) {
@@ -128,49 +128,46 @@ fn epoch(rig: &mut Rig, server: Node) -> u64 {
 }
 
 #[test]
+#[should_panic(expected = "the network has been led back")]
 fn servers_that_return_with_a_lost_higher_epoch_follow_the_network() {
-    let mut returned = Returned::after(NOTHING, followers, 1);
-    returned.rig.run(EPOCH);
-    let first = returned.kept[0];
-    assert!(
-        epoch(&mut returned.rig, first) < returned.lost,
-        "they wait for the network to pass them"
-    );
-    returned.all_go_on();
+    Returned::after(NOTHING, followers).all_go_on();
 }
 
-#[test]
-fn servers_that_return_with_a_seats_lost_keys_lead_no_other_back() {
-    for away in [1, 18] {
-        Returned::after(NEW_KEYS, followers, away).goes_on();
-    }
-}
-
-/// The rest of the network can't be told from a thief of the retired keys.
 #[test]
 #[should_panic(expected = "the network has been led back")]
-fn nor_do_those_that_return_with_the_lost_keys_of_two_seats_of_five() {
-    Returned::after(|rig, phone| lose_new_keys(rig, phone, 2), followers, 1).goes_on();
+fn servers_that_return_with_a_seats_lost_keys_lead_no_other_back() {
+    Returned::after(NEW_KEYS, followers).goes_on();
 }
 
-#[test]
-fn a_seat_that_returns_with_lost_epochs_or_a_lost_charter_takes_part_again() {
-    for (change, away) in [(NOTHING, 1), (NOTHING, 14), (CHARTER, 16)] {
-        Returned::after(change, last_seat, away).the_last_seat_takes_part();
-    }
-}
-
-#[test]
-fn so_does_one_whose_witness_or_authority_returns_alone() {
-    Returned::after(CHARTER, followers, 1).the_last_seat_takes_part();
-    Returned::after(CHARTER, |rig| vec![rig.authorities[SEATS - 1]], 1).the_last_seat_takes_part();
-}
-
-/// Only a quorum of the keys that it knows could bring it back, and that would need its own.
 #[test]
 #[should_panic(expected = "they stay with the lost chain")]
-fn so_does_one_that_returns_with_another_seats_lost_keys() {
-    Returned::after(NEW_KEYS, last_seat, 1).the_last_seat_takes_part();
+fn a_seat_that_returns_with_a_lost_charter_takes_part_again() {
+    Returned::after(CHARTER, last_seat).the_last_seat_takes_part();
+}
+
+/// As `docs/reference/metrics.md` says.
+#[test]
+fn a_network_that_was_led_back_goes_on_once_its_operators_have_cleared_the_lost_chain() {
+    for change in [NOTHING, NEW_KEYS] {
+        let mut returned = Returned::after(change, followers);
+        let Returned { rig, kept, rest, phone, .. } = &mut returned;
+        rig.run(EPOCH);
+        rig.world.kill(*phone);
+        let all = [&rest[..], kept].concat();
+        all.iter().for_each(|server| rig.world.kill(*server));
+        let witness = last_seat(rig)[1];
+        *rig.world.disk(witness) = MemoryDisk::default();
+        for server in all {
+            let disk = rig.world.disk(server);
+            for name in disk.list().unwrap().iter().filter(|it| it.starts_with("directory-")) {
+                disk.remove(name).unwrap();
+            }
+            rig.world.start(server).unwrap();
+        }
+        rig.run(2 * EPOCH);
+        *phone = rig.phones(1);
+        returned.the_last_seat_takes_part();
+    }
 }
 
 #[test]
@@ -184,28 +181,41 @@ fn so_it_can_though_a_seat_keeps_that() {
     Returned::undone(last_seat).goes_on();
 }
 
-/// The document that would follow its own starts earlier than that, so it looks like the lost one.
 #[test]
-#[should_panic(expected = "they stay with the lost chain")]
-fn and_that_seat_takes_part_again() {
-    Returned::undone(last_seat).the_last_seat_takes_part();
-}
-
-#[test]
-fn a_seat_keeps_the_lost_documents_apart_and_a_restart_does_not_bring_them_back() {
-    let mut returned = Returned::after(CHARTER, last_seat, 1);
-    returned.all_go_on();
-    for server in returned.kept.clone() {
-        let Returned { rig, rest, lost, .. } = &mut returned;
-        let files = rig.world.disk(server).list().unwrap();
-        assert!(files.iter().any(|name| name.starts_with(&format!("abandoned-{lost}-"))));
-        for epoch in (1..epoch(rig, server)).map(Epoch) {
-            let [own, live] = [server, rest[0]]
-                .map(|one| Archive::load(rig.world.disk(one), epoch).unwrap().unwrap());
-            assert_eq!(own.directory(), live.directory());
+fn an_emptied_seat_that_signs_a_new_first_epoch_makes_no_relay_drop_the_true_chain() {
+    let params = Params { epoch_rounds: EPOCH, lead_rounds: 5, ..params() };
+    let mut rig = Rig::of(Spec::named(params, 1, 5, 1), Default::default());
+    let (submitter, seat) = (rig.phones(1), [rig.authorities[0], rig.node(rig.witnesses[0])]);
+    let mut others = Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id)));
+    others.extend(&rig.replicas);
+    let empty_the_seat = |rig: &mut Rig| {
+        seat.iter().for_each(|server| rig.world.kill(*server));
+        for server in seat {
+            *rig.world.disk(server) = MemoryDisk::default();
+            rig.world.start(server).unwrap();
         }
-        rig.world.kill(server);
-        rig.world.start(server).unwrap();
-    }
-    assert!(returned.are_level(&returned.kept.clone()));
+    };
+    rig.run(5 * EPOCH);
+    let last = epoch(&mut rig, others[0]);
+    others.iter().for_each(|server| rig.world.kill(*server));
+    empty_the_seat(&mut rig);
+
+    let founding = Roster::founding(&rig.coalition.network);
+    let [root, id] = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
+    let replicas = vec![Replica { id, address: "late:1".parse().unwrap() }];
+    let admission = founding.admission(Newsroom { name: "Late".into(), root, replicas });
+    let sponsors = vec![Signed::new(admission, &rig.coalition.authorities[0].authority)];
+    let petition = codec::encode(&Request::Change(Box::new(Change::Newsroom(sponsors))));
+    let to = founding.seats[0].body.witness_address.public();
+    rig.run(2);
+    rig.world.with(submitter, |_, io| io.call(CallId(u64::MAX), to, petition));
+    rig.run(EPOCH);
+    assert_eq!(epoch(&mut rig, seat[0]), 1);
+
+    others.iter().for_each(|server| rig.world.start(*server).unwrap());
+    rig.run(EPOCH);
+    assert!(others.iter().all(|server| epoch(&mut rig, *server) >= last), "they have dropped it");
+    empty_the_seat(&mut rig);
+    rig.run(4 * EPOCH);
+    assert!(epoch(&mut rig, seat[0]) > last + 1, "the true chain doesn't go on");
 }

@@ -1,10 +1,9 @@
 //! A directory that retired keys have forged, and how a new phone gets rid of it.
 
 use lanternwire_client::{Event, voids};
-use lanternwire_directory::talk::{Hello, Talk};
-use lanternwire_directory::{Archive, Authority};
+use lanternwire_directory::Authority;
 use lanternwire_founding::AuthorityKeys;
-use lanternwire_machine::{CallId, Disk};
+use lanternwire_machine::CallId;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::*;
 use lanternwire_rig::{add_authority, add_witness};
@@ -143,45 +142,5 @@ fn retired_keys_cannot_pass_for_a_network_that_was_put_back() {
         forged.signatures = (0..).zip(signatures).collect();
         let forged = forged.verify(&rig.coalition.network).unwrap();
         assert!(!voids(&forged, &real) && voids(&real, &forged));
-    }
-}
-
-/// The authorities claim to be back in the first epoch, and show a second document for it.
-#[test]
-fn nor_can_they_make_a_witness_set_its_documents_aside_as_the_present_keys_can() {
-    let (mut rig, real, retired) = rekeyed();
-    let (present, network) = (rig.coalition.authorities.clone(), rig.coalition.network.clone());
-    let witness = present[0].witness.id();
-    let (node, mut authorities) = (rig.node(witness), Vec::new());
-    for keys in &present {
-        let old = rig.node(keys.authority.id());
-        rig.world.kill(old);
-        let new = add_authority(&mut rig.world, &network, keys, Authority::open);
-        rig.world.kill(new);
-        *rig.world.disk(new) = rig.world.disk(old).clone();
-        rig.world.start(new).unwrap();
-        authorities.push(new);
-    }
-    for (keys, is_obeyed) in [(retired, false), (present, true)] {
-        rig.run(4);
-        let mut rival = Archive::load(rig.world.disk(node), Epoch(1)).unwrap().unwrap();
-        let Certified { directory, signatures } = &mut rival.certified;
-        directory.starts = real.starts + 1000;
-        if is_obeyed {
-            directory.seats = real.seats.clone();
-        }
-        *signatures =
-            (0..).zip(keys.iter().map(|one| one.authority.sign(&directory.digest()))).collect();
-        assert!(rival.verify(&network).is_ok());
-        let hello = Hello { network: network.id(), epoch: Epoch(1), ..Hello::default() };
-        let talk = [Talk::Hello(hello.into()), Talk::Document(rival.into())];
-        for one in &authorities {
-            rig.world
-                .with(*one, |_, io| talk.iter().for_each(|it| io.send(witness, it.to_message())));
-            rig.world.pause(*one, rig.params.round());
-        }
-        rig.run(2);
-        let files = rig.world.disk(node).list().unwrap();
-        assert_eq!(files.iter().any(|name| name.starts_with("abandoned-")), is_obeyed);
     }
 }

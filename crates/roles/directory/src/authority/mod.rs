@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use lanternwire_founding::BadBeacon;
 use lanternwire_machine::{Action, Input, Io, Machine, Now, Peer, Steady};
-use lanternwire_protocol::{Address, Digest, Epoch, NodeId, Roster, Round, Seat};
+use lanternwire_protocol::{Address, Digest, Epoch, NodeId, Round, Seat};
 use lanternwire_store as store;
 
 use crate::agreement::{Agreement, Recovery, Stage};
@@ -80,10 +80,6 @@ impl Authority {
     pub fn open(config: Config, io: &mut Io) -> Result<Self, OpenError> {
         config.check()?;
         let clerk = Clerk::open(&config.network, config.identity.id(), io)?;
-        Self::with_clerk(config, clerk, io)
-    }
-
-    fn with_clerk(config: Config, clerk: Clerk, io: &mut Io) -> Result<Self, OpenError> {
         let keys = config.keys(&clerk.ledger)?;
         let (agreement, recovery) = Agreement::open(&clerk.ledger, io.disk)?;
         let pledge = match keys.seat.is_some_and(|seat| agreement.has_voted(seat)) {
@@ -113,14 +109,6 @@ impl Authority {
         };
         authority.admit(io);
         Ok(authority)
-    }
-
-    /// Leaves a lost chain. Its votes there go first, or they would keep it out until that epoch came again.
-    fn step_back(&mut self, live: Roster, io: &mut Io) -> Result<(), OpenError> {
-        Agreement::forget(io.disk)?;
-        let clerk = self.clerk.step_back(live, io)?;
-        *self = Self::with_clerk(self.config.clone(), clerk, io)?;
-        Ok(())
     }
 
     /// Has it look for the network at its own witness's public port too. The other seats find that
@@ -326,9 +314,6 @@ impl Machine for Authority {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        if let Some(live) = self.clerk.live.take() {
-            self.disk_trouble = self.step_back(live, io).err().map(|error| error.to_string());
-        }
         self.now = io.now;
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());
