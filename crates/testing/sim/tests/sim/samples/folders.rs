@@ -77,6 +77,8 @@ fn a_stored_mailbox_still_lists_its_records_and_keys() {
     let (mut mailbox, _) = sample.lend(|Home { network, identity, .. }, io| {
         Mailbox::open(lanternwire_mailbox::Config { network, identity }, io).unwrap()
     });
+    // It answers nobody until it has found that it is at its address.
+    sample.lend(|_, io| mailbox.poll(io));
     let peer = sample.0.network.genesis().newsrooms[0].replicas[1].id;
     let (after, index) = (Cursor::default(), Default::default());
     let list = codec::bare(&Talk::List { id: 1, after, keys: None, index, at_once: false });
