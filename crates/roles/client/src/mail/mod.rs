@@ -318,7 +318,8 @@ impl Thread {
             if desk.has_replaced(tip.addressee) {
                 self.addressee.root = self.addressee.root.or(tip.addressee.root);
             }
-            if number == ANNOUNCEMENT && tip.addressee != desk {
+            let goes_again = desk.strands(tip.addressee) || desk.serial > tip.addressee.serial;
+            if number == ANNOUNCEMENT && goes_again {
                 self.arrived.take_if(|arrived| *arrived > Round(0));
             }
         }

@@ -51,3 +51,23 @@ fn a_phone_reads_a_new_roots_first_letter_though_it_was_stored_meanwhile() {
     });
     assert_eq!(taken, [true, false, true]);
 }
+
+#[test]
+fn the_wait_for_a_desk_starts_over_only_if_its_card_has_the_announcement_go_again() {
+    let card = |serial, key| Addressee { root: Some([1; 8]), serial, key };
+    let starts_over = |sealed_to, desk| {
+        let (mut mail, id, _) = opened();
+        let thread = mail.threads.get_mut(&id).unwrap();
+        thread.announce(&mut rand::SeedableRng::seed_from_u64(1));
+        thread.unread.get_mut(&ANNOUNCEMENT).unwrap().addressee = sealed_to;
+        thread.arrived = Some(Round(9));
+        thread.note_sealings(desk);
+        thread.arrived.is_none()
+    };
+    let (ours, other) = (Some([1; 4]), Some([2; 4]));
+    assert!(!starts_over(card(5, None), card(5, ours)), "an earlier release stored no key");
+    assert!(!starts_over(card(5, ours), card(5, ours)));
+    assert!(!starts_over(card(5, ours), card(4, other)));
+    assert!(starts_over(card(5, None), card(6, other)));
+    assert!(starts_over(card(5, ours), card(5, other)));
+}
