@@ -19,7 +19,7 @@ use crate::change::asks_the_same;
 use crate::clerk::{Clerk, tick};
 use crate::hearing::{Hearings, NEWCOMER_ROUNDS};
 use crate::item::Subject;
-use crate::liveness::{LIVE_ROUNDS, Liveness};
+use crate::liveness::{BEARING_ROUNDS, LIVE_ROUNDS, Liveness};
 use crate::pool::Unwanted;
 use crate::rest::Quarrel;
 use crate::talk::{Hello, Talk};
@@ -439,13 +439,16 @@ impl Liaison {
         io.send(to, Talk::Hello(Box::new(hello)).to_message());
     }
 
-    /// Whether over half of the relays that were last placed have just shown that they hold no later
+    /// Whether over half of the relays that were last placed have lately shown that they hold no later
     /// directory. Before the first cascade there is nobody to ask.
     fn is_borne_out(&self, now: Now) -> bool {
         let ledger = &self.clerk.ledger;
         let serves = |id: &NodeId| ledger.record().serves(*id);
-        let knows_no_more =
-            |id: &NodeId| self.recent_ping(id, now).is_some_and(|it| it.epoch <= ledger.epoch());
+        let is_level = |ping: &Pinged| {
+            now.awake - ping.at <= self.clerk.params().rounds(BEARING_ROUNDS)
+                && ping.epoch <= ledger.epoch()
+        };
+        let knows_no_more = |id: &NodeId| self.pinged.get(id).is_some_and(is_level);
         let placed = ledger.last_cascades().iter().flatten().map(|relay| relay.id);
         let (level, unknown): (Vec<_>, Vec<_>) = placed.filter(serves).partition(knows_no_more);
         unknown.is_empty() || level.len() > unknown.len()

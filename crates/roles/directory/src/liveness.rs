@@ -14,6 +14,14 @@ use lanternwire_protocol::{NodeId, Roster, Round, codec};
 /// A relay is live for this many rounds after its last offer.
 pub const LIVE_ROUNDS: u32 = 3;
 
+/// Rounds in which a server that has no link to the seats tells one of them of its directory in public,
+/// and that one tells the rest.
+pub const LISTENING_ROUNDS: u64 = 8;
+
+/// A relay's last ping bears a directory out for this many rounds. For an authority that has listened, it
+/// then came after the start, whatever the age of its witness's greeting.
+pub const BEARING_ROUNDS: u64 = LISTENING_ROUNDS - 2;
+
 /// In eighths of a round: the silence after which a relay is called, and the longest that a pause of
 /// half a round explains.
 const OVERDUE: u32 = 9;

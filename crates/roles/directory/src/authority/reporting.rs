@@ -18,14 +18,11 @@ use lanternwire_protocol::{Change, Epoch, HOPS, NodeId, Round};
 use crate::build::{due, is_damaged, notice_rounds};
 use crate::clerk::{Clerk, tick};
 use crate::item::Subject;
+use crate::liveness::LISTENING_ROUNDS;
 use crate::{Bits, Item, Ledger};
 
 /// Rounds in which a witness hears from every relay that is up.
 const SETTLE_ROUNDS: u64 = 3;
-
-/// Rounds in which a server that has no link to the seats tells one of them of its directory in public,
-/// and that one tells the rest.
-const LISTENING_ROUNDS: u64 = 8;
 
 /// Rounds after which a report is made afresh, for as long as agreement takes.
 const REFRESH_ROUNDS: u64 = 2;

@@ -1,6 +1,8 @@
-//! A seat has one voice, however many keys it goes through.
+//! A seat has one voice, however many keys it goes through and however often it starts.
 
+use lanternwire_protocol::Epoch;
 use lanternwire_sim::Simulation;
+use lanternwire_trial::Role;
 
 /// Each cheat's expulsion brings a repair, which is a chance to change a key.
 #[test]
@@ -31,4 +33,43 @@ adversary = [
         first_term.map(|one| one.seats.iter().map(|seat| seat.body.serial).sum::<u32>()).max()
     });
     assert_eq!(changes, Some(4), "a key changes with every document");
+}
+
+/// Two seats of four start together when a draw is overdue. Three of the five placed relays stop for
+/// good so many rounds later. Gives the first of those seats' status well after it has listened.
+fn after_most_placed_relays_stop(rounds: u64) -> serde_json::Value {
+    let mut simulation = Simulation::of(
+        "name = 'listening'
+        seed = 1
+        duration_s = 100
+        network = { relays = 9, authorities = 4, newsrooms = 1, round_ms = 1000, epoch_rounds = 20 }
+        traffic = { phones = 2, rate = 0.2 }",
+    );
+    let params = simulation.cast().plan.params;
+    simulation.run_to(params.rounds(2));
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let seats = [Role::Authority, Role::Witness].map(|role| [0, 1].map(|at| role.node(at)));
+    let seats = Vec::from_iter(seats.as_flattened().iter().map(|one| simulation.node(*one)));
+    let world = &mut simulation.world;
+    seats.iter().for_each(|server| world.kill(*server));
+    world.run_for(params.rounds(24));
+    seats.iter().for_each(|server| world.start(*server).unwrap());
+    world.run_for(params.rounds(rounds));
+    for relay in &first.directory.cascades[0][..3] {
+        world.kill(world.node_of(relay.id).unwrap());
+    }
+    world.run_for(params.rounds(16 - rounds));
+    world.status(seats[0])
+}
+
+#[test]
+fn relays_that_stop_while_restarted_seats_listen_have_borne_them_out() {
+    let status = after_most_placed_relays_stop(4);
+    assert!(status["epoch"].as_u64().unwrap() > 1, "{status}");
+}
+
+#[test]
+fn but_not_those_that_have_said_nothing_since_the_seats_started() {
+    let status = after_most_placed_relays_stop(0);
+    assert!(status["state"].as_str().unwrap().contains("most of the placed relays"), "{status}");
 }

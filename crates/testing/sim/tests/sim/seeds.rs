@@ -108,7 +108,6 @@ fn epochs_go_on_while_one_authority_after_another_restarts() {
 }
 
 #[test]
-#[should_panic(expected = "epochs that ran over")]
 fn an_epoch_ends_in_time_once_two_seats_are_back_though_relays_keep_draining() {
     Simulation::of(include_str!("seats-amid-drains.toml")).finish().assert_passed();
 }
