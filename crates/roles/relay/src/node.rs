@@ -404,10 +404,14 @@ impl Place {
             [(self.previous(), answers), (self.next(), batch)]
         });
         if self.hop == Hop::EXIT {
-            let slice = batch / usize::from(self.roster.mailbox_count());
             let first = |mailbox| {
+                // The newsrooms share nearly all of a batch. Too small a guess opens no side connections.
+                let shares = match self.roster.newsroom(mailbox) {
+                    Some(_) => self.roster.newsrooms.len(),
+                    None => self.roster.mailbox_count().into(),
+                };
                 let mut replicas = self.roster.replicas(mailbox).into_iter().cycle();
-                (replicas.nth(self.cascade.into()).map(|one| one.id), slice)
+                (replicas.nth(self.cascade.into()).map(|one| one.id), batch / shares)
             };
             expected.extend(self.roster.mailbox_ids().map(first));
         }

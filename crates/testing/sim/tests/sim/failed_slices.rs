@@ -72,6 +72,32 @@ fn an_exit_sends_no_second_copy_of_a_slice_that_waits_behind_a_burst_of_others()
     assert!(slices.len() > 100 && copies == 0, "{copies} of {} were copies", slices.len());
 }
 
+/// A network's first rounds, in which its one newsroom's slices are over a MiB long.
+fn start_under_load(rate: u32, rtt_ms: u32) {
+    let mut simulation = Simulation::of(&format!(
+        "name = 'cold'
+        seed = 1
+        duration_s = 4
+        network = {{ relays = 5, authorities = 4, newsrooms = 1, round_ms = 2000, epoch_rounds = 60 }}
+        limits = {{ relay_mbit_s = 1000, rtt_ms = {rtt_ms} }}
+        traffic = {{ phones = {}, rate = {rate}, tip_share = 0.1 }}",
+        2 * rate
+    ));
+    simulation.finish().assert_passed();
+}
+
+#[test]
+fn a_new_exit_gives_up_on_none_of_its_first_long_slices() {
+    start_under_load(800, 100);
+}
+
+/// The answers come back on a connection that nothing has readied.
+#[test]
+#[should_panic(expected = "the exit gave up on mailbox")]
+fn nor_does_one_whose_mailbox_is_a_tenth_of_a_round_away() {
+    start_under_load(600, 200);
+}
+
 /// Every phone of a small batch checks the exit, and calls again each time that it is turned away.
 /// Trails have an eighth of the entry's line, and may be a second ahead of that.
 #[test]
