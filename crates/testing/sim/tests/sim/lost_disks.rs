@@ -109,3 +109,28 @@ fn packets_have_verdicts_though_all_five_relays_lose_their_disks() {
     let lost = packets.silent_losses;
     assert!(lost == 0, "{lost} packets have no verdict of their own");
 }
+
+/// Nobody has asked for the new key, so nobody knows that the copy needs to be made again.
+#[test]
+#[should_panic(expected = "the desk lacks its key")]
+fn a_desks_plain_copy_opens_new_tips_though_a_recall_has_followed_it() {
+    let mut simulation = Simulation::of(
+        "name = 'recall'
+        seed = 1
+        duration_s = 200
+        network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 60 }
+        traffic = { phones = 4, rate = 0.5, tip_share = 0.2 }
+        fault = [{ at_s = 30, kind = 'wipe_disk', role = 'mailbox', count = 3, for_s = 2 }]",
+    );
+    let (params, desk) = (simulation.cast().plan.params, simulation.node(Role::Desk.node(0)));
+    simulation.run_to(params.rounds(5));
+    let copy = simulation.world.disk(desk).clone();
+    simulation.run_to(params.rounds(30));
+    let world = &mut simulation.world;
+    assert_eq!(world.status(desk)["card_serial"], 1, "no recall came");
+    world.crash(desk);
+    *world.disk(desk) = copy;
+    world.start(desk).unwrap();
+    world.run_for(params.rounds(10));
+    assert_eq!(world.status(desk)["displaced"], false, "the desk lacks its key");
+}
