@@ -139,6 +139,13 @@ def test_no_file_is_born_at_a_wipe_that_is_otherwise_made_once(phone, name):
     assert (phone.home / name).read_bytes() != before
 
 
+def test_the_birth_of_the_complaints_dates_a_wipe_only_until_the_next_start(phone):
+    phone.json("wipe", "--yes")
+    with (phone.home / "complaints").open("rb") as first:
+        phone.json("newsrooms")
+        assert os.fstat(first.fileno()).st_nlink == 0
+
+
 def test_a_running_phone_cannot_dump_core(phone):
     with phone.serving():
         limits = Path(f"/proc/{phone.pid}/limits").read_text()

@@ -174,8 +174,9 @@ impl Phones {
             round: Round(0),
             totals: Totals::default(),
         };
-        if first_start && phones.config.phones == 1 {
-            // A folder without the file would show that this phone has never complained.
+        if phones.config.phones == 1 {
+            // A folder without the file would show that this phone has never complained, and an old
+            // birth when it was wiped.
             phones.post.save_complaints(&phones.view.newest().params, io.disk).ok();
         }
         Ok(phones)
