@@ -1,5 +1,6 @@
 """Copies of one desk, each served with a fault at one of its writes."""
 
+import os
 import re
 import shutil
 import subprocess
@@ -43,6 +44,7 @@ class Trial:
 
     @contextmanager
     def striking(self, server: int, fault: Fault, write: int) -> Iterator[None]:
+        """Ends with a kill of the server."""
         log, injection = self.folder / "writes", f"--inject=pwrite64:{fault.value}:when={write}+"
         command = ["strace", "-f", f"-p{server}", f"-o{log}", "--trace=pwrite64", injection]
         for file in (self.newsroom.home / "data").iterdir():
@@ -53,6 +55,8 @@ class Trial:
             try:
                 yield
             finally:
+                # First, since a desk whose disk is well again rightly saves a draft that it refused.
+                os.kill(server, SIGKILL)
                 # If it is only asked to end, it can wait for ever for a server that is dying.
                 tracer.kill()
         self.was_struck = log.read_text().count("pwrite64(") >= write
