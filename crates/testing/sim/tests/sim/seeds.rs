@@ -117,11 +117,14 @@ fn an_epoch_ends_in_time_once_two_seats_are_back_though_relays_keep_draining() {
 #[should_panic(expected = "sound relays that rested alone")]
 fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
     let scenario = Scenario::parse(include_str!("busy-entry.toml")).unwrap();
+    let mut reports = Vec::new();
     for seed in 2..26 {
-        let broken =
-            Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().broken;
+        let report = Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish();
+        let broken = &report.broken;
         assert!(!broken.iter().any(|one| one.contains("rested alone")), "{broken:?}");
+        reports.push(report);
     }
+    reports.iter().for_each(|report| report.assert_passed());
 }
 
 #[test]
