@@ -128,6 +128,18 @@ fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
 }
 
 #[test]
+#[should_panic(expected = "late verdicts")]
+fn a_batch_that_no_relay_speaks_for_has_its_verdict_in_time() {
+    Simulation::new(draw(360_000_347)).unwrap().finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "sound relays that rested alone")]
+fn a_sound_relay_that_disputes_and_restarts_does_not_rest_alone() {
+    Simulation::new(draw(360_000_419)).unwrap().finish().assert_passed();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
     assert_eq!(report(), report());
