@@ -13,6 +13,7 @@ mod job;
 mod queue;
 mod rate;
 mod release;
+mod site;
 mod time;
 mod timers;
 
@@ -27,6 +28,7 @@ pub use lanternwire_crypto::{NodeId, Rng};
 pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
 pub use release::{FRAMING, Mismatch, RELEASE};
+pub use site::{BadSite, Site};
 pub use std::time::Duration;
 pub use time::{Awake, Now, Steady, Wall};
 pub use timers::Timers;

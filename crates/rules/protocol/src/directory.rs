@@ -8,7 +8,7 @@ use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
     Closure, Endpoint, Epoch, HOPS, Holder, Hop, MAX_AUTHORITIES, MAX_CHARTERS, MAX_MAILBOXES,
-    MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, Thresholds,
+    MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, Site, Thresholds,
     Version, codec,
 };
 
@@ -157,6 +157,11 @@ impl Directory {
     /// Thresholds count seats, which keep their root when their other keys change.
     pub fn seat_of_witness(&self, id: NodeId) -> Option<&Signed<Seat>> {
         self.seats.iter().find(|seat| seat.body.witness == id)
+    }
+
+    /// Where a seat's gateways are. There is always one.
+    pub fn sites_of(&self, seat: &Signed<Seat>) -> Vec<Site> {
+        vec![seat.body.witness_site()]
     }
 
     /// Every relay that phones may call: the placed ones, cascade by cascade, and then the rest.

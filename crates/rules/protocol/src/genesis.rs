@@ -11,7 +11,7 @@ use lanternwire_crypto::{Digest, NodeId, Signature};
 use crate::charter::DAY_MS;
 use crate::{
     Address, BadDirectory, BadParam, BadSignature, Certified, Charter, Epoch, Member, Newsroom,
-    Params, Roster, Signed, Thresholds, UnknownRules, Version, codec,
+    Params, Roster, Signed, Site, Thresholds, UnknownRules, Version, codec,
 };
 
 crate::statements!(Seat => "seat");
@@ -67,6 +67,11 @@ pub struct Seat {
 impl Seat {
     pub fn has_sound_ids(&self) -> bool {
         self.authority.is_sound() && self.witness.is_sound()
+    }
+
+    /// Its witness's own public port.
+    pub fn witness_site(&self) -> Site {
+        Site::pinned(self.witness_address.public(), self.witness)
     }
 }
 

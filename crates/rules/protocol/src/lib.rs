@@ -41,7 +41,7 @@ pub use ids::*;
 pub use keys::*;
 pub use lanes::*;
 pub use lanternwire_crypto::{Digest, Identity, NodeId};
-pub use lanternwire_machine::Address;
+pub use lanternwire_machine::{Address, Site};
 pub use mailboxes::*;
 pub use membership::*;
 pub use name::*;
