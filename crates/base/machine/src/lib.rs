@@ -93,15 +93,15 @@ pub enum Input {
     /// The bytes at `at` of a long message of `len`, in order. The whole follows as a `Peer` input
     /// if it arrives, so a machine needs these only to start its work early.
     Piece { from: NodeId, at: usize, len: usize, bytes: Bytes },
-    /// A request from the public. `crowded` says that connections are running out and its
-    /// origin has its share, so the machine should finish the request now and not hold it. `sealed`
-    /// says that its call is sealed, as it is from the first request that an [`Action::Invite`] brings,
-    /// so that nobody on the way has read it or can read its responses.
-    Request { request: RequestId, origin: Origin, crowded: bool, sealed: bool, bytes: Bytes },
+    /// What a server that has dialled in shows of its right to a link, whether or not it is admitted.
+    /// The link has proved its identity, and the machine may now admit it.
+    Credential { from: NodeId, bytes: Bytes },
+    /// A request from the public. `crowded` says that the port is running out of room and its
+    /// origin has its share, so the machine should finish the request now and not hold it.
+    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
-    /// A call is over: it failed, or its last response came and the server did not keep it. Not
-    /// sent after a hang-up.
+    /// A call is over: it failed, or its last response came. Not sent after a hang-up.
     Ended { call: CallId },
     /// One of this worker's jobs is done, and its [`Task`] has the result.
     Done(Worker),
@@ -123,32 +123,42 @@ pub enum Action {
     Send { to: NodeId, bytes: Bytes },
     /// Answers a public request, which may have several responses. `last` ends it.
     Respond { request: RequestId, bytes: Bytes, last: bool },
-    /// Makes a public request on a new connection. The machine keeps its own time limit.
-    Call { call: CallId, to: Address, bytes: Bytes },
-    /// Has a new call bring an empty [`Input::Reply`] once its server's host has taken the
-    /// connection. A host does that even while the server's process stands still.
-    Confirm(CallId),
-    /// Abandons a call.
+    /// Makes a request of a gateway. The machine keeps its own time limit.
+    Call { call: CallId, to: Site, connection: Connection, bytes: Bytes },
+    /// Opens a TCP connection and closes it again. An empty [`Input::Reply`] says that the host took it,
+    /// as it does even while the server's process stands still. [`Input::Ended`] follows either way.
+    Probe { call: CallId, to: Address },
+    /// Abandons a call or a probe. A shared connection stays open, unless nothing has come on it since
+    /// this call began and no other call is using it: some paths forget an idle one and tell neither end.
     HangUp(CallId),
-    /// Sends a response that lets the caller make one more request on the same call. That comes as
-    /// another [`Input::Request`] with the same id, and this one is over.
-    Invite { request: RequestId, bytes: Bytes },
-    /// Makes that request, sealed so that only `server` can read it and the responses that follow.
-    /// The call ends with nothing sent unless that server made the invitation, or the call is kept
-    /// and sealed to it already.
-    GoOn { call: CallId, server: NodeId, bytes: Bytes },
-    /// Keeps this request's call open after its last response, for as long as the port has room.
-    Keep(RequestId),
-    /// Sets how long a kept call may be idle.
-    KeepFor(Duration),
+    /// Closes a session's connections. Calls that are still using them end.
+    EndSession(Session),
+    /// Sets what this node shows at the start of each link that it dials, of up to [`MAX_CREDENTIAL`] bytes.
+    Credential(Bytes),
     /// Sets the bytes a second that the line is sure to carry, where a charter has changed them.
     LeastLine(u64),
-    /// Makes a new first request on a call that its server has kept. It is sealed only if an
-    /// earlier one was.
-    Resume { call: CallId, bytes: Bytes },
     /// Has work done on another thread. [`Io::spawn`] makes one.
     Job(Job),
 }
+
+/// The longest [credential](Action::Credential).
+pub const MAX_CREDENTIAL: usize = 512;
+
+/// Which connection a call uses. A gateway can link the calls that share one, and no others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Connection {
+    /// The one that this session has to that site, which is opened if need be and then kept while it is in use.
+    Shared(Session),
+    /// A new one, which ends with the call.
+    Own,
+    /// The same, but the server need not have the site's [key](Site::key). It is for what is public and
+    /// signed, which a caller must be able to fetch when the keys that it knows have been replaced.
+    Unpinned,
+}
+
+/// A machine's name for calls that may share connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Session(pub u64);
 
 /// A server with a pinned identity. One without an address, such as a desk, only dials in.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -185,28 +195,12 @@ impl Io<'_> {
         self.actions.push(Action::Respond { request, bytes, last: true });
     }
 
-    pub fn call(&mut self, call: CallId, to: Address, bytes: Bytes) {
-        self.actions.push(Action::Call { call, to, bytes });
+    pub fn call(&mut self, call: CallId, to: Site, connection: Connection, bytes: Bytes) {
+        self.actions.push(Action::Call { call, to, connection, bytes });
     }
 
     pub fn hang_up(&mut self, call: CallId) {
         self.actions.push(Action::HangUp(call));
-    }
-
-    pub fn invite(&mut self, request: RequestId, bytes: Bytes) {
-        self.actions.push(Action::Invite { request, bytes });
-    }
-
-    pub fn go_on(&mut self, call: CallId, server: NodeId, bytes: Bytes) {
-        self.actions.push(Action::GoOn { call, server, bytes });
-    }
-
-    pub fn keep(&mut self, request: RequestId) {
-        self.actions.push(Action::Keep(request));
-    }
-
-    pub fn resume(&mut self, call: CallId, bytes: Bytes) {
-        self.actions.push(Action::Resume { call, bytes });
     }
 }
 

@@ -17,6 +17,9 @@ const SLICE: u8 = 9;
 const DELIVERY: u8 = 10;
 const TRAIL: u8 = 15;
 const PRIVATE: u8 = 16;
+const FROM_GATEWAY: u8 = 30;
+const TO_GATEWAY: u8 = 31;
+const FORWARDED: u8 = 32;
 
 /// A link carries a long message in pieces of up to this size.
 pub const PIECE: usize = 256 << 10;
@@ -29,14 +32,14 @@ pub const SHORT: usize = 32 << 10;
 /// Receipts never do, since the answers that follow them can't be checked alone.
 pub fn is_long(bytes: &[u8]) -> bool {
     bytes.len() > SHORT
-        && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL, ..])
+        && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL | FORWARDED, ..])
 }
 
 /// Whose turn it is on a busy line. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Short,
-    /// These come fifty at a time, and mustn't hold up a receipt or a door's requests.
+    /// These come fifty at a time, and mustn't hold up a receipt or a gateway's packets.
     Slice,
     Long,
     /// It answers a question, and no cascade is waiting for it.
@@ -47,7 +50,7 @@ impl Urgency {
     /// A batch or its answers go bare to a server that is no mate only when that has asked.
     pub fn of(bytes: &[u8], to_mate: bool) -> Self {
         match bytes {
-            [VERSION, DIRECTORY | KEYS | TRAIL, ..] => Self::Aside,
+            [VERSION, DIRECTORY | KEYS | TRAIL | FORWARDED, ..] => Self::Aside,
             [VERSION, BATCH | ANSWERS, ..] if !to_mate => Self::Aside,
             [VERSION, SLICE, ..] if bytes.len() <= PIECE => Self::Slice,
             _ if is_long(bytes) => Self::Long,
@@ -58,7 +61,7 @@ impl Urgency {
 
 /// Whether decoding a message is little more than copying it.
 pub fn is_opaque(bytes: &[u8]) -> bool {
-    matches!(bytes, [VERSION, SLICE | PRIVATE, ..])
+    matches!(bytes, [VERSION, SLICE | PRIVATE | FROM_GATEWAY | TO_GATEWAY | FORWARDED, ..])
 }
 
 /// The batch that the first bytes of an encoded batch or slice claim to belong to.

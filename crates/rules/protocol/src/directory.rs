@@ -54,7 +54,7 @@ pub struct RelayEntry {
     pub endpoint: Endpoint,
 }
 
-/// All that it takes to call a relay and seal to it. It mixes nothing, so it has no mix key.
+/// All that it takes to call a relay. It mixes nothing, so it has no mix key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Unplaced {
     pub id: NodeId,
@@ -164,7 +164,7 @@ impl Directory {
         vec![seat.body.witness_site()]
     }
 
-    /// Every relay that phones may call: the placed ones, cascade by cascade, and then the rest.
+    /// Every relay that it lists: the placed ones, cascade by cascade, and then the rest.
     pub fn relays(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> + Clone {
         let placed = self.cascades.as_flattened().iter().map(|one| (one.id, &one.endpoint));
         placed.chain(self.unplaced.iter().map(|one| (one.id, &one.endpoint)))

@@ -1,16 +1,14 @@
-//! Which relays are a lane's doors, and which cascade takes its packets. See `docs/spec/doors.md`.
+//! Which cascade takes a lane's packets. See "Slots and cascades" in `docs/spec/phones.md`.
 //!
-//! Both follow from the directory, and the second also from the witnesses' bulletins. So phones,
-//! doors and entries each work them out alone, and the phones of one group stay together.
-
-use std::collections::BTreeSet;
+//! It follows from the directory and the witnesses' bulletins. So each phone works it out alone, and the
+//! phones of one group stay together.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, NodeId};
+use lanternwire_crypto::Digest;
 
-use crate::{Address, BatchId, Consensus, Directory, GROUPS, Ride, Roster, Round};
+use crate::{BatchId, Consensus, Directory, GROUPS, Ride, Roster, Round};
 
-/// A sixth of a lane. It is all that a door is told of a phone.
+/// A sixth of a lane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Group {
     pub lane: u16,
@@ -18,15 +16,11 @@ pub struct Group {
     pub index: u8,
 }
 
-/// Every relay of a directory, dealt out to the lanes by the term's seed.
-#[derive(Debug)]
-pub struct Doors(Vec<Vec<(NodeId, Address)>>);
-
 /// The order in which each lane takes an epoch's cascades in one round.
 ///
 /// The cascades stand on a ring. Lanes start at consecutive places and all take the same steps,
 /// so each step spreads them evenly, and the start moves on by one place with each slot.
-/// It also does with each round of a slot, so that no entry is long at the mercy of one lane's doors.
+/// It also does with each round of a slot, so that no entry has one lane twice running.
 #[derive(Clone, Debug)]
 pub struct Order {
     round: Round,
@@ -45,51 +39,6 @@ impl Group {
 
     pub fn all_of(lane: u16) -> impl Iterator<Item = Self> {
         (0..GROUPS).map(move |index| Self { lane, index })
-    }
-}
-
-impl Doors {
-    /// A lane has this many doors at least, and shares them with other lanes if need be.
-    pub const FEWEST: usize = 5;
-
-    /// Relays take turns to join the first lane of their own choosing that has room. So a repair that
-    /// drops one moves only a few others, and most phones keep their homes and their calls.
-    pub fn deal(directory: &Directory) -> Self {
-        let lot = |id: NodeId| Digest::of("lanternwire/1/door", &[&directory.term_seed.0, &id.0]);
-        let mut relays = Vec::from_iter(directory.relays().map(|(id, at)| (lot(id), id, at)));
-        relays.sort_unstable_by_key(|(lot, ..)| *lot);
-        relays.dedup_by_key(|(lot, ..)| *lot);
-        let (count, lanes) = (relays.len(), usize::from(directory.params.lanes));
-        let size =
-            |lane| (count / lanes + usize::from(lane < count % lanes)).max(Self::FEWEST.min(count));
-        let (mut doors, mut open) = (vec![Vec::new(); lanes], BTreeSet::from_iter(0..lanes));
-        for (lot, id, endpoint) in relays.iter().cycle() {
-            let wanted: [usize; 16] = std::array::from_fn(|at| {
-                usize::from(u16::from_le_bytes([lot.0[2 * at], lot.0[2 * at + 1]])) % lanes
-            });
-            let others = open.range(wanted[15]..).chain(open.range(..wanted[15]));
-            let mut choices =
-                wanted.iter().filter(|lane| open.contains(lane)).chain(others).copied();
-            if let Some(lane) = choices.find(|lane| doors[*lane].iter().all(|(door, _)| door != id))
-            {
-                doors[lane].push((*id, endpoint.public()));
-                if doors[lane].len() == size(lane) {
-                    open.remove(&lane);
-                }
-            } else if open.is_empty() {
-                break;
-            }
-        }
-        Self(doors)
-    }
-
-    /// A lane's doors. One that the directory doesn't have has none.
-    pub fn of(&self, lane: u16) -> impl Iterator<Item = &(NodeId, Address)> + Clone {
-        self.0.get(usize::from(lane)).into_iter().flatten()
-    }
-
-    pub fn lanes_of(&self, door: NodeId) -> impl Iterator<Item = u16> {
-        (0..self.0.len() as u16).filter(move |lane| self.of(*lane).any(|(id, _)| *id == door))
     }
 }
 

@@ -2,12 +2,13 @@
 //! agree on, and no behaviour. `docs/spec/` describes the same formats for other implementations.
 
 pub mod bulk;
+mod bulletin;
 mod charter;
 mod claim;
 pub mod codec;
 mod delta;
 mod directory;
-mod door;
+mod gateway;
 mod genesis;
 mod ids;
 mod keys;
@@ -17,6 +18,7 @@ mod membership;
 mod name;
 pub mod packet;
 mod params;
+mod placard;
 mod pleas;
 mod ride;
 mod roster;
@@ -31,11 +33,12 @@ mod trail;
 mod version;
 pub mod wire;
 
+pub use bulletin::*;
 pub use charter::*;
 pub use claim::*;
 pub use delta::*;
 pub use directory::*;
-pub use door::*;
+pub use gateway::*;
 pub use genesis::*;
 pub use ids::*;
 pub use keys::*;
@@ -46,6 +49,7 @@ pub use mailboxes::*;
 pub use membership::*;
 pub use name::*;
 pub use params::*;
+pub use placard::*;
 pub use pleas::*;
 pub use ride::*;
 pub use roster::*;

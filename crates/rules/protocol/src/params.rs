@@ -221,12 +221,6 @@ impl Params {
         Duration::from_millis(self.round_ms.saturating_mul(count))
     }
 
-    /// How long a door keeps a call between its phone's slots. A slot that has just ended is under
-    /// `slot_rounds` from the next.
-    pub fn kept_for(&self) -> Duration {
-        self.rounds(self.slot_rounds.saturating_add(2))
-    }
-
     pub fn schedule(&self) -> Schedule {
         Schedule::new(self.round(), self.least_line)
     }

@@ -2,15 +2,15 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, NodeId};
 
 use crate::{
     BadCharter, BadSignature, BatchId, ByRelay, Cascade, Certified, Charter, Delivery, Directory,
-    Doors, Epoch, Holder, Hop, Network, Params, RelayEntry, Round, Seat, SeatKeys, Signed,
-    Thresholds, Version,
+    Epoch, Holder, Hop, Network, Params, RelayEntry, Round, Seat, SeatKeys, Signed, Thresholds,
+    Version,
 };
 
 /// A directory whose certificate has been checked. Cheap to clone.
@@ -18,7 +18,6 @@ use crate::{
 pub struct Roster {
     certified: Arc<Certified>,
     digest: Digest,
-    doors: Arc<OnceLock<Doors>>,
     charter: Arc<Charter>,
 }
 
@@ -98,7 +97,7 @@ impl Certified {
         directory.params.rules.check()?;
         Params { epoch_rounds: charter.params.epoch_rounds, ..directory.params }.check()?;
         let charter = Arc::new(charter.clone());
-        Ok(Roster { certified: Arc::new(self), digest, doors: Arc::default(), charter })
+        Ok(Roster { certified: Arc::new(self), digest, charter })
     }
 }
 
@@ -158,7 +157,6 @@ impl Roster {
         Self {
             certified: Arc::new(Certified { directory, signatures: Vec::new() }),
             digest,
-            doors: Arc::default(),
             charter: network.first_charter().clone(),
         }
     }
@@ -202,10 +200,6 @@ impl Roster {
 
     pub fn digest(&self) -> Digest {
         self.digest
-    }
-
-    pub fn doors(&self) -> &Doors {
-        self.doors.get_or_init(|| Doors::deal(self))
     }
 
     pub fn certified(&self) -> &Certified {

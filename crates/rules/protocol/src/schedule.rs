@@ -35,7 +35,7 @@ impl Schedule {
     /// The longest journey that an entry's room implies. It takes no packets while a batch has been
     /// out for longer.
     pub const JOURNEY_ROUNDS: u64 = 6;
-    /// The part of a round, in percent, in which slots fall. The rest leaves time for another door.
+    /// The part of a round, in percent, in which slots fall. The rest leaves time for another seat.
     pub const SLOTS: Range<u32> = 15..75;
     /// A slot that is turned away, or whose batch stops, may ride in this many rounds after its own.
     pub const RIDE_ROUNDS: u8 = 2;
@@ -47,7 +47,7 @@ impl Schedule {
     /// A bulletin that an honest server shows is under this many rounds old.
     pub const BULLETIN_ROUNDS: u64 = 2;
     /// In percent of a round from the start of a packet's own: when its sender gives up on a token,
-    /// asks another door for its answer, and takes that to be overdue. An entry holds answers until
+    /// asks another seat for its answer, and takes that to be overdue. An entry holds answers until
     /// the end of the round in which the last falls.
     pub const GIVEN_UP_BY: u32 = 300;
     pub const COLLECTED_FROM: u32 = 100 * (1 + Self::JOURNEY_ROUNDS as u32);
@@ -79,7 +79,7 @@ impl Schedule {
     pub const OLD_QUESTIONS: u64 = 128;
 
     /// A long message is expected to cross at this fraction of the least line, which it shares with
-    /// doors and with batches, and in at most this many rounds.
+    /// batches, and in at most this many rounds.
     pub const LINE_SHARES: u64 = 4;
     pub const TRANSIT_ROUNDS: u64 = 3;
 
@@ -134,7 +134,7 @@ impl Schedule {
         self.round / 16
     }
 
-    /// When in a round a door asks for the next one's terms, and how often while it lacks any.
+    /// When in a round a gateway asks for the next one's credit, and how often while it lacks any.
     pub fn knocking(&self) -> Duration {
         self.posting() + self.knock_gap()
     }
@@ -149,21 +149,31 @@ impl Schedule {
         (f64::from(room) * time.clamp(start, end).div_duration_f64(end)) as u32
     }
 
-    /// How long a public port, a door and an entry each gather their work.
+    /// How long a public port and an entry each gather their work.
     pub fn step(&self) -> Duration {
         (self.round / 50).min(Duration::from_millis(80))
     }
 
+    /// How long a gateway gathers packets for one entry. An entry's cost doubles when bundles shrink
+    /// from 18 packets to 3.
+    pub fn bundling(&self) -> Duration {
+        (self.round / 16).min(Duration::from_millis(250))
+    }
+
+    /// The longest that a gateway holds a request, since proxies buffer responses and give up on long ones.
+    pub fn holding(&self) -> Duration {
+        self.round * 5 / 2
+    }
+
     /// How long before its slot a phone calls, if a first response takes it `path`. Its upload then
-    /// arrives by the slot's moment and an eighth of a round, even if it first waits that long on a
-    /// kept call that `may_be_dead`.
-    pub fn lead(&self, path: Duration, may_be_dead: bool) -> Duration {
-        (path * 3 / 2 + path * u32::from(may_be_dead))
+    /// arrives by the slot's moment and an eighth of a round.
+    pub fn lead(&self, path: Duration) -> Duration {
+        (path * 3 / 2)
             .saturating_sub(self.round / 8)
             .min(self.round * (Self::EARLY_ROUNDS as u32 - 1))
     }
 
-    /// How long a door may hear of no new step before it tells a round's phones. An entry tells it
+    /// How long a gateway may hear of no new step before it tells a round's phones. An entry tells it
     /// of one at most four times in as long.
     pub fn standstill(&self) -> Duration {
         self.round * 2 / 5
@@ -208,7 +218,7 @@ const _: () = {
     );
     assert!(
         Schedule::OVERDUE_FROM + Schedule::LAST_CALL < 100 * Schedule::DELIVERY_ROUNDS as u32,
-        "a door still holds a call whose answer is overdue, and its verdict is in time"
+        "a gateway still holds a call whose answer is overdue, and its verdict is in time"
     );
     assert!(
         100 * (Schedule::limit(R, Step::DELIVERED).0 as u32 + 1) + 25 <= Schedule::ALL_ASKED.start,
@@ -231,7 +241,7 @@ mod tests {
     }
 
     #[test]
-    fn the_latest_slot_leaves_time_for_another_door() {
+    fn the_latest_slot_leaves_time_for_another_seat() {
         for (round, schedule) in schedules() {
             assert!(4 * schedule.step() < (round - schedule.slots().end) / 2);
             assert!(schedule.knocking() + schedule.knock_gap() + schedule.relisting() < round);

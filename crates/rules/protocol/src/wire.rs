@@ -1,5 +1,4 @@
-//! Every message on a server link, and every request to a public port.
-//! New variants go at the end of their enum, so that old bytes keep their meaning.
+//! Every message on a server link, and every request to a gateway. See `docs/spec/wire.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -8,9 +7,9 @@ use lanternwire_crypto::merkle::Path;
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, Group, MailboxId, NodeId, Owed, Placard, Pleas, Progress,
-    Proof, Receipt, Return, Ride, Round, Signed, Slice, Stamp, Standing, Token, Trail, Verdict,
-    Version,
+    Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId, NodeId,
+    Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round, Signed, Slice, Stamp, Standing,
+    ToGateway, Token, Trail, Verdict, Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -54,7 +53,7 @@ pub enum Message {
     Steps(Box<Trail>),
     /// An entry to the witnesses, and each of those to the others.
     Placard(Box<Signed<Placard>>),
-    /// A witness to every relay, when it has listed a cascade as closed.
+    /// A witness to every relay and gateway, when it has listed a cascade as closed.
     Bulletin(Signed<Bulletin>),
     /// Along a cascade, and from any of its relays to witnesses, so that showing one binds its signer.
     Dispute(Box<Signed<crate::Dispute>>),
@@ -71,6 +70,11 @@ pub enum Message {
     WantLists(BatchId, crate::Lists),
     /// To a witness, before an empty `Trail`: the relay's ledger doesn't reach back to this batch.
     Unrecorded(BatchId),
+
+    FromGateway(FromGateway),
+    ToGateway(ToGateway),
+    /// The encoded [`Response`] to a request that a gateway [forwarded](FromGateway::Forward) under this number.
+    Forwarded(u64, Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,7 +106,7 @@ pub struct Pong {
     pub keys: Digest,
     /// The sender's standing, if it is a relay.
     pub standing: Standing,
-    /// For relays to pass on to phones.
+    /// For gateways to pass on to phones.
     pub bulletin: Option<Signed<Bulletin>>,
     /// If the sender is a second hop: its entry, and how that has served loops, the oldest round first.
     pub served: Option<(NodeId, Vec<Served>)>,
@@ -134,100 +138,154 @@ pub struct Fared {
     pub answered: u16,
 }
 
-/// Anyone to a relay or a witness.
+/// Anyone to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Answered by [`Response::Status`].
-    Status,
+    /// Answered by [`Response::Present`].
+    Present,
+    /// With a nonce. Answered by [`Response::Time`].
+    Time([u8; 16]),
     /// The newest directory, or one epoch's.
     Directory(Option<Epoch>),
+    /// The directory that a holder of this epoch's needs: the running one, or else the next.
+    /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the gateway lacks.
+    DirectoryAfter(Epoch),
     Keys,
-    /// To a door, on a sealed call. Answered by `Taken`, `Accepted` and then `Answered`, or turned
-    /// away like `Hello`. If the batch fails, `Verdict` ends it instead.
-    Submit {
-        batch: BatchId,
-        handling: Handling,
-        packet: Bytes,
-    },
-    /// To another door of the lane, for a packet that the entry already has. Answered like `Submit`.
+    /// Answered by `Keys`, with those that the gateway has come by since the start of this round.
+    KeysSince(Round),
+    /// Hands back a few keys that a gateway's ring lacked. Answered as `Keys` is.
+    KeysWith(Bundle),
+
+    /// Answered by `Status` at once, and then by `Taken`, `Accepted` and `Answered`. `Present` ends it if
+    /// the packet can't join that batch, and `Verdict` if the batch fails.
+    Submit(Upload),
+    /// For a packet that its entry already has, through any gateway. Answered like `Submit`.
     Collect {
         batch: BatchId,
         packet: Digest,
     },
+    /// For the batch's relay at this hop. It names no packet.
+    Ask {
+        batch: BatchId,
+        hop: Hop,
+        question: Question,
+    },
+
+    // The rest are for the seat's witness.
     /// What became of a whole batch. It names no packet.
     Verdict(BatchId),
     /// A batch's trail without the answers' lists, for a sender to search on its own.
     Trail(BatchId),
-    /// To a witness.
-    Proof(Proof),
-    Change(Box<Change>),
-    /// To a witness: an epoch's full document, from the public archive.
-    Document(Epoch),
-    /// To a witness: `Verdict`, with the entry's receipt to show that the batch exists. Everyone
+    /// `Verdict`, with the entry's receipt to show that the batch exists. Everyone
     /// in the batch holds the same receipt, so this names no packet either.
     Inquire(Box<Signed<Receipt>>),
-    /// To a witness: the notice, refusal or doubled receipt in a verdict that an entry gave, which
+    /// The notice, refusal or doubled receipt in a verdict that an entry gave, which
     /// it may have shown to nobody else. Answered by `Done`.
     Show(Box<Evidence>),
-    /// To a relay: a batch's `Trail` without its lists, which is enough to show that a slice failed.
-    Statements(BatchId),
-    /// To a door of the group's lane, with the epoch that the caller takes to run the round.
-    /// Answered by `Shown` or `Declined`, and before that by `Status` if the door holds the call.
-    Hello {
-        epoch: Epoch,
-        round: Round,
-        group: Group,
-        /// It has slept, and needs bulletins to show that its directory still runs.
-        is_waking: bool,
-        ride: Option<Ride>,
-    },
-    /// The directory that a holder of this epoch's needs: the running one, or else the next.
-    /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the server lacks.
-    DirectoryAfter(Epoch),
-    /// Answered by [`Response::Time`].
-    Time,
-    /// Answered by `Keys`, with those that the server has come by since the start of this round.
-    KeysSince(Round),
-    /// To a witness that has shown an older directory. Answered by `Done`.
+    Proof(Proof),
+    Change(Box<Change>),
+    /// An epoch's full document, from the public archive.
+    Document(Epoch),
+    /// For a seat that has shown an older directory. Answered by `Done`.
     Announce(Box<Certified>),
-    /// To a witness. Answered by [`Response::CaughtUp`].
+    /// Answered by [`Response::CaughtUp`].
     CaughtUp(MailboxId),
-    /// To a witness. Answered by [`Response::Versions`].
+    /// Answered by [`Response::Versions`].
     Versions,
-    /// Hands back a few keys that a server's ring lacked. Answered as `Keys` is.
-    KeysWith(Bundle),
-    /// With a nonce. Answered by [`Response::SignedTime`].
-    SignedTime([u8; 16]),
+}
+
+/// A packet, and what its gateway needs to know of it. The entry is given only the part and the stamp.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    pub batch: BatchId,
+    /// How many batches its sender takes that round of that cascade to have.
+    pub parts: u8,
+    pub stamp: Stamp,
+    pub kind: TryKind,
+    pub packet: Bytes,
+}
+
+/// Why a packet goes through this cascade. It is its sender's word, and only decides who is refused first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TryKind {
+    /// A slot's first try, through its lane's own cascade.
+    Own,
+    /// The same, through another, since that is closed.
+    Moved,
+    Ride,
+}
+
+/// What a relay can be asked about a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Question {
+    /// Answered by `Verdict`.
+    Verdict,
+    /// Answered by `Trail`, without the answers' lists.
+    Trail,
+    /// Answered by `Trail` with no lists, which is enough to show that a slice failed.
+    Statements,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Response {
     Status(Status),
+    Present(Box<Present>),
+    Time(Box<Time>),
     Directory(Box<Certified>),
+    Delta(Box<Delta>),
     Keys(Bundle),
     /// The entry has the packet, and has not signed for it yet.
     Taken(Token),
     Accepted(Box<Acceptance>),
+    /// The gateway's word that the packet's batch has stopped moving. The call goes on.
+    Stopped,
     Answered(Box<Answered>),
     Verdict(Verdict),
     Trail(Box<Trail>),
     Document(Bytes),
-    Done,
-    /// With the server's status, so that the caller can put itself right.
-    Declined(Decline, Status),
-    Shown(Box<Shown>),
-    /// A door also sends one unasked, to a phone whose directory doesn't run the round.
-    Delta(Box<Delta>),
-    /// With recent bulletins of enough seats to include an honest one, or with none.
-    Time(Status, Vec<Signed<Bulletin>>),
     /// Those of a mailbox's replicas that have just said that they hold its mail.
     CaughtUp(Vec<NodeId>),
     /// What each server that it has just heard from speaks.
     Versions(Vec<(NodeId, Version)>),
-    /// A door's word that the packet's batch has stopped moving. The call goes on.
-    Stopped,
-    /// Like `Time`, but no recording can stand in for it.
-    SignedTime(Box<Signed<Reading>>, Vec<Signed<Bulletin>>),
+    Done,
+    /// With the server's status, so that the caller can put itself right.
+    Declined(Decline, Status),
+}
+
+/// All that a sender needs to choose its batch. A cache may have held it for a second.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Present {
+    pub status: Status,
+    /// Recent ones of enough seats to include an honest one, or none.
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ crate::MAX_AUTHORITIES }, _, _>")]
+    pub bulletins: Vec<Signed<Bulletin>>,
+    /// This round's and the next's.
+    #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
+    pub rounds: Vec<Outlook>,
+    /// In answer to an upload: the entry's word on why the packet can't join its batch.
+    pub placard: Option<Signed<Placard>>,
+}
+
+/// A gateway's word on one round. A false one only has a packet refused.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Outlook {
+    pub round: Round,
+    /// The epoch that runs it.
+    pub epoch: Epoch,
+    /// How many batches each cascade's entry has offered, or 0 if that is not known.
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES }, _, _>")]
+    pub parts: Vec<u8>,
+}
+
+/// A seat's word on the time, for which no recording can stand in.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Time {
+    pub reading: Signed<Reading>,
+    /// For its signer, unless that is the seat's witness.
+    pub certificate: Option<Signed<GatewayCertificate>>,
+    /// As in [`Present`].
+    #[borsh(deserialize_with = "crate::codec::at_most::<{ crate::MAX_AUTHORITIES }, _, _>")]
+    pub bulletins: Vec<Signed<Bulletin>>,
 }
 
 /// A server's status, at some time after a caller drew this nonce.
@@ -240,38 +298,6 @@ pub struct Reading {
 
 crate::statements! {
     Reading => "reading",
-}
-
-/// What a door and an entry need to know of an upload. The entry is given only the stamp.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Handling {
-    /// If no `Hello` came first: the number of parts that the sender has guessed.
-    pub guess: Option<u8>,
-    pub stamp: Stamp,
-}
-
-impl Request {
-    /// The epoch and the round in which it asks a door for a place, if it does.
-    pub fn asks_place(&self) -> Option<(Epoch, Round)> {
-        match self {
-            Self::Hello { epoch, round, .. } => Some((*epoch, *round)),
-            Self::Submit { batch, handling, .. } => {
-                handling.guess.map(|_| (batch.epoch, batch.round))
-            }
-            _ => None,
-        }
-    }
-}
-
-/// A door's word on a round. An open placard invites the upload, and any other ends the call.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Shown {
-    pub status: Status,
-    /// Of enough seats to include an honest one, if the phone is waking, or they take it past its lane's
-    /// own cascade.
-    #[borsh(deserialize_with = "crate::codec::at_most::<255, _, _>")]
-    pub bulletins: Vec<Signed<Bulletin>>,
-    pub placard: Signed<Placard>,
 }
 
 /// A server's view of the present.
@@ -310,18 +336,16 @@ impl Answered {
 pub enum Decline {
     /// The request, or its packet, doesn't decode, open or check.
     Invalid,
-    /// That epoch doesn't run that round here.
+    /// The gateway has yet to hear of that epoch.
     WrongEpoch,
     WrongRound,
-    /// The door takes no packets now.
+    /// The gateway takes no packets now.
     Closed,
     /// The batch, a queue or the caller's share is full.
     Busy,
-    /// The inquiry is still open. Ask again in a round.
+    /// There is no answer yet. `Collect` it, or ask for the verdict again in a round.
     Pending,
     Unknown,
     /// Another change on the same subject is waiting, such as a use of the same invitation.
     Taken,
-    /// The door can't take this upload without a `Hello`, which may follow on the same call.
-    AskFirst,
 }

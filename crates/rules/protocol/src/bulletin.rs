@@ -1,66 +1,10 @@
-//! What a phone is shown at a door before it uploads. See `docs/spec/doors.md`.
+//! What witnesses say of the whole network, and what a phone believes of it. See `docs/spec/gateways.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Digest, Epoch, Health, Hop, Round};
+use crate::{BatchId, Epoch, GROUPS, Health, Round};
 
-crate::statements! {
-    Grant => "grant",
-    Placard => "placard",
-    Bulletin => "bulletin",
-}
-
-/// Each lane's phones fall into this many fixed groups, and a batch holds whole groups.
-pub const GROUPS: u8 = 6;
-
-/// A hop's "I will carry this many packets in this round." With no room, it takes a grant back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Grant {
-    pub batch: BatchId,
-    pub hop: Hop,
-    pub room: u32,
-}
-
-/// An entry's word on one round. It is signed so that no door can change it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Placard {
-    pub batch: BatchId,
-    pub says: Says,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Says {
-    Open(Offer),
-    /// Neither this batch nor a later part of its round will be sent.
-    Closed,
-    /// Most of its doors have too little room for their callers, so another would do no better.
-    Full,
-}
-
-/// The terms on which a round takes packets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Offer {
-    /// How many batches the round has.
-    pub parts: u8,
-    /// The packets that they may have in all.
-    pub room: u32,
-}
-
-/// Shows that the entry has opened a packet's outer layer. Only it and the sender can make one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Token(pub [u8; 16]);
-
-/// A sender's word to the entry on how many parts it took the round to have. Its door can't alter
-/// that, so a packet that was built on a wrong guess never joins another group's batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stamp(pub [u8; 8]);
-
-impl Token {
-    pub fn stamp(&self, parts: u8) -> Stamp {
-        let digest = Digest::of("lanternwire/1/stamp", &[&self.0, &[parts]]);
-        Stamp(std::array::from_fn(|at| digest.0[at]))
-    }
-}
+crate::statements!(Bulletin => "bulletin");
 
 /// A witness's word on the whole network, signed every quarter of a round and at any news.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -167,17 +111,5 @@ impl FromIterator<u16> for Cascades {
             bits[cascade / 8] |= 1 << (cascade % 8);
         }
         Self(bits)
-    }
-}
-
-impl ByRelay for Grant {
-    fn place(&self) -> (&BatchId, Hop) {
-        (&self.batch, self.hop)
-    }
-}
-
-impl ByRelay for Placard {
-    fn place(&self) -> (&BatchId, Hop) {
-        (&self.batch, Hop::ENTRY)
     }
 }
