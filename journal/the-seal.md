@@ -14,7 +14,7 @@ Both run in the same driver, under `cargo run --release -p lanternwire-node --ex
 on a Zen 5 at a load of 55 to 70. Times are the door's thread's, and too high as absolutes. Bytes are TCP's payload, with
 1,978 of responses and 2,418 of requests for a packet. In these runs every phone took 80 ms to upload.
 
-| For one connection | [The seal](../docs/spec/channel.md) | TLS 1.3, X25519MLKEM768 ([patch](losing-designs/public-tls.patch)) |
+| For one connection | The seal | TLS 1.3, X25519MLKEM768 ([patch](losing-designs/public-tls.patch)) |
 | --- | --- | --- |
 | A packet at 400 calls a second, two runs | 111 and 120 µs | 275 and 255 |
 | A packet at 1,000 | 103 µs | 252 |

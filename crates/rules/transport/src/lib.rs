@@ -1,19 +1,18 @@
 //! What a driver decides about its links and its public port, apart from the sockets. The
 //! simulator runs the same code.
 
-pub mod channel;
 pub mod freight;
 mod gauge;
 mod glut;
+pub mod http;
 pub mod path;
 pub mod shaper;
 pub mod share;
-pub mod tabs;
 mod throughput;
 
 use std::time::Duration;
 
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Question, Request};
 use lanternwire_protocol::{Params, codec};
 
 use share::Load;
@@ -49,7 +48,7 @@ pub struct Limits {
     pub strangers: usize,
     /// The bytes a second that its line is sure to carry.
     pub least_line: u64,
-    /// How long a kept call may be idle.
+    /// How long a public connection may be idle: a little over the gap between a phone's slots.
     pub kept_for: Duration,
 }
 
@@ -65,7 +64,7 @@ impl Limits {
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
             strangers: 1024,
             least_line: params.least_line,
-            kept_for: params.kept_for(),
+            kept_for: params.rounds(params.slot_rounds + 2),
         }
     }
 
@@ -75,8 +74,8 @@ impl Limits {
         match codec::decode(request) {
             Ok(Document(_)) | Err(_) => self.message,
             // Its twelve lists take 384 bytes for each packet, where a batch takes over 2,000.
-            Ok(Trail(_)) => self.message / 4,
-            Ok(Directory(_) | DirectoryAfter(_) | Hello { .. } | Versions) => DIRECTORY_BYTES,
+            Ok(Trail(_) | Ask { question: Question::Trail, .. }) => self.message / 4,
+            Ok(Directory(_) | DirectoryAfter(_) | Versions) => DIRECTORY_BYTES,
             Ok(Keys | KeysSince(_) | KeysWith(_)) => KEYS_BYTES,
             Ok(_) => OTHER_BYTES,
         }
