@@ -1,4 +1,4 @@
-//! What a door shows, checked. Each signature is checked once, however many packets it covers, and
+//! What a gateway shows, checked. Each signature is checked once, however many packets it covers, and
 //! no try learns anything here that its own call has not shown.
 
 use std::collections::BTreeMap;
@@ -79,9 +79,15 @@ impl Checks {
         Some(Consensus::of(shown.into_iter().take(enough).map(|one| one.body)))
     }
 
-    pub(crate) fn placard(&mut self, placard: &Signed<Placard>, roster: &Roster) -> bool {
-        let known = &mut self.of(placard.body.batch.first()).placards;
-        is_sound(known, placard, || roster.check(placard).is_ok())
+    /// Whether this is the entry's word on the round that begins with the batch `first`.
+    pub(crate) fn placard(
+        &mut self,
+        placard: &Signed<Placard>,
+        first: BatchId,
+        roster: &Roster,
+    ) -> bool {
+        placard.body.batch.first() == first
+            && is_sound(&mut self.of(first).placards, placard, || roster.check(placard).is_ok())
     }
 
     pub fn acceptance(
@@ -143,7 +149,7 @@ impl Checks {
         is_sound.then(|| self.of(batch).verdict.insert(Arc::new(verdict)).clone())
     }
 
-    /// The same, if it says that the batch failed. A door that has seen it arrive owes the answer.
+    /// The same, if it says that the batch failed. A gateway that has seen it arrive owes the answer.
     pub fn failure(&mut self, of: &Accepted, verdict: Verdict) -> Option<Arc<Verdict>> {
         let verdict = self.verdict(of.sent.batch, verdict, &of.roster)?;
         let has_failed = match &*verdict {

@@ -1,35 +1,39 @@
-//! Handing packets to cascades, as phones and witnesses both do. See `docs/spec/doors.md`.
+//! Handing packets to cascades, as phones and witnesses both do. See `docs/spec/gateways.md`.
 //!
-//! Each packet has one try, which is one call to one door. A door that fails earns another
-//! call for the same bytes, up to [`MOST_CALLS`], and nothing else does: trouble makes no load. The
-//! first call is kept for the sender's next packet, if its door agrees.
+//! Each try builds one packet. A seat that fails, refuses or stays silent earns a call to another
+//! for the same bytes, up to [`MOST_SEATS`].
 //!
-//! A door is believed in nothing. Where the packet goes follows from the directory and the
+//! A gateway is believed in nothing. Where the packet goes follows from the directory and the
 //! witnesses' bulletins, and all that ends a try is signed. Nothing here reads a payload or opens
 //! an answer.
 
-mod calls;
 mod checks;
-mod guess;
+mod seats;
 mod tries;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use lanternwire_machine::{CallId, Duration, Io, NodeId, Steady, Timers};
+use lanternwire_machine::{
+    Action, CallId, Connection, Duration, Io, NodeId, Session, Steady, Timers,
+};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Answered, Response, Status};
+use lanternwire_protocol::wire::{Answered, Request, Response, Status, TryKind};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Consensus, Group, Network, Ride, Roster, Round, Verdict,
+    Acceptance, BatchId, Consensus, Group, Network, Ride, Roster, Round, Verdict, codec,
 };
 use rustc_hash::FxHashMap;
 
-use crate::calls::Calls;
 pub use crate::checks::Checks;
+pub use crate::seats::Sender;
+use crate::seats::Way;
 use crate::tries::Try;
 
-/// The most connections that one packet makes.
-pub const MOST_CALLS: usize = 3;
+/// The most seats that one packet calls. The last is only for its answer.
+pub const MOST_SEATS: usize = 5;
+
+/// The sessions from here on each belong to one try.
+const OWN_SESSIONS: u64 = 1 << 32;
 
 /// All of one machine's tries. The host names each with a `K`, and drains [`Caller::report`] after
 /// each call. Call ids are numbered from 0 up.
@@ -46,15 +50,11 @@ pub struct Caller<K> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TryId(u64);
 
-/// Whose calls a try may use again.
-#[derive(Clone, Copy)]
-pub struct Sender {
-    pub number: u32,
-    /// Picks the door that it calls first. Without one, that is drawn for each try. It must not
-    /// follow the service that doors give, or hostile entries could drive phones to hostile doors.
-    pub home: Option<u16>,
-    /// Whether it begins at any door but that one.
-    pub strays: bool,
+/// The calls that are open, each with its try. Never iterated.
+#[derive(Default)]
+struct Calls {
+    last: u64,
+    users: FxHashMap<CallId, TryId>,
 }
 
 /// What a try starts from.
@@ -66,13 +66,10 @@ pub struct Plan {
     /// When that round ends.
     pub ends: Steady,
     pub group: Group,
-    /// How long the sender's calls take to bring a first response.
-    pub path: Duration,
-    /// The lesser of its last two such times. One slow call may have met a paused door.
+    /// The lesser of the last two times that the sender's calls took to bring a first response. One slow
+    /// call may have met a paused gateway.
     pub sure_path: Duration,
-    /// Whether the network seems crowded. Silence and "busy" then earn no other door.
-    pub is_wary: bool,
-    /// Whether the sender may have slept through epochs. A door could then give it whichever of them
+    /// Whether the sender may have slept through epochs. A gateway could then give it whichever of them
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
     pub is_waking: bool,
     pub ride: Option<Ride>,
@@ -82,19 +79,17 @@ pub struct Plan {
 pub enum Report {
     /// The time that its first response took.
     Path(Duration),
-    /// A door's status, unchecked, and when its call began if it was read after that.
+    /// A gateway's status, unchecked, and when its request left if it was surely read after that.
     Status(Status, Option<Steady>),
-    /// The checked bulletins that a door has shown.
+    /// The checked bulletins that a gateway has shown.
     Signed(Consensus),
-    /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether
-    /// that is in another cascade than its lane's own. After a wrong guess this comes a second
-    /// time, and the door may have kept the first packet.
-    Invited(BatchId, Roster, bool),
+    /// The packet is to be built for this batch, and given to [`Caller::upload`].
+    Invited(BatchId, Roster, TryKind),
     Accepted(Accepted, Box<Acceptance>),
-    /// A door says that the batch has stopped moving. The try goes on.
+    /// A gateway says that the batch has stopped moving. The try goes on.
     Stopped,
-    /// It was accepted, and no door has given its answer or a verdict in time. Its calls stay open
-    /// until [`Caller::end`]. With whether any still is, and the doors that were asked.
+    /// It was accepted, and no gateway has given its answer or a verdict in time. Its calls stay open
+    /// until [`Caller::end`]. With whether any still is, and the roots of the seats that were asked.
     Overdue(Accepted, bool, Vec<NodeId>),
     Over(End),
 }
@@ -110,10 +105,12 @@ pub struct Accepted {
 pub enum End {
     /// No entry signed for the packet, so nothing was promised.
     Lost,
-    /// The same, and the entry has signed that its doors are full.
+    /// The same, and the entry has signed that its round is full.
     Full,
-    /// The same, and doors said so on their own word, or said nothing at all.
+    /// The same, and a gateway said so on its own word.
     Crowded,
+    /// The same, and no gateway said anything at all.
+    Unheard,
     /// The answer is the one that the entry signed for. It may not open.
     Answered(Accepted, Box<Answered>),
     /// The entry's checked word that the whole batch has failed.
@@ -128,7 +125,7 @@ impl<K: Copy> Caller<K> {
         Self { next: 0, open, calls, timers, checks: Checks::new(network), reports }
     }
 
-    /// Calls one of the lane's doors.
+    /// Calls its first seat.
     pub fn begin(&mut self, key: K, plan: Plan, io: &mut Io) -> TryId {
         self.next += 1;
         let id = TryId(self.next);
@@ -139,33 +136,21 @@ impl<K: Copy> Caller<K> {
 
     /// Whose try a call belongs to.
     pub fn owner(&self, call: CallId) -> Option<K> {
-        self.open.get(&self.calls.user(call)?).map(|(key, _)| *key)
+        self.open.get(self.calls.users.get(&call)?).map(|(key, _)| *key)
     }
 
-    /// Has a call's try go by a newer directory, which its door has sent.
+    /// Takes the directory that runs a try's round, once its call has brought one.
     pub fn update(&mut self, call: CallId, roster: Roster, io: &mut Io) {
-        if let Some(id) = self.calls.user(call) {
-            self.act(id, io, |one, cx| one.update(roster, cx));
+        if let Some(&id) = self.calls.users.get(&call) {
+            self.act(id, io, |one, cx| one.update(call, roster, cx));
         }
     }
 
     /// Takes one response, or `None` when the call has ended.
     pub fn reply(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
-        match self.calls.user(call) {
-            Some(id) => self.act(id, io, |one, cx| one.hear(call, response, cx)),
-            None => self.calls.hear_idle(call, response, io),
+        if let Some(&id) = self.calls.users.get(&call) {
+            self.act(id, io, |one, cx| one.hear(call, response, cx));
         }
-    }
-
-    /// Whether a sender has kept a call that its path may prove to have forgotten. Its next try
-    /// should then begin earlier by its path's time.
-    pub fn has_untried(&self, sender: u32) -> bool {
-        self.calls.has_untried(sender)
-    }
-
-    /// Hangs up a sender's kept calls.
-    pub fn release(&mut self, sender: u32, io: &mut Io) {
-        self.calls.release(sender, io);
     }
 
     /// Takes the packet that was built for an invitation.
@@ -214,4 +199,28 @@ struct Cx<'a, 'b> {
     checks: &'a mut Checks,
     report: &'a mut dyn FnMut(Report),
     io: &'a mut Io<'b>,
+}
+
+impl Cx<'_, '_> {
+    fn call(&mut self, way: &Way, sender: Sender, request: &Request) -> CallId {
+        self.calls.last += 1;
+        let call = CallId(self.calls.last);
+        self.calls.users.insert(call, self.id);
+        let session = if way.is_kept { sender.session() } else { self.own_session() };
+        self.io.call(call, way.site.clone(), Connection::Shared(session), codec::encode(request));
+        call
+    }
+
+    fn hang_up(&mut self, call: CallId) {
+        self.calls.users.remove(&call);
+        self.io.hang_up(call);
+    }
+
+    fn own_session(&self) -> Session {
+        Session(OWN_SESSIONS + self.id.0)
+    }
+
+    fn end_own_session(&mut self) {
+        self.io.actions.push(Action::EndSession(self.own_session()));
+    }
 }

@@ -2,11 +2,11 @@
 //!
 //! A slot's moment within its round is drawn afresh each time, so it is no fingerprint. Slots fall on
 //! whole percents of a round, so that a host of many phones builds their packets together. A phone
-//! that was asleep misses its slots. One on a slow path calls early, and its door holds the call.
+//! that was asleep misses its slots. One on a slow path calls early, and its gateway holds the call.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_caller::{End, Sender};
+use lanternwire_caller::Sender;
 use lanternwire_machine::{Duration, Rng, Steady, Timers};
 use lanternwire_protocol::{Params, Round, Schedule};
 use rand::Rng as _;
@@ -19,14 +19,10 @@ use crate::{PhoneId, Slot};
 /// A host that falls further behind than this many rounds has been asleep.
 const CATCH_UP: u64 = 2;
 
-/// A phone that has missed this many slots is waking, until a door invites it. It gives up on that
+/// A phone that has missed this many slots is waking, until it is invited. It gives up on that
 /// after so many, since witnesses may be down.
 const SLEPT_SLOTS: u64 = 4;
 const WAKING_SLOTS: u8 = 3;
-
-/// A full network has no room for new connections, so there a phone leaves its home only after this
-/// many slots in a row without a place.
-const LONGEST_STAY: u8 = 8;
 
 pub struct Calendar {
     cohorts: Vec<Cohort>,
@@ -42,20 +38,15 @@ pub struct Calendar {
     slowest: Duration,
 }
 
-/// One phone's home, and what its calls have taught it.
+/// One phone's home seat, and what its calls have taught it.
 #[derive(Clone, Copy, Default)]
 struct Habit {
     /// How long a first response takes, in milliseconds. 0 until one has come.
     path_ms: u16,
     /// What that was before, if anything.
     earlier_ms: Option<u16>,
-    is_wary: bool,
-    /// Picks the door that it calls first, unless it strays for a slot.
-    home: u16,
-    strays: bool,
-    /// The slots in a row without a place since it last left, and how many more than one it bears.
-    missed: u8,
-    backoff: u8,
+    /// Picks the seat that it calls first. It is drawn at each waking.
+    home: u64,
     /// The round of its last slot, less its high bits.
     last: Option<u32>,
     /// The slots left in which it is waking.
@@ -64,10 +55,9 @@ struct Habit {
 }
 
 impl Calendar {
-    pub fn new(cohorts: Vec<Cohort>, rng: &mut Rng) -> Self {
+    pub fn new(cohorts: Vec<Cohort>) -> Self {
         let (hurried, by_phase, calls, slowest) = Default::default();
-        let habits =
-            cohorts.iter().map(|_| Habit { home: rng.random(), ..Habit::default() }).collect();
+        let habits = vec![Habit::default(); cohorts.len()];
         Self {
             cohorts,
             habits,
@@ -80,7 +70,7 @@ impl Calendar {
         }
     }
 
-    /// Takes the time that a call's first response took. One slow door can only double the last.
+    /// Takes the time that a call's first response took. One slow gateway can only double the last.
     pub fn note_path(&mut self, phone: PhoneId, took: Duration, params: &Params) {
         let Habit { path_ms: path, earlier_ms, .. } = &mut self.habits[phone.0 as usize];
         *earlier_ms = Some(*path).filter(|ms| *ms > 0);
@@ -100,38 +90,18 @@ impl Calendar {
     }
 
     pub fn sender(&self, phone: PhoneId) -> Sender {
-        let Habit { home, strays, .. } = self.habits[phone.0 as usize];
-        Sender { number: phone.0, home: Some(home), strays }
-    }
-
-    /// Whether it has lately found the network crowded.
-    pub fn is_wary(&self, phone: PhoneId) -> bool {
-        self.habits[phone.0 as usize].is_wary
-    }
-
-    /// A home can leave its phone no second call: by making it wary, by feigning a slow path, or by
-    /// showing a full placard. So a slot that got no place is followed by one at another door. That
-    /// costs two connections, so a phone backs off if it didn't help, or if the network is full.
-    pub fn note_end(&mut self, phone: PhoneId, end: &End) {
-        let Habit { missed, backoff, strays, is_wary, .. } = &mut self.habits[phone.0 as usize];
-        let has_tried_another = *strays || !*is_wary && matches!(end, End::Crowded);
-        (*missed, *backoff) = match end {
-            End::Answered(..) | End::Failed(..) | End::Left(_) => (0, *backoff / 2),
-            End::Full => (*missed + 1, LONGEST_STAY - 1),
-            _ if has_tried_another => (1, (2 * *backoff + 1).min(LONGEST_STAY - 1)),
-            End::Lost | End::Crowded => (*missed + 1, *backoff),
-        };
-        *strays = *missed > *backoff;
-        *missed = if *strays { 0 } else { *missed };
-        *is_wary = *backoff > 1 || matches!(end, End::Crowded);
+        Sender { number: phone.0, home: Some(self.habits[phone.0 as usize].home), strays: false }
     }
 
     /// Notes a slot that the phone takes.
-    pub fn take(&mut self, Slot { round, phone }: Slot) {
+    pub fn take(&mut self, Slot { round, phone }: Slot, rng: &mut Rng) {
         let (habit, round) = (&mut self.habits[phone.0 as usize], round.0 as u32);
         let is_recent =
             |last: u32| u64::from(last.abs_diff(round)) <= SLEPT_SLOTS * self.slot_rounds;
         let has_slept = !habit.last.replace(round).is_some_and(is_recent);
+        if has_slept {
+            habit.home = rng.random();
+        }
         habit.waking = if has_slept { WAKING_SLOTS } else { habit.waking.saturating_sub(1) };
     }
 
@@ -148,14 +118,7 @@ impl Calendar {
     }
 
     /// Lays out the slots of every round for which a phone may call.
-    pub fn advance(
-        &mut self,
-        clock: &Clock,
-        params: &Params,
-        has_untried: impl Fn(PhoneId) -> bool,
-        now: Steady,
-        rng: &mut Rng,
-    ) {
+    pub fn advance(&mut self, clock: &Clock, params: &Params, now: Steady, rng: &mut Rng) {
         let (slot_rounds, schedule) = (params.slot_rounds, params.schedule());
         if self.slot_rounds != slot_rounds {
             self.slot_rounds = slot_rounds;
@@ -164,8 +127,7 @@ impl Calendar {
                 self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
             }
         }
-        let (current, last) =
-            (clock.round(now), clock.round(now + schedule.lead(self.slowest, true)));
+        let (current, last) = (clock.round(now), clock.round(now + schedule.lead(self.slowest)));
         let mut round = match self.next_round {
             Some(next) if (current - CATCH_UP..=last + CATCH_UP).contains(&next) => next,
             _ => {
@@ -178,7 +140,7 @@ impl Calendar {
             let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
             for phone in phones.chain(extra).copied().collect::<Vec<_>>() {
                 let due = clock.at(round, rng.random_range(Schedule::SLOTS));
-                let lead = schedule.lead(self.path(phone), has_untried(phone));
+                let lead = schedule.lead(self.path(phone));
                 let calls = Steady(due.0.saturating_sub(lead));
                 self.calls.set(calls, (Slot { round, phone }, due));
             }
@@ -220,7 +182,7 @@ impl Calendar {
     }
 
     fn wake_for(&self, round: Option<Round>, clock: &Clock, params: &Params) -> Option<Steady> {
-        let lead = params.schedule().lead(self.slowest, true);
+        let lead = params.schedule().lead(self.slowest);
         let next = round.map(|round| Steady(clock.at(round, 1).0.saturating_sub(lead)));
         self.calls.wake().into_iter().chain(next).min()
     }

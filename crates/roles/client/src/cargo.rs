@@ -20,8 +20,6 @@ pub struct Cargo {
     /// The tag that its piece has spent on this slot, and whether any packet has held that.
     pub query: Option<(Query, Slot)>,
     pub was_shown: bool,
-    /// Whether cover has taken its payload's place.
-    pub is_withheld: bool,
 }
 
 /// What a slot's rides need of its cargo.
@@ -49,7 +47,6 @@ impl Cargo {
             is_accepted: false,
             query: None,
             was_shown: false,
-            is_withheld: false,
         }
     }
 
@@ -72,12 +69,6 @@ impl Cargo {
         Spare { mailbox: self.mailbox, purpose: self.purpose, piece: self.piece.take() }
     }
 
-    /// Takes what a ride would carry, since a packet that was built on a wrong guess may yet arrive.
-    pub fn replace(&mut self, fresh: Self) {
-        self.is_withheld = fresh.purpose != self.purpose;
-        (self.mailbox, self.payload) = (fresh.mailbox, fresh.payload);
-    }
-
     /// Readies it for its packet, given which mailboxes have a key for that round. Cover goes in
     /// place of what can't, since a phone that fell silent would show what it had. That is also so
     /// for a complaint in another cascade than its lane's own: a witness reads it, and would see that.
@@ -88,9 +79,8 @@ impl Cargo {
         mailboxes: impl Iterator<Item = MailboxId>,
         rng: &mut Rng,
     ) -> Option<()> {
-        self.has_left = is_keyed(&self.mailbox)
-            && !self.is_withheld
-            && !(has_moved && self.purpose == Purpose::Complaint);
+        self.has_left =
+            is_keyed(&self.mailbox) && !(has_moved && self.purpose == Purpose::Complaint);
         self.was_shown |=
             self.has_left && self.query.is_some_and(|(it, _)| self.tag() == Some(it.tag));
         if !self.has_left {
@@ -106,20 +96,6 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-
-    #[test]
-    fn nothing_that_a_wrong_guess_has_shown_leaves_again() {
-        let rng = &mut Rng::seed_from_u64(1);
-        let piece = Purpose::Piece(PieceId::random(rng));
-        for (first, second) in [(piece, piece), (Purpose::Complaint, Purpose::Cover)] {
-            let [mut cargo, fresh] =
-                [first, second].map(|it| Cargo::new(MailboxId(2), it, &Payload::cover(rng)));
-            let shown = cargo.payload.clone();
-            cargo.replace(fresh);
-            cargo.ready(false, |_| true, (0..3).map(MailboxId), rng).unwrap();
-            assert!(cargo.payload != shown && cargo.has_left == (first == piece));
-        }
-    }
 
     #[test]
     fn cover_goes_in_place_of_a_payload_with_no_key_and_of_a_complaint_that_has_moved() {

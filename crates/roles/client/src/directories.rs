@@ -20,7 +20,7 @@ const VERSION: u16 = 1;
 
 /// One phone holds the running directory and the next.
 const HELD: usize = 2;
-/// A crowd holds as many as a door does, for those of its phones that have slept.
+/// A crowd holds as many as a gateway does, for those of its phones that have slept.
 const HELD_BY_CROWD: usize = 16;
 
 pub struct Directories {
@@ -93,7 +93,7 @@ impl Directories {
         self.all().next_back().expect("the founding roster is held until another replaces it")
     }
 
-    /// The directory whose cascades carry `round`. A phone that is too old has none, or doors would
+    /// The directory whose cascades carry `round`. A phone that is too old has none, or gateways would
     /// send it the new one at every slot.
     pub fn running(&self, round: Round) -> Option<&Roster> {
         if self.refused == Some(Unusable::Version) {
@@ -170,7 +170,7 @@ impl Directories {
         None
     }
 
-    /// One may fill a gap. Otherwise a door could hide the running directory behind the next.
+    /// One may fill a gap. Otherwise a gateway could hide the running directory behind the next.
     fn insert(&mut self, new: Certified, network: &Network, io: &mut Io) -> Option<()> {
         let before = &self.held.range(..new.directory.epoch).next_back()?.1.clone();
         let new = self.check(new, network, io.now)?;

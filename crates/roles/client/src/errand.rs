@@ -7,12 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use lanternwire_machine::{Address, Bytes, CallId, Duration, Io, Steady, download};
+use lanternwire_machine::{Bytes, CallId, Connection, Duration, Io, Site, Steady, download};
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Request;
 
 pub struct Errands<K> {
     next_call: u64,
+    connection: Connection,
     open: BTreeMap<K, Errand>,
     calls: BTreeMap<CallId, K>,
     /// Each open errand under its `wake`, since a crowd may have thousands.
@@ -20,8 +21,7 @@ pub struct Errands<K> {
 }
 
 struct Errand {
-    request: Bytes,
-    servers: VecDeque<Address>,
+    servers: VecDeque<Turn>,
     /// How many of those have not been called yet.
     untried: usize,
     patience: Duration,
@@ -39,9 +39,12 @@ struct Errand {
     wake: Steady,
 }
 
+/// A server, and the encoded request that it is to be given.
+pub type Turn = (Site, Bytes);
+
 struct Call {
     id: CallId,
-    server: Address,
+    server: Turn,
     began: Steady,
     /// When it is abandoned.
     until: Steady,
@@ -49,9 +52,9 @@ struct Call {
 
 impl<K: Ord + Copy> Errands<K> {
     /// Numbers its calls from `first_call` up.
-    pub fn new(first_call: u64) -> Self {
+    pub fn new(first_call: u64, connection: Connection) -> Self {
         let (open, calls, wakes) = Default::default();
-        Self { next_call: first_call, open, calls, wakes }
+        Self { next_call: first_call, connection, open, calls, wakes }
     }
 
     fn set_wake(&mut self, key: K) {
@@ -63,13 +66,21 @@ impl<K: Ord + Copy> Errands<K> {
     }
 
     /// Does nothing if the errand is already open. The first call is made in the next `poll`.
-    pub fn start(&mut self, key: K, request: &Request, servers: Vec<Address>, patience: Duration) {
+    pub fn start(&mut self, key: K, request: &Request, servers: Vec<Site>, patience: Duration) {
+        let request = codec::encode(request);
+        self.start_each(
+            key,
+            servers.into_iter().map(|one| (one, request.clone())).collect(),
+            patience,
+        );
+    }
+
+    /// The same, with an encoded request for each turn.
+    pub fn start_each(&mut self, key: K, servers: VecDeque<Turn>, patience: Duration) {
         self.open.entry(key).or_insert_with(|| {
-            let (request, untried, servers) =
-                (codec::encode(request), servers.len(), servers.into());
+            let untried = servers.len();
             let (call, rival, window, shared, shared_until, rested, wake) = Default::default();
             Errand {
-                request,
                 servers,
                 untried,
                 patience,
@@ -109,7 +120,7 @@ impl<K: Ord + Copy> Errands<K> {
         self.calls.get(&call).copied()
     }
 
-    pub fn server(&self, call: CallId) -> Option<&Address> {
+    pub fn turn(&self, call: CallId) -> Option<&Turn> {
         let Errand { call: first, rival, .. } = self.open.get(&self.owner(call)?)?;
         first.iter().chain(rival).find(|one| one.id == call).map(|one| &one.server)
     }
@@ -165,7 +176,7 @@ impl<K: Ord + Copy> Errands<K> {
                 let id = CallId(self.next_call);
                 self.next_call += 1;
                 self.calls.insert(id, key);
-                io.call(id, server.clone(), errand.request.clone());
+                io.call(id, server.0.clone(), self.connection, server.1.clone());
                 errand.begin(Call { id, server, began: now, until: now + errand.patience });
             }
             self.set_wake(key);
@@ -252,8 +263,8 @@ mod tests {
 
     /// The second in which a call is given up, whose server sends `rate` bytes a second until `stop`.
     fn given_up(rate: usize, stop: u64) -> u64 {
-        let mut errands = Errands::new(0);
-        let server = "relay.example:1".parse().unwrap();
+        let mut errands = Errands::new(0, Connection::Own);
+        let server = "https://gateway.example:1".parse().unwrap();
         errands.start((), &Request::Keys, vec![server], Duration::from_secs(8));
         let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
         let is_over = |second: &u64| {
@@ -277,8 +288,9 @@ mod tests {
     /// The seconds that it takes to fetch 40,000 bytes over a `line` of so many a second. Each server
     /// is honest, or sends junk without end at some rate. Calls share the line evenly.
     fn fetched_after(line: usize, servers: &[Option<usize>]) -> usize {
-        let mut errands = Errands::new(0);
-        let address = |at: usize| format!("relay.example:{}", at + 1).parse::<Address>().unwrap();
+        let mut errands = Errands::new(0, Connection::Own);
+        let address =
+            |at: usize| format!("https://gateway.example:{}", at + 1).parse::<Site>().unwrap();
         let all = Vec::from_iter((0..servers.len()).map(address));
         errands.start((), &Request::Keys, all.clone(), Duration::from_secs(2));
         let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
@@ -323,8 +335,8 @@ mod tests {
     #[test]
     fn a_rival_that_takes_the_whole_line_for_a_while_does_not_end_the_first_call() {
         for is_counted in [false, true] {
-            let mut errands = Errands::new(0);
-            let servers = vec!["relay.example:1".parse().unwrap(); 7];
+            let mut errands = Errands::new(0, Connection::Own);
+            let servers = vec!["https://gateway.example:1".parse().unwrap(); 7];
             errands.start((), &Request::Keys, servers, Duration::from_secs(2));
             let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
             let mut bytes = BTreeMap::<CallId, usize>::new();

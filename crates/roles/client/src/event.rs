@@ -71,12 +71,13 @@ pub enum Event {
         sent: Arc<Sent>,
         acceptance: Box<Acceptance>,
     },
-    /// None of the doors that were asked has given an accepted packet's answer, or its verdict.
+    /// None of the gateways that were asked has given an accepted packet's answer, or its verdict.
     Overdue {
         sent: Arc<Sent>,
-        doors: Vec<NodeId>,
+        /// Their seats' roots.
+        seats: Vec<NodeId>,
     },
-    /// No door has given a packet's answer, but the entry's checked return lists its slice as failed.
+    /// No gateway has given a packet's answer, but the entry's checked return lists its slice as failed.
     /// It may be told twice. The try goes on as any other, or that would show its mailbox.
     SliceFailed(Slot, Arc<Sent>),
     /// An accepted try is over, in round `at`.

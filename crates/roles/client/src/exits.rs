@@ -2,7 +2,7 @@
 //! blank, so they can't show whether the exit altered its packets.
 //!
 //! Every phone of a small batch asks alike, wherever its own packet went, and only if all five hops have
-//! signed for that failure. On its own word an entry could make one phone call, and so show its address.
+//! signed for that failure. On its own word an entry could make one phone ask, and so show a hostile gateway its address.
 //! The five returns also fix the exit's receipt. A complaint about the exit shows a packet's mailbox, so
 //! an exit must not be able to sign a second receipt for a single phone, and wait for that complaint.
 
@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternwire_evidence::Chain;
-use lanternwire_machine::{CallId, Io, Steady};
+use lanternwire_machine::{CallId, Connection, Io, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Answered, Request, Response};
+use lanternwire_protocol::wire::{Answered, Question, Request, Response};
 use lanternwire_protocol::{Digest, Hop, Return, Roster, Signed};
 use rand::Rng as _;
 
@@ -21,7 +21,7 @@ use crate::errand::Errands;
 use crate::search::{Key, Omitted, has_room, omitter};
 use crate::view::View;
 
-/// The entry is asked this often, this many rounds apart. The first calls spread over as many.
+/// The entry is asked this often, each time through another seat, this many rounds apart. The first calls spread over as many.
 const ASKS: usize = 4;
 const PAUSE_ROUNDS: u64 = 2;
 
@@ -52,7 +52,7 @@ fn borne_out(entry: &Return, onward: &[Signed<Return>], roster: &Roster) -> Opti
 impl ExitChecks {
     /// Numbers its calls from `first_call` up.
     pub fn new(first_call: u64) -> Self {
-        Self { errands: Errands::new(first_call), open: BTreeMap::new() }
+        Self { errands: Errands::new(first_call, Connection::Own), open: BTreeMap::new() }
     }
 
     /// Takes an entry's checked return, and those that came with it.
@@ -69,14 +69,10 @@ impl ExitChecks {
         let is_small = entry.answers_out.count <= Answered::SMALL;
         (has_failed && is_small && has_room(&self.open, key)).then_some(())?;
         let exit = borne_out(entry, onward, roster)?;
-        let server = roster.relay(&entry.batch, Hop::ENTRY).ok()?.endpoint.public();
+        let ask = Request::Ask { batch: entry.batch, hop: Hop::ENTRY, question: Question::Trail };
+        let seats = view.gateways(io.rng).into_iter().cycle().take(ASKS).collect();
         let start = io.now.steady + view.params().rounds(PAUSE_ROUNDS).mul_f32(io.rng.random());
-        self.errands.start(
-            key,
-            &Request::Trail(entry.batch),
-            vec![server; ASKS],
-            4 * view.patience(),
-        );
+        self.errands.start(key, &ask, seats, 4 * view.patience());
         self.errands.delay(key, start);
         self.open.insert(key, Check { roster: roster.clone(), exit, blank: None });
         Some(())

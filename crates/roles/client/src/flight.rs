@@ -36,8 +36,6 @@ pub struct Flights {
 pub struct Flight {
     id: TryId,
     pub cargo: Cargo,
-    /// Whether a packet has been built of that.
-    pub is_built: bool,
     /// Whether its slot went to the outbox.
     pub has_piece: bool,
     /// Its packet, if that is such a slot's, and its phone is alone.
@@ -81,7 +79,6 @@ impl Flights {
         let flight = Flight {
             id,
             cargo,
-            is_built: false,
             has_piece,
             signed: None,
             overdue: None,
@@ -118,7 +115,7 @@ impl Flights {
     }
 
     /// Takes what witnesses have said. If the batch has arrived or come back, its answer may still be
-    /// on its way, unless it has no call left, or that is long after doors have given up theirs.
+    /// on its way, unless it has no call left, or that is long after gateways have given up theirs.
     pub fn decided(
         &mut self,
         attempt: Attempt,
@@ -156,16 +153,15 @@ impl Flights {
         }
     }
 
-    /// Builds the packets that doors are waiting for.
+    /// Builds the packets that gateways are waiting for.
     fn build(&mut self, view: &View, io: &mut Io) {
         let mut leaving = Vec::new();
         for (attempt, batch, roster, has_moved) in
             self.invited.drain(..self.invited.len().min(BUILT_AT_ONCE))
         {
-            let Some(Flight { id, cargo, is_built, .. }) = self.open.get_mut(&attempt) else {
+            let Some(Flight { id, cargo, .. }) = self.open.get_mut(&attempt) else {
                 continue;
             };
-            *is_built = true;
             let key = |mailbox| view.keys.key(mailbox, roster.params.key_period(batch.round));
             let is_keyed = |mailbox: &MailboxId| key(*mailbox).is_some();
             let ready = cargo.ready(has_moved, is_keyed, roster.mailbox_ids(), io.rng);

@@ -9,17 +9,17 @@ use std::sync::Arc;
 
 use lanternwire_caller::{Accepted, Checks};
 use lanternwire_evidence::{Chain, Trees, Weight, trace_with};
-use lanternwire_machine::{CallId, Duration, Io, Rng, Steady, Timers};
+use lanternwire_machine::{CallId, Connection, Duration, Io, Rng, Steady, Timers};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Decline, Request, Response};
+use lanternwire_protocol::wire::{Decline, Question, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Evidence, Hop, Receipt, Roster, Schedule, Signed, Stall, Trail, Verdict,
+    BatchId, Evidence, Hop, Receipt, Roster, Schedule, Signed, Stall, Trail, Verdict, codec,
 };
 
 use rand::Rng as _;
 
 use crate::Event;
-use crate::errand::Errands;
+use crate::errand::{Errands, Turn};
 use crate::rides::Attempt;
 use crate::view::View;
 
@@ -79,7 +79,7 @@ enum Need {
     Verdict(Attempt),
     /// The same from one of them, when all are asked at once.
     LastCall(Attempt, usize),
-    /// The same from the entry, for a phone that doors and witnesses have both failed.
+    /// The same from the entry, for a phone that gateways and witnesses have both failed.
     EntrysVerdict(Attempt),
     /// A witness must hear of the verdict that the entry gave.
     Show(Attempt),
@@ -122,11 +122,11 @@ impl Trace {
 impl Inquiries {
     pub fn new(first_call: u64) -> Self {
         let (open, timers, traces, decided) = Default::default();
-        Self { errands: Errands::new(first_call), open, timers, traces, decided }
+        Self { errands: Errands::new(first_call, Connection::Own), open, timers, traces, decided }
     }
 
     /// Asks witnesses for the verdict on a packet's batch. The entry is asked only at the last
-    /// moment, since that shows it the phone's address.
+    /// moment, in case they are all away.
     pub fn ask(
         &mut self,
         attempt: Attempt,
@@ -153,7 +153,7 @@ impl Inquiries {
         let inquiry =
             Inquiry { packet: packet.clone(), best, all_asked, has_heard, last_calls, settled_by };
         self.open.insert(attempt, inquiry);
-        let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
+        let witnesses = view.gateways(io.rng).into_iter().cycle().take(ASKS).collect();
         let request = Request::Inquire(Box::new(receipt));
         self.errands.start(
             (batch, Need::Verdict(attempt)),
@@ -161,9 +161,10 @@ impl Inquiries {
             witnesses,
             2 * view.patience(),
         );
-        if let (Ok(entry), Some(clock)) = (packet.roster.relay(&batch, Hop::ENTRY), view.clock) {
-            let (key, entry) = ((batch, Need::EntrysVerdict(attempt)), entry.endpoint.public());
-            self.errands.start(key, &Request::Verdict(batch), vec![entry; 2], 2 * view.patience());
+        if let Some(clock) = view.clock {
+            let key = (batch, Need::EntrysVerdict(attempt));
+            let turns = through_seats(batch, [Hop::ENTRY; 2], Question::Verdict, view, io.rng);
+            self.errands.start_each(key, turns.into(), 2 * view.patience());
             self.errands
                 .delay(key, clock.at(batch.round, io.rng.random_range(Schedule::ENTRY_ASKED)));
         }
@@ -230,7 +231,7 @@ impl Inquiries {
                 true => Request::Verdict(receipt.body.batch),
                 false => Request::Inquire(Box::new(receipt.clone())),
             };
-            for witness in view.witnesses(io.rng) {
+            for witness in view.gateways(io.rng) {
                 let key = (receipt.body.batch, Need::LastCall(attempt, inquiry.last_calls));
                 self.errands.start(key, &request, vec![witness; rounds], 2 * view.patience());
                 inquiry.last_calls += 1;
@@ -256,7 +257,7 @@ impl Inquiries {
             && let Some(request) = showing(verdict)
         {
             let key = (packet.sent.batch, Need::Show(attempt));
-            self.errands.start(key, &request, view.witnesses(io.rng), view.patience());
+            self.errands.start(key, &request, view.gateways(io.rng), view.patience());
             let delay = view.params().rounds(SHOWN_WITHIN).mul_f32(io.rng.random());
             self.errands.delay(key, io.now.steady + delay);
         }
@@ -298,7 +299,7 @@ impl Inquiries {
             Need::EntrysVerdict(_) => view.params().round() * 5 / 4,
             _ => view.params().round(),
         };
-        let Some(server) = self.errands.server(call).cloned() else { return };
+        let Some(turn) = self.errands.turn(call).cloned() else { return };
         let Some((batch, need)) = self.errands.take(call, pause, io) else { return };
         let is_busy = matches!(response, Some(Response::Declined(Decline::Busy, _)));
         if matches!(need, Need::Again(_)) && !is_busy {
@@ -333,8 +334,8 @@ impl Inquiries {
                 let Some(trace) = self.traces.get_mut(&batch) else { return };
                 trace.was_busy = true;
                 if trace.passes == 0 {
-                    let (key, request) = ((batch, Need::Again(trace.again)), Request::Trail(batch));
-                    self.errands.start(key, &request, vec![server; BUSY_ASKS], 4 * view.patience());
+                    let key = (batch, Need::Again(trace.again));
+                    self.errands.start_each(key, vec![turn; BUSY_ASKS].into(), 4 * view.patience());
                     self.errands.delay(key, io.now.steady + pause(key));
                     trace.again += 1;
                 }
@@ -407,24 +408,29 @@ impl Inquiries {
         let Some(trace) = self.traces.get_mut(&batch) else { return };
         trace.end_step(batch, &mut self.errands, io);
         trace.step = Some(need);
-        let relays = trace.roster.iter().flat_map(|roster| roster.cascade(&batch)).flatten();
-        let mut relays = relays.map(|relay| relay.endpoint.public());
-        let witnesses = view.witnesses(io.rng);
+        let witnesses = view.gateways(io.rng);
         if let (Need::LastResort, Some(receipt)) = (need, trace.receipt.clone()) {
             let (key, request) = ((batch, Need::Unhide), Request::Inquire(Box::new(receipt)));
             self.errands.start(key, &request, witnesses.clone(), 4 * view.patience());
         }
-        let (request, servers) = match need {
-            Need::Directory => (Request::Directory(Some(batch.epoch)), witnesses),
-            Need::Trail => (Request::Trail(batch), relays.chain(witnesses).collect()),
+        let of_witnesses = |request: Request| {
+            let request = codec::encode(&request);
+            witnesses.iter().map(move |site| (site.clone(), request.clone()))
+        };
+        let turns = match need {
+            Need::Directory => of_witnesses(Request::Directory(Some(batch.epoch))).collect(),
+            Need::Trail => {
+                let relays = through_seats(batch, Hop::all(), Question::Trail, view, io.rng);
+                relays.into_iter().chain(of_witnesses(Request::Trail(batch))).collect()
+            }
             _ => {
                 // Witnesses drop a returned batch's verdict with its lists. Its entry keeps it.
-                let mut witnesses = witnesses.into_iter().cycle().take(ASKS / 2);
-                let first = witnesses.next().into_iter().chain(relays.next());
-                (Request::Verdict(batch), first.chain(witnesses).collect())
+                let entry = through_seats(batch, [Hop::ENTRY], Question::Verdict, view, io.rng);
+                let mut witnesses = of_witnesses(Request::Verdict(batch)).cycle().take(ASKS / 2);
+                witnesses.next().into_iter().chain(entry).chain(witnesses).collect()
             }
         };
-        self.errands.start((batch, need), &request, servers, 4 * view.patience());
+        self.errands.start_each((batch, need), turns, 4 * view.patience());
     }
 
     /// No server has given a trail that settles the trace.
@@ -469,6 +475,18 @@ impl Inquiries {
         }
         self.errands.wake().into_iter().chain(self.timers.wake()).min()
     }
+}
+
+/// A question for each of these hops, through one seat after another.
+fn through_seats(
+    batch: BatchId,
+    hops: impl IntoIterator<Item = Hop>,
+    question: Question,
+    view: &View,
+    rng: &mut Rng,
+) -> Vec<Turn> {
+    let asks = hops.into_iter().map(|hop| codec::encode(&Request::Ask { batch, hop, question }));
+    view.gateways(rng).into_iter().cycle().zip(asks).collect()
 }
 
 /// How to tell a witness of a verdict, unless it accuses nobody or witnesses made it.

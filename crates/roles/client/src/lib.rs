@@ -35,7 +35,7 @@ pub use cohort::Cohort;
 pub use directories::{Unusable, voids};
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
-pub use lanternwire_caller::MOST_CALLS;
+pub use lanternwire_caller::MOST_SEATS;
 pub use mail::{
     Addressee, Latecomer, Latecomers, Looking, Mail, ReleasedMail, ReleasedSealings, is_founder,
 };
@@ -46,4 +46,3 @@ pub use phones::{Config, Lull, Phones};
 pub use post::PACE;
 pub use rides::Allowance;
 pub use saved_flight::FILE as FLIGHT_FILE;
-pub use view::SURVEYED;

@@ -61,7 +61,7 @@ impl Allowance {
     /// A mass failure leaves too little room for a round or two. A slot that finds none by its last try
     /// shows that the network is full, and rides would feed that.
     pub fn note_end(&mut self, attempt: Attempt, end: &End) {
-        let is_full = matches!(end, End::Full | End::Crowded);
+        let is_full = matches!(end, End::Full | End::Crowded | End::Unheard);
         if is_full && (attempt.ride == Schedule::RIDE_ROUNDS || self.crowded > 0 || self.saved == 0)
         {
             self.crowded = CALM_SLOTS;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lanternwire_evidence::{Chain, trace};
-use lanternwire_machine::{CallId, Io, Steady};
+use lanternwire_machine::{CallId, Connection, Io, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Answered, Request, Response};
 use lanternwire_protocol::{BatchId, Hop, Proof, Roster, Verdict};
@@ -65,7 +65,7 @@ pub struct Omitted {
 impl Searches {
     /// Numbers its calls from `first_call` up.
     pub fn new(first_call: u64) -> Self {
-        Self { errands: Errands::new(first_call), open: BTreeMap::new() }
+        Self { errands: Errands::new(first_call, Connection::Own), open: BTreeMap::new() }
     }
 
     /// Takes a packet whose batch, of `size` packets, stalled after so many receipts.
@@ -82,7 +82,7 @@ impl Searches {
         if io.rng.random::<f64>() >= chance || !has_room(&self.open, key) {
             return;
         }
-        let witnesses = view.witnesses(io.rng).into_iter().cycle().take(ASKS).collect();
+        let witnesses = view.gateways(io.rng).into_iter().cycle().take(ASKS).collect();
         let patience = view.params().rounds(FETCH_ROUNDS) + 4 * view.patience();
         self.errands.start(key, &Request::Trail(batch), witnesses, patience);
         let delay = view.params().rounds(ASKED_WITHIN).mul_f32(io.rng.random_range(1.0..2.0));

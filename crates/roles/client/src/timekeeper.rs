@@ -1,38 +1,32 @@
 //! When a phone asks the time, of whom, and which surveys it believes.
 //!
-//! A phone that has a clock keeps it right by its doors. It surveys when it has none, and when
-//! doors contradict it.
-//!
-//! Relays are asked first. Witnesses are asked only when relays disagree or doors go on
-//! contradicting the clock, which no delay can bring about, and then ever more seldom.
+//! A phone that has a clock keeps it right by the gateways of its slots. It surveys the seats when it has
+//! none, and when those contradict it.
 
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_protocol::Params;
 use rand::Rng as _;
 
-use crate::clock::{Clock, SleepWatch, Survey};
+use crate::clock::{Clock, SleepWatch, Survey, Tally};
 
-/// A clock that no door has borne out for this many rounds is in doubt at the first that contradicts it.
+/// A clock that no gateway has borne out for this many rounds is in doubt at the first that contradicts it.
 const STALE_ROUNDS: u64 = 32;
 /// The longest that a path is taken to need for a first response.
 const SLOWEST_PATH: Duration = Duration::from_secs(8);
 
-/// The fewest relays whose agreement counts.
-const FEWEST: usize = 3;
-/// Doors that contradict the clock count one each, and those that bear it out take two off. At
-/// this count it is in doubt, which a third of the doors can seldom bring about.
+/// Gateways that contradict the clock count one each, and those that bear it out take two off. At
+/// this count it is in doubt, which a third of the gateways can seldom bring about.
 const CONTRARY: u8 = 4;
 /// A phone with a clock waits this many rounds between surveys, and up to as many again. It doubles
 /// with each that leaves the clock where it was, at most this often.
 const REST: (u64, u32) = (2, 6);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// How many seats a survey asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asked {
-    #[default]
-    Relays,
     /// Enough that the honest ones can outvote the liars.
-    SomeWitnesses,
-    AllWitnesses,
+    Some,
+    All,
 }
 
 #[derive(Default)]
@@ -41,7 +35,6 @@ pub struct Timekeeper {
     pub trusted: Option<Clock>,
     wanted: bool,
     survey: Option<Survey>,
-    pub asked: Asked,
     sleep: SleepWatch,
     /// When the last survey began, and by how much of itself the rest after it is longer.
     last: Option<Steady>,
@@ -50,18 +43,16 @@ pub struct Timekeeper {
     failures: u32,
     idle: u32,
     contrary: u8,
-    /// The surveys that doors have brought about since one bore the clock out.
-    doubts: u32,
-    /// When a door or a survey last did.
+    /// When a gateway or a survey last bore the clock out.
     borne_out: Steady,
     /// How long the last survey's first answer took. It grows with each survey that brings none.
     pub path: Duration,
 }
 
 impl Timekeeper {
-    /// Takes the time that a door gave, and when it was `asked` if that was the first thing.
+    /// Takes the time that a gateway gave, and when it was `asked` if that was the first thing.
     /// Returns whether it bears the clock out.
-    pub fn hear_door(
+    pub fn hear_gateway(
         &mut self,
         time_ms: u64,
         asked: Option<Steady>,
@@ -77,7 +68,6 @@ impl Timekeeper {
             clock.lean(time_ms, asked, now);
             self.borne_out = now;
             self.contrary = self.contrary.saturating_sub(2);
-            self.doubts = if self.contrary == 0 { 0 } else { self.doubts };
         }
         !is_contradicted
     }
@@ -110,13 +100,7 @@ impl Timekeeper {
     }
 
     /// Whom to ask now, if a survey is due. The caller then calls [`Timekeeper::begin`].
-    pub fn due(
-        &mut self,
-        knows_relays: bool,
-        params: &Params,
-        patience: Duration,
-        io: &Io,
-    ) -> Option<Asked> {
+    pub fn due(&mut self, params: &Params, patience: Duration, io: &Io) -> Option<Asked> {
         if self.sleep.jumped(io.now, params) {
             self.wake();
         }
@@ -137,25 +121,20 @@ impl Timekeeper {
             return None;
         }
         if is_doubted {
-            (self.contrary, self.doubts) = (0, self.doubts + 1);
+            self.contrary = 0;
         }
-        let relays_failed = self.failures > u32::from(is_trusted) || self.doubts > 1;
-        Some(match knows_relays {
-            true if self.asked != Asked::Relays || !relays_failed => Asked::Relays,
-            _ if self.failures > u32::from(knows_relays) && !is_trusted => Asked::AllWitnesses,
-            _ => Asked::SomeWitnesses,
-        })
+        Some(if self.failures > 0 { Asked::All } else { Asked::Some })
     }
 
-    pub fn begin(&mut self, asked: Asked, servers: usize, params: &Params, io: &mut Io) {
+    pub fn begin(&mut self, servers: usize, params: &Params, io: &mut Io) {
         let now = io.now.steady;
         self.survey = Some(Survey::new(servers, params, now));
-        (self.asked, self.last, self.idle) = (asked, Some(now), self.idle + 1);
+        (self.last, self.idle) = (Some(now), self.idle + 1);
         self.stretch = io.rng.random();
     }
 
     /// Takes a server's time and that of its checked bulletins. Returns whether the survey is over.
-    /// `some_honest` witnesses include an honest one.
+    /// `some_honest` seats include an honest one.
     pub fn note(
         &mut self,
         (time_ms, signed_ms): (Option<u64>, Option<u64>),
@@ -186,24 +165,13 @@ impl Timekeeper {
 
     fn believed(&self, some_honest: usize) -> Option<Clock> {
         let (survey, held) = (self.survey.as_ref()?, self.trusted);
-        let is_by_relays = self.asked == Asked::Relays;
-        let enough = if is_by_relays { FEWEST } else { some_honest };
-        let bounded = survey.tally(held).filter(|tally| tally.agreeing >= enough);
-        // Both kinds of server have been asked in vain, so the witnesses may be blocked or down.
+        let is_enough = |tally: &Tally| tally.agreeing >= some_honest;
+        // Surveys have failed, so too few witnesses may be running to sign bulletins.
         let is_last_resort = self.failures > 1 + u32::from(held.is_some()) && survey.is_over();
-        let believed = match bounded {
-            Some(tally) if !is_by_relays || is_last_resort => tally,
-            Some(tally) if survey.is_over() => {
-                let bears_out = held.is_some_and(|held| held.is_near(&tally.clock));
-                let is_unopposed =
-                    tally.agreeing == tally.counted && 2 * tally.agreeing > survey.answers();
-                Some(tally).filter(|_| bears_out || is_unopposed)?
-            }
-            None if is_last_resort => survey
-                .tally_unbounded(held)
-                .filter(|tally| tally.agreeing >= enough && 2 * tally.agreeing > tally.counted)?,
-            _ => return None,
+        let unbounded = || {
+            let tally = survey.tally_unbounded(held).filter(is_enough);
+            tally.filter(|tally| is_last_resort && 2 * tally.agreeing > tally.counted)
         };
-        Some(believed.clock)
+        survey.tally(held).filter(is_enough).or_else(unbounded).map(|tally| tally.clock)
     }
 }

@@ -1,22 +1,21 @@
 //! What every phone knows alike: the time, the directories and the mailboxes' keys.
 //!
-//! All of it is public, and is fetched on a schedule that no message affects. Relays are asked
-//! first, and witnesses only when no relay is known or none answers. Doors bring directories
-//! unasked, so one is fetched only when a survey shows that it was missed, or that it may be forged.
+//! All of it is public, and is fetched on a schedule that no message affects. A try fetches the
+//! directory that runs its round, so one is fetched here only when a survey shows that it was missed, or that it may be forged.
 
 mod overrun;
 
 use lanternwire_caller::Checks;
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady, Wall};
-use lanternwire_protocol::wire::{Request, Response, Status};
+use lanternwire_machine::{Awake, CallId, Connection, Duration, Io, Now, Rng, Site, Steady, Wall};
+use lanternwire_protocol::wire::{Request, Response, Status, Time};
 use lanternwire_protocol::{
-    Bulletin, Bundle, Consensus, Epoch, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params,
-    Roster, Round, Schedule, Signed, Version,
+    Bulletin, Bundle, Consensus, Epoch, KeyRing, MAX_AUTHORITIES, MailboxId, Network, NewsroomCard,
+    NodeId, Params, Roster, Round, Schedule, Signed,
 };
 use lanternwire_store::snapshot;
 use rand::Rng as _;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::overrun::Overrun;
 use crate::clock::Clock;
@@ -29,11 +28,7 @@ use crate::{PhoneId, Refused};
 const KEYS_FILE: &str = "keys";
 const VERSION: u16 = 1;
 
-/// Relays asked for the time at once, and for a directory or keys in turn.
-pub const SURVEYED: usize = 7;
-const FETCHED_FROM: usize = 4;
-
-/// A phone to which no door has said anything for this many rounds may have only dead addresses.
+/// A phone to which no gateway has said anything for this many rounds may have only dead addresses.
 const SILENT_ROUNDS: u64 = 32;
 
 /// One that has heard no status for this many slots, and for that long, doubts its cards.
@@ -88,7 +83,7 @@ pub struct View {
     pub has_caught_up: bool,
     keys_pace: Pace,
     polled: Steady,
-    /// The first slot since a door last gave its status.
+    /// The first slot since a gateway last gave its status.
     silent_since: Option<Steady>,
     surveyed: Vec<Surveyed>,
     /// When the first survey began, until it is over.
@@ -99,9 +94,9 @@ pub struct View {
 
 /// A server of the last survey, and what its bulletins showed.
 struct Surveyed {
-    server: Address,
-    /// Who must sign its reading, and with which nonce, if the network's version has that.
-    challenge: Option<(NodeId, [u8; 16])>,
+    server: Site,
+    /// The root of the seat that must sign its reading, and with which nonce.
+    challenge: (NodeId, [u8; 16]),
     signers: Vec<NodeId>,
     /// They name an earlier epoch than the phone's directories have running then.
     is_set_back: bool,
@@ -176,7 +171,7 @@ impl View {
             asks_whole_ring: false,
             lost_keys: None,
             false_alarms: 0,
-            errands: Errands::new(first_call),
+            errands: Errands::new(first_call, Connection::Unpinned),
             time: Timekeeper::default(),
             directory: Pace::default(),
             has_caught_up: false,
@@ -209,7 +204,7 @@ impl View {
         self.time.trusted.is_some() && self.currency.is_current()
     }
 
-    /// Whether it has no survey or fetch to make until it next hears from a door.
+    /// Whether it has no survey or fetch to make until it next hears from a gateway.
     pub fn is_settled(&self) -> bool {
         self.time.is_settled() && !self.directory.wanted && !self.keys_pace.wanted
     }
@@ -276,35 +271,36 @@ impl View {
         (self.params().round() / 2).max(LEAST_PATIENCE)
     }
 
-    pub fn witnesses(&self, rng: &mut Rng) -> Vec<Address> {
-        self.seated(rng).into_iter().map(|(_, address)| address).collect()
+    /// One way to each seat, in a random order.
+    pub fn gateways(&self, rng: &mut Rng) -> Vec<Site> {
+        self.seated(rng).into_iter().map(|(_, site)| site).collect()
     }
 
-    fn seated(&self, rng: &mut Rng) -> Vec<(NodeId, Address)> {
-        let seats = self.newest().seats.iter().map(|seat| &seat.body);
-        let mut all =
-            Vec::from_iter(seats.map(|seat| (seat.witness, seat.witness_address.public())));
+    /// The same, each with its seat's root.
+    fn seated(&self, rng: &mut Rng) -> Vec<(NodeId, Site)> {
+        let roster = self.newest();
+        let way = |seat| roster.sites_of(seat).choose(rng).map(|site| (seat.signer, site.clone()));
+        let mut all = Vec::from_iter(roster.seats.iter().filter_map(way));
         all.shuffle(rng);
         all
     }
 
-    fn relays(&self, count: usize, rng: &mut Rng) -> Vec<(NodeId, Address)> {
-        let mut some = self.newest().relays().choose_multiple(rng, count);
-        some.shuffle(rng);
-        some.into_iter().map(|(id, endpoint)| (id, endpoint.public())).collect()
+    /// Notes a try to which no gateway has said anything. Its directory may list keys that they have replaced.
+    pub fn note_unheard(&mut self) {
+        self.time.want();
     }
 
-    /// Takes the checked bulletins that a door has shown.
+    /// Takes the checked bulletins that a gateway has shown.
     pub fn hear_witnesses(&mut self, news: &Consensus, now: Steady) {
         self.time.hear_witnesses(news.time_ms(), now);
         self.overrun.hear(news, self.directories.newest());
     }
 
-    /// Takes a door's status as a nudge to the clock, or a reason to ask others. `asked` is when the
-    /// hello left, if it answers one.
+    /// Takes a gateway's status as a nudge to the clock, or a reason to ask others. `asked` is when its
+    /// request left, if it was surely read after that.
     pub fn hear(&mut self, status: &Status, asked: Option<Steady>, now: Steady) {
         // A date that was wrong at waking must not be taken for checked along with the cards.
-        if self.time.hear_door(status.time_ms, asked, &self.newest().settings(), now) {
+        if self.time.hear_gateway(status.time_ms, asked, &self.newest().settings(), now) {
             self.currency.hear(status.keys, self.longest_silence(), now);
         }
         self.clock = self.time.trusted.or(self.clock);
@@ -339,7 +335,7 @@ impl View {
         self.currency.doubt_after(self.longest_silence(), now.steady);
     }
 
-    /// A run may have only one slot, whose door would bear the cards out too late. So a survey does
+    /// A run may have only one slot, whose gateway would bear the cards out too late. So a survey does
     /// that first, if a sleep will have put them in doubt by then.
     fn note_waking(&mut self, now: Steady) {
         let slot = self.params().rounds(self.params().slot_rounds + 2);
@@ -427,9 +423,8 @@ impl View {
                 (one.signers, one.is_set_back) = (signers, is_set_back);
             }
             // Witnesses may sign with keys that only a newer directory lists.
-            let said = (self.time.asked != Asked::Relays).then_some(status.epoch);
-            let epoch = news.as_ref().map(Consensus::epoch).or(said);
-            self.directory.wanted |= epoch > Some(self.newest().epoch);
+            let epoch = news.as_ref().map_or(status.epoch, Consensus::epoch);
+            self.directory.wanted |= epoch > self.newest().epoch;
             if is_fresh {
                 reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
                 self.hear_of_keys(&status);
@@ -445,16 +440,16 @@ impl View {
         index: usize,
         response: Response,
     ) -> Option<(Status, Vec<Signed<Bulletin>>, bool)> {
-        let challenge = self.surveyed.get(index)?.challenge;
-        match response {
-            Response::Time(status, shown) => Some((status, shown, challenge.is_none())),
-            Response::SignedTime(reading, shown) => {
-                let is_fresh = challenge == Some((reading.signer, reading.body.nonce))
-                    && reading.check().is_ok_and(|it| it.network == self.network.id());
-                Some((reading.body.status, shown, is_fresh))
-            }
-            _ => None,
-        }
+        let ((seat, nonce), roster) = (self.surveyed.get(index)?.challenge, self.newest());
+        let Response::Time(time) = response else { return None };
+        let Time { reading, certificate, bulletins } = *time;
+        let signers_seat = match &certificate {
+            Some(certificate) => roster.seat_of_gateway(reading.signer, certificate),
+            None => roster.seat_of_witness(reading.signer),
+        };
+        let is_fresh = signers_seat.is_some_and(|one| one.signer == seat)
+            && reading.check().is_ok_and(|it| (it.network, it.nonce) == (self.network.id(), nonce));
+        Some((reading.body.status, bulletins, is_fresh))
     }
 
     /// Returns whether the survey is over.
@@ -463,8 +458,7 @@ impl View {
             self.time.note(reading, self.newest().thresholds().some_honest, io.now.steady);
         if is_over {
             (self.clock, self.first_survey) = (self.time.trusted.or(self.clock), None);
-            let most = SURVEYED.max(self.newest().seats.len());
-            (0..most).for_each(|index| self.errands.finish(Need::Time(index), io));
+            (0..MAX_AUTHORITIES).for_each(|index| self.errands.finish(Need::Time(index), io));
         }
         is_over
     }
@@ -550,30 +544,24 @@ impl View {
     }
 
     fn survey_time(&mut self, io: &mut Io) {
-        let (params, knows_relays) = (*self.params(), !self.newest().cascades.is_empty());
-        let Some(asked) = self.time.due(knows_relays, &params, self.usual_patience(), io) else {
-            return;
-        };
-        let mut servers = match asked {
-            Asked::Relays => self.relays(SURVEYED, io.rng),
-            Asked::SomeWitnesses | Asked::AllWitnesses => self.seated(io.rng),
-        };
-        if asked == Asked::SomeWitnesses {
+        let params = *self.params();
+        let Some(asked) = self.time.due(&params, self.usual_patience(), io) else { return };
+        let mut servers = self.seated(io.rng);
+        if asked == Asked::Some {
             servers.truncate(2 * self.newest().thresholds().liars + 1);
         }
         if self.time.trusted.is_none() {
             self.currency.doubt();
         }
-        self.time.begin(asked, servers.len(), &params, io);
+        self.time.begin(servers.len(), &params, io);
         self.surveyed.clear();
         self.first_survey =
             (self.clock.is_none() && self.time.path.is_zero()).then_some(io.now.steady);
         let patience = self.patience() * self.first_survey.map_or(1, |_| FIRST_PATIENCE);
-        let is_signed = self.newest().version() >= Version::SIGNED_TIME;
         for (index, (id, server)) in servers.into_iter().enumerate() {
             // Each has a nonce of its own, or two servers could match a phone's calls through Tor.
-            let challenge = is_signed.then(|| (id, io.rng.random()));
-            let request = challenge.map_or(Request::Time, |(_, nonce)| Request::SignedTime(nonce));
+            let challenge = (id, io.rng.random());
+            let request = Request::Time(challenge.1);
             self.errands.start(Need::Time(index), &request, vec![server.clone()], patience);
             self.surveyed.push(Surveyed {
                 server,
@@ -599,7 +587,7 @@ impl View {
             let base =
                 if std::mem::take(&mut self.lacks_base) { Epoch(0) } else { self.newest().epoch };
             let request = Request::DirectoryAfter(base);
-            self.errands.start(Need::Directory, &request, self.sources(io.rng), self.patience());
+            self.errands.start(Need::Directory, &request, self.gateways(io.rng), self.patience());
         }
     }
 
@@ -633,22 +621,13 @@ impl View {
         if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
         {
             (self.other_keys, self.false_alarms) = (0, self.false_alarms + u32::from(told));
-            let servers = self.sources(io.rng);
-            // If that doesn't bring it level with the doors, the next fetch is of the whole ring.
+            let servers = self.gateways(io.rng);
+            // If that doesn't bring it level with the gateways, the next fetch is of the whole ring.
             let whole = self.lost_keys.take().map_or(Request::Keys, Request::KeysWith);
             self.asks_whole_ring = self.keys_until.is_none();
             let request = self.keys_until.take().map_or(whole, Request::KeysSince);
             self.errands.start(Need::Keys, &request, servers, 4 * self.patience());
         }
-    }
-
-    /// Some relays, then enough witnesses to include an honest one. With no relays, every witness.
-    fn sources(&self, rng: &mut Rng) -> Vec<Address> {
-        let mut servers = Vec::from_iter(self.relays(FETCHED_FROM, rng).into_iter().map(|it| it.1));
-        let witnesses =
-            if servers.is_empty() { usize::MAX } else { self.newest().thresholds().some_honest };
-        servers.extend(self.witnesses(rng).into_iter().take(witnesses));
-        servers
     }
 }
 

@@ -140,7 +140,7 @@ impl Liaison {
 
     /// Takes every `Input::Reply`. Returns any new document, checked.
     pub fn hear_reply(&mut self, call: CallId, bytes: &[u8], io: &mut Io) -> Option<Arc<Document>> {
-        self.liveness.hear(call, Some(bytes), io);
+        self.liveness.hear(call, true, io);
         let clerk = &mut self.clerk;
         let document = clerk.search.hear(call, bytes, &clerk.ledger, io)?;
         clerk.take_document(clerk.me, document.clone(), io).then(|| clerk.search.go_on(io))?;
@@ -149,7 +149,7 @@ impl Liaison {
 
     /// Takes every `Input::Ended`.
     pub fn hear_end(&mut self, call: CallId, io: &mut Io) {
-        self.liveness.hear(call, None, io);
+        self.liveness.hear(call, false, io);
     }
 
     /// `time` is the time since round 0 began, once the witnesses have agreed on it. The

@@ -8,8 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanternwire_machine::{Action, Awake, CallId, Io, Now};
-use lanternwire_protocol::wire::Request;
-use lanternwire_protocol::{NodeId, Roster, Round, codec};
+use lanternwire_protocol::{NodeId, Roster, Round};
 
 /// A relay is live for this many rounds after its last offer.
 pub const LIVE_ROUNDS: u32 = 3;
@@ -54,13 +53,13 @@ struct Offer {
     is_gone: bool,
 }
 
-/// The calls of the last look. A paused relay's host takes one and says nothing.
+/// The calls of the last look, each to a relay's link port. A paused relay's host still takes one.
 #[derive(Default)]
 struct RollCall {
     open: BTreeMap<CallId, NodeId>,
     refused: BTreeSet<NodeId>,
     is_of_all: bool,
-    /// Without an answer, the refusals may come from this witness's own host.
+    /// Unless a host has taken one, the refusals may come from this witness's own host.
     is_answered: bool,
 }
 
@@ -104,21 +103,16 @@ impl Liveness {
         self.offers.values().any(|one| !self.is_silent(one, PAUSED, now))
     }
 
-    /// Takes a response to any call, or the end of one.
-    pub fn hear(&mut self, call: CallId, response: Option<&[u8]>, io: &mut Io) {
-        let Some(&relay) = self.roll_call.open.get(&call) else { return };
-        match response {
-            Some([]) => {
-                self.offers.entry(relay).and_modify(|offer| offer.reached = Some(io.now.awake));
-                return;
-            }
-            Some(_) => {
-                self.roll_call.is_answered = true;
-                io.hang_up(call);
-            }
-            None => _ = self.roll_call.refused.insert(relay),
+    /// Takes the news that a host has taken any call, or the end of one.
+    pub fn hear(&mut self, call: CallId, is_taken: bool, io: &mut Io) {
+        let Some(relay) = self.roll_call.open.remove(&call) else { return };
+        if is_taken {
+            self.offers.entry(relay).and_modify(|offer| offer.reached = Some(io.now.awake));
+            self.roll_call.is_answered = true;
+            io.hang_up(call);
+        } else {
+            self.roll_call.refused.insert(relay);
         }
-        self.roll_call.open.remove(&call);
     }
 
     /// Returns whether it has just found relays gone, and the time until it looks again.
@@ -154,8 +148,7 @@ impl Liveness {
             {
                 self.calls_made += 1;
                 let call = CallId(FIRST_CALL + self.calls_made);
-                io.call(call, endpoint.public(), codec::encode(&Request::Status));
-                io.actions.push(Action::Confirm(call));
+                io.actions.push(Action::Probe { call, to: endpoint.peers.clone() });
                 self.roll_call.open.insert(call, relay);
             }
         }

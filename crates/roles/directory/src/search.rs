@@ -1,6 +1,6 @@
 //! How an authority or a witness that knows none of the seats' present keys gets the archive.
 //!
-//! It finds the newest directory in public, and asks that directory's witnesses for one document
+//! It finds the newest directory in public, and asks that directory's seats for one document
 //! after another. Each is checked as any other is. Once it is in touch again, the links take over.
 
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use lanternwire_follower::Seeker;
 use lanternwire_machine::{CallId, Io, Now};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Address, Certified, Epoch, Network, NodeId, Roster, codec};
+use lanternwire_protocol::{Address, Certified, Epoch, Network, NodeId, Roster, Site, codec};
 
 use crate::{Document, Ledger};
 
@@ -52,14 +52,15 @@ impl Search {
             self.own_witness.iter_mut().for_each(|(_, is_its_turn)| *is_its_turn ^= true);
             match &self.found {
                 None if let Some((at, true)) = &self.own_witness => {
-                    self.seeker.ask_among(std::slice::from_ref(at), io)
+                    // The call is unpinned, so any key will do.
+                    self.seeker.ask_among(&[Site::pinned(at.clone(), NodeId::default())], io)
                 }
                 None => {
                     let known = ledger.network().checkpoint_after(ledger.roster());
                     self.seeker.ask_for_directory(known.unwrap_or(ledger.roster()), io)
                 }
                 Some(found) => {
-                    self.seeker.ask_witness(found, &Request::Document(ledger.next_epoch()), io)
+                    self.seeker.ask_seat(found, &Request::Document(ledger.next_epoch()), io)
                 }
             }
         }

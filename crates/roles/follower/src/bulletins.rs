@@ -1,4 +1,4 @@
-//! The witnesses' bulletins that a relay passes on to phones.
+//! The witnesses' bulletins that a gateway passes on to phones.
 
 use lanternwire_machine::{NodeId, Now, Steady};
 use lanternwire_protocol::{BatchId, Bulletin, Consensus, Health, Signed};

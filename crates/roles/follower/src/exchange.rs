@@ -130,8 +130,8 @@ impl Follower {
         }
     }
 
-    /// A witness may send any keys, and a replica those of its own mailbox. A relay may hand a witness
-    /// a few that it has lost.
+    /// A witness may send any keys, and a replica those of its own mailbox. A relay or a gateway may
+    /// hand a witness a few that it has lost.
     fn take_keys(&mut self, from: NodeId, mut bundle: Bundle, io: &mut Io) {
         let roster = self.shelf.newest();
         let is_relay = |id| !roster.is_witness(id) && mailboxes_of(id, roster).is_empty();
@@ -150,7 +150,7 @@ impl Follower {
         }
         let theirs = bundle.signatures();
         self.keys.merge(bundle, roster, self.clock.round(io.now));
-        // Phones seal to what relays hold. Only by way of a witness can its owner learn that it has lost that.
+        // Phones seal to what gateways hold. Only by way of a witness can its owner learn that it has lost that.
         let lost =
             is_relay(self.me).then(|| self.keys.ring.some_besides(&theirs, io.rng)).flatten();
         if let Some(heard) = self.heard.get_mut(&from) {

@@ -1,6 +1,6 @@
 //! How a server keeps up with the time, the directory and the mailbox keys.
 //!
-//! Relays, mailboxes and witnesses each embed a [`Follower`]. It pings every witness once a round
+//! Relays, mailboxes, witnesses and gateways each embed a [`Follower`]. It pings every witness once a round
 //! and believes only what is signed, or what enough witnesses say to include an honest one. With
 //! no witness in reach it goes on with what it holds, and looks for a newer directory in public.
 
@@ -8,6 +8,7 @@ mod bulletins;
 mod clock;
 mod confirmed;
 mod exchange;
+mod gateways;
 mod keys;
 mod records;
 mod seeker;
@@ -17,19 +18,19 @@ mod wall;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{
-    Action, Address, Allowance, Bytes, CallId, Duration, Io, NodeId, Now, Peer, Steady,
+    Action, Address, Allowance, Bytes, CallId, Duration, Io, NodeId, Now, Peer, Site, Steady,
 };
-use lanternwire_protocol::wire::{
-    Decline, Message, Ping, Pong, Reading, Request, Response, Status,
-};
+use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
     BadDirectory, BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Replica,
-    Roster, Round, Schedule, Signed, Standing, Version, codec,
+    Roster, Round, Signed, Standing, Version, codec,
 };
 
 use clock::OwnTime;
 pub use clock::RoundClock;
 pub use confirmed::Confirmed;
+use gateways::Gateways;
+pub use gateways::MOST_GATEWAYS;
 use keys::Keys;
 use records::Records;
 pub use seeker::Seeker;
@@ -68,6 +69,7 @@ pub struct Follower {
     reach: Reach,
     /// Peers that the role admits besides those in the directories.
     others: Vec<Peer>,
+    gateways: Gateways,
     heard: BTreeMap<NodeId, Heard>,
     bulletins: bulletins::Selection,
     /// Costly messages taken from each peer since the last ping.
@@ -126,6 +128,7 @@ impl Follower {
             has_moved: false,
             reach: Reach::Full,
             others: Vec::new(),
+            gateways: Gateways::default(),
             heard: BTreeMap::new(),
             bulletins: Default::default(),
             allowance: Allowance::new(exchange::ALLOWANCE),
@@ -279,7 +282,7 @@ impl Follower {
         }
     }
 
-    /// Without links, it follows the directory at public ports.
+    /// Without links, it follows the directory at gateways.
     pub fn set_reach(&mut self, reach: Reach, io: &mut Io) {
         if std::mem::replace(&mut self.reach, reach) != reach {
             if reach != Reach::Full {
@@ -298,6 +301,7 @@ impl Follower {
         }
         (self.moved, self.behind_since) = (true, None);
         self.shelf.save(io.disk);
+        self.gateways.follow(self.shelf.newest());
         self.admit(io);
         if self.newest().digest() != before.digest() {
             // A seat has one voice, so a witness that has been replaced loses its own at once.
@@ -369,37 +373,9 @@ impl Follower {
         codec::encode(&Response::Declined(why, self.status(now)))
     }
 
-    /// An encoded response with the directory of `round`, if that is newer than `epoch`'s. A round
-    /// that no phone may ask for now counts as the nearest that one may.
-    pub fn update(&mut self, epoch: Epoch, round: Round, now: Now) -> Option<Bytes> {
-        let round = round.clamp(self.round(now), self.round(now) + Schedule::EARLY_ROUNDS);
-        (self.running(round).epoch > epoch).then(|| self.shelf.after(epoch, round))?
-    }
-
-    /// The encoded response to [`Request::SignedTime`].
-    pub fn signed_time(
-        &mut self,
-        nonce: [u8; 16],
-        sign: impl FnOnce(Reading) -> Signed<Reading>,
-        now: Now,
-    ) -> Bytes {
-        if !self.clock.is_settled(now) {
-            return self.decline(Decline::Busy, now);
-        }
-        let reading = sign(Reading { network: self.network.id(), nonce, status: self.status(now) });
-        codec::encode(&Response::SignedTime(Box::new(reading), self.bulletins(now).to_vec()))
-    }
-
-    /// The encoded response to a request for the time, a directory or keys, and `None` for any other.
+    /// The encoded response to a request for a directory or keys, and `None` for any other.
     pub fn answer(&mut self, request: &Request, now: Now) -> Option<Bytes> {
         Some(match request {
-            Request::Status | Request::Time if !self.clock.is_settled(now) => {
-                self.decline(Decline::Busy, now)
-            }
-            Request::Status => codec::encode(&Response::Status(self.status(now))),
-            Request::Time => {
-                codec::encode(&Response::Time(self.status(now), self.bulletins(now).to_vec()))
-            }
             Request::Directory(epoch) => {
                 let held = self.shelf.response(epoch.unwrap_or(self.newest().epoch));
                 held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
@@ -438,9 +414,9 @@ impl Follower {
         next_round.min(self.next_ping - io.now.steady)
     }
 
-    /// For a witness, the public ports of the silent ones that came after the genesis. They may know of
+    /// For a witness, the sites of the silent ones that came after the genesis. They may know of
     /// no address that is still in use, and one that shows an older directory is told of the newest.
-    fn strays(&self, now: Now) -> Vec<Address> {
+    fn strays(&self, now: Now) -> Vec<Site> {
         if !self.newest().is_witness(self.me) {
             return Vec::new();
         }
@@ -448,7 +424,7 @@ impl Follower {
         let is_founder = |id| self.network.genesis().seats.iter().any(|one| one.body.witness == id);
         let seats = self.newest().seats.iter().map(|seat| &seat.body);
         let strays = seats.filter(|seat| !is_founder(seat.witness) && !is_heard(seat.witness));
-        strays.map(|seat| seat.witness_address.public()).collect()
+        strays.map(|seat| seat.witness_site()).collect()
     }
 
     /// Goes by the wall clock, if nobody has told the time and it has earned that.
@@ -485,7 +461,8 @@ impl Follower {
     }
 
     fn admit(&self, io: &mut Io) {
-        let all = self.others.iter().cloned().chain(self.shelf.servers());
+        let all =
+            self.gateways.peers().chain(self.others.iter().cloned()).chain(self.shelf.servers());
         let peers: BTreeMap<NodeId, Peer> = all.map(|peer| (peer.id, peer)).collect();
         let reached = |Peer { id, address }| match self.reach {
             Reach::Full => Some(Peer { id, address }),

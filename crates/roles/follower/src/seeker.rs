@@ -1,12 +1,12 @@
 //! How a server that has lost touch finds the network again.
 //!
 //! Links are pinned to keys, so a server that slept while the seats changed theirs can make none.
-//! Public ports take anyone, and a directory proves itself from the genesis. So it asks there, at
+//! Gateways take anyone, and a directory proves itself from the genesis. So it asks there, at
 //! the last addresses that it knows.
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{Address, CallId, Duration, Io, Now, Steady};
+use lanternwire_machine::{CallId, Connection, Duration, Io, Now, Site, Steady};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Network, Roster, codec};
 use rand::seq::IndexedRandom;
@@ -21,11 +21,11 @@ pub struct Seeker {
     due: Steady,
     /// The calls so far, and those that are open, each with its turn and its address.
     calls: u64,
-    open: BTreeMap<CallId, (usize, Address)>,
+    open: BTreeMap<CallId, (usize, Site)>,
     /// Which address was asked last. It starts anywhere, so that servers spread out.
     turn: usize,
     /// The same for the last call that was answered.
-    answered: Option<(usize, Address)>,
+    answered: Option<(usize, Site)>,
 }
 
 impl Seeker {
@@ -58,32 +58,25 @@ impl Seeker {
         std::mem::take(&mut self.open).into_keys().for_each(|call| io.hang_up(call));
     }
 
-    /// Asks witnesses and relays by turns, since every witness may have moved.
     pub fn ask_for_directory(&mut self, known: &Roster, io: &mut Io) {
-        self.turn += 1;
-        let relays = known.cascades.as_flattened();
-        let to = match relays.len() {
-            0 => witness(known, self.turn),
-            _ if self.turn.is_multiple_of(2) => witness(known, self.turn / 2),
-            count => relays[self.turn / 2 % count].endpoint.public(),
-        };
-        self.ask(to, &Request::Directory(None), io);
+        self.ask_seat(known, &Request::Directory(None), io);
     }
 
     /// Asks one of these for its directory, at random.
-    pub fn ask_among(&mut self, all: &[Address], io: &mut Io) {
+    pub fn ask_among(&mut self, all: &[Site], io: &mut Io) {
         if let Some(to) = all.choose(io.rng) {
             self.ask(to.clone(), &Request::Directory(None), io);
         }
     }
 
-    /// Asks the next witness, or the last one again if that has just been [of use](Self::go_on).
-    pub fn ask_witness(&mut self, known: &Roster, request: &Request, io: &mut Io) {
+    /// Asks at the next site, or the last one again if that has just been [of use](Self::go_on).
+    pub fn ask_seat(&mut self, known: &Roster, request: &Request, io: &mut Io) {
         self.turn += 1;
-        self.ask(witness(known, self.turn), request, io);
+        let mut sites = known.all_sites();
+        self.ask(sites.swap_remove(self.turn % sites.len()), request, io);
     }
 
-    /// Makes the next call due now, and to the witness that has just answered.
+    /// Makes the next call due now, and to the site that has just answered.
     pub fn go_on(&mut self, io: &mut Io) {
         self.wait(0, io);
         self.turn = self.answered.as_ref().map_or(self.turn, |(turn, _)| turn.saturating_sub(1));
@@ -103,16 +96,12 @@ impl Seeker {
         codec::decode(bytes).ok()
     }
 
-    fn ask(&mut self, to: Address, request: &Request, io: &mut Io) {
+    fn ask(&mut self, to: Site, request: &Request, io: &mut Io) {
         let call = CallId(self.first_id + self.calls % Self::CALLS);
         (self.calls, self.due) = (self.calls + 1, io.now.steady + self.round);
         if self.open.insert(call, (self.turn, to.clone())).is_some() {
             io.hang_up(call);
         }
-        io.call(call, to, codec::encode(request));
+        io.call(call, to, Connection::Unpinned, codec::encode(request));
     }
-}
-
-fn witness(known: &Roster, turn: usize) -> Address {
-    known.seats[turn % known.seats.len()].body.witness_address.public()
 }

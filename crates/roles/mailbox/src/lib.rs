@@ -281,7 +281,8 @@ impl Machine for Mailbox {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
             Input::Reply { call, bytes } => self.follower.hear_reply(call, &bytes, io),
-            Input::Rate { .. }
+            Input::Credential { .. }
+            | Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }

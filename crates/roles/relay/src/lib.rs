@@ -1,11 +1,10 @@
 //! The relay: it peels, shuffles, signs, forwards, and carries answers back. Its rules are in
 //! `docs/spec/rounds.md` and its timers in `docs/spec/timers.md`.
 //!
-//! It has four parts, each with its own state. None imports one that is listed after it:
+//! It has three parts, each with its own state. None imports one that is listed after it:
 //!
 //! | Part | Job |
 //! | --- | --- |
-//! | `door` | Takes phones' calls, for whichever entry has their lane |
 //! | `admission` | Decides which rounds a cascade takes, and at the entry gathers their packets |
 //! | `pipeline` | Mixes batches, carries their answers back, and times their ten steps |
 //! | `blame` | Reads the events of those two, and disputes a neighbour or pleads a setback |
@@ -19,7 +18,6 @@
 
 mod admission;
 mod blame;
-mod door;
 mod files;
 mod node;
 mod pipeline;
@@ -27,7 +25,6 @@ mod placement;
 mod proofs;
 mod queries;
 mod room;
-mod routes;
 pub mod signal;
 mod status;
 mod strain;
@@ -40,9 +37,10 @@ use lanternwire_machine::{
     Allowance, Bytes, Duration, Input, Io, Machine, NodeId, Now, Steady, Worker,
 };
 use lanternwire_mailbox::counts::Counts;
-use lanternwire_protocol::wire::{Decline, Message, Request};
+use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Hop, Lists, Params, Round, Schedule, bulk, codec,
+    BatchId, Epoch, Evidence, FromGateway, Hop, Lists, Params, Round, Schedule, ToGateway, bulk,
+    codec,
 };
 
 pub use blame::{Ground, Plea, Tally, Trouble};
@@ -52,12 +50,12 @@ pub use room::{allowance, least_room, usual_room};
 pub use status::{CascadeState, CascadeStatus, Status, resting};
 pub use totals::Totals;
 
+use crate::admission::Sender;
 use crate::blame::{Blame, Spent};
-use crate::door::{Caller, Door};
 use crate::node::{Cx, Node, Place};
 use crate::placement::Placement;
-use crate::queries::Queries;
-use crate::signal::{Body, Signal};
+use crate::queries::{Forwarded, Queries};
+use crate::signal::Signal;
 
 /// The shortest wait that a relay asks its driver for.
 const SOON: Duration = Duration::from_millis(1);
@@ -71,7 +69,6 @@ const WITHDRAWAL: Duration = Duration::from_secs(2);
 /// A relay's state machine.
 pub struct Relay {
     node: Node,
-    door: Door,
     placements: BTreeMap<Epoch, Placement>,
     blame: Blame,
     queries: Queries,
@@ -86,7 +83,7 @@ pub struct Relay {
     tidied: Option<Round>,
     /// The beat for which the allowance is.
     renewed: u64,
-    /// When all but the door next has work. Most wakings are the door's alone.
+    /// When it next has work. Most wakings only take a gateway's packets.
     rest_at: Steady,
     now: Now,
 }
@@ -107,7 +104,6 @@ impl Relay {
             allowance: Allowance::new(share(&params)),
             queries: Queries::new(&params),
             node,
-            door: Door::default(),
             blame: Blame::default(),
             counts: Counts::default(),
             placements: BTreeMap::new(),
@@ -164,7 +160,6 @@ impl Relay {
             && self.offered.is_none()
             && self.withdrew.is_none_or(|then| self.now.steady >= then + notice)
             && !reporting.contains(&round)
-            && self.door.is_idle()
             && self.placements.values().all(|placement| placement.is_drained(round))
     }
 
@@ -172,7 +167,13 @@ impl Relay {
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
         self.node.heard.entry(from).and_modify(|last| *last = io.now.awake);
-        if !self.allowance.has_room(&from) {
+        // A seat's gateways share one allowance, beside its witness's.
+        let seat = self.node.follower.gateways_seat(from);
+        let account = seat.filter(|_| {
+            bulk::is_from_gateway(&bytes) || !self.node.follower.newest().is_witness(from)
+        });
+        let account = account.unwrap_or(from);
+        if !self.allowance.has_room(&account) {
             self.node.totals.ignored_messages += 1;
             return;
         }
@@ -180,15 +181,16 @@ impl Relay {
         let (message, bad) = (bulk::decode(&bytes), self.node.totals.bad_messages);
         match message {
             Ok(Message::Private(signal)) => match codec::decode(&signal) {
-                Ok(signal) => {
-                    self.rest_at = rest_at;
-                    self.take_signal(from, signal, io);
-                }
+                Ok(signal) => self.take_signal(from, signal, io),
                 Err(_) if self.counts.hear(from, &signal, self.node.follower.newest(), io) => {
                     self.rest_at = rest_at;
                 }
                 Err(_) => self.node.totals.bad_messages += 1,
             },
+            Ok(Message::FromGateway(said)) if let Some(seat) = seat => {
+                self.rest_at = rest_at;
+                self.hear_gateway(Sender { gateway: from, seat }, said, io);
+            }
             Ok(message) => {
                 // So that a batch's memory is freed as soon as it has been peeled.
                 drop(bytes);
@@ -198,7 +200,7 @@ impl Relay {
         }
         let share = share(&self.node.follower.newest().settings());
         let cost = if self.node.totals.bad_messages > bad { share / BAD_MESSAGES } else { 1 };
-        self.allowance.charge(from, cost);
+        self.allowance.charge(account, cost);
     }
 
     fn take_message(&mut self, from: NodeId, message: Message, io: &mut Io) {
@@ -269,44 +271,51 @@ impl Relay {
         }
     }
 
-    fn take_request(&mut self, caller: Caller, request: Request, io: &mut Io) {
+    fn hear_gateway(&mut self, from: Sender, said: FromGateway, io: &mut Io) {
         let cx = &mut Cx::new(&mut self.node, io);
-        cx.node.unreached_rounds = 0;
-        if let Some(other) = self.door.take(caller, request, cx) {
-            self.rest_at = Steady::default();
-            self.queries.request(&self.placements, caller, other, cx);
+        let batch = match said {
+            FromGateway::WantCredit(batch)
+            | FromGateway::Requests(batch, _)
+            | FromGateway::OutOfCredit(batch, _) => batch.first(),
+            FromGateway::Forward { number, request, .. } => {
+                let Ok(Request::Ask { batch, question, .. }) = codec::decode(&request) else {
+                    cx.node.totals.bad_messages += 1;
+                    return;
+                };
+                self.rest_at = Steady::default();
+                let asked = Forwarded { from, number, batch, question };
+                return self.queries.request(&self.placements, asked, cx);
+            }
+        };
+        let Some(Placement { place, admission, .. }) = self.placements.get_mut(&batch.epoch) else {
+            return cx.node.follower.ask(from.gateway, batch.epoch, cx.io);
+        };
+        match said {
+            _ if !place.carries(&batch) => {}
+            FromGateway::WantCredit(_) => admission.give_credit(from, batch.round, cx),
+            FromGateway::Requests(_, all) => admission.take_requests(from, batch, all, cx),
+            FromGateway::OutOfCredit(_, packets) if place.hop.previous() == Some(Hop::ENTRY) => {
+                self.blame.note_spent_credit(from, (batch.round, packets), cx.round)
+            }
+            _ => {}
+        }
+        // These come at every step, and concern only the entry's next.
+        self.rest_at = admission.next_step().into_iter().fold(self.rest_at, Ord::min);
+    }
+
+    fn take_signal(&mut self, from: NodeId, Signal { batch, body }: Signal, io: &mut Io) {
+        let cx = &mut Cx::new(&mut self.node, io);
+        match self.placements.get_mut(&batch.epoch) {
+            Some(placement) if placement.place.carries(&batch) => {
+                placement.take_signal(from, body, cx)
+            }
+            Some(_) => {}
+            None => cx.node.follower.ask(from, batch.epoch, cx.io),
         }
     }
 
-    fn take_signal(&mut self, from: NodeId, signal: Signal, io: &mut Io) {
-        let (cx, batch) = (&mut Cx::new(&mut self.node, io), signal.batch);
-        match (&signal.body, self.placements.get_mut(&batch.epoch)) {
-            (Body::Terms(..) | Body::Responses(_) | Body::Moved, _) => {
-                return self.door.hear(from, signal, cx);
-            }
-            (Body::Requests(_), Some(Placement { place, .. }))
-                if place.carries(&batch) && place.hop.previous() == Some(Hop::ENTRY) =>
-            {
-                return self.blame.note_full_door(from, batch.round, cx.round);
-            }
-            // Each door sends these at every step, and they concern only the entry's next.
-            (Body::Requests(_), Some(placement)) if placement.place.carries(&batch) => {
-                placement.take_signal(from, signal, cx);
-                self.rest_at =
-                    placement.admission.next_step().into_iter().fold(self.rest_at, Ord::min);
-                return;
-            }
-            (_, Some(placement)) if placement.place.carries(&batch) => {
-                placement.take_signal(from, signal, cx)
-            }
-            (_, Some(_)) => {}
-            (_, None) => cx.node.follower.ask(from, batch.epoch, cx.io),
-        }
-        self.rest_at = Steady::default();
-    }
-
-    /// Runs all but the door, and returns how soon that is due again.
-    fn poll_rest(&mut self, io: &mut Io) -> Duration {
+    /// Returns how soon it is due again.
+    fn work(&mut self, io: &mut Io) -> Duration {
         // With or without the time, or it would stop hearing those who could tell it.
         let beat = self.node.follower.beat(io.now);
         if std::mem::replace(&mut self.renewed, beat) != beat {
@@ -336,7 +345,6 @@ impl Relay {
             return;
         }
         let cx = &mut Cx::new(&mut self.node, io);
-        cx.io.actions.push(lanternwire_machine::Action::KeepFor(cx.params().kept_for()));
         self.queries.follow(&cx.params());
         let rosters: Vec<_> = cx.node.follower.rosters().cloned().collect();
         for (index, roster) in rosters.iter().enumerate() {
@@ -415,11 +423,8 @@ impl Relay {
             Some(last) if last == cx.round => return,
             Some(_) => {}
         }
-        // Witnesses call at each door of an open cascade every round or two.
-        cx.node.unreached_rounds += u64::from(self.door.is_open() && cx.params().witness_loops > 0);
         let running = self.placements.values().find(|placement| placement.admission.runs(cx.round));
         cx.node.hop = running.map(|placement| placement.place.hop);
-        admission::LaneLoad::sample_door(cx);
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_forgotten(cx.round));
         cx.node.room.rates.retain(|id, _| self.placements.values().any(|one| one.place.has(*id)));
@@ -435,7 +440,7 @@ impl Relay {
     }
 }
 
-/// The longest wait between two polls. It ends on a step of the public port, so that one waking serves both.
+/// The longest wait between two polls.
 fn next_look(cx: &Cx) -> Duration {
     cx.step_within(cx.params().schedule().knock_gap()) - cx.io.now.steady
 }
@@ -462,27 +467,22 @@ pub fn subject(message: &Message) -> Option<BatchId> {
         | Message::WantStatements(batch) => *batch,
         Message::Trail(trail) | Message::Steps(trail) | Message::NewestStep(trail) => trail.batch,
         Message::Private(bytes) => Signal::batch_of(bytes)?,
+        Message::FromGateway(FromGateway::WantCredit(batch) | FromGateway::Requests(batch, _))
+        | Message::ToGateway(ToGateway::Responses(batch, _) | ToGateway::Moved(batch)) => *batch,
+        Message::ToGateway(ToGateway::Credit(placard, _)) => placard.body.batch,
         _ => return None,
     })
 }
 
 impl Machine for Relay {
     fn handle(&mut self, input: Input, io: &mut Io) {
-        if !matches!(input, Input::Peer { .. } | Input::Request { .. } | Input::Done(Worker::Pool))
-        {
+        if !matches!(input, Input::Peer { .. } | Input::Done(Worker::Pool)) {
             self.rest_at = Steady::default();
         }
         match input {
             Input::Peer { from, bytes } => self.take_bytes(from, bytes, io),
-            Input::Request { request, origin, crowded, sealed, bytes } => {
-                match codec::decode(&bytes) {
-                    // A client that left the seal out would work, and expose its user.
-                    Ok(Request::Submit { .. }) if !sealed => {
-                        Cx::new(&mut self.node, io).decline(request, Decline::Invalid);
-                    }
-                    Ok(body) => self.take_request(Caller { request, origin, crowded }, body, io),
-                    Err(_) => Cx::new(&mut self.node, io).decline(request, Decline::Invalid),
-                }
+            Input::Credential { from, bytes } => {
+                self.node.follower.take_credential(from, &bytes, io)
             }
             Input::Underway { peer, leaving, is_whole, .. } => {
                 if leaving {
@@ -516,25 +516,17 @@ impl Machine for Relay {
                 self.node.follow(io, |it, io| it.hear_reply(call, &bytes, io))
             }
             Input::Done(_) => self.node.mind_disk(io),
-            Input::Ended { .. } => {}
+            Input::Request { .. } | Input::Ended { .. } => {}
         }
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.now = io.now;
         if io.now.steady >= self.rest_at {
-            self.rest_at = io.now.steady + self.poll_rest(io);
-        }
-        let mut wait = self.rest_at - io.now.steady;
-        if self.node.follower.clock().is_settled(io.now) {
-            wait = wait.min(self.door.poll(&mut Cx::new(&mut self.node, io)));
-        }
-        while let Some(signal) = self.node.own_signals.pop_front() {
-            self.take_signal(self.node.signer.id(), signal, io);
-            wait = Duration::ZERO;
+            self.rest_at = io.now.steady + self.work(io);
         }
         self.node.mind_disk(io);
-        wait.max(SOON)
+        (self.rest_at - io.now.steady).max(SOON)
     }
 
     fn status(&self) -> serde_json::Value {

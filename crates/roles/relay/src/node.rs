@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{
-    Action, Awake, Bytes, Disk, Duration, Io, NodeId, RequestId, Steady, Task, Worker,
+    Action, Address, Awake, Bytes, Disk, Duration, Io, NodeId, Steady, Task, Worker,
 };
 use lanternwire_protocol::packet::{self, Layer};
-use lanternwire_protocol::wire::{Decline, Message, Response, Shown};
+use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Identity, Network, Params, Placard, Reason,
-    Refusal, RelayEntry, Roster, Round, Schedule, Signed, codec,
+    BatchId, Cascade, Endpoint, Evidence, HOPS, Hop, Identity, Network, Params, Reason, Refusal,
+    RelayEntry, Roster, Round, Schedule, Signed, ToGateway, codec,
 };
 use lanternwire_signer::{Mixer, Page, Record, Signer, Unsigned};
 use lanternwire_store::{Error as DiskError, WriteBehind, snapshot};
@@ -38,8 +38,8 @@ const WORTH_EXPECTING: usize = 1 << 20;
 pub struct Config {
     pub network: Network,
     pub identity: Identity,
-    /// Where others reach this relay, as its descriptors will say.
-    pub endpoint: Endpoint,
+    /// Where other servers reach this relay, as its descriptors will say.
+    pub address: Address,
 }
 
 /// Why a relay could not start.
@@ -61,14 +61,10 @@ pub struct Node {
     pub spilled: BatchFiles,
     pub totals: Totals,
     pub room: Room,
-    /// Its position in the running epoch, to which its door's bytes are counted.
+    /// Its position in the running epoch, to which what it tells gateways is counted.
     pub hop: Option<Hop>,
-    /// What its door and its entry have yet to hear from each other.
-    pub own_signals: VecDeque<Signal>,
     /// An entry divides a round only into batches of at least this many packets.
     pub part_packets: usize,
-    /// The rounds in an open cascade since the public port last had a request.
-    pub unreached_rounds: u64,
     pub strain: Strain,
     /// When each relay that it has had for a mate last sent it anything.
     pub heard: BTreeMap<NodeId, Awake>,
@@ -100,7 +96,7 @@ pub struct Place {
 
 impl Node {
     pub fn open(config: Config, mixer: Box<dyn Mixer>, io: &mut Io) -> Result<Self, Error> {
-        let Config { network, identity, endpoint } = config;
+        let Config { network, identity, address } = config;
         let (files, me) = (io.disk.list()?, identity.id());
         let follower = Follower::open(network, me, io);
         Ok(Self {
@@ -112,9 +108,7 @@ impl Node {
             totals: Totals::default(),
             room: Room::default(),
             hop: None,
-            own_signals: VecDeque::new(),
             part_packets: PART_PACKETS,
-            unreached_rounds: 0,
             strain: Strain::default(),
             heard: BTreeMap::new(),
             draining: false,
@@ -122,7 +116,7 @@ impl Node {
             disk_failed: false,
             snapshots: WriteBehind::default(),
             chores: VecDeque::new(),
-            endpoint,
+            endpoint: Endpoint::of_relay(address),
         })
     }
 
@@ -156,11 +150,6 @@ impl Node {
     /// old copy, so its silence on the matter proves nothing.
     pub fn began_before_start(&self, round: Round) -> bool {
         round <= self.follower.clock().round_at_start()
-    }
-
-    /// Whether its own line or host has too much to do, or its door is turning phones away.
-    pub fn is_overloaded(&self) -> bool {
-        self.strain.is_on() || self.room.is_crowded
     }
 
     /// The result of a write. One failure is logged, and no more until the disk has recovered.
@@ -215,6 +204,16 @@ impl<'a, 'b> Cx<'a, 'b> {
         self.node.follower.newest().settings()
     }
 
+    /// Whether its cascade's rounds have lately been nearly full.
+    pub fn is_crowded(&self) -> bool {
+        self.node.room.is_crowded(self.round, &self.params())
+    }
+
+    /// Whether that is so, or its own line or host has too much to do.
+    pub fn is_overloaded(&self) -> bool {
+        self.node.strain.is_on() || self.is_crowded()
+    }
+
     pub fn is_witness(&self, id: NodeId) -> bool {
         self.node.follower.newest().is_witness(id)
     }
@@ -254,11 +253,17 @@ impl<'a, 'b> Cx<'a, 'b> {
     }
 
     pub fn signal(&mut self, to: NodeId, batch: BatchId, body: Body) {
-        let signal = Signal { batch, body };
-        if to == self.node.signer.id() {
-            return self.node.own_signals.push_back(signal);
+        self.send_counted(to, Signal { batch, body }.encode());
+    }
+
+    pub fn tell_gateway(&mut self, to: NodeId, said: ToGateway) {
+        self.send_counted(to, codec::encode(&Message::ToGateway(said)));
+    }
+
+    fn send_counted(&mut self, to: NodeId, bytes: Bytes) {
+        if let Some(hop) = self.node.hop {
+            *self.node.totals.at(hop).bytes += bytes.len() as u64;
         }
-        let bytes = self.counted(signal.encode());
         self.io.send(to, bytes);
     }
 
@@ -268,41 +273,10 @@ impl<'a, 'b> Cx<'a, 'b> {
         params.schedule().let_in(room, time.saturating_sub(params.rounds(round.0)))
     }
 
-    /// The public port's last step within this time from now. Work that is due then costs no waking.
+    /// The last step within this time from now. Work that is due then shares one waking.
     pub fn step_within(&self, time: Duration) -> Steady {
         let (Steady(end), step) = (self.io.now.steady + time, self.params().schedule().step());
         Steady(end - Duration::from_nanos_u128(end.as_nanos() % step.as_nanos()))
-    }
-
-    /// The response that shows a phone a placard, with the bulletins if it needs them.
-    pub fn shown(&mut self, placard: Signed<Placard>, with_bulletins: bool) -> Bytes {
-        let (follower, now) = (&mut self.node.follower, self.io.now);
-        let bulletins = if with_bulletins { follower.bulletins(now).to_vec() } else { Vec::new() };
-        let shown = Shown { status: follower.status(now), bulletins, placard };
-        codec::encode(&Response::Shown(Box::new(shown)))
-    }
-
-    /// Answers a phone at this relay's door.
-    pub fn respond(&mut self, request: RequestId, bytes: Bytes, last: bool) {
-        let bytes = self.counted(bytes);
-        self.io.actions.push(Action::Respond { request, bytes, last });
-    }
-
-    pub fn invite(&mut self, request: RequestId, bytes: Bytes) {
-        let bytes = self.counted(bytes);
-        self.io.invite(request, bytes);
-    }
-
-    fn counted(&mut self, bytes: Bytes) -> Bytes {
-        if let Some(hop) = self.node.hop {
-            *self.node.totals.at(hop).bytes += bytes.len() as u64;
-        }
-        bytes
-    }
-
-    pub fn decline(&mut self, request: RequestId, why: Decline) {
-        self.node.totals.declined += 1;
-        self.io.finish(request, self.node.follower.decline(why, self.io.now));
     }
 }
 

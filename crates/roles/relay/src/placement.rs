@@ -14,7 +14,7 @@ use crate::blame::{Blame, Scene};
 use crate::node::{Cx, Place};
 use crate::pipeline::{self, Pipeline};
 use crate::proofs::Proofs;
-use crate::signal::{Body, Signal};
+use crate::signal::Body;
 
 pub struct Placement {
     pub place: Place,
@@ -119,13 +119,9 @@ impl Placement {
         self.pipeline.take_steps(from, (step, false), cx);
     }
 
-    pub fn take_signal(&mut self, from: NodeId, Signal { batch, body }: Signal, cx: &mut Cx) {
-        let (admission, is_entry) = (&mut self.admission, self.place.hop == Hop::ENTRY);
+    pub fn take_signal(&mut self, from: NodeId, body: Body, cx: &mut Cx) {
+        let admission = &mut self.admission;
         match (body, self.place.hop_of(from)) {
-            (Body::Knock, _) if is_entry => admission.take_knock(from, batch.round, cx),
-            (Body::Requests(all), _) if is_entry => {
-                admission.take_requests(from, batch.first(), all, cx)
-            }
             (Body::Grant(grant), Some(_)) => admission.take_grant(from, *grant, cx),
             (Body::Placard(placard), Some(Hop::ENTRY)) => admission.take_placard(*placard, cx),
             _ => cx.node.totals.bad_messages += 1,
@@ -169,7 +165,7 @@ impl Placement {
         self.pass_events(blame, cx);
         let mut wait = self.pipeline.poll(cx);
         self.pass_events(blame, cx);
-        self.admission.tell_doors(|batch, step| self.pipeline.has_step(batch, step), cx);
+        self.admission.tell_gateways(|batch, step| self.pipeline.has_step(batch, step), cx);
         let late_with =
             [cx.round, cx.round + 1].map(|round| blame.late_with(&self.place, round, cx));
         let leave = Leave { is_convicted: self.proofs.liar().is_some(), late_with };

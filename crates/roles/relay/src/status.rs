@@ -8,8 +8,6 @@ use crate::blame::{Blame, Ground, Plea};
 use crate::placement::Placement;
 use crate::totals::Totals;
 
-/// A placed relay that has had no caller for this many rounds says so.
-const UNREACHED_ROUNDS: u64 = 10;
 /// Each end of a link that was late says so for this many rounds.
 const LATE_ROUNDS: u64 = 15;
 
@@ -157,12 +155,6 @@ impl Relay {
             _ if node.retiring => {
                 "Today's part of max_gb_per_month is spent, so it takes no new place.".into()
             }
-            _ if placement.is_some() && node.unreached_rounds >= UNREACHED_ROUNDS => format!(
-                "No phone or witness has reached the public port, {}, for {UNREACHED_ROUNDS} rounds. \
-                 Its cascade goes on through the other relays. Open or forward that TCP port in the \
-                 firewall and the router.",
-                node.endpoint.public()
-            ),
             _ if let Some(other) = late_with => format!(
                 "Its link with relay {} was late, and nobody can tell at which end. Both rest if \
                  that goes on, so look for a speed limit or other traffic on this relay's line, \

@@ -16,11 +16,8 @@ pub struct Totals {
     pub exit_batches: u64,
     pub exit_packets: u64,
     pub exit_bytes: u64,
+    /// Gateways' questions that it has had no answer to, or no room for.
     pub declined: u64,
-    /// Phones that its door had no room for.
-    pub turned_away: u64,
-    /// Packets that phones gave this relay as a door.
-    pub door_packets: u64,
     /// The times that one of its links was late with a step, by its own timer.
     pub notices: u64,
     pub refusals: u64,

@@ -65,7 +65,7 @@ impl Bulletins {
             self.warned = (epoch, signed.body.troubled.clone());
             self.next_push = now + params.round() / PUSHES_A_ROUND;
             let message = codec::encode(&Message::Bulletin(signed.clone()));
-            station.running_relays().for_each(|relay| io.send(relay, message.clone()));
+            station.bulletin_readers().for_each(|reader| io.send(reader, message.clone()));
         }
         self.last = Some(signed);
         station.follower.post_bulletin(self.last.clone());

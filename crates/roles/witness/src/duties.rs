@@ -70,10 +70,6 @@ impl Witness {
             for _ in 0..SERVED_A_POLL {
                 let Some(waiting) = self.port.next(kind, cost, io.now.steady) else { break };
                 let id = waiting.id;
-                if let Kind::Copy = kind {
-                    self.port.send_copy(id, &waiting.request, &mut self.station, io);
-                    continue;
-                }
                 let response = self.respond(waiting, io);
                 self.route(io);
                 match response {

@@ -1,6 +1,6 @@
 //! The witness: an authority's face to the public, and the network's investigator.
 //!
-//! It tells servers the time and the directory, sends loops, takes complaints at a mailbox of its
+//! It is also one of its seat's gateways. It tells servers the time and the directory, sends loops, takes complaints at a mailbox of its
 //! own, pursues batches that are in doubt, and hands its authority only what it has checked.
 //! `docs/spec/isolation.md` gives the rules, and the limit on every queue.
 //!
@@ -16,6 +16,7 @@ mod crowd;
 mod duties;
 mod event;
 mod examiner;
+mod forwarded;
 mod freight;
 mod listings;
 mod loops;
@@ -33,6 +34,7 @@ mod troubles;
 use lanternwire_directory::Liaison;
 use lanternwire_evidence::Conviction;
 use lanternwire_follower::Follower;
+use lanternwire_gateway::{Caller, Service};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_protocol::{Epoch, Identity, Network, Seat};
 
@@ -43,6 +45,7 @@ use charges::Charges;
 pub use charges::closures::{Cause, Closed, Closing, Health};
 use event::Events;
 use examiner::Examiner;
+use forwarded::Forwarded;
 use freight::Freight;
 use listings::Listings;
 use loops::Loops;
@@ -69,8 +72,10 @@ pub struct Witness {
     station: Station,
     /// What each other server may cost.
     accounts: Accounts,
-    /// The public's requests, waiting their turn.
+    gateway: Service,
+    /// The public's other requests, waiting their turn, and those of them that came by a link.
     port: Port,
+    forwarded: Forwarded,
     mailbox: Mailbox,
     loops: Loops,
     /// Fetches trails, and examines packets against them.
@@ -103,7 +108,9 @@ impl Witness {
         let mut witness = Self {
             station,
             accounts: Accounts::new(&params),
+            gateway: Service::new(identity.clone(), None),
             port: Port::new(),
+            forwarded: Forwarded::default(),
             mailbox: Mailbox::new(params, identity),
             loops: Loops::new(network.clone(), io.disk),
             examiner: Examiner::new(&params),
@@ -126,6 +133,15 @@ impl Witness {
 
     pub fn follower(&self) -> &Follower {
         &self.station.follower
+    }
+
+    /// Sends new callers to other gateways, and finishes the requests that it holds.
+    pub fn drain(&mut self) {
+        self.gateway.drain();
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.gateway.is_drained()
     }
 
     /// The newest document, and the archive.
@@ -159,7 +175,7 @@ impl Witness {
         &mut self.station.liaison
     }
 
-    /// Lists what has closed, and tells every relay at once.
+    /// Lists what has closed, and tells every relay and gateway at once.
     fn mind_listings(&mut self, io: &mut Io) -> Duration {
         let is_behind = self.is_behind(io);
         let Self { listings, station, charges, .. } = self;
@@ -196,22 +212,29 @@ impl Witness {
 
 impl Machine for Witness {
     fn handle(&mut self, input: Input, io: &mut Io) {
+        let before = io.actions.len();
         self.keep_time(io);
         match input {
             Input::Peer { from, bytes } => self.take_message(from, bytes, io),
-            Input::Request { request, origin, bytes, .. } => {
-                self.port.receive(request, origin, &bytes, &mut self.station, io)
+            Input::Credential { from, bytes } => {
+                self.station.follower.take_credential(from, &bytes, io)
+            }
+            Input::Request { request, origin, crowded, bytes } => {
+                let caller = Caller { request, origin, crowded };
+                if self.gateway.take(caller, &bytes, &mut self.station.follower, io).is_some() {
+                    self.port.receive(request, origin, &bytes, &mut self.station, io)
+                }
             }
             Input::Reply { call, bytes } => {
                 self.station.follower.hear_reply(call, &bytes, io);
                 if self.station.liaison.hear_reply(call, &bytes, io).is_some() {
                     self.take_document(io);
                 }
-                self.hear_door(call, Some(&bytes), io)
+                self.hear_gateway(call, Some(&bytes), io)
             }
             Input::Ended { call } => {
                 self.station.liaison.hear_end(call, io);
-                self.hear_door(call, None, io)
+                self.hear_gateway(call, None, io)
             }
             Input::Underway { peer, leaving: false, .. } => self.freight.moved(peer, io.now.awake),
             Input::Rate { .. }
@@ -221,9 +244,11 @@ impl Machine for Witness {
             | Input::Done(_) => {}
         }
         self.route(io);
+        self.forwarded.send_back(&mut io.actions[before..]);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        let before = io.actions.len();
         self.keep_time(io);
         self.station.stalls.note_poll();
         self.wall_error_ms = self.station.follower.clock().wall_error_ms(io.now);
@@ -238,9 +263,11 @@ impl Machine for Witness {
             self.mind_listings(io),
             self.station.liaison.poll(self.station.follower.clock().agreed(io.now), io),
             self.station.follower.poll(io),
+            self.gateway.poll(&mut self.station.follower, io),
             stalls::LONGEST_WAIT,
         ];
         self.charges.save(io.disk);
+        self.forwarded.send_back(&mut io.actions[before..]);
         let wait = waits.into_iter().min().unwrap_or_default();
         self.strain.polled(io.now.awake, wait);
         wait

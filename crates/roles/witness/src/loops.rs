@@ -153,17 +153,15 @@ impl Loops {
                     continue;
                 }
                 let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
-                let (roster, path, is_wary) = (roster.clone(), Duration::ZERO, self.is_crowded);
-                let sender = Sender { number: lane.into(), home: None, strays: false };
+                let (roster, sure_path) = (roster.clone(), Duration::ZERO);
+                let sender = Sender { number: 0, home: None, strays: false };
                 let plan = Plan {
                     sender,
                     roster,
                     round,
                     ends,
                     group,
-                    path,
-                    sure_path: path,
-                    is_wary,
+                    sure_path,
                     is_waking: false,
                     ride: None,
                 };
@@ -216,7 +214,7 @@ impl Loops {
         roster.params.witness_loops_in(largest, roster.seats.len())
     }
 
-    /// Uploads the loops that are ready, and has those built that doors are waiting for. Says when
+    /// Uploads the loops that are ready, and has those built that gateways are waiting for. Says when
     /// it may build more, if any wait for that.
     fn send(&mut self, follower: &Follower, io: &mut Io) -> Option<Steady> {
         for (id, sent) in self.outstanding.prepared()? {
@@ -283,7 +281,9 @@ impl Loops {
     fn take_reports(&mut self) -> Vec<Sign> {
         let mut signs = Vec::new();
         while let Some((id, (aim, entry), report)) = self.caller.report() {
-            if let Report::Stopped | Report::Over(End::Lost | End::Full | End::Crowded) = report {
+            if let Report::Stopped
+            | Report::Over(End::Lost | End::Full | End::Crowded | End::Unheard) = report
+            {
                 self.troubles.note_trouble(aim, id);
             }
             if let Report::Over(end) = &report {
@@ -305,7 +305,9 @@ impl Loops {
                     }
                     self.flying.insert(id, Loop { sent, receipt, due });
                 }
-                Report::Over(End::Full | End::Crowded) => _ = self.full[0].insert(entry),
+                Report::Over(End::Full | End::Crowded | End::Unheard) => {
+                    _ = self.full[0].insert(entry)
+                }
                 Report::Over(end) => {
                     let Some(Loop { sent, receipt, .. }) = self.flying.remove(&id) else {
                         continue;
@@ -321,7 +323,7 @@ impl Loops {
                     signs.extend(match end {
                         End::Answered(_, answered) => Some(self.open(sent, receipt, answered)),
                         End::Failed(..) => Some(Sign::Missing(sent, Box::new(receipt))),
-                        End::Lost | End::Full | End::Crowded | End::Left(_) => None,
+                        End::Lost | End::Full | End::Crowded | End::Unheard | End::Left(_) => None,
                     });
                 }
                 Report::Stopped

@@ -1,4 +1,4 @@
-//! The public port.
+//! The public's requests that are for the witness itself, from its own gateway or its seat's others.
 //!
 //! Whatever can be refused for free is refused at once. Each costly kind of request waits in a
 //! fair queue of its own and is served at its own rate, so a flood of one kind delays no other,
@@ -11,7 +11,7 @@ use lanternwire_machine::{
     Bytes, Duration, FairQueue, Io, Metered, Origin, Rate, RequestId, Steady,
 };
 use lanternwire_protocol::wire::{Decline, Request};
-use lanternwire_protocol::{Evidence, Hop, Signed, codec};
+use lanternwire_protocol::{Evidence, Hop, codec};
 
 use crate::BURST;
 use crate::station::Station;
@@ -25,8 +25,6 @@ const TRAIL_BYTES: usize = 160 << 10;
 /// The requests of one address that may be waiting for a trail to be fetched. Its others stay in the
 /// queue, where addresses take turns.
 const READS_AN_ADDRESS: usize = 4;
-/// A directory or the keys count as one request for each piece of this size that they begin.
-const COPY_BYTES: usize = 16 << 10;
 
 pub struct Waiting {
     pub id: RequestId,
@@ -78,8 +76,6 @@ pub enum Kind {
     Trail,
     Change,
     Document,
-    /// Of a directory that is in memory, or of the keys.
-    Copy,
 }
 
 impl Port {
@@ -96,7 +92,7 @@ impl Port {
         }
     }
 
-    /// Answers a request that costs nothing, and queues any other.
+    /// Refuses a request if that costs nothing, and otherwise queues it.
     pub fn receive(
         &mut self,
         id: RequestId,
@@ -114,25 +110,11 @@ impl Port {
             return io.finish(id, station.follower.decline(Decline::Invalid, io.now));
         };
         // Servers make these too, and may be cut off together with this one.
-        let is_phones = !matches!(
-            request,
-            Request::Status | Request::Directory(_) | Request::Document(_) | Request::Announce(_)
-        );
+        let is_phones =
+            !matches!(request, Request::Directory(_) | Request::Document(_) | Request::Announce(_));
         station.signs_of_life += u64::from(is_phones);
-        if matches!(request, Request::Status | Request::Time)
-            && let Some(response) = station.follower.answer(&request, io.now)
-        {
-            return io.finish(id, response);
-        }
-        if let Request::SignedTime(nonce) = request {
-            let sign = |reading| Signed::new(reading, &station.identity);
-            return io.finish(id, station.follower.signed_time(nonce, sign, io.now));
-        }
-        let copies = &self.counters[Kind::Copy as usize];
-        let may_copy = copies.queue.is_empty() && copies.rate.has_room(io.now.steady);
         match Kind::of(&request, station) {
             Err(why) => io.finish(id, station.follower.decline(why, io.now)),
-            Ok(Kind::Copy) if may_copy => self.send_copy(id, &request, station, io),
             Ok(kind) => {
                 self.readers.is_stuck &= kind != Kind::Trail;
                 if let Some(Waiting { id, .. }) =
@@ -162,21 +144,6 @@ impl Port {
         waits.min().unwrap_or(Duration::MAX)
     }
 
-    pub fn send_copy(
-        &mut self,
-        id: RequestId,
-        request: &Request,
-        station: &mut Station,
-        io: &mut Io,
-    ) {
-        let copy = station.follower.answer(request, io.now);
-        let copy = copy.unwrap_or_else(|| station.follower.decline(Decline::Invalid, io.now));
-        self.counters[Kind::Copy as usize]
-            .rate
-            .spend(copy.len().div_ceil(COPY_BYTES), io.now.steady);
-        io.finish(id, copy);
-    }
-
     /// A large trail counts as several, since a request for one is a few bytes.
     pub fn send_trail(
         &mut self,
@@ -201,11 +168,10 @@ impl Port {
 
 impl Kind {
     /// The number of each that is served in a second.
-    const RATES: [u64; 8] = [10_000, 2000, 1000, 1000, 200, 20, 200, 2000];
+    const RATES: [u64; 7] = [10_000, 2000, 1000, 1000, 200, 20, 200];
     /// Those that give a failed batch its verdict, and the rest.
     pub const FOR_BATCHES: [Self; 3] = [Self::Verdict, Self::Inquiry, Self::Showing];
-    pub const FOR_ANYONE: [Self; 5] =
-        [Self::Proof, Self::Trail, Self::Change, Self::Document, Self::Copy];
+    pub const FOR_ANYONE: [Self; 4] = [Self::Proof, Self::Trail, Self::Change, Self::Document];
 
     /// The free checks.
     fn of(request: &Request, Station { follower, round, .. }: &Station) -> Result<Self, Decline> {
@@ -230,12 +196,6 @@ impl Kind {
             | Request::Announce(_)
             | Request::CaughtUp(_)
             | Request::Versions => Ok(Self::Change),
-            Request::Directory(Some(epoch)) if follower.roster(*epoch).is_some() => Ok(Self::Copy),
-            Request::Directory(None)
-            | Request::DirectoryAfter(_)
-            | Request::Keys
-            | Request::KeysSince(_)
-            | Request::KeysWith(_) => Ok(Self::Copy),
             Request::Document(epoch) | Request::Directory(Some(epoch)) => (*epoch
                 <= follower.newest().epoch)
                 .then_some(Self::Document)

@@ -2,9 +2,9 @@
 
 use lanternwire_directory::BadChange;
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Bytes, CallId, Io, NodeId};
+use lanternwire_machine::{Bytes, CallId, Io, NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{Evidence, Standing, bulk};
+use lanternwire_protocol::{Evidence, FromGateway, Standing, bulk};
 
 use crate::Witness;
 use crate::accounts::Spending;
@@ -26,7 +26,16 @@ impl Witness {
             return;
         };
         let Some(message) = station.follower.handle(from, message, io) else { return };
+        let Some(message) = self.gateway.hear(from, message, &mut station.follower, io) else {
+            return;
+        };
         match message {
+            Message::FromGateway(FromGateway::Forward { number, origin, request })
+                if station.is_own_gateway(from) =>
+            {
+                let id = self.forwarded.open(from, number);
+                self.port.receive(id, Origin(origin), &request, station, io);
+            }
             Message::Ping(ping) if accounts.allow(from, Spending::Pings, station) => {
                 station.answer_ping(from, &ping, self.bulletins.last.clone(), &self.loops, io);
                 station.liaison.heard(from, *ping, io);
@@ -115,7 +124,7 @@ impl Witness {
         }
     }
 
-    pub(crate) fn hear_door(&mut self, call: CallId, bytes: Option<&[u8]>, io: &mut Io) {
+    pub(crate) fn hear_gateway(&mut self, call: CallId, bytes: Option<&[u8]>, io: &mut Io) {
         self.loops.reply(call, bytes, io).into_iter().for_each(|sign| self.read_sign(sign, io));
     }
 

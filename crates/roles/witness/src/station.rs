@@ -168,9 +168,16 @@ impl Station {
             2 * placed.iter().filter(|one| late.contains(&one.id)).count() > placed.len();
     }
 
-    /// The relays that have lately pinged, placed or not.
-    pub fn running_relays(&self) -> impl Iterator<Item = NodeId> {
-        self.pinged.keys().copied().filter(|id| self.standing(*id) != Standing::Unknown)
+    /// The relays, placed or not, and the gateways that have lately pinged.
+    pub fn bulletin_readers(&self) -> impl Iterator<Item = NodeId> {
+        let is_gateway = |id| self.follower.gateways_seat(id).is_some();
+        let all = self.pinged.keys().copied();
+        all.filter(move |id| self.standing(*id) != Standing::Unknown || is_gateway(*id))
+    }
+
+    pub fn is_own_gateway(&self, id: NodeId) -> bool {
+        let seat = |id| self.follower.gateways_seat(id);
+        seat(id).is_some() && seat(id) == seat(self.identity.id())
     }
 
     /// Notes a ping, even one that goes unanswered. Returns for how long its sender had been missed.

@@ -55,6 +55,8 @@ pub struct Status {
     pub carried: u64,
     pub silences: u64,
     pub closings: Vec<Closed>,
+    #[serde(flatten)]
+    pub gateway: lanternwire_gateway::Totals,
 }
 
 impl Witness {
@@ -127,6 +129,7 @@ impl Witness {
             cuts: charges.cuts + cases.losses,
             carried: cases.carried,
             silences: cases.silences,
+            gateway: self.gateway.totals(),
             closings: charges.closures.history(),
         }
     }

@@ -64,6 +64,10 @@ pub fn is_opaque(bytes: &[u8]) -> bool {
     matches!(bytes, [VERSION, SLICE | PRIVATE | FROM_GATEWAY | TO_GATEWAY | FORWARDED, ..])
 }
 
+pub fn is_from_gateway(bytes: &[u8]) -> bool {
+    matches!(bytes, [VERSION, FROM_GATEWAY, ..])
+}
+
 /// The batch that the first bytes of an encoded batch or slice claim to belong to.
 pub fn batch_of(head: &[u8]) -> Option<BatchId> {
     let ([VERSION, BATCH, _, _, _, _, receipt @ ..] | [VERSION, SLICE, receipt @ ..]) = head else {

@@ -164,6 +164,16 @@ impl Directory {
         vec![seat.body.witness_site()]
     }
 
+    /// The ways to every seat: its gateways, and its witness, in case those are gone.
+    pub fn all_sites(&self) -> Vec<Site> {
+        let sites = self.seats.iter().flat_map(|seat| {
+            let (listed, own) = (self.sites_of(seat), seat.body.witness_site());
+            let own = (!listed.contains(&own)).then_some(own);
+            listed.into_iter().chain(own)
+        });
+        sites.collect()
+    }
+
     /// Every relay that it lists: the placed ones, cascade by cascade, and then the rest.
     pub fn relays(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> + Clone {
         let placed = self.cascades.as_flattened().iter().map(|one| (one.id, &one.endpoint));

@@ -38,8 +38,8 @@ pub enum FromGateway {
     WantCredit(BatchId),
     /// To the entry.
     Requests(BatchId, Requests),
-    /// To the second hop: its callers have used up its credit.
-    OutOfCredit(BatchId),
+    /// To the second hop: its callers have used up its credit, with this many packets so far.
+    OutOfCredit(BatchId, u32),
     /// An encoded [`Request`](crate::wire::Request), for its own seat's witness or for a relay. Only the
     /// witness is given an `origin`, by which callers take turns.
     Forward { number: u64, origin: u64, request: Bytes },

@@ -75,7 +75,7 @@ impl Seat {
     }
 }
 
-/// A server that has both a port for other servers and a port for the public.
+/// Where a server takes links and, if it is a witness, the public's requests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Endpoint {
     pub peers: Address,
@@ -83,6 +83,11 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// A relay has no public port.
+    pub fn of_relay(peers: Address) -> Self {
+        Self { peers, public_port: 0 }
+    }
+
     pub fn public(&self) -> Address {
         Address { host: self.peers.host.clone(), port: self.public_port }
     }

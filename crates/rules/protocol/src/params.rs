@@ -221,6 +221,11 @@ impl Params {
         Duration::from_millis(self.round_ms.saturating_mul(count))
     }
 
+    /// What an entry takes at most in a round of this `room`, since gateways can't keep exactly to their credit.
+    pub fn most_taken(&self, room: usize) -> usize {
+        self.max_packets(0).min(room * 5 / 4 + 100)
+    }
+
     pub fn schedule(&self) -> Schedule {
         Schedule::new(self.round(), self.least_line)
     }

@@ -141,8 +141,14 @@ pub struct Fared {
 /// Anyone to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Answered by [`Response::Present`].
+    /// Answered by [`Response::Present`], with no placard.
     Present,
+    /// The same, with the placard of this round's cascade of this number. `Status` comes first if the
+    /// gateway must wait for that.
+    Offer {
+        round: Round,
+        cascade: u16,
+    },
     /// With a nonce. Answered by [`Response::Time`].
     Time([u8; 16]),
     /// The newest directory, or one epoch's.
@@ -252,29 +258,22 @@ pub enum Response {
     Declined(Decline, Status),
 }
 
+/// Whether an encoded response is a [`Response::Declined`], without decoding a long one.
+pub fn is_declined(response: &[u8]) -> bool {
+    response.len() <= 32 && matches!(crate::codec::decode(response), Ok(Response::Declined(..)))
+}
+
 /// All that a sender needs to choose its batch. A cache may have held it for a second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Present {
     pub status: Status,
+    /// The epoch that runs the round in question.
+    pub epoch: Epoch,
     /// Recent ones of enough seats to include an honest one, or none.
     #[borsh(deserialize_with = "crate::codec::at_most::<{ crate::MAX_AUTHORITIES }, _, _>")]
     pub bulletins: Vec<Signed<Bulletin>>,
-    /// This round's and the next's.
-    #[borsh(deserialize_with = "crate::codec::at_most::<2, _, _>")]
-    pub rounds: Vec<Outlook>,
-    /// In answer to an upload: the entry's word on why the packet can't join its batch.
+    /// There need be none if the bulletins list its cascade, or the sender's directory is old.
     pub placard: Option<Signed<Placard>>,
-}
-
-/// A gateway's word on one round. A false one only has a packet refused.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Outlook {
-    pub round: Round,
-    /// The epoch that runs it.
-    pub epoch: Epoch,
-    /// How many batches each cascade's entry has offered, or 0 if that is not known.
-    #[borsh(deserialize_with = "crate::codec::at_most::<{ BatchId::MAX_CASCADES }, _, _>")]
-    pub parts: Vec<u8>,
 }
 
 /// A seat's word on the time, for which no recording can stand in.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternwire_machine::{Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
+use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{
@@ -165,7 +165,7 @@ impl Phones {
             ride_timers: Timers::default(),
             config,
             view,
-            calendar: Calendar::new(cohorts, io.rng),
+            calendar: Calendar::new(cohorts),
             inquiries: Inquiries::new(INQUIRY_CALLS),
             searches: Searches::new(SEARCH_CALLS),
             exits: ExitChecks::new(EXIT_CALLS),
@@ -188,9 +188,9 @@ impl Phones {
         self.awake = Box::new(awake);
     }
 
-    /// Hangs up the call that a phone keeps between its slots, as going to sleep does.
+    /// Closes the connection that a phone keeps between its slots, as going to sleep does.
     pub fn hang_up(&mut self, phone: PhoneId, io: &mut Io) {
-        self.flights.caller.release(phone.0, io);
+        io.actions.push(Action::EndSession(self.calendar.sender(phone).session()));
     }
 
     pub fn events(&mut self) -> std::vec::Drain<'_, Event> {
@@ -315,7 +315,7 @@ impl Phones {
                 self.calendar.note_path(PhoneId(0), took, self.view.params());
             }
         } else {
-            self.hear_door(call, response, io);
+            self.hear_gateway(call, response, io);
         }
         self.take_reports(io);
         self.save_complaints(io);
@@ -347,6 +347,7 @@ impl Machine for Phones {
             }
             Input::Ended { call } => self.reply(call, None, io),
             Input::Peer { .. }
+            | Input::Credential { .. }
             | Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }

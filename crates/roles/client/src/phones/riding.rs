@@ -26,19 +26,18 @@ impl Phones {
         let (phone, group) = (slot.phone, calendar.cohort(slot.phone).group(&roster.params));
         let (path, usual) = (calendar.path(phone), calendar.sender(phone));
         // Its home may be why the try that is still open has brought nothing.
-        let sender = Sender { strays: usual.strays || journey.open_tries > 0, ..usual };
+        let sender = Sender { strays: journey.open_tries > 0, ..usual };
         journey.is_accepted = false;
         journey.open_tries += 1;
         if ride < Ride::last(&roster) {
             let overdue = clock.at(round + 1, io.rng.random_range(Schedule::RIDES));
             self.ride_timers.set(overdue + path / 2, attempt);
         }
-        let (is_wary, is_waking) = (calendar.is_wary(phone), calendar.is_waking(phone));
+        let is_waking = calendar.is_waking(phone);
         let ends = clock.at(round + 1, 0);
         let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
         let sure_path = calendar.sure_path(phone);
-        let plan =
-            Plan { sender, roster, round, ends, group, path, sure_path, is_wary, is_waking, ride };
+        let plan = Plan { sender, roster, round, ends, group, sure_path, is_waking, ride };
         self.flights.begin(attempt, cargo, plan, io);
     }
 
@@ -46,7 +45,7 @@ impl Phones {
     pub(super) fn plan_ride(&mut self, attempt: Attempt, io: &mut Io) -> Option<()> {
         let (Slot { phone, round }, clock) = (attempt.slot, self.view.clock?);
         let last = Ride::last(self.view.directories.running_for(phone, round + 1)?);
-        let lead = self.view.params().schedule().lead(self.calendar.path(phone), false);
+        let lead = self.view.params().schedule().lead(self.calendar.path(phone));
         let journey = self.journeys.get_mut(&attempt.slot)?;
         let calls = journey.plan(attempt, (last, lead), (&clock, io.now.steady), io.rng)?;
         self.ride_timers.set(calls, attempt);

@@ -2,7 +2,7 @@
 
 use lanternwire_caller::{Accepted, End, Report};
 use lanternwire_machine::{CallId, Io};
-use lanternwire_protocol::wire::{Answered, Response};
+use lanternwire_protocol::wire::{Answered, Response, TryKind};
 use lanternwire_protocol::{HOPS, Hop, Schedule, Verdict, Vouchers};
 
 use super::Phones;
@@ -11,15 +11,14 @@ use crate::clock::Clock;
 use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
-use crate::post::{Heard, reload};
+use crate::post::Heard;
 use crate::rides::{Attempt, Journey};
-use crate::{Ending, Event, PhoneId, Slot};
+use crate::{Ending, Event, Slot};
 
 impl Phones {
     pub(super) fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
         let now = io.now.steady;
-        let has_untried = |phone: PhoneId| self.flights.caller.has_untried(phone.0);
-        self.calendar.advance(clock, self.view.params(), has_untried, now, io.rng);
+        self.calendar.advance(clock, self.view.params(), now, io.rng);
         while let Some((slot, due)) = self.calendar.pop(now) {
             let (Slot { round, phone }, busy) = (slot, self.post.is_busy(slot.phone));
             if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
@@ -43,14 +42,19 @@ impl Phones {
             self.totals.offered += 1;
             self.unsaved = true;
             self.events.insert(before, Event::Offered(slot));
-            self.calendar.take(slot);
+            self.calendar.take(slot, io.rng);
             self.journeys.insert(slot, Journey::new(due, cargo.spare()));
             self.begin_try((Attempt::first(slot), cargo), roster, clock, io);
         }
     }
 
-    /// Takes one of a door's responses. A directory is the phone's, and the rest its try's.
-    pub(super) fn hear_door(&mut self, call: CallId, mut response: Option<Response>, io: &mut Io) {
+    /// Takes one of a gateway's responses. A directory is the phone's, and the rest its try's.
+    pub(super) fn hear_gateway(
+        &mut self,
+        call: CallId,
+        mut response: Option<Response>,
+        io: &mut Io,
+    ) {
         let caller = &mut self.flights.caller;
         let is_update = |one: &mut _| matches!(one, Response::Delta(_) | Response::Directory(_));
         let Some(update) = response.take_if(is_update) else {
@@ -86,16 +90,9 @@ impl Phones {
                 Report::Path(took) => self.calendar.note_path(slot.phone, took, self.view.params()),
                 Report::Status(status, asked) => self.view.hear(&status, asked, now),
                 Report::Signed(news) => self.view.hear_witnesses(&news, now),
-                Report::Invited(batch, roster, has_moved) => {
+                Report::Invited(batch, roster, kind) => {
                     self.calendar.note_invited(slot.phone);
-                    if let Some(flight) = self.flights.get(attempt).filter(|one| one.is_built)
-                        && let Some(journey) = self.journeys.get(&slot)
-                    {
-                        flight
-                            .cargo
-                            .replace(reload(&journey.spare, context!(self, slot.phone, io.rng)));
-                    }
-                    self.flights.invited(attempt, batch, roster, has_moved)
+                    self.flights.invited(attempt, batch, roster, kind != TryKind::Own)
                 }
                 Report::Accepted(Accepted { sent, .. }, acceptance) => {
                     self.totals.accepted += 1;
@@ -110,8 +107,8 @@ impl Phones {
                     self.post.accepted(&mut flight.cargo, context!(self, slot.phone, io.rng));
                 }
                 Report::Stopped => _ = self.plan_ride(attempt, io),
-                Report::Overdue(accepted, has_call, doors) => {
-                    self.events.push(Event::Overdue { sent: accepted.sent.clone(), doors });
+                Report::Overdue(accepted, has_call, seats) => {
+                    self.events.push(Event::Overdue { sent: accepted.sent.clone(), seats });
                     // Its verdict may take longer than the next slot can wait.
                     if let Some(Flight { cargo, .. }) = self.flights.get(attempt) {
                         self.post.settle(cargo, Heard::Nothing, context!(self, slot.phone, io.rng));
@@ -133,11 +130,11 @@ impl Phones {
         saved.keep(self.flights.late(self.round), io.disk);
     }
 
-    fn close(&mut self, attempt @ Attempt { slot, ride }: Attempt, end: End, io: &mut Io) {
+    fn close(&mut self, attempt @ Attempt { slot, .. }: Attempt, end: End, io: &mut Io) {
         let Some(mut flight) = self.flights.remove(attempt) else { return };
         (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
-        if ride == 0 {
-            self.calendar.note_end(slot.phone, &end);
+        if matches!(end, End::Unheard) {
+            self.view.note_unheard();
         }
         let allowance = self.calendar.rides(slot.phone);
         allowance.note_end(attempt, &end);
@@ -148,7 +145,7 @@ impl Phones {
         }
         self.inquiries.withdraw(attempt, io);
         let ended = match end {
-            End::Lost | End::Full | End::Crowded => None,
+            End::Lost | End::Full | End::Crowded | End::Unheard => None,
             End::Answered(one, answered) => {
                 Some((one.sent.clone(), self.open_answer(attempt, &mut flight, one, *answered, io)))
             }

@@ -20,7 +20,7 @@ struct Given {
     is_withdrawn: bool,
 }
 
-/// Whether a grant is of under half of the usual room. Only a swamped relay has reason for that.
+/// Whether a grant is of under half of the usual room. No honest relay grants so little.
 pub fn is_narrow(grant: &Grant, params: &Params) -> bool {
     2 * (grant.room as usize) < usual_room(params)
 }

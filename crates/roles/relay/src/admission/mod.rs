@@ -1,5 +1,5 @@
 //! Which rounds a cascade takes: each hop's grants and drain, the entry's placards, and at the entry
-//! the packets that it gathers. See "Grants" in `docs/spec/rounds.md`, and `docs/spec/doors.md`.
+//! the packets that it gathers. See "Grants" in `docs/spec/rounds.md`, and `docs/spec/gateways.md`.
 //!
 //! Invariant: a round opens only with a grant from all five, so a hop that is dead, leaving, or
 //! knows of a lie closes its cascade by saying nothing.
@@ -13,17 +13,17 @@ mod rounds;
 use lanternwire_machine::{Duration, NodeId, Steady};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    BatchId, Drain, Grant, Hop, Placard, Round, Says, Schedule, Signed, Step,
+    BatchId, Drain, Grant, Hop, Placard, Requests, Round, Says, Schedule, Signed, Step,
 };
 
 use self::board::Board;
-pub use self::entry::Ending;
 use self::entry::Entry;
+pub use self::entry::{Ending, Sender};
 use self::grants::{Grants, is_narrow};
 pub use self::parts::LaneLoad;
 pub use self::rounds::Closing;
 use crate::node::{Cx, Place};
-use crate::signal::{Body, Requests};
+use crate::signal::Body;
 
 pub struct Admission {
     place: Place,
@@ -203,19 +203,19 @@ impl Admission {
         self.board.post(placard);
     }
 
-    pub fn take_knock(&mut self, door: NodeId, round: Round, cx: &mut Cx) {
+    pub fn give_credit(&mut self, to: Sender, round: Round, cx: &mut Cx) {
         if let Some((entry, posted)) = self.entry.as_mut().zip(self.board.placard(round)) {
-            entry.take_knock(door, posted, &self.place, cx);
+            entry.give_credit(to, posted, cx);
         }
     }
 
-    pub fn take_requests(&mut self, door: NodeId, first: BatchId, requests: Requests, cx: &mut Cx) {
+    pub fn take_requests(&mut self, from: Sender, first: BatchId, requests: Requests, cx: &mut Cx) {
         if let Some(entry) = &mut self.entry {
-            entry.take_requests(door, first, requests, cx);
+            entry.take_requests(from, first, requests, cx);
         }
     }
 
-    /// When an entry next looks at what doors have sent.
+    /// When an entry next looks at what gateways have sent.
     pub fn next_step(&self) -> Option<Steady> {
         self.entry.as_ref().map(|entry| entry.next_step)
     }
@@ -227,8 +227,8 @@ impl Admission {
         }
     }
 
-    /// Tells doors that their batches are moving, if this is their entry.
-    pub fn tell_doors(&mut self, has_step: impl Fn(&BatchId, Step) -> bool, cx: &mut Cx) {
+    /// Tells gateways that their batches are moving, if this is their entry.
+    pub fn tell_gateways(&mut self, has_step: impl Fn(&BatchId, Step) -> bool, cx: &mut Cx) {
         if let Some(entry) = &mut self.entry {
             entry.follow(has_step, cx);
         }

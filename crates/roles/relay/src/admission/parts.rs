@@ -1,4 +1,4 @@
-//! In how many batches an entry takes a round. See "Parts" in `docs/spec/doors.md`.
+//! In how many batches an entry takes a round. See "Parts" in `docs/spec/gateways.md`.
 //!
 //! Each packet is built for its part, so the entry must choose before the round's first slot. It
 //! goes by what one lane has lately brought, and by the lanes that the directory gives it.
@@ -6,11 +6,10 @@
 use std::collections::VecDeque;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::{GROUPS, Group, Order, Round};
+use lanternwire_protocol::{GROUPS, Group, HOPS, Order, Round};
 
 use super::Admission;
 use crate::node::Cx;
-use crate::routes::lanes_of;
 
 /// A lane is cut into more than `QUICK_PARTS` only once this many rounds in a row would have filled
 /// them. So a shorter flood leaves every phone a third of its lane.
@@ -25,8 +24,6 @@ const UPLOAD: Duration = Duration::from_millis(300);
 pub struct LaneLoad {
     /// The newest first.
     rounds: VecDeque<(Round, usize)>,
-    /// What its own door had passed on when this round began.
-    door_packets: u64,
 }
 
 impl LaneLoad {
@@ -38,19 +35,6 @@ impl LaneLoad {
     fn note(&mut self, round: Round, load: usize) {
         self.rounds.retain(|(of, _)| *of < round && round < *of + LOAD_ROUNDS);
         self.rounds.push_front((round, load));
-    }
-
-    /// Once a round, reckons the last one's from this relay's door, so that a new entry has something
-    /// to go by. An entry then counts for itself.
-    pub fn sample_door(cx: &mut Cx) {
-        let (last, all) = (cx.round - 1, cx.node.totals.door_packets);
-        let packets = all - std::mem::replace(&mut cx.node.room.lane.door_packets, all);
-        let doors = cx.node.follower.running(last).doors();
-        let lanes = doors.lanes_of(cx.node.signer.id());
-        let share: f64 = lanes.map(|lane| 1.0 / doors.of(lane).count() as f64).sum();
-        if packets > 0 && share > 0.0 {
-            cx.node.room.lane.note(last, (packets as f64 / share) as usize);
-        }
     }
 
     /// The most parts of `least` packets that these lanes will fill, within `room`. `running` is what
@@ -77,23 +61,30 @@ impl Admission {
         cx.node.room.lane.parts(running, lanes, room, cx.node.part_packets)
     }
 
-    /// Once a round.
+    /// Once a round. The other hops go by what they have carried, so that a new entry has something to go by.
     pub(super) fn count_last_round(&self, cx: &mut Cx) {
-        if let Some(load) = self.lane_load(cx.round - 1, cx) {
-            cx.node.room.lane.note(cx.round - 1, load);
+        let (last, roster) = (cx.round - 1, &self.place.roster);
+        let carried = || {
+            let added = HOPS * roster.params.noise_for(roster.mailbox_count().into());
+            let packets = cx.node.room.carried_in(last - 1)?.saturating_sub(added);
+            let is_later_hop = self.entry.is_none() && self.runs(last - 1);
+            packets.checked_div(self.own_lanes(last - 1).len()).filter(|_| is_later_hop)
+        };
+        if let Some(load) = self.lane_load(last, cx).or_else(carried) {
+            cx.node.room.lane.note(last, load);
         }
     }
 
     /// What each of this entry's own lanes has brought in a round, or will have at its pace so far.
-    /// Rides and the lanes of closed cascades go elsewhere next time, so their doors are left out.
+    /// Rides and the lanes of closed cascades go elsewhere next time, so they are left out.
     fn lane_load(&self, round: Round, cx: &Cx) -> Option<usize> {
-        let (sent, own) = (self.entry.as_ref()?.sent(round)?, self.own_lanes(round));
-        let is_own =
-            |door| lanes_of(door, round, &cx.node.follower).iter().any(|it| own.contains(it));
-        let packets: u32 = sent.filter(|(door, _)| is_own(*door)).map(|(_, packets)| packets).sum();
+        let (packets, own) = (self.entry.as_ref()?.own_packets(round)?, self.own_lanes(round));
         let (params, time) = (cx.params(), cx.node.follower.clock().time(cx.io.now));
         let slots = params.schedule().slots();
-        let first = params.rounds(round.0) + slots.start + UPLOAD.min(params.round() / 12);
+        let first = params.rounds(round.0)
+            + slots.start
+            + UPLOAD.min(params.round() / 12)
+            + params.schedule().bundling() / 2;
         let so_far = time.saturating_sub(first).div_duration_f64(slots.end - slots.start).min(1.0);
         let is_telling = so_far >= 0.5 && self.board.parts(round) > Some(0);
         ((f64::from(packets) / so_far) as usize).checked_div(own.len()).filter(|_| is_telling)

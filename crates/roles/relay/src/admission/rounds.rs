@@ -31,7 +31,7 @@ impl Admission {
         let (next, wait) = (entry.next, entry.step(cx));
         for (round, part) in entry.gathering() {
             let batch = self.place.part(round, part);
-            // Honest doors leave a listed cascade, so a phone that came all the same would be alone.
+            // Honest gateways leave a listed cascade, so a phone that came all the same would be alone.
             let is_listed = cx.node.follower.news(cx.io.now).is_some_and(|one| one.lists(&batch));
             if round < next || is_listed || self.granted_room(round).is_none() {
                 self.post_closed(batch, cx);
@@ -97,7 +97,7 @@ impl Admission {
         }
     }
 
-    /// Shows a placard to the mates and the witnesses. Doors ask for theirs.
+    /// Shows a placard to the mates and the witnesses. Gateways ask for theirs.
     fn post(&mut self, placard: Placard, cx: &mut Cx) -> Signed<Placard> {
         let (batch, placard) = (placard.batch, cx.node.signer.sign(placard));
         for mate in self.place.mates() {

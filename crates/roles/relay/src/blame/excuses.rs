@@ -55,8 +55,7 @@ impl Excuses {
     /// Accounts for the time since the last call.
     pub fn poll(&mut self, vitals: &Vitals, is_cut_off: bool, cx: &Cx) {
         let round = cx.round;
-        let is_full = vitals.was_swamped(round - 1)
-            || cx.node.strain.is_on() && cx.node.room.is_thronged(&cx.params());
+        let is_full = vitals.was_swamped(round - 1) || cx.node.strain.is_on() && cx.is_crowded();
         self.waits.poll(is_cut_off || is_full, vitals.blinked(round - 1), cx);
         if is_cut_off {
             self.hold(round, Ground::CutOff);

@@ -27,7 +27,7 @@ use lanternwire_protocol::{
 
 use self::excuses::Excuses;
 pub use self::ground::{Ground, Plea};
-use self::neglect::Neglect;
+use self::neglect::{Neglect, SpentCredit};
 use self::pleas::{AFTERMATH_ROUNDS, Failure, Pleading, show};
 pub use self::restarts::answer_for_stop;
 use self::rounds::{Rounds, Side};
@@ -35,9 +35,10 @@ use self::spells::{LONG_ROUNDS, Spells};
 pub use self::tally::{Tally, Trouble};
 use self::vitals::Vitals;
 pub use self::waits::Spent;
+use crate::admission::Sender;
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
-use crate::routes::doors_of;
+use crate::room::usual_room;
 use crate::{admission, pipeline};
 
 #[derive(Default)]
@@ -140,7 +141,7 @@ impl Blame {
     pub fn late_with(&self, place: &Place, round: Round, cx: &Cx) -> Option<Hop> {
         let (length, left) =
             (cx.params().round(), cx.node.follower.clock().until(round + 1, cx.io.now));
-        let may_wait = cx.node.is_overloaded() && left > length / 8;
+        let may_wait = cx.is_overloaded() && left > length / 8;
         let grace = if may_wait { length } else { Duration::ZERO };
         let by = Awake(cx.io.now.awake.0.saturating_sub(grace));
         let mut named =
@@ -298,7 +299,7 @@ impl Blame {
         let is_mate = |with: &NodeId| running.is_some_and(|one| one.place.has(*with));
         let late = self.late_rounds.iter().filter(|(_, with)| is_mate(with));
         let late = BTreeSet::from_iter(late.map(|(round, _)| round)).len();
-        cx.node.room.late_rounds = if cx.node.is_overloaded() { late } else { 0 };
+        cx.node.room.late_rounds = if cx.is_overloaded() { late } else { 0 };
         let is_at_stake = self.last_bad.is_some_and(|last| last + Tally::ROUNDS > round);
         self.vitals.mind_cuts(running.is_some() && is_at_stake, &mut cx.node.follower, now);
         let seen = self.vitals.take(&cx.node.follower, now);
@@ -358,7 +359,7 @@ impl Blame {
         let scene = |batch: &BatchId| scenes.clone().find(|one| one.place.carries(batch));
         // A crowd makes sound links late. One that stays so still fills the tally, or loses a batch.
         let counts = |batch: &BatchId| {
-            !cx.node.room.is_crowded
+            !cx.is_crowded()
                 && !is_aftermath(self.mishap, batch.round)
                 && !self.vitals.doubted(batch.round..=batch.round + 2)
                 && scene(batch).is_some_and(|one| !one.is_convicted)
@@ -429,9 +430,6 @@ impl Blame {
         {
             self.count(lost, side, Trouble::Lost);
         }
-        if cx.node.room.is_swamped(&place.roster.params) {
-            self.vitals.swamp(round);
-        }
         let [before, after] = &mut self.company.tallies;
         let at = place.hop.index();
         let before = place.hop.previous().map(|hop| (hop, at - 1, before));
@@ -479,15 +477,11 @@ impl Blame {
             *neglect = Neglect::of(entry);
         }
         // What the entry offers is its own word. This hop would offer about as much as an honest one.
-        let has_room = |round, packets, full: &BTreeSet<NodeId>| {
-            // Callers can take a door's places and bring no packet.
-            let were_crowded = || {
-                let doors = doors_of(&place.batch(round), &place.roster);
-                3 * doors.intersection(full).count() > doors.len()
-            };
-            2 * packets < cx.node.room.packets(params)
+        let (room, seats) = (cx.node.room.packets(params), place.roster.seats.len());
+        let has_room = |round, packets, spent: &SpentCredit| {
+            2 * packets < room
                 && company.rounds.was_clear(round)
-                && (full.is_empty() || !were_crowded())
+                && 3 * spent.seats_past(usual_room(params) / seats / 4) <= seats
         };
         neglect.follow(batches, has_room, (params, round, now.steady));
         if vitals.was_swamped(round) || vitals.is_unsure() {
@@ -505,10 +499,10 @@ impl Blame {
         self.vitals.hear(witness, pong);
     }
 
-    /// A door has told the second hop that it has run out of places.
-    pub fn note_full_door(&mut self, door: NodeId, round: Round, now: Round) {
+    /// A gateway has told the second hop that so many `packets` have used up its credit.
+    pub fn note_spent_credit(&mut self, from: Sender, (round, packets): (Round, u32), now: Round) {
         if round.0.abs_diff(now.0) <= 1 {
-            self.neglect.note_full_door(door, round);
+            self.neglect.note_spent_credit(from, round, packets);
         }
     }
 

@@ -2,21 +2,22 @@
 //!
 //! Only the second hop judges this, and only on rounds whose answers it has itself handed to the
 //! entry. It compares the entry with the others, so that a crowded network or a witness's own line
-//! frames nobody. An entry has other doors in each round, so that one lane's can't either.
+//! frames nobody. Loops go through every seat's gateways, so a few hostile ones can't either.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Duration, NodeId, Now, Steady};
 use lanternwire_protocol::wire::{Fared, Pong, Served};
 use lanternwire_protocol::{Params, Round, Schedule};
 
+use crate::admission::Sender;
 use crate::pipeline::Sighting;
 use crate::room::allowance;
 
 /// An entry is neglectful if, over its last so many rounds or more, under this share of the loops
-/// were answered that would have been elsewhere. If a third of the doors pick on one entry, it loses
-/// a ninth for good, and a third until they have been collected through other doors. A cut too short
+/// were answered that would have been elsewhere. If a third of the seats pick on one entry, it loses
+/// a ninth for good, and a third until they have been collected through other seats. A cut too short
 /// for its pings to show costs it two rounds, if it takes the next placard with it.
 const LIMITS: [(usize, f64); 3] = [(3, 1.0 / 16.0), (6, 1.0 / 3.0), (24, 2.0 / 3.0)];
 /// The other entries may be as bad, or there may be none. A round with room to spare should have this
@@ -44,9 +45,21 @@ pub struct Neglect {
 struct Carried {
     /// The packets of each part, and whether it has gone back.
     parts: BTreeMap<u8, (usize, bool)>,
-    /// The doors that say that they ran out of places.
-    full: BTreeSet<NodeId>,
+    spent: SpentCredit,
     back: Option<Back>,
+}
+
+/// By seat and gateway, the packets with which each says that its credit ran out. Callers can use that
+/// up with packets that join no batch.
+#[derive(Default)]
+pub struct SpentCredit(BTreeMap<NodeId, BTreeMap<NodeId, u32>>);
+
+impl SpentCredit {
+    /// The seats that took this many first. The entry's credit plays no part, or it could make any say so.
+    pub fn seats_past(&self, packets: usize) -> usize {
+        let taken = |seat: &BTreeMap<_, u32>| seat.values().map(|one| *one as usize).sum::<usize>();
+        self.0.values().filter(|seat| taken(seat) >= packets).count()
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -64,11 +77,11 @@ impl Neglect {
     }
 
     /// Notes where the batches stand. `has_room` says whether a round could take more than so many
-    /// packets, though some doors were full.
+    /// packets, though gateways spent so much credit.
     pub fn follow(
         &mut self,
         batches: impl Iterator<Item = Sighting>,
-        has_room: impl Fn(Round, usize, &BTreeSet<NodeId>) -> bool,
+        has_room: impl Fn(Round, usize, &SpentCredit) -> bool,
         (params, round, now): (&Params, Round, Steady),
     ) {
         let first = self.first.max(round - Schedule::JOURNEY_ROUNDS);
@@ -80,18 +93,19 @@ impl Neglect {
                 (carried.back, self.came) = (None, now);
             }
         }
-        for (round, Carried { parts, full, back }) in self.rounds.range_mut(first..) {
+        for (round, Carried { parts, spent, back }) in self.rounds.range_mut(first..) {
             if back.is_none() && !parts.is_empty() && parts.values().all(|(_, is_back)| *is_back) {
                 let packets = parts.values().map(|(packets, _)| packets).sum();
                 let due = now + allowance(params, packets, 0);
-                *back = Some(Back { at: now, due, had_room: has_room(*round, packets, full) });
+                *back = Some(Back { at: now, due, had_room: has_room(*round, packets, spent) });
             }
         }
         self.rounds.retain(|one, _| *one + Schedule::SERVED_ROUNDS >= round);
     }
 
-    pub fn note_full_door(&mut self, door: NodeId, round: Round) {
-        self.rounds.entry(round).or_default().full.insert(door);
+    pub fn note_spent_credit(&mut self, from: Sender, round: Round, packets: u32) {
+        let SpentCredit(seats) = &mut self.rounds.entry(round).or_default().spent;
+        seats.entry(from.seat).or_default().insert(from.gateway, packets);
     }
 
     /// Leaves out these rounds, and any earlier ones that it has yet to see.

@@ -15,7 +15,7 @@ use super::loops::Loops;
 use super::work::{Work, Working};
 use super::{Event, Pipeline, exit, noise};
 use crate::node::{Cx, Place};
-use crate::room::{most_taken, usual_room};
+use crate::room::usual_room;
 
 /// A checked batch, and what came with it.
 pub struct Arrival {
@@ -164,7 +164,7 @@ impl Pipeline {
         let earlier: usize = of_round.map(|(_, entered)| entered).sum();
         let packets = earlier + new.packets(0).map_or(0, <[_]>::len);
         let granted = grants.iter().map(|one| one.body.room as usize).min()?;
-        (packets > most_taken(granted.max(usual_room(params)), params)).then_some(Reason::TooLarge)
+        (packets > params.most_taken(granted.max(usual_room(params)))).then_some(Reason::TooLarge)
     }
 
     fn is_in_time(&self, round: Round, cx: &Cx) -> bool {

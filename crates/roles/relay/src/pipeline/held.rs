@@ -153,7 +153,7 @@ impl HeldBatch {
     /// first may go sooner, so that one lost message makes no link late.
     pub fn note_sent(&mut self, to: NodeId, what: Owed, bytes: &[u8], cx: &Cx) {
         if bulk::is_long(bytes) {
-            let eighths = if cx.node.is_overloaded() { 8 } else { 3 };
+            let eighths = if cx.is_overloaded() { 8 } else { 3 };
             let next = cx.io.now.steady + cx.params().round() * eighths / 8;
             self.resent.insert((to, what), Resent { count: 0, next, is_long: true });
         }

@@ -323,7 +323,11 @@ impl Pipeline {
         let is_held_up = self.pace.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS)
             || rounds >= params.max_in_flight.into();
         let room = cx.node.room.offer(self.place.neighbours(), params);
-        let room = fit_for_exit(room, self.place.roster.mailbox_count().into(), params);
+        let room = fit_for_exit(
+            room,
+            (self.place.roster.seats.len(), self.place.roster.mailbox_count().into()),
+            params,
+        );
         (!is_held_up).then(|| self.pace.offered(room, params, now))
     }
 }

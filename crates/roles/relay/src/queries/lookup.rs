@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use lanternwire_evidence::Chain;
-use lanternwire_machine::{NodeId, Origin};
+use lanternwire_machine::NodeId;
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{BatchId, Epoch, Evidence, Hop, Round, Schedule, Step, Trail, Verdict};
 use lanternwire_signer::Record;
@@ -21,9 +21,9 @@ const DISK_COST: usize = 32 << 10;
 pub const READ_DISCOUNT: usize = 4;
 /// Lost trails that are being fetched from neighbours at once, for whoever asked first.
 const MAX_FETCHING: usize = 32;
-/// Past that, each witness may still have this many, and so many more addresses one each.
+/// Past that, each witness may still have this many, and so many more seats one each.
 const FETCHES_A_WITNESS: usize = 4;
-const LATE_ADDRESSES: usize = 16;
+const LATE_SEATS: usize = 16;
 /// The rounds between two tries.
 const FETCH_ROUNDS: u64 = 4;
 /// The batches whose statements are kept until the round ends, once they have been read.
@@ -40,7 +40,8 @@ pub struct Lookup {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Asker {
     Witness(NodeId),
-    Public(Origin),
+    /// A seat, for its phones.
+    Public(NodeId),
     /// This relay, after a start.
     Own,
 }
@@ -174,7 +175,7 @@ impl Lookup {
         self.fetching.len() < MAX_FETCHING
             || match asker {
                 Asker::Witness(_) | Asker::Own => own < FETCHES_A_WITNESS,
-                Asker::Public(_) => own == 0 && public < MAX_FETCHING + LATE_ADDRESSES,
+                Asker::Public(_) => own == 0 && public < MAX_FETCHING + LATE_SEATS,
             }
     }
 

@@ -1,8 +1,8 @@
-//! Trails, verdicts, directories and keys, served from bounded queues after all other work.
+//! Trails and verdicts, served from bounded queues after all other work.
 //!
-//! The public has an allowance of bytes for each kind of answer, in which origins take turns, so
-//! that trails of megabytes hold up no directory and no verdict. Each witness and neighbour has its
-//! own, so neither the public nor a hostile witness can delay an honest one. A question about
+//! Gateways have an allowance of bytes for each kind of answer, in which seats take turns, so
+//! that trails of megabytes hold up no verdict. Each witness and neighbour has its
+//! own, so neither phones nor a hostile witness can delay an honest one. A question about
 //! statements has a lane of its own, and is answered from the ledger at once.
 
 mod lookup;
@@ -10,10 +10,8 @@ mod produce;
 
 use std::collections::BTreeMap;
 
-use lanternwire_machine::{
-    Allowance, Bytes, Duration, FairQueue, Metered, NodeId, Origin, Rate, Steady,
-};
-use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_machine::{Allowance, Duration, FairQueue, Metered, NodeId, Rate, Steady};
+use lanternwire_protocol::wire::{Decline, Message, Question, Response};
 use lanternwire_protocol::{BatchId, Evidence, Lists, Params, Schedule, Step, Trail, codec};
 
 use self::lookup::{
@@ -21,7 +19,7 @@ use self::lookup::{
 };
 use self::produce::{abstain, deny, no_record};
 pub use self::produce::{recall, recall_return, serve as produce};
-use crate::door::Caller;
+use crate::admission::Sender;
 use crate::node::Cx;
 
 /// Requests that may wait: in all, and from one asker.
@@ -39,15 +37,22 @@ const BYTES_A_CALL: usize = 1 << 20;
 const RETRY: Duration = Duration::from_millis(20);
 
 /// The kinds of public answer.
-const DOCUMENTS: usize = 0;
-const STATEMENTS: usize = 1;
-const TRAILS: usize = 2;
+const STATEMENTS: usize = 0;
+const TRAILS: usize = 1;
+
+/// A question that a gateway has forwarded.
+pub struct Forwarded {
+    pub from: Sender,
+    pub number: u64,
+    pub batch: BatchId,
+    pub question: Question,
+}
 
 pub struct Queries {
     least_line: u64,
     pub lookup: Lookup,
     /// Each with the time after which its caller may have left, and an answer would be wasted.
-    public: [Metered<Origin, (Caller, Request, Steady)>; 3],
+    public: [Metered<NodeId, (Forwarded, Steady)>; 2],
     peers: FairQueue<NodeId, (BatchId, Lists)>,
     peer_rates: BTreeMap<NodeId, Rate>,
     /// Visits to the disk for statements, which no other question uses up.
@@ -81,42 +86,18 @@ impl Queries {
         }
     }
 
-    pub fn request(
-        &mut self,
-        placements: &Placements,
-        caller: Caller,
-        request: Request,
-        cx: &mut Cx,
-    ) {
-        let kind = match &request {
-            Request::Status | Request::Time | Request::SignedTime(_) => None,
-            Request::Verdict(batch) | Request::Statements(batch) => {
-                recent_steps(placements, batch).is_none().then_some(STATEMENTS)
+    pub fn request(&mut self, placements: &Placements, asked: Forwarded, cx: &mut Cx) {
+        let kind = match asked.question {
+            Question::Trail => TRAILS,
+            _ if recent_steps(placements, &asked.batch).is_none() => STATEMENTS,
+            _ => {
+                answer_public(&mut self.lookup, placements, &asked, cx);
+                return;
             }
-            Request::Directory(_)
-            | Request::DirectoryAfter(_)
-            | Request::Hello { .. }
-            | Request::Keys
-            | Request::KeysSince(_)
-            | Request::KeysWith(_) => Some(DOCUMENTS),
-            Request::Trail(_) => Some(TRAILS),
-            _ => return cx.decline(caller.request, Decline::Invalid),
         };
-        let Some(counter) = kind.map(|kind| &mut self.public[kind]) else {
-            answer_public(&mut self.lookup, placements, caller, &request, cx);
-            return;
-        };
-        let now = cx.io.now.steady;
-        if !caller.crowded {
-            let waiting = (caller, request, now + cx.params().round());
-            if let Some((shed, ..)) = counter.queue.push(caller.origin, waiting) {
-                cx.decline(shed.request, Decline::Busy);
-            }
-        } else if counter.queue.is_empty() && counter.rate.has_room(now) {
-            let cost = answer_public(&mut self.lookup, placements, caller, &request, cx);
-            counter.rate.spend(cost, now);
-        } else {
-            cx.decline(caller.request, Decline::Busy);
+        let (seat, until) = (asked.from.seat, cx.io.now.steady + cx.params().round());
+        if let Some((shed, _)) = self.public[kind].queue.push(seat, (asked, until)) {
+            shed.respond(Err(Decline::Busy), cx);
         }
     }
 
@@ -134,8 +115,7 @@ impl Queries {
         }
         // Every witness asks about a batch that is overdue, and the lists would hold it up further.
         let is_open = placements.get(&batch.epoch).is_some_and(|one| one.pipeline.is_open(&batch));
-        let is_bare =
-            lists == Lists::NONE || is_open && cx.node.is_overloaded() && cx.is_witness(from);
+        let is_bare = lists == Lists::NONE || is_open && cx.is_overloaded() && cx.is_witness(from);
         let lists = if is_bare { Lists::NONE } else { lists };
         if let Some(steps) = recent_steps(placements, &batch).filter(|_| is_bare) {
             show_own(from, &batch, steps.steps(), cx);
@@ -176,12 +156,12 @@ impl Queries {
     fn serve_public(&mut self, placements: &Placements, cx: &mut Cx) -> Option<usize> {
         let now = cx.io.now.steady;
         let counter = self.public.iter_mut().find(|one| one.wait(now).is_zero())?;
-        let (caller, request, until) = counter.pop(now)?;
+        let (asked, until) = counter.pop(now)?;
         if now > until {
-            cx.decline(caller.request, Decline::Busy);
+            asked.respond(Err(Decline::Busy), cx);
             return Some(0);
         }
-        let cost = answer_public(&mut self.lookup, placements, caller, &request, cx);
+        let cost = answer_public(&mut self.lookup, placements, &asked, cx);
         counter.rate.spend(cost, now);
         Some(cost)
     }
@@ -225,7 +205,7 @@ impl Queries {
 /// lose the next.
 fn dearness(cx: &Cx) -> usize {
     let all = Params::ANSWER_RATE * cx.node.follower.newest().seats.len() as u64;
-    if cx.node.is_overloaded() {
+    if cx.is_overloaded() {
         (all * TRAIL_SHARE).div_ceil(cx.params().least_line) as usize
     } else {
         1
@@ -236,51 +216,40 @@ fn dearness(cx: &Cx) -> usize {
 fn answer_public(
     lookup: &mut Lookup,
     placements: &Placements,
-    caller: Caller,
-    request: &Request,
+    asked: &Forwarded,
     cx: &mut Cx,
 ) -> usize {
-    let (id, asker) = (caller.request, Asker::Public(caller.origin));
-    let mut cost = match request {
-        Request::Verdict(batch) | Request::Trail(batch) | Request::Statements(batch) => {
-            visits(placements, batch, cx)
+    let (batch, asker) = (&asked.batch, Asker::Public(asked.from.seat));
+    let mut cost = visits(placements, batch, cx);
+    let as_trail = |trail| Response::Trail(Box::new(trail));
+    let answer = match asked.question {
+        Question::Verdict => {
+            lookup.verdict(placements, batch, asker, &mut cost, cx).map(Response::Verdict)
         }
-        _ => 0,
-    };
-    let encode = |trail| codec::encode(&Response::Trail(Box::new(trail)));
-    let answer: Result<Bytes, Decline> = match request {
-        Request::Verdict(batch) => {
-            let verdict = lookup.verdict(placements, batch, asker, &mut cost, cx);
-            verdict.map(|one| codec::encode(&Response::Verdict(one)))
-        }
-        Request::Trail(batch) => lookup
+        Question::Trail => lookup
             .trail_or_fetch(placements, batch, asker, cx)
-            .map(|trail| encode(trail.only(Lists::OUTWARD)))
+            .map(|trail| as_trail(trail.only(Lists::OUTWARD)))
             .ok_or(lookup.missing(batch, cx)),
-        Request::Statements(batch) => {
+        Question::Statements => {
             let held = lookup.statements(placements, batch, asker, &mut cost, cx);
             let own =
                 |why| own_statements(batch, cx).filter(|_| why != Decline::Pending).ok_or(why);
-            held.or_else(own).map(encode)
+            held.or_else(own).map(as_trail)
         }
-        Request::Hello { epoch, round, .. } => {
-            if let Some(update) = cx.node.follower.update(*epoch, *round, cx.io.now) {
-                cost += update.len();
-                cx.io.respond(id, update);
-            }
-            Err(Decline::WrongEpoch)
-        }
-        Request::SignedTime(nonce) => {
-            Ok(cx.node.follower.signed_time(*nonce, |it| cx.node.signer.sign(it), cx.io.now))
-        }
-        other => cx.node.follower.answer(other, cx.io.now).ok_or(Decline::Invalid),
     };
-    cost += answer.as_ref().map_or(0, Bytes::len);
-    match answer {
-        Ok(bytes) => cx.io.finish(id, bytes),
-        Err(why) => cx.decline(id, why),
+    cost + asked.respond(answer, cx)
+}
+
+impl Forwarded {
+    /// Returns the response's length.
+    fn respond(&self, answer: Result<Response, Decline>, cx: &mut Cx) -> usize {
+        cx.node.totals.declined += u64::from(answer.is_err());
+        let declined = |why| Response::Declined(why, cx.node.follower.status(cx.io.now));
+        let response = codec::encode(&answer.unwrap_or_else(declined));
+        let len = response.len();
+        cx.send(self.from.gateway, &Message::Forwarded(self.number, response));
+        len
     }
-    cost
 }
 
 /// Shows what the ledger holds of a batch, which needs no trail, but for the steps of a chain that

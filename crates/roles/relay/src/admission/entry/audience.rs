@@ -18,7 +18,7 @@ pub struct Audience {
     inputs: Tree,
     /// Open requests, each with its packet's place in the batch.
     waiting: Vec<(Waiter, usize)>,
-    /// Those past their doors' shares, which get a verdict but no answer.
+    /// Those past their seats' credit, which get a verdict but no answer.
     standing: Vec<Waiter>,
     /// The step that the batch was last seen to lack.
     next: Option<Step>,

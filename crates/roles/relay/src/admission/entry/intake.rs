@@ -53,7 +53,7 @@ impl Intake {
         self.parts.iter().position(Option::is_some).map(|part| part as u8)
     }
 
-    /// The same packet may come through several doors, and is kept once.
+    /// The same packet may come through several gateways, and is kept once.
     pub fn take(
         &mut self,
         (waiter, stamp): (Waiter, Stamp),
@@ -154,7 +154,7 @@ mod tests {
         let (rng, actions) = (&mut Rng::seed_from_u64(1), &mut Vec::new());
         let io = &mut Io { now: Now::default(), disk: &mut MemoryDisk::new(), rng, actions };
         let identity = Identity::from_seed([1; 32]);
-        let waiter = (Waiter { door: identity.id(), ticket: 0 }, Stamp::default());
+        let waiter = (Waiter { gateway: identity.id(), ticket: 0 }, Stamp::default());
         let mut signer =
             Signer::open(identity, Params::default(), Box::new(Honest), &[], io).unwrap();
         let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };

@@ -1,5 +1,5 @@
-//! The entry: it gives doors their terms, gathers what they send, and tells each phone through its
-//! door what became of its packet. Admission decides when rounds open and close.
+//! The entry: it gives gateways their credit, gathers what they send, and tells each phone through its
+//! gateway what became of its packet. Admission decides when rounds open and close.
 //!
 //! Anything that is refused is refused before acceptance.
 
@@ -13,18 +13,18 @@ use std::collections::BTreeMap;
 use lanternwire_machine::{Duration, NodeId, Steady};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Response};
-use lanternwire_protocol::{BatchId, Order, Placard, Receipt, Round, Says, Schedule, Signed, Step};
+use lanternwire_protocol::{
+    BatchId, Placard, Receipt, Requests, Round, Says, Schedule, Signed, Step, ToGateway,
+};
 use lanternwire_signer::{Hashed, Input, Pile};
 
 use self::audience::Audience;
 pub use self::audience::Ending;
 use self::intake::{Intake, Kept, News};
 use self::responses::{Waiter, tell};
-use self::shares::{Allowed, Brings, Division, Shares, WHOLE};
-use crate::node::{Cx, Place};
-use crate::room::most_taken;
-use crate::routes::{batches_of, lanes_of};
-use crate::signal::{Body, Requests};
+pub use self::shares::Sender;
+use self::shares::{Allowed, Division, Shares, WHOLE};
+use crate::node::Cx;
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
@@ -39,11 +39,11 @@ pub struct Entry {
 
 struct Offered {
     open: Signed<Placard>,
-    /// Whether its doors are turning phones away, and its word on that if they have lately been.
+    /// Whether its gateways are turning phones away, and its word on that if they have lately been.
     is_full: bool,
     full: Option<Signed<Placard>>,
     shares: Shares,
-    /// When it may next tell its doors of a step.
+    /// When it may next tell its gateways of a step.
     next_news: Steady,
     /// `None` once it has closed, or been called off.
     intake: Option<Intake>,
@@ -71,9 +71,9 @@ impl Entry {
         self.intakes().filter_map(|(round, intake)| Some((round, intake.next_part()?))).collect()
     }
 
-    /// The packets that each door of a round's slots has sent.
-    pub fn sent(&self, round: Round) -> Option<impl Iterator<Item = (NodeId, u32)>> {
-        Some(self.offered.get(&round)?.shares.sent())
+    /// The packets that its own lanes have sent in a round.
+    pub fn own_packets(&self, round: Round) -> Option<u32> {
+        Some(self.offered.get(&round)?.shares.own_packets())
     }
 
     fn intakes(&self) -> impl Iterator<Item = (Round, &Intake)> {
@@ -83,12 +83,12 @@ impl Entry {
     /// Begins to gather a round whose placard is `open`, with a pile for each part.
     pub fn open(&mut self, open: Signed<Placard>, room: u32, piles: Vec<Pile>, cx: &mut Cx) {
         let batch = open.body.batch;
-        let intake = Some(Intake::new(most_taken(room as usize, &cx.params()), piles));
+        let intake = Some(Intake::new(cx.params().most_taken(room as usize), piles));
         let mut offered = Offered {
             open,
             full: None,
             is_full: false,
-            shares: Shares::new(room, &cx.params()),
+            shares: Shares::new(room, cx.node.follower.newest().seats.len()),
             next_news: cx.io.now.steady,
             intake,
         };
@@ -98,61 +98,37 @@ impl Entry {
         self.offered.insert(batch.round, offered);
     }
 
-    /// Gives up a round from the part that a closed placard names. Each door sends its own phones away.
+    /// Gives up a round from the part that a closed placard names. Each gateway sends its own phones away.
     pub fn call_off(&mut self, closed: &Signed<Placard>, cx: &mut Cx) {
         if let Some(offered) = self.offered.get_mut(&closed.body.batch.round) {
             offered.intake = None;
-            offered.shares.doors().for_each(|(door, share)| give_terms(door, closed, share, cx));
+            offered
+                .shares
+                .gateways()
+                .for_each(|(gateway, share)| send_credit(gateway, closed, share, cx));
         }
     }
 
-    /// Gives a door its terms. Unless the directory and the bulletins send one of its lanes here, it
-    /// can bring only rides.
-    /// `posted` is the round's newest placard.
-    pub fn take_knock(
-        &mut self,
-        door: NodeId,
-        posted: &Signed<Placard>,
-        place: &Place,
-        cx: &mut Cx,
-    ) {
-        let (round, now) = (posted.body.batch.round, cx.io.now);
-        let is_crowded = self.offered.values().next_back().is_some_and(|last| last.full.is_some());
-        let offered = self.offered.get_mut(&round).filter(|_| posted.body.says != Says::Closed);
-        let Some(offered) = offered else {
-            // A phone that is shown a closed round calls other doors, and a crowd's calls would fill the lines.
-            if is_crowded {
-                let full = Placard { batch: place.batch(round), says: Says::Full };
-                give_terms(door, &cx.node.signer.sign(full), 0, cx);
-            }
-            return give_terms(door, posted, 0, cx);
+    /// Gives a gateway its credit. `posted` is the round's newest placard.
+    pub fn give_credit(&mut self, to: Sender, posted: &Signed<Placard>, cx: &mut Cx) {
+        let Some(offered) = self.offered.get_mut(&posted.body.batch.round) else {
+            return send_credit(to.gateway, posted, 0, cx);
         };
-        let standing = || {
-            let order = Order::new(&place.roster, round).expect("this cascade is in it");
-            let (lanes, batch) = (lanes_of(door, round, &cx.node.follower), place.batch(round));
-            let (order, follower) = ((&order, &place.roster), &mut cx.node.follower);
-            let is_own = batches_of(&lanes, order, follower, now).contains(&batch);
-            (is_own || !lanes.is_empty()).then_some(if is_own {
-                Brings::Slots
-            } else {
-                Brings::Rides
-            })
-        };
-        if let Some(brings) = offered.shares.brings(door).or_else(standing) {
-            let share = offered.shares.add(door, brings);
-            let placards = offered.full.iter().chain([&offered.open]);
-            placards.for_each(|placard| give_terms(door, placard, share, cx));
-            self.has_work = true;
+        let (credit, closed) =
+            (offered.shares.add(to), Some(posted).filter(|it| **it != offered.open));
+        // A closed placard goes first, so that no packet is taken on the strength of the open one.
+        for placard in closed.into_iter().chain(&offered.full).chain([&offered.open]) {
+            send_credit(to.gateway, placard, credit, cx);
         }
+        self.has_work = true;
     }
 
-    pub fn take_requests(&mut self, door: NodeId, first: BatchId, requests: Requests, cx: &mut Cx) {
-        let Requests { callers, submits, collects, packets } = requests;
+    pub fn take_requests(&mut self, from: Sender, first: BatchId, requests: Requests, cx: &mut Cx) {
+        let Requests { callers, own, submits, collects, packets } = requests;
         let (len, mut news) = (packet_len(&cx.params(), 0), News::default());
         let so_far = cx.let_in(WHOLE, first.round);
         let offered = self.offered.get_mut(&first.round);
-        let Some(Offered { shares, intake, .. }) =
-            offered.filter(|one| one.shares.of(door).is_some())
+        let Some(Offered { shares, intake, .. }) = offered.filter(|one| one.shares.has(from))
         else {
             return;
         };
@@ -160,13 +136,14 @@ impl Entry {
             cx.node.totals.bad_messages += 1;
             return;
         }
-        shares.hear(door, callers);
+        shares.hear(from, callers, own);
+        let gateway = from.gateway;
         let hashed = Hashed::all(packets.chunks(len).map(|one| packets.slice_ref(one)));
         for ((ticket, part, stamp), packet) in submits.into_iter().zip(hashed) {
-            let waiter = Waiter { door, ticket };
+            let waiter = Waiter { gateway, ticket };
             match intake {
                 None => news.declined.push((waiter, Decline::WrongRound)),
-                Some(_) if !shares.take_packet(door, so_far) => {
+                Some(_) if !shares.take_packet(from, so_far) => {
                     news.declined.push((waiter, Decline::Busy))
                 }
                 Some(intake) => intake.take((waiter, stamp), part, packet, &mut news),
@@ -175,14 +152,14 @@ impl Entry {
         intake.iter_mut().for_each(|intake| intake.share_out(cx.io));
         let mut joining = BTreeMap::<BatchId, (Vec<_>, Vec<_>)>::new();
         for (ticket, part, packet, wants_answer) in collects {
-            let Some(allowed) = shares.take_collect(door, &cx.params()) else { break };
+            let Some(allowed) = shares.take_collect(from, &cx.params()) else { break };
             let allowed = if wants_answer { allowed } else { Allowed::Verdict };
-            let (waiter, batch) = (Waiter { door, ticket }, BatchId { part, ..first });
+            let (waiter, batch) = (Waiter { gateway, ticket }, BatchId { part, ..first });
             if let Some(at) = self.audiences.get(&batch).and_then(|one| one.place_of(&packet)) {
                 let (seated, standing) = joining.entry(batch).or_default();
                 match allowed {
                     Allowed::All => {
-                        shares.note_found(door);
+                        shares.note_found(from);
                         seated.push((waiter, at));
                     }
                     Allowed::Verdict => standing.push(waiter),
@@ -193,7 +170,7 @@ impl Entry {
                 .as_mut()
                 .is_some_and(|one| one.collect(waiter, part, &packet, &mut news))
             {
-                shares.note_found(door);
+                shares.note_found(from);
             } else {
                 news.declined.push((waiter, Decline::Unknown));
             }
@@ -218,7 +195,7 @@ impl Entry {
         Some(input)
     }
 
-    /// Tells a batch's phones that the entry has signed for it. If it has not, their doors do.
+    /// Tells a batch's phones that the entry has signed for it. If it has not, their gateways do.
     pub fn accept(&mut self, batch: BatchId, receipt: Option<Signed<Receipt>>, cx: &mut Cx) {
         match receipt {
             Some(receipt) => {
@@ -241,7 +218,7 @@ impl Entry {
         }
     }
 
-    /// Tells a round's doors when one of its batches has made another step.
+    /// Tells a round's gateways when one of its batches has made another step.
     pub fn follow(&mut self, has_step: impl Fn(&BatchId, Step) -> bool, cx: &mut Cx) {
         let (now, oldest) = (cx.io.now.steady, cx.round - u64::from(Schedule::RIDE_ROUNDS));
         for (batch, audience) in self.audiences.iter_mut().filter(|one| one.0.round >= oldest) {
@@ -250,10 +227,9 @@ impl Entry {
                 && now >= offered.next_news
             {
                 offered.next_news = now + cx.params().schedule().standstill() / 4;
-                offered
-                    .shares
-                    .doors()
-                    .for_each(|(door, _)| cx.signal(door, batch.first(), Body::Moved));
+                offered.shares.gateways().for_each(|(gateway, _)| {
+                    cx.tell_gateway(gateway, ToGateway::Moved(batch.first()))
+                });
             }
         }
     }
@@ -280,7 +256,7 @@ impl Entry {
             let Division { changed, is_full } = offered.shares.divide(cx.let_in(WHOLE, *round));
             changed
                 .into_iter()
-                .for_each(|(door, share)| give_terms(door, &offered.open, share, cx));
+                .for_each(|(gateway, share)| send_credit(gateway, &offered.open, share, cx));
             offered.is_full = is_full;
             if is_full && offered.full.is_none() {
                 offered.fill(cx);
@@ -291,16 +267,16 @@ impl Entry {
 }
 
 impl Offered {
-    /// Lets its doors show that they are not turning phones away on their own word.
+    /// Lets its gateways show that they are not turning phones away on their own word.
     fn fill(&mut self, cx: &mut Cx) {
         let full = cx.node.signer.sign(Placard { says: Says::Full, ..self.open.body });
-        self.shares.doors().for_each(|(door, share)| give_terms(door, &full, share, cx));
+        self.shares.gateways().for_each(|(gateway, share)| send_credit(gateway, &full, share, cx));
         self.full = Some(full);
     }
 }
 
-fn give_terms(door: NodeId, placard: &Signed<Placard>, share: u32, cx: &mut Cx) {
-    cx.signal(door, placard.body.batch.first(), Body::Terms(Box::new(placard.clone()), share));
+fn send_credit(to: NodeId, placard: &Signed<Placard>, credit: u32, cx: &mut Cx) {
+    cx.tell_gateway(to, ToGateway::Credit(Box::new(placard.clone()), credit));
 }
 
 fn tell_news(batch: BatchId, News { taken, declined }: News, cx: &mut Cx) {

@@ -1,23 +1,22 @@
-//! What an entry tells phones, gathered into a few signals for each door.
+//! What an entry tells phones, gathered into a few messages for each gateway.
 
 use std::collections::BTreeMap;
 
 use borsh::BorshSerialize;
 use lanternwire_machine::{Bytes, NodeId};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{BatchId, codec};
+use lanternwire_protocol::{BUNDLE_BYTES, BatchId, Responses, Ticket, ToGateway, codec};
 
 use crate::node::Cx;
-use crate::signal::{Body, Responses, SIGNAL_BYTES, Ticket};
 
-/// An open request at a door.
+/// An open request at a gateway.
 #[derive(Clone, Copy)]
 pub struct Waiter {
-    pub door: NodeId,
+    pub gateway: NodeId,
     pub ticket: Ticket,
 }
 
-/// One door's next signal, and the whole of the last tail in it.
+/// One gateway's next message, and the whole of the last tail in it.
 #[derive(Default)]
 struct Gathered {
     tickets: Vec<(Ticket, u16, u16)>,
@@ -38,13 +37,13 @@ pub fn tell<T: BorshSerialize + Clone>(
     let sample = codec::encode(&whole(first.clone()));
     let head = sample.strip_suffix(&codec::bare(first)[..]).expect("its own fields come last");
     let head = sample.slice_ref(head);
-    let mut send = |door, Gathered { tickets, tails, .. }| {
+    let mut send = |gateway, Gathered { tickets, tails, .. }| {
         let responses = Responses { head: head.clone(), last, tickets, tails: Bytes::from(tails) };
-        cx.signal(door, batch.first(), Body::Responses(responses));
+        cx.tell_gateway(gateway, ToGateway::Responses(batch.first(), responses));
     };
-    let (mut doors, mut tail) = (BTreeMap::<NodeId, Gathered>::new(), Vec::new());
-    for (Waiter { door, ticket }, own) in waiters {
-        let gathered = doors.entry(door).or_default();
+    let (mut gateways, mut tail) = (BTreeMap::<NodeId, Gathered>::new(), Vec::new());
+    for (Waiter { gateway, ticket }, own) in waiters {
+        let gathered = gateways.entry(gateway).or_default();
         tail.clear();
         own.serialize(&mut tail).expect("a vector takes any write");
         let pairs = tail.iter().rev().zip(gathered.last.iter().rev());
@@ -52,10 +51,10 @@ pub fn tell<T: BorshSerialize + Clone>(
         gathered.tails.extend_from_slice(&tail[..tail.len() - shared]);
         gathered.tickets.push((ticket, (tail.len() - shared) as u16, shared as u16));
         std::mem::swap(&mut gathered.last, &mut tail);
-        if gathered.tails.len() + 8 * gathered.tickets.len() >= SIGNAL_BYTES {
-            send(door, std::mem::take(gathered));
+        if gathered.tails.len() + 8 * gathered.tickets.len() >= BUNDLE_BYTES {
+            send(gateway, std::mem::take(gathered));
         }
     }
-    let rest = doors.into_iter().filter(|(_, gathered)| !gathered.tickets.is_empty());
-    rest.for_each(|(door, gathered)| send(door, gathered));
+    let rest = gateways.into_iter().filter(|(_, gathered)| !gathered.tickets.is_empty());
+    rest.for_each(|(gateway, gathered)| send(gateway, gathered));
 }

@@ -1,0 +1,62 @@
+//! Which seat a try calls next, and on which connection.
+//!
+//! The choice never follows the service that seats give, or hostile entries could drive phones to
+//! hostile seats.
+
+use lanternwire_machine::{Rng, Session, Site};
+use lanternwire_protocol::{Digest, Roster};
+use rand::Rng as _;
+use rand::seq::IteratorRandom as _;
+
+/// Whose connections a try may use.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub number: u32,
+    /// A random number that picks the seat which a phone calls first in each term, and to which it keeps
+    /// a connection. A witness has none: it draws a seat for each try, and keeps a connection to all.
+    pub home: Option<u64>,
+    /// Whether it begins at any seat but that one.
+    pub strays: bool,
+}
+
+/// One way to a seat.
+#[derive(Clone)]
+pub struct Way {
+    /// Its place in the directory.
+    pub seat: usize,
+    pub site: Site,
+    /// Whether the connection outlasts the try.
+    pub is_kept: bool,
+}
+
+impl Sender {
+    /// The session of the connections that it keeps.
+    pub fn session(&self) -> Session {
+        Session(self.number.into())
+    }
+
+    /// One that is not among the seats `called`, if there is any.
+    pub(crate) fn choose(&self, roster: &Roster, called: &[usize], rng: &mut Rng) -> Option<Way> {
+        // With the term in it, a phone's seat and site don't link one term to the next.
+        let lots = self.home.map(|home| {
+            let lots =
+                Digest::of("lanternwire/1/home", &[&roster.term_seed.0, &home.to_le_bytes()]);
+            let (lots, _) = lots.0.as_chunks();
+            [0, 1].map(|at| u32::from_le_bytes(lots[at]) as usize)
+        });
+        let home = lots.map(|[seat, _]| seat % roster.seats.len());
+        let is_first = called.is_empty();
+        let others = (0..roster.seats.len()).filter(|seat| !called.contains(seat));
+        let seat = match home {
+            Some(home) if is_first && !self.strays => home,
+            Some(home) if is_first => {
+                others.filter(|seat| *seat != home).choose(rng).unwrap_or(home)
+            }
+            _ => others.choose(rng)?,
+        };
+        let own_site = lots.filter(|_| home == Some(seat)).map(|[_, site]| site);
+        let mut sites = roster.sites_of(&roster.seats[seat]);
+        let site = own_site.unwrap_or_else(|| rng.random::<u32>() as usize) % sites.len();
+        Some(Way { seat, site: sites.swap_remove(site), is_kept: home.is_none_or(|it| it == seat) })
+    }
+}
