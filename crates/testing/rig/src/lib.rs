@@ -13,7 +13,7 @@ use std::fmt::Display;
 
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Io, Machine, Rng};
-use lanternwire_protocol::{Address, Endpoint, Identity, Network};
+use lanternwire_protocol::{Address, GatewayCertificate, Identity, Network, Signed, Site};
 use lanternwire_world::{Handle, Place, World};
 use rand::SeedableRng;
 
@@ -36,10 +36,9 @@ pub fn add_relay<M: Machine + 'static, E: Display>(
     open: impl Fn(lanternwire_relay::Config, &mut Io) -> Result<M, E> + 'static,
 ) -> Handle<M> {
     let (network, identity) = (coalition.network.clone(), coalition.relays[n].clone());
-    let peers = Address { host: format!("relay-{n}"), port: 1 };
-    let endpoint = Endpoint { peers, public_port: 2 };
-    let place = Place::public(identity.id(), endpoint.public());
-    let config = lanternwire_relay::Config { network, identity, endpoint };
+    let address = Address { host: format!("relay-{n}"), port: 1 };
+    let place = Place::public(identity.id(), address.clone());
+    let config = lanternwire_relay::Config { network, identity, address };
     world.add(place, move |io| open(config.clone(), io))
 }
 
@@ -55,6 +54,30 @@ pub fn add_witness<M: Machine + 'static, E: Display>(
         Place::public(identity.id(), network.genesis().seats[seat].body.witness_address.public());
     let config = lanternwire_witness::Config { network, identity };
     world.add(place, move |io| open(config.clone(), io))
+}
+
+/// Adds a seat's gateway number `n`, at [`gateway_site`]. Phones call it once the seat has listed that.
+pub fn add_gateway<M: Machine + 'static, E: Display>(
+    world: &mut World,
+    coalition: &Coalition,
+    (seat, n): (usize, usize),
+    open: impl Fn(lanternwire_gateway::Config, &mut Io) -> Result<M, E> + 'static,
+) -> Handle<M> {
+    let (network, identity) = (coalition.network.clone(), gateway_identity(seat, n));
+    let body = GatewayCertificate { network: network.id(), gateway: identity.id() };
+    let certificate = Signed::new(body, &coalition.authorities[seat].authority);
+    let place = Place::public(identity.id(), gateway_site(seat, n).address);
+    let config = lanternwire_gateway::Config { network, identity, certificate };
+    world.add(place, move |io| open(config.clone(), io))
+}
+
+pub fn gateway_site(seat: usize, n: usize) -> Site {
+    let address = Address { host: format!("gateway-{seat}-{n}"), port: 443 };
+    Site::pinned(address, gateway_identity(seat, n).id())
+}
+
+fn gateway_identity(seat: usize, n: usize) -> Identity {
+    Identity::from_seed(std::array::from_fn(|at| [seat, n, 0x67][at % 3] as u8))
 }
 
 /// The keys need not be in the genesis, since a seat's may have been replaced.

@@ -103,7 +103,9 @@ impl World {
                 for action in actions {
                     match action {
                         Action::Admit(_) => return,
-                        Action::Call { call, .. } | Action::HangUp(call) => _ = ended.insert(*call),
+                        Action::Call { call, .. }
+                        | Action::Probe { call, .. }
+                        | Action::HangUp(call) => _ = ended.insert(*call),
                         _ => {}
                     }
                 }

@@ -34,6 +34,7 @@ impl World {
             busy_until: Duration::ZERO,
             held: Vec::new(),
             admitted: Default::default(),
+            credential: None,
             dialled: Default::default(),
         });
         self.wake(node, self.now);

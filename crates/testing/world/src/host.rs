@@ -61,6 +61,7 @@ pub struct Process {
     pub admitted: FxHashMap<NodeId, bool>,
     /// The peers whose links' rates it is told.
     pub mates: Vec<NodeId>,
+    pub credential: Option<lanternwire_machine::Bytes>,
     /// Who has dialled in, and in which life.
     pub dialled: FxHashSet<(NodeId, u64)>,
 }

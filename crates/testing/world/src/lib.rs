@@ -69,6 +69,7 @@ pub struct Handle<M>(pub Node, PhantomData<fn() -> M>);
 pub struct Place {
     /// Its identity on server links.
     pub id: Option<NodeId>,
+    /// Where it takes calls or, if it is a relay, probes.
     pub public: Option<Address>,
 }
 

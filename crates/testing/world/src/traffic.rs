@@ -1,20 +1,24 @@
 //! Server links and public calls. Between two nodes, what arrives does so in order, but a call that
 //! a test delays holds up no other call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use lanternwire_machine::{
-    Action, Address, Bytes, CallId, Duration, Input, NodeId, Origin, RequestId,
+    Action, Address, Bytes, CallId, Connection, Duration, Input, NodeId, Origin, RequestId,
+    Session, Site,
 };
 use rand::Rng as _;
 use rustc_hash::FxHashMap;
 
-use crate::wires::{Delivery, FRAME_HEADER, Order, Request, Then};
+use crate::wires::{Delivery, FRAME_HEADER, Order, Request};
 use crate::{Node, Place, World};
 
 /// A message this long shows its sender that a line has no limit, as a burst shows a driver its rate.
 const TELLING_BYTES: usize = 1 << 20;
+
+/// How long a driver waits for a link on which it is not admitted, before it dials again.
+const STRANGERS_WAIT: Duration = Duration::from_secs(5);
 
 /// A message that is about to leave, as a watcher sees it.
 pub struct Passing<'a> {
@@ -56,7 +60,10 @@ pub struct Traffic {
     /// The open calls, from the server's side and from the caller's.
     requests: BTreeMap<RequestId, Call>,
     pub calls: BTreeMap<(Node, CallId), RequestId>,
+    sessions: BTreeSet<(Node, Session, RequestId)>,
     next_request: u64,
+    /// When each node last showed another its credential, and in which life of that one's.
+    introduced: FxHashMap<(Node, Node), (Duration, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -64,11 +71,7 @@ struct Call {
     caller: Node,
     call: CallId,
     server: Option<Node>,
-    /// Whether the caller may make a sealed request.
-    is_invited: bool,
-    is_sealed: bool,
-    /// Whether it outlasts its request.
-    is_kept: bool,
+    session: Option<Session>,
 }
 
 /// An input on its way.
@@ -94,7 +97,7 @@ impl Arrival {
             | Input::Rate { peer: from, .. }
             | Input::Gone(from)
             | Input::Underway { peer: from, .. } => admitted.contains_key(&from),
-            Input::Request { .. } | Input::Done(_) => true,
+            Input::Request { .. } | Input::Credential { .. } | Input::Done(_) => true,
             Input::Reply { call, .. } | Input::Ended { call } => request_of(call) == self.request,
         }
     }
@@ -111,7 +114,9 @@ impl Traffic {
             held_until: FxHashMap::default(),
             requests: BTreeMap::new(),
             calls: BTreeMap::new(),
+            sessions: BTreeSet::new(),
             next_request: 0,
+            introduced: FxHashMap::default(),
         }
     }
 
@@ -123,6 +128,12 @@ impl Traffic {
     pub fn rename(&mut self, node: Node, id: NodeId) {
         self.by_id.retain(|_, holder| *holder != node);
         self.by_id.insert(id, node);
+    }
+
+    fn forget(&mut self, request: RequestId) -> Option<Call> {
+        let call = self.requests.remove(&request)?;
+        call.session.inspect(|session| _ = self.sessions.remove(&(call.caller, *session, request)));
+        Some(call)
     }
 
     pub fn least_delay(&self) -> Duration {
@@ -145,7 +156,7 @@ impl World {
         self.traffic.watcher = Some(Box::new(watcher));
     }
 
-    /// The calls that a node has made and that have not ended, kept ones included.
+    /// The calls that a node has made and that have not ended.
     pub fn open_calls(&self, node: impl Into<Node>) -> usize {
         let node = node.into();
         self.traffic.calls.keys().filter(|(caller, _)| *caller == node).count()
@@ -181,11 +192,11 @@ impl World {
                 process.admitted = peers.iter().map(|p| (p.id, p.address.is_some())).collect();
             }
             Action::Send { to, bytes } => self.send(node, to, bytes),
-            Action::Call { call, to, bytes } => self.call(node, call, &to, bytes),
-            Action::Confirm(call) => self.confirm(node, call),
-            Action::Respond { request, bytes, last } => {
-                self.respond(node, request, bytes, if last { Then::Close } else { Then::Hold });
+            Action::Call { call, to, connection, bytes } => {
+                self.call(node, call, (&to, connection), bytes)
             }
+            Action::Probe { call, to } => self.probe(node, call, &to),
+            Action::Respond { request, bytes, last } => self.respond(node, request, bytes, last),
             Action::Expect { to, bytes } => {
                 let peer = self.node_of(to).filter(|peer| self.is_up(*peer));
                 if let (Some(from), Some(peer)) = (self.server(node).id, peer) {
@@ -195,25 +206,20 @@ impl World {
             }
             // No scenario with lines changes its least line.
             Action::LeastLine(_) => {}
-            Action::KeepFor(time) => self.wires.iter_mut().for_each(|wires| wires.keep_for(time)),
             Action::Reserve(peers) => match &mut self.wires {
                 Some(wires) => wires.set_mates(node, peers),
                 None => {
                     self.servers[node.0].process.as_mut().expect("it has just acted").mates = peers;
                 }
             },
-            Action::Invite { request, bytes } => self.respond(node, request, bytes, Then::Listen),
-            Action::GoOn { call, server, bytes } => self.go_on(node, call, server, bytes),
-            Action::Keep(request) => {
-                let open = self.traffic.requests.get_mut(&request);
-                open.filter(|one| one.server == Some(node))
-                    .into_iter()
-                    .for_each(|one| one.is_kept = true);
+            Action::Credential(bytes) => {
+                self.servers[node.0].process.as_mut().expect("it has just acted").credential =
+                    Some(bytes);
             }
-            Action::Resume { call, bytes } => self.resume(node, call, bytes),
+            Action::EndSession(session) => self.end_session(node, session),
             Action::HangUp(call) => {
                 if let Some(request) = self.traffic.calls.remove(&(node, call)) {
-                    self.traffic.requests.remove(&request);
+                    self.traffic.forget(request);
                     self.order(node, Duration::ZERO, Order::HangUp(request));
                 }
             }
@@ -231,6 +237,7 @@ impl World {
         if up.admitted.get(&to).is_some_and(|has_address| *has_address || dialled_in())
             && let Some(extra) = self.ask_watcher(node, peer, Via::Link, &bytes)
         {
+            let extra = extra + self.introduce((node, from), peer);
             match self.wires {
                 Some(_) if !self.is_up(peer) => {}
                 Some(_) => self.order(
@@ -249,115 +256,107 @@ impl World {
         }
     }
 
-    fn call(&mut self, caller: Node, call: CallId, to: &Address, bytes: Bytes) {
+    /// Shows a node's credential to a peer that does not admit it. Gives the time for which that holds up
+    /// what follows.
+    fn introduce(&mut self, (node, id): (Node, NodeId), peer: Node) -> Duration {
+        let credential = self.server(node).process.as_ref().and_then(|up| up.credential.clone());
+        let is_stranger =
+            self.server(peer).process.as_ref().is_some_and(|up| !up.admitted.contains_key(&id));
+        let Some(bytes) = credential.filter(|_| is_stranger) else { return Duration::ZERO };
+        let (life, last) = (self.server(peer).life, self.traffic.introduced.get(&(node, peer)));
+        if last.is_none_or(|(at, then)| *then != life || self.now - *at >= STRANGERS_WAIT) {
+            self.traffic.introduced.insert((node, peer), (self.now, life));
+            self.post(node, peer, Duration::ZERO, None, Input::Credential { from: id, bytes });
+        }
+        (*self.traffic.delay.end() + self.tick) * 2
+    }
+
+    fn open_call(
+        &mut self,
+        caller: Node,
+        call: CallId,
+        to: &Address,
+        session: Option<Session>,
+    ) -> (RequestId, Option<Node>) {
         let request = RequestId(self.traffic.next_request);
         self.traffic.next_request += 1;
         let server = self.traffic.by_address.get(to).copied();
         self.traffic.calls.insert((caller, call), request);
-        self.traffic.requests.insert(
-            request,
-            Call { caller, call, server, is_invited: false, is_sealed: false, is_kept: false },
-        );
-        let Some(server) = server.filter(|server| self.is_up(*server)) else {
-            return self.end_call(request);
+        self.traffic.requests.insert(request, Call { caller, call, server, session });
+        self.traffic.sessions.extend(session.map(|session| (caller, session, request)));
+        (request, server.filter(|server| self.is_up(*server)))
+    }
+
+    fn call(
+        &mut self,
+        caller: Node,
+        call: CallId,
+        (to, connection): (&Site, Connection),
+        bytes: Bytes,
+    ) {
+        let session =
+            if let Connection::Shared(session) = connection { Some(session) } else { None };
+        let (id, server) = self.open_call(caller, call, &to.address, session);
+        let key = to.key.filter(|_| connection != Connection::Unpinned);
+        let Some(server) = server.filter(|server| key.is_none() || self.server(*server).id == key)
+        else {
+            return self.end_call(id);
         };
-        self.request(
-            Request {
-                id: request,
-                call,
-                caller,
-                origin: caller.origin(),
-                server,
-                sealed: false,
-                bytes,
-            },
-            Order::Call,
-        );
-    }
-
-    /// A handshake takes the longest delay each way, and holds up nothing else.
-    fn confirm(&mut self, caller: Node, call: CallId) {
-        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
-        if let Some(&Call { server: Some(server), .. }) = self.traffic.requests.get(&id)
-            && self.server(server).hidden_until <= self.now
-        {
-            let at = self.tick_after(self.now + *self.traffic.delay.end() * 2);
-            let lives = (self.server(server).life, self.server(caller).life);
-            let input = Input::Reply { call, bytes: Bytes::new() };
-            let arrival = Arrival { from: server, lives, request: Some(id), input };
-            self.due.entry(at).or_default().push((caller, Some(arrival)));
-        }
-    }
-
-    /// As the driver does, it ends a call unless that very server has invited a request on it.
-    fn go_on(&mut self, caller: Node, call: CallId, to: NodeId, bytes: Bytes) {
-        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
-        let Some(open) = self.traffic.requests.get_mut(&id) else { return };
-        open.is_sealed |= open.is_invited;
-        let inviter = open.server.filter(|_| open.is_sealed);
-        match inviter.filter(|server| self.server(*server).id == Some(to)) {
-            Some(server) => self.request(
-                Request { id, call, caller, origin: caller.origin(), server, sealed: true, bytes },
-                Order::GoOn,
-            ),
-            None => {
-                self.order(caller, Duration::ZERO, Order::HangUp(id));
-                self.end_call(id);
-            }
-        }
-    }
-
-    /// A call that its server did not keep has an ending on its way.
-    fn resume(&mut self, caller: Node, call: CallId, bytes: Bytes) {
-        let Some(&id) = self.traffic.calls.get(&(caller, call)) else { return };
-        if let Some(&Call { server: Some(server), is_sealed, .. }) = self.traffic.requests.get(&id)
-        {
-            let (origin, sealed) = (caller.origin(), is_sealed);
-            self.request(Request { id, call, caller, origin, server, sealed, bytes }, Order::GoOn);
-        }
-    }
-
-    fn request(&mut self, mut request: Request, order: fn(Request) -> Order) {
-        let Request { id, caller, server, .. } = request;
-        let Some(extra) = self.ask_watcher(caller, server, Via::Request(id), &request.bytes) else {
+        let Some(extra) = self.ask_watcher(caller, server, Via::Request(id), &bytes) else {
             return;
         };
-        if self.server(caller).is_crowd {
-            request.origin = Origin(!id.0);
-        }
+        let origin = match (self.server(caller).is_crowd, session) {
+            (false, _) => caller.origin(),
+            (true, Some(Session(session))) => Origin((caller.0 as u64 + 1) << 48 ^ session),
+            (true, None) => Origin(!id.0),
+        };
         if self.wires.is_some() {
-            return self.order(caller, extra, order(request));
+            let request = Request { id, call, caller, session, origin, server, bytes };
+            return self.order(caller, extra, Order::Call(request));
         }
-        let Request { origin, sealed, bytes, .. } = request;
         self.post(
             caller,
             server,
             extra,
             None,
-            Input::Request { request: id, origin, crowded: false, sealed, bytes },
+            Input::Request { request: id, origin, crowded: false, bytes },
         );
     }
 
-    fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
-        let open = self.traffic.requests.get_mut(&request).filter(|c| c.server == Some(server));
-        let Some(&mut Call { caller, call, is_kept, ref mut is_invited, .. }) = open else {
-            // Its caller has gone, and this frees its place at the port.
-            return self.order(
-                server,
-                Duration::ZERO,
-                Order::Respond { server, request, bytes, then },
-            );
-        };
-        *is_invited |= then == Then::Listen;
-        let then = if is_kept && then == Then::Close { Then::Keep } else { then };
+    /// A handshake takes the longest delay each way, and holds up nothing else.
+    fn probe(&mut self, caller: Node, call: CallId, to: &Address) {
+        let (id, server) = self.open_call(caller, call, to, None);
+        let Some(server) = server else { return self.end_call(id) };
+        if self.server(server).hidden_until <= self.now {
+            let at = self.tick_after(self.now + *self.traffic.delay.end() * 2);
+            let lives = (self.server(server).life, self.server(caller).life);
+            for input in [Input::Reply { call, bytes: Bytes::new() }, Input::Ended { call }] {
+                let arrival = Arrival { from: server, lives, request: Some(id), input };
+                self.due.entry(at).or_default().push((caller, Some(arrival)));
+            }
+        }
+    }
+
+    fn end_session(&mut self, caller: Node, session: Session) {
+        if self.wires.is_some() {
+            return self.order(caller, Duration::ZERO, Order::EndSession(caller, session));
+        }
+        let all = (caller, session, RequestId(0))..=(caller, session, RequestId(u64::MAX));
+        let own = Vec::from_iter(self.traffic.sessions.range(all).map(|(.., id)| *id));
+        own.into_iter().for_each(|id| self.end_call(id));
+    }
+
+    fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
+        let open = self.traffic.requests.get(&request).filter(|c| c.server == Some(server));
+        let Some(&Call { caller, call, .. }) = open else { return };
         let Some(extra) = self.ask_watcher(server, caller, Via::Response(request), &bytes) else {
             return;
         };
         if self.wires.is_some() {
-            return self.order(server, extra, Order::Respond { server, request, bytes, then });
+            return self.order(server, extra, Order::Respond { server, request, bytes, last });
         }
         self.post(server, caller, extra, Some(request), Input::Reply { call, bytes });
-        if then == Then::Close {
+        if last {
             self.end_call(request);
         }
     }
@@ -381,7 +380,7 @@ impl World {
     }
 
     fn end_call(&mut self, request: RequestId) {
-        if let Some(Call { caller, call, server, .. }) = self.traffic.requests.remove(&request) {
+        if let Some(Call { caller, call, server, .. }) = self.traffic.forget(request) {
             let from = server.unwrap_or(caller);
             self.post(from, caller, Duration::ZERO, Some(request), Input::Ended { call });
         }
@@ -391,6 +390,8 @@ impl World {
     pub(crate) fn drop_calls(&mut self, node: Node) {
         self.traffic.calls.retain(|(caller, _), _| *caller != node);
         self.traffic.requests.retain(|_, call| call.caller != node);
+        self.traffic.sessions.retain(|(caller, ..)| *caller != node);
+        self.traffic.introduced.retain(|(from, _), _| *from != node);
         let served = self.traffic.requests.iter().filter(|(_, call)| call.server == Some(node));
         let served: Vec<RequestId> = served.map(|(request, _)| *request).collect();
         served.into_iter().for_each(|request| self.end_call(request));
@@ -468,7 +469,7 @@ impl World {
             Input::Peer { from, .. } => _ = process.dialled.insert((from, arrival.lives.0)),
             Input::Ended { call } => {
                 calls.remove(&(node, call));
-                arrival.request.inspect(|request| _ = self.traffic.requests.remove(request));
+                arrival.request.and_then(|request| self.traffic.forget(request));
             }
             _ => {}
         }

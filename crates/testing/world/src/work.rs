@@ -34,7 +34,7 @@ fn cost(input: &Input, has_workers: bool) -> Duration {
         Input::Peer { bytes, .. } if bulk::is_long(bytes) && has_workers => (MESSAGE, 0),
         Input::Peer { bytes, .. } if bulk::is_long(bytes) => (MESSAGE, bytes.len() / 2),
         Input::Piece { bytes, .. } => (Duration::ZERO, bytes.len() / 2),
-        Input::Peer { bytes, .. } => (MESSAGE, bytes.len()),
+        Input::Peer { bytes, .. } | Input::Credential { bytes, .. } => (MESSAGE, bytes.len()),
         Input::Request { bytes, .. } | Input::Reply { bytes, .. } => (CONNECTION, bytes.len()),
         Input::Rate { .. }
         | Input::Gone(_)

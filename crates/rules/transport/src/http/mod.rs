@@ -155,7 +155,9 @@ impl Lifetime {
         use Request::*;
         match request {
             Directory(Some(_)) | Document(_) => Self::Day,
-            Present | Directory(None) | DirectoryAfter(_) | Keys | KeysSince(_) => Self::Second,
+            Present | Offer { .. } | Directory(None) | DirectoryAfter(_) | Keys | KeysSince(_) => {
+                Self::Second
+            }
             _ => Self::None,
         }
     }

@@ -39,6 +39,7 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
     };
     Some(match request {
         Request::Present => "present".into(),
+        Request::Offer { round, cascade } => format!("present/{round}/{cascade}"),
         Request::Directory(None) => "directory".into(),
         Request::Directory(Some(epoch)) => format!("directory/{epoch}"),
         Request::DirectoryAfter(epoch) => format!("directory/after/{epoch}"),
@@ -72,6 +73,9 @@ pub fn read_get(network: Digest, path: &str) -> Option<Request> {
     let epoch = |text: &str| text.parse().ok().map(Epoch);
     let request = match Vec::from_iter(path.splitn(SEGMENTS, '/'))[..] {
         ["present"] => Request::Present,
+        ["present", round, cascade] => {
+            Request::Offer { round: Round(round.parse().ok()?), cascade: cascade.parse().ok()? }
+        }
         ["directory"] => Request::Directory(None),
         ["directory", which] => Request::Directory(Some(epoch(which)?)),
         ["directory", "after", which] => Request::DirectoryAfter(epoch(which)?),

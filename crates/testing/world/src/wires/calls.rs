@@ -1,10 +1,9 @@
-//! Public calls, each on a connection of its own, and the ports that hold them.
+//! Calls to gateways, the connections that carry them, and the ports that hold those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId};
-use lanternwire_transport::channel::{request_len, response_len};
-use lanternwire_transport::request_life;
+use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId, Session};
+use lanternwire_transport::http::{HANDSHAKE_BYTES, REQUEST_FRAMING, RESPONSE_FRAMING};
 use lanternwire_transport::shaper::Shaper;
 use lanternwire_transport::share::{Holder, Load, to_shed};
 
@@ -12,58 +11,64 @@ use super::stream::State;
 use super::{Cargo, Delivery, End, FlowId, Wires};
 use crate::Node;
 
-/// What a request that the machine has not finished takes of its port.
-const HELD: Load = Load { connections: 1, kept: 0, bytes: 0 };
-const KEPT: Load = Load { kept: 1, ..HELD };
-
 pub struct Request {
     pub id: RequestId,
     pub call: CallId,
     pub caller: Node,
+    pub session: Option<Session>,
     pub origin: Origin,
     pub server: Node,
-    pub sealed: bool,
     pub bytes: Bytes,
 }
 
-/// What follows a response.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Then {
-    Hold,
-    Listen,
-    Keep,
-    Close,
+/// A connection is named by the request that opened it.
+pub type ConnectionId = RequestId;
+
+#[derive(Default)]
+pub struct Calls {
+    connections: BTreeMap<ConnectionId, Connection>,
+    /// By caller, session and server.
+    shared: BTreeMap<(Node, Session, Node), ConnectionId>,
+    open: BTreeMap<RequestId, Call>,
 }
 
-pub struct Connection {
-    call: CallId,
+struct Connection {
     caller: Node,
+    session: Option<Session>,
+    origin: Origin,
     server: Node,
     out: FlowId,
-    /// `None` until the request has arrived.
+    /// `None` until the server has had its hello.
     back: Option<FlowId>,
+    /// The requests that wait for its handshake. `None` once that is over.
+    waiting: Option<Vec<Request>>,
+    calls: BTreeSet<RequestId>,
+    /// When its caller last had anything on it.
+    heard: Option<Duration>,
+    /// Since when it has had a call, or none.
+    since: Awake,
+}
+
+struct Call {
+    call: CallId,
+    connection: ConnectionId,
+    began: Duration,
     has_responded: bool,
     /// Its responses that wait for the shaper, each with its length.
     unsent: Vec<(usize, Cargo)>,
-    is_hung_up: bool,
-    is_sealed: bool,
-    /// Since when its server has kept it.
-    kept: Option<Awake>,
-    /// Whether it is not yet past a first request. A server that is reading sees it close.
-    is_greeting: bool,
 }
 
+/// The connections that a server has taken.
 #[derive(Default)]
 pub struct Port {
-    /// The requests that a server has not finished. It doesn't notice that a caller has gone.
-    open: BTreeMap<RequestId, (Origin, Awake)>,
-    /// The calls that it keeps, the oldest first.
-    kept: BTreeSet<(Awake, RequestId)>,
+    busy: BTreeSet<ConnectionId>,
+    /// The oldest first.
+    idle: BTreeSet<(Awake, ConnectionId)>,
 }
 
 impl Port {
     fn load(&self) -> Load {
-        Load { connections: self.open.len() + self.kept.len(), kept: self.kept.len(), bytes: 0 }
+        Load { connections: self.busy.len() + self.idle.len(), kept: self.idle.len(), bytes: 0 }
     }
 }
 
@@ -73,93 +78,122 @@ impl Wires {
     }
 
     pub(super) fn call(&mut self, request: Request) {
-        let Request { id, call, caller, server, .. } = request;
-        let out = self.open(caller, server, Some(id), State::New);
-        let connection = Connection {
-            call,
-            caller,
-            server,
-            out,
-            back: None,
-            has_responded: false,
-            unsent: Vec::new(),
-            is_hung_up: false,
-            is_sealed: false,
-            kept: None,
-            is_greeting: true,
-        };
-        self.connections.insert(id, connection);
-        self.push(out, request_len(request.bytes.len(), true, false), Cargo::Request(request));
+        let Request { id, call, caller, session, server, .. } = request;
+        self.close_idle(server);
+        let kept = session.and_then(|session| self.calls.shared.get(&(caller, session, server)));
+        let connection = kept.copied().unwrap_or_else(|| self.connect(&request));
+        let (began, unsent) = (self.now, Vec::new());
+        self.calls.open.insert(id, Call { call, connection, began, has_responded: false, unsent });
+        self.change_calls(connection, |calls| calls.insert(id));
+        let Connection { waiting, out, .. } = self.connection(connection);
+        match (waiting, *out) {
+            (Some(waiting), _) => waiting.push(request),
+            (None, out) => self.send_request(out, request),
+        }
     }
 
-    pub(super) fn go_on(&mut self, request: Request) {
-        if let Some(connection) = self.connections.get_mut(&request.id) {
-            connection.is_greeting = !connection.is_greeting;
-            let seals = request.sealed && !std::mem::replace(&mut connection.is_sealed, true);
-            let out = connection.out;
-            self.push(out, request_len(request.bytes.len(), false, seals), Cargo::Request(request));
+    fn connection(&mut self, id: ConnectionId) -> &mut Connection {
+        self.calls.connections.get_mut(&id).expect("calls and flows end with their connections")
+    }
+
+    fn connect(
+        &mut self,
+        &Request { id, caller, session, origin, server, .. }: &Request,
+    ) -> ConnectionId {
+        let out = self.open(caller, server, Some(id), State::New);
+        let (back, calls, heard, since) = Default::default();
+        let waiting = Some(Vec::new());
+        let connection =
+            Connection { caller, session, origin, server, out, back, waiting, calls, heard, since };
+        self.calls.connections.insert(id, connection);
+        self.calls.shared.extend(session.map(|session| ((caller, session, server), id)));
+        self.push(out, HANDSHAKE_BYTES[0], Cargo::Hello);
+        id
+    }
+
+    fn send_request(&mut self, out: FlowId, request: Request) {
+        self.push(out, request.bytes.len() + REQUEST_FRAMING, Cargo::Request(request));
+    }
+
+    /// Takes either end's half of a handshake.
+    pub(super) fn take_hello(&mut self, id: ConnectionId) {
+        let now = self.now;
+        let Some(connection) = self.calls.connections.get_mut(&id) else { return };
+        let Connection { caller, server, out, .. } = *connection;
+        if connection.back.is_some() {
+            connection.heard = Some(now);
+            let waiting = connection.waiting.take().into_iter().flatten();
+            return waiting.for_each(|request| self.send_request(out, request));
+        }
+        let back = self.open(server, caller, Some(id), State::Open);
+        self.connection(id).back = Some(back);
+        self.change_calls(id, |_| true);
+        self.push(back, HANDSHAKE_BYTES[1], Cargo::Hello);
+        self.shed(server);
+    }
+
+    /// Changes a connection's calls, and keeps its port's count.
+    fn change_calls(
+        &mut self,
+        id: ConnectionId,
+        change: impl FnOnce(&mut BTreeSet<RequestId>) -> bool,
+    ) {
+        let Some(Connection { calls, since, server, back, .. }) =
+            self.calls.connections.get_mut(&id)
+        else {
+            return;
+        };
+        if change(calls) && back.is_some() {
+            let (port, before) =
+                (&mut self.ends[server.0].port, std::mem::replace(since, Awake(self.now)));
+            port.idle.remove(&(before, id));
+            port.busy.remove(&id);
+            _ = if calls.is_empty() {
+                port.idle.insert((*since, id))
+            } else {
+                port.busy.insert(id)
+            };
+        }
+    }
+
+    fn close_idle(&mut self, server: Node) {
+        let (now, kept_for) = (Awake(self.now), self.bounds.kept_for);
+        while let Some(&(_, id)) =
+            self.end(server).port.idle.first().filter(|one| now - one.0 > kept_for)
+        {
+            self.break_off(id);
+        }
+    }
+
+    fn shed(&mut self, server: Node) {
+        let (limit, port) = (self.port_limit(), &self.ends[server.0].port);
+        if port.load().is_over(&limit) {
+            let holder = |connection: &ConnectionId| {
+                let Connection { origin, since, calls, .. } = &self.calls.connections[connection];
+                let load = Load { connections: 1, kept: calls.is_empty().into(), bytes: 0 };
+                let (origin, since, is_asking) = (*origin, *since, !calls.is_empty());
+                Holder { connection: *connection, origin, load, is_asking, since }
+            };
+            let all = port.busy.iter().chain(port.idle.iter().map(|(_, id)| id));
+            let shed = to_shed(all.map(holder).collect(), port.load(), &limit);
+            shed.into_iter().for_each(|id| self.break_off(id));
         }
     }
 
     pub(super) fn take_request(&mut self, request: Request) {
-        let Request { id, caller, origin, server, sealed, bytes, .. } = request;
-        let (now, limit) = (Awake(self.now), self.port_limit());
-        if self.connections.get(&id).is_none_or(|one| one.is_hung_up) {
-            self.close(id);
-        } else if self.connections[&id].back.is_none() {
-            let back = self.open(server, caller, Some(id), State::Open);
-            self.connections.entry(id).and_modify(|one| one.back = Some(back));
-        }
-        self.unkeep(id);
-        let (life, kept_for) = (request_life(self.limits.params.round()), self.bounds.kept_for);
-        let port = &mut self.end(server).port;
-        let crowded = port.load().is_crowded(&limit);
-        port.open.insert(id, (origin, now));
-        let is_old = |(since, _): &&(Awake, _)| now - *since > kept_for;
-        let mut closed = Vec::from_iter(port.kept.iter().take_while(is_old).map(|(_, id)| *id));
-        while let Some(oldest) = port.open.first_entry().filter(|one| now - one.get().1 > life) {
-            closed.push(oldest.remove_entry().0);
-        }
-        if port.load().is_over(&limit) {
-            let holder = |connection, (origin, since), load: Load| Holder {
-                connection,
-                origin,
-                load,
-                is_asking: load.kept == 0,
-                since,
-            };
-            let open = port.open.iter().map(|(id, one)| holder(*id, *one, HELD));
-            let kept =
-                port.kept.iter().map(|(since, id)| holder(*id, (Origin(id.0), *since), KEPT));
-            closed.extend(to_shed(open.chain(kept).collect(), port.load(), &limit));
-            closed.iter().for_each(|id| _ = port.open.remove(id));
-        }
-        let input = Input::Request { request: id, origin, crowded, sealed, bytes };
+        let Request { id, caller, origin, server, bytes, .. } = request;
+        let limit = self.port_limit();
+        let crowded = self.end(server).port.load().is_crowded(&limit);
+        let input = Input::Request { request: id, origin, crowded, bytes };
         self.delivered.push(Delivery { from: caller, to: server, request: None, input });
-        closed.into_iter().for_each(|id| self.break_off(id));
     }
 
-    pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, then: Then) {
-        let (now, limit) = (Awake(self.now), self.port_limit());
-        let may_keep = self.end(server).port.load().may_keep(&limit);
-        let port = &mut self.ends[server.0].port;
-        let is_open = match then {
-            Then::Hold | Then::Listen => port.open.contains_key(&request),
-            Then::Keep | Then::Close => port.open.remove(&request).is_some(),
-        };
-        let Some(connection) = self.connections.get_mut(&request).filter(|_| is_open) else {
-            return;
-        };
-        let last = then == Then::Close || then == Then::Keep && !may_keep;
-        if then == Then::Keep && may_keep {
-            (connection.kept, connection.is_greeting) = (Some(now), false);
-            port.kept.insert((now, request));
-        }
-        let is_first = !std::mem::replace(&mut connection.has_responded, true);
-        let len =
-            response_len(bytes.len(), is_first, then == Then::Listen && !connection.is_sealed);
-        connection.unsent.push((len, Cargo::Response { bytes, last }));
-        if !Shaper::holds(len, then == Then::Listen) {
+    pub(super) fn respond(&mut self, server: Node, request: RequestId, bytes: Bytes, last: bool) {
+        let Some(call) = self.calls.open.get_mut(&request) else { return };
+        let is_later = std::mem::replace(&mut call.has_responded, true);
+        let len = bytes.len() + RESPONSE_FRAMING[usize::from(is_later)];
+        call.unsent.push((len, Cargo::Response { request, bytes, last }));
+        if !Shaper::holds(len, true) {
             return self.write(request);
         }
         let End { held, links, .. } = self.end(server);
@@ -175,7 +209,7 @@ impl Wires {
         loop {
             let End { held, links, .. } = &mut self.ends[server.0];
             let is_wanted =
-                |id: &_| self.connections.get(id).is_some_and(|one| !one.unsent.is_empty());
+                |id: &_| self.calls.open.get(id).is_some_and(|one| !one.unsent.is_empty());
             match held.pop(is_wanted, &mut links.shaper, self.now) {
                 Some(request) => self.write(request),
                 None => return held.wakes_at(&links.shaper),
@@ -184,66 +218,77 @@ impl Wires {
     }
 
     fn write(&mut self, request: RequestId) {
-        if let Some(Connection { back: Some(back), unsent, .. }) =
-            self.connections.get_mut(&request)
+        if let Some(Call { connection, unsent, .. }) = self.calls.open.get_mut(&request)
+            && let Some(back) = self.calls.connections[connection].back
         {
-            let (back, unsent) = (*back, std::mem::take(unsent));
-            unsent.into_iter().for_each(|(len, cargo)| self.push(back, len, cargo));
+            std::mem::take(unsent).into_iter().for_each(|(len, cargo)| self.push(back, len, cargo));
         }
     }
 
     pub(super) fn take_response(&mut self, id: RequestId, bytes: Bytes, last: bool) {
-        let Some(&Connection { call, caller, server, .. }) = self.connections.get(&id) else {
-            return;
-        };
-        let input = Input::Reply { call, bytes };
-        self.delivered.push(Delivery { from: server, to: caller, request: Some(id), input });
+        let Some(&Call { call, connection, .. }) = self.calls.open.get(&id) else { return };
+        let now = self.now;
+        let Connection { caller, server, heard, .. } = self.connection(connection);
+        *heard = Some(now);
+        let (from, to, input) = (*server, *caller, Input::Reply { call, bytes });
+        self.delivered.push(Delivery { from, to, request: Some(id), input });
         if last {
-            self.break_off(id);
+            self.leave(id);
+            self.tell_ended(to, id, call);
         }
     }
 
-    /// A request that has begun to leave still arrives, as it does after a socket is closed.
-    pub(super) fn hang_up(&mut self, id: RequestId) {
-        match self.connections.get_mut(&id) {
-            Some(one) if one.back.is_none() && self.flows[&one.out].stream.is_open() => {
-                one.is_hung_up = true;
-            }
-            Some(&mut Connection { server, is_greeting: true, .. }) => {
-                self.end(server).port.open.remove(&id);
-                self.close(id);
-            }
-            _ => drop(self.close(id)),
+    /// Ends a call. Its connection stays if it is shared, and has been heard from meanwhile or is in use.
+    pub(super) fn leave(&mut self, id: RequestId) {
+        let Some(Call { connection, began, .. }) = self.calls.open.remove(&id) else { return };
+        self.change_calls(connection, |calls| calls.remove(&id));
+        let Connection { session, calls, heard, waiting, .. } = self.connection(connection);
+        waiting.iter_mut().for_each(|waiting| waiting.retain(|request| request.id != id));
+        if calls.is_empty() && (session.is_none() || *heard < Some(began)) {
+            self.close(connection);
         }
+    }
+
+    pub(super) fn end_session(&mut self, caller: Node, session: Session) {
+        let own = self
+            .calls
+            .shared
+            .range((caller, session, Node(0))..=(caller, session, Node(usize::MAX)));
+        Vec::from_iter(own.map(|(_, id)| *id)).into_iter().for_each(|id| self.break_off(id));
     }
 
     /// Closes a connection, and tells its caller.
-    pub(super) fn break_off(&mut self, id: RequestId) {
-        if let Some(Connection { call, caller, .. }) = self.close(id) {
-            let input = Input::Ended { call };
-            self.delivered.push(Delivery { from: caller, to: caller, request: Some(id), input });
-        }
+    pub(super) fn break_off(&mut self, id: ConnectionId) {
+        let Some(caller) = self.calls.connections.get(&id).map(|one| one.caller) else { return };
+        self.close(id)
+            .into_iter()
+            .for_each(|(request, call)| self.tell_ended(caller, request, call));
+    }
+
+    fn tell_ended(&mut self, caller: Node, id: RequestId, call: CallId) {
+        let input = Input::Ended { call };
+        self.delivered.push(Delivery { from: caller, to: caller, request: Some(id), input });
     }
 
     /// Forgets those of a node that has stopped.
     pub(super) fn drop_connections(&mut self, node: Node) {
-        let own =
-            self.connections.iter().filter(|(_, one)| one.caller == node || one.server == node);
+        let all = self.calls.connections.iter();
+        let own = all.filter(|(_, one)| one.caller == node || one.server == node);
         Vec::from_iter(own.map(|(id, _)| *id)).into_iter().for_each(|id| _ = self.close(id));
     }
 
-    fn unkeep(&mut self, id: RequestId) {
-        if let Some(Connection { server, kept, .. }) = self.connections.get_mut(&id)
-            && let Some(since) = kept.take()
-        {
-            self.ends[server.0].port.kept.remove(&(since, id));
-        }
-    }
-
-    fn close(&mut self, id: RequestId) -> Option<Connection> {
-        self.unkeep(id);
-        let connection = self.connections.remove(&id)?;
-        connection.back.iter().chain([&connection.out]).for_each(|id| _ = self.flows.remove(id));
-        Some(connection)
+    /// Gives the calls that it had.
+    fn close(&mut self, id: ConnectionId) -> Vec<(RequestId, CallId)> {
+        let Some(one) = self.calls.connections.remove(&id) else { return Vec::new() };
+        let port = &mut self.end(one.server).port;
+        port.busy.remove(&id);
+        port.idle.remove(&(one.since, id));
+        one.session
+            .inspect(|session| _ = self.calls.shared.remove(&(one.caller, *session, one.server)));
+        one.back.iter().chain([&one.out]).for_each(|flow| _ = self.flows.remove(flow));
+        one.calls
+            .into_iter()
+            .filter_map(|id| Some((id, self.calls.open.remove(&id)?.call)))
+            .collect()
     }
 }

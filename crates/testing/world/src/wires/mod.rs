@@ -7,14 +7,14 @@ mod stream;
 
 use std::collections::{BTreeMap, HashMap};
 
-use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId};
+use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId, Session};
 use lanternwire_protocol::Params;
 use lanternwire_transport::freight::Frame;
 use lanternwire_transport::shaper::Held;
 use lanternwire_transport::{patience, resending};
 
-use self::calls::{Connection, Port};
-pub use self::calls::{Request, Then};
+pub use self::calls::Request;
+use self::calls::{Calls, ConnectionId, Port};
 use self::links::Links;
 use self::stream::{Next, Patience, Segment, State, Stream};
 use crate::{Line, Node};
@@ -47,7 +47,7 @@ pub struct Wires {
     serial: u64,
     ends: Vec<End>,
     flows: HashMap<FlowId, Flow>,
-    connections: HashMap<RequestId, Connection>,
+    calls: Calls,
     delivered: Vec<Delivery>,
 }
 
@@ -70,7 +70,7 @@ struct Flow {
     from: Node,
     to: Node,
     /// `None` on a server link.
-    request: Option<RequestId>,
+    request: Option<ConnectionId>,
     stream: Stream<Cargo>,
     /// The earliest [`Event::Pump`] that is set.
     wakes_at: Option<Duration>,
@@ -78,8 +78,14 @@ struct Flow {
 
 enum Cargo {
     Link(Frame),
+    /// Either end's half of a call's handshake.
+    Hello,
     Request(Request),
-    Response { bytes: Bytes, last: bool },
+    Response {
+        request: RequestId,
+        bytes: Bytes,
+        last: bool,
+    },
 }
 
 /// What a node asks of its driver.
@@ -87,9 +93,9 @@ pub enum Order {
     Send { from: (Node, NodeId), to: (Node, NodeId), bytes: Bytes },
     Expect { from: (Node, NodeId), to: (Node, NodeId), bytes: usize },
     Call(Request),
-    Respond { server: Node, request: RequestId, bytes: Bytes, then: Then },
+    Respond { server: Node, request: RequestId, bytes: Bytes, last: bool },
     HangUp(RequestId),
-    GoOn(Request),
+    EndSession(Node, Session),
 }
 
 /// An input that has come for a node.
@@ -135,7 +141,7 @@ impl Wires {
             serial: 0,
             ends: Vec::new(),
             flows: HashMap::new(),
-            connections: HashMap::new(),
+            calls: Calls::default(),
             delivered: Vec::new(),
         }
     }
@@ -151,11 +157,6 @@ impl Wires {
 
     fn trip(&mut self, one: Node, other: Node) -> Duration {
         self.limits.round_trip.max(self.end(one).trip).max(self.end(other).trip)
-    }
-
-    /// Every door follows one directory, so they share one limit.
-    pub fn keep_for(&mut self, time: Duration) {
-        self.bounds.kept_for = time;
     }
 
     pub fn set_mates(&mut self, node: Node, mates: Vec<NodeId>) {
@@ -208,9 +209,7 @@ impl Wires {
                 Order::Send { from, to, .. } | Order::Expect { from, to, .. } => {
                     from.0 != node && to.0 != node
                 }
-                Order::Call(request) | Order::GoOn(request) => {
-                    request.caller != node && request.server != node
-                }
+                Order::Call(request) => request.caller != node && request.server != node,
                 _ => true,
             },
             _ => true,
@@ -233,11 +232,11 @@ impl Wires {
                 Order::Send { from, to, bytes } => self.send(from, to, bytes),
                 Order::Expect { from, to, bytes } => self.expect(from, to, bytes),
                 Order::Call(request) => self.call(request),
-                Order::Respond { server, request, bytes, then } => {
-                    self.respond(server, request, bytes, then);
+                Order::Respond { server, request, bytes, last } => {
+                    self.respond(server, request, bytes, last);
                 }
-                Order::HangUp(request) => self.hang_up(request),
-                Order::GoOn(request) => self.go_on(request),
+                Order::HangUp(request) => self.leave(request),
+                Order::EndSession(caller, session) => self.end_session(caller, session),
             },
             Event::Ship(node) => self.ship(node),
             Event::Pump(id) => {
@@ -352,8 +351,9 @@ impl Wires {
             match cargo {
                 Cargo::Link(frame) => self.take_frame(from, to, frame),
                 Cargo::Request(request) => self.take_request(request),
-                Cargo::Response { bytes, last } => {
-                    self.take_response(request.expect("responses belong to calls"), bytes, last);
+                Cargo::Hello => self.take_hello(request.expect("only calls have handshakes")),
+                Cargo::Response { request, bytes, last } => {
+                    self.take_response(request, bytes, last)
                 }
             }
         }
