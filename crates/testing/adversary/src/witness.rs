@@ -9,8 +9,8 @@ use lanternwire_mailbox::intake::{Intake, Opened};
 use lanternwire_message::Docket;
 use lanternwire_protocol::wire::{Message, Request, Response};
 use lanternwire_protocol::{
-    BatchId, Epoch, Evidence, Finding, Hop, Identity, Owed, Roster, Round, Signed, Silence, Slice,
-    Standing, codec,
+    BatchId, Epoch, Evidence, Finding, FromGateway, Hop, Identity, Owed, Roster, Round, Signed,
+    Silence, Slice, Standing, codec,
 };
 use lanternwire_witness::{Config, Witness};
 use rand::Rng as _;
@@ -89,13 +89,20 @@ impl HostileWitness {
             Input::Peer { from, bytes } => match codec::decode(bytes) {
                 Ok(Message::Slice(slice)) => self.fob_off(*from, &slice, io),
                 Ok(Message::Evidence(_) | Message::Trail(_)) => {}
+                Ok(Message::FromGateway(FromGateway::Forward { number, request, .. }))
+                    if matches!(codec::decode(&request), Ok(Request::Proof(_))) =>
+                {
+                    let done = Message::Forwarded(number, codec::encode(&Response::Done));
+                    io.send(*from, codec::encode(&done));
+                }
                 _ => return false,
             },
             Input::Request { request, bytes, .. } => match codec::decode(bytes) {
                 Ok(Request::Proof(_)) => io.finish(*request, codec::encode(&Response::Done)),
                 _ => return false,
             },
-            Input::Rate { .. }
+            Input::Credential { .. }
+            | Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }

@@ -6,13 +6,15 @@ mod tricks;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use lanternwire_machine::{Address, Bytes, CallId, Duration, Input, Io, Machine, Now, Steady};
+use lanternwire_machine::{
+    Bytes, CallId, Connection, Duration, Input, Io, Machine, Now, Site, Steady,
+};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
-    Acceptance, Group, KeyRing, Network, NodeId, Placard, Roster, Round, Says, codec,
+    Acceptance, KeyRing, Network, NodeId, Offer, Roster, Round, Says, codec,
 };
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 
 use crate::names::behaviours;
@@ -45,7 +47,9 @@ pub struct Plan {
     pub per_epoch: u32,
     /// The rounds in which they do.
     pub rounds: Range<Round>,
-    pub colluders: BTreeSet<NodeId>,
+    /// The witnesses of the seats that pick victims among their callers. It calls those only if there is no
+    /// other, since it reads no answer and would complain of nothing.
+    pub informers: BTreeSet<NodeId>,
 }
 
 pub struct Mob {
@@ -58,8 +62,8 @@ pub struct Mob {
     next_refresh: Steady,
     /// Open calls, the oldest first, each with its packet until that is accepted.
     calls: BTreeMap<CallId, (Steady, Option<Sent>)>,
-    /// What is to follow on the calls that are greeting a door.
-    uploads: BTreeMap<CallId, (NodeId, Bytes)>,
+    /// What is to follow the calls that are asking for a placard, and where.
+    uploads: BTreeMap<CallId, (Site, Bytes)>,
     next_call: u64,
     accepted: VecDeque<(Sent, Acceptance)>,
     /// The time up to which the flood has been sent or skipped.
@@ -106,64 +110,45 @@ impl Mob {
         self.rosters.iter().rfind(|roster| roster.starts <= round).unwrap_or(self.newest())
     }
 
-    fn witness(&self, io: &mut Io) -> Address {
-        self.newest()
-            .seats
-            .choose(io.rng)
-            .expect("a network has seats")
-            .body
-            .witness_address
-            .public()
+    fn gateway(&self, io: &mut Io) -> Site {
+        let seats = &self.newest().seats;
+        let others = seats.iter().filter(|seat| !self.plan.informers.contains(&seat.body.witness));
+        let seat = others.choose(io.rng).unwrap_or(&seats[0]);
+        self.newest().sites_of(seat).choose(io.rng).expect("a seat has a site").clone()
     }
 
-    fn call(&mut self, to: Address, bytes: Bytes, sent: Option<Sent>, io: &mut Io) {
+    /// Each call has a connection of its own, which costs its gateway most.
+    fn call(&mut self, to: Site, bytes: Bytes, sent: Option<Sent>, io: &mut Io) {
         self.next_call += 1;
         self.calls.insert(CallId(self.next_call), (io.now.steady, sent));
-        io.call(CallId(self.next_call), to, bytes);
+        io.call(CallId(self.next_call), to, Connection::Unpinned, bytes);
     }
 
-    /// Greets a door for the present round, and sends these bytes if it is welcomed.
-    fn upload(
-        &mut self,
-        (group, id, to): (Group, NodeId, Address),
-        bytes: Bytes,
-        sent: Option<Sent>,
-        io: &mut Io,
-    ) {
-        let round = self.round(io.now);
-        let hello = Request::Hello {
-            epoch: self.running(round).epoch,
-            round,
-            group,
-            is_waking: false,
-            ride: None,
-        };
-        self.call(to, codec::encode(&hello), sent, io);
-        self.uploads.insert(CallId(self.next_call), (id, bytes));
+    /// Asks for a cascade's placard for the present round, and sends these bytes if that is open.
+    fn upload(&mut self, cascade: u16, bytes: Bytes, sent: Option<Sent>, io: &mut Io) {
+        let (to, offer) = (self.gateway(io), Request::Offer { round: self.round(io.now), cascade });
+        self.call(to.clone(), codec::encode(&offer), sent, io);
+        self.uploads.insert(CallId(self.next_call), (to, bytes));
     }
 
     fn hear(&mut self, call: CallId, response: Option<Response>, io: &mut Io) {
-        // Its door is holding the call.
-        if matches!(response, Some(Response::Status(_) | Response::Delta(_)))
-            && self.uploads.contains_key(&call)
-        {
+        // More is to come.
+        if matches!(response, Some(Response::Status(_) | Response::Taken(_))) {
             return;
         }
-        if let (Some(Response::Shown(shown)), Some((door, mut bytes))) =
+        if let (Some(Response::Present(present)), Some((to, mut bytes))) =
             (&response, self.uploads.remove(&call))
-            && let Placard { says: Says::Open(offer), .. } = shown.placard.body
+            && let Some(Says::Open(Offer { parts, .. })) =
+                present.placard.as_ref().map(|one| one.body.says)
+            && let Some((_, sent)) = self.calls.remove(&call)
         {
-            if let Some((_, Some(sent))) = self.calls.get(&call)
-                && let Ok(Request::Submit { batch, mut handling, packet }) = codec::decode(&bytes)
-            {
-                handling.stamp = sent.token().stamp(offer.parts);
-                bytes = codec::encode(&Request::Submit { batch, handling, packet });
+            if let Ok(Request::Submit(mut upload)) = codec::decode(&bytes) {
+                upload.parts = parts;
+                upload.stamp = sent.as_ref().map_or(upload.stamp, |sent| sent.token().stamp(parts));
+                bytes = codec::encode(&Request::Submit(upload));
             }
-            return io.go_on(call, door, bytes);
-        }
-        if let Some(Response::Taken(_)) = response {
-            // The receipt is yet to come.
-            return;
+            io.hang_up(call);
+            return self.call(to, bytes, sent, io);
         }
         let Some((_, sent)) = self.calls.remove(&call) else { return };
         io.hang_up(call);
@@ -174,12 +159,13 @@ impl Mob {
     }
 
     fn ask_witness(&mut self, request: &Request, io: &mut Io) {
-        self.call(self.witness(io), codec::encode(request), None, io);
+        self.call(self.gateway(io), codec::encode(request), None, io);
     }
 
     fn learn(&mut self, response: Response, sent: Option<Sent>, io: &mut Io) {
         match response {
-            Response::Status(Status { time_ms, epoch, keys }) => {
+            Response::Present(present) => {
+                let Status { time_ms, epoch, keys } = present.status;
                 self.clock = Some((Duration::from_millis(time_ms), io.now.steady));
                 if epoch > self.newest().epoch {
                     self.ask_witness(&Request::Directory(None), io);
@@ -254,6 +240,7 @@ impl Machine for Mob {
             Input::Reply { call, bytes } => self.hear(call, codec::decode(&bytes).ok(), io),
             Input::Ended { call } => drop((self.calls.remove(&call), self.uploads.remove(&call))),
             Input::Peer { .. }
+            | Input::Credential { .. }
             | Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }
@@ -274,7 +261,7 @@ impl Machine for Mob {
         }
         if now >= self.next_refresh {
             self.next_refresh = now + params.round() / 2;
-            self.ask_witness(&Request::Status, io);
+            self.ask_witness(&Request::Present, io);
         }
         self.flood(io).min(self.next_refresh - now)
     }

@@ -2,16 +2,15 @@
 
 use lanternwire_crypto::MixKey;
 use lanternwire_crypto::merkle::Tree;
-use lanternwire_machine::{Address, Io};
+use lanternwire_machine::{Bytes, Io};
 use lanternwire_message::{Answer, Filing, Payload};
 use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
-use lanternwire_protocol::wire::{Handling, Request};
+use lanternwire_protocol::wire::{Question, Request, TryKind, Upload};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, NodeId, Omission, Opening, Order,
-    Proof, Roster, Round, codec,
+    Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, Omission, Opening, Order, Proof,
+    Roster, Round, Stamp, codec,
 };
 use rand::Rng as _;
-use rand::seq::IteratorRandom as _;
 
 use super::{Behaviour, Mob};
 
@@ -20,8 +19,8 @@ impl Mob {
     pub(super) fn play(&mut self, round: Round, io: &mut Io) {
         let played = match self.plan.behaviour {
             Behaviour::FalseIsolation => match io.rng.random_range(0..5) {
-                0 => self.ask_about(Request::Verdict, round, io),
-                1 => self.ask_about(Request::Trail, round, io),
+                0 => self.ask_about((Request::Verdict, Question::Verdict), round, io),
+                1 => self.ask_about((Request::Trail, Question::Trail), round, io),
                 2 => self.inquire(io),
                 3 => self.accuse(io),
                 _ => self.complain(round, io),
@@ -45,25 +44,23 @@ impl Mob {
         roster.cascade(&batch).ok().map(|_| (batch, roster))
     }
 
-    /// A witness three times in four, and otherwise a relay of the batch.
-    fn some_server(&self, (batch, roster): (BatchId, &Roster), io: &mut Io) -> Option<Address> {
-        let relay = roster.cascade(&batch).ok()?.get(io.rng.random_range(0..4 * HOPS));
-        Some(relay.map_or_else(|| self.witness(io), |relay| relay.endpoint.public()))
-    }
-
     fn some_accepted(&self, io: &mut Io) -> Option<&(Sent, Acceptance)> {
         self.accepted.get(io.rng.random_range(0..self.accepted.len().max(1)))
     }
 
+    /// Asks a witness three times in four, and otherwise a relay of the batch.
     fn ask_about(
         &mut self,
-        request: fn(BatchId) -> Request,
+        (of_witness, question): (fn(BatchId) -> Request, Question),
         round: Round,
         io: &mut Io,
     ) -> Option<()> {
-        let (batch, roster) = self.some_batch(round, io)?;
-        let to = self.some_server((batch, roster), io)?;
-        self.call(to, codec::encode(&request(batch)), None, io);
+        let (batch, _) = self.some_batch(round, io)?;
+        let hop = Hop::new(io.rng.random_range(0..4 * HOPS));
+        self.ask_witness(
+            &hop.map_or(of_witness(batch), |hop| Request::Ask { batch, hop, question }),
+            io,
+        );
         Some(())
     }
 
@@ -105,18 +102,12 @@ impl Mob {
 
     fn babble(&mut self, round: Round, io: &mut Io) -> Option<()> {
         let (batch, roster) = self.some_batch(round, io)?;
-        let (to, params) = (self.some_server((batch, roster), io)?, roster.params);
+        let (to, params) = (self.gateway(io), roster.params);
         let mut noise = vec![0; packet_len(&params, 0)];
         io.rng.fill(&mut noise[..]);
         let running = self.running(round);
         let batch = running.batch(batch.cascade, round);
-        let submit = |packet: &[u8]| {
-            codec::encode(&Request::Submit {
-                batch,
-                handling: Handling::default(),
-                packet: packet.to_vec().into(),
-            })
-        };
+        let submit = |packet: &[u8]| submission(batch, packet.to_vec());
         let (cut, hop, key) =
             (io.rng.random_range(0..noise.len()), io.rng.random_range(1..HOPS), io.rng.random());
         let bytes = match io.rng.random_range(0..6) {
@@ -137,9 +128,9 @@ impl Mob {
                 );
             }
         };
-        match self.some_door(batch.cascade, io) {
-            Some(door) if io.rng.random() => self.upload(door, bytes, None, io),
-            _ => self.call(to, bytes, None, io),
+        match self.has_lane(batch.cascade, io) && io.rng.random() {
+            true => self.upload(batch.cascade, bytes, None, io),
+            false => self.call(to, bytes, None, io),
         }
         Some(())
     }
@@ -197,27 +188,25 @@ impl Mob {
     }
 
     fn submit(&mut self, sent: Sent, round: Round, io: &mut Io) -> Option<()> {
-        let door = self.some_door(sent.batch.cascade, io)?;
-        let submit = Request::Submit {
-            batch: BatchId { round, ..sent.batch },
-            handling: Handling::default(),
-            packet: sent.packet(0).into(),
-        };
-        self.upload(door, codec::encode(&submit), Some(sent), io);
+        self.has_lane(sent.batch.cascade, io).then_some(())?;
+        let submit = submission(BatchId { round, ..sent.batch }, sent.packet(0));
+        self.upload(sent.batch.cascade, submit, Some(sent), io);
         Some(())
     }
 
-    /// A door of a lane whose own cascade this now is. It is never a hostile entry, which may
-    /// pick a victim among its own callers: a mob reads no answer, and would complain of nothing.
-    fn some_door(&self, cascade: u16, io: &mut Io) -> Option<(Group, NodeId, Address)> {
+    /// Whether this cascade is now some lane's own.
+    fn has_lane(&self, cascade: u16, io: &Io) -> bool {
         let round = self.round(io.now);
         let (roster, group) = (self.running(round), |lane| Group { lane, index: 0 });
-        let (order, groups) = (Order::new(roster, round)?, (0..roster.params.lanes).map(group));
-        let group = groups.filter(|one| order.cascade(*one, 0) == cascade).choose(io.rng)?;
-        let entry = roster.cascades[usize::from(cascade)][0].id;
-        let is_shunned = self.plan.colluders.contains(&entry);
-        let doors = roster.doors().of(group.lane).filter(|(id, _)| !is_shunned || *id != entry);
-        let (id, address) = doors.choose(io.rng)?;
-        Some((group, *id, address.clone()))
+        let is_its = |order: Order| {
+            (0..roster.params.lanes).any(|lane| order.cascade(group(lane), 0) == cascade)
+        };
+        Order::new(roster, round).is_some_and(is_its)
     }
+}
+
+/// Its parts and its stamp are put right if it follows a placard.
+fn submission(batch: BatchId, packet: Vec<u8>) -> Bytes {
+    let (stamp, kind) = (Stamp::default(), TryKind::Own);
+    codec::encode(&Request::Submit(Upload { batch, parts: 1, stamp, kind, packet: packet.into() }))
 }

@@ -2,18 +2,19 @@
 
 use lanternwire_evidence::accused;
 use lanternwire_machine::{Action, Bytes, Duration, Input, Io, NodeId, lock};
-use lanternwire_protocol::packet::packet_digest;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{
-    Account, BatchId, Cascade, Evidence, Hop, Notice, Owed, Progress, Receipt, Round, Says,
-    Schedule, Signed, Step, Trail, Verdict, Word, bulk, codec,
+    Account, BatchId, Cascade, Evidence, FromGateway, Hop, Notice, Owed, Placard, Progress,
+    Receipt, Responses, Round, Says, Schedule, Signed, Step, ToGateway, Trail, Verdict, Word, bulk,
+    codec,
 };
-use lanternwire_relay::signal::{Body, Responses, Signal};
+use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_relay::subject;
 use rand::Rng as _;
 
 use super::Behaviour::*;
 use super::{Behaviour, HostileRelay, forge};
+use crate::gateway::Marks;
 
 /// How near to a deadline it sends, as a fraction of a round.
 const MARGIN: u32 = 40;
@@ -39,6 +40,40 @@ pub(super) fn signal(message: &Message) -> Option<Body> {
     Some(codec::decode::<Signal>(bytes).ok()?.body)
 }
 
+/// The placard in a message to a mate or a gateway.
+pub(super) fn placard(message: &Message) -> Option<Placard> {
+    match (message, signal(message)) {
+        (Message::ToGateway(ToGateway::Credit(one, _)), _) => Some(one.body),
+        (_, Some(Body::Placard(one))) => Some(one.body),
+        _ => None,
+    }
+}
+
+/// The same message with another placard, and to a gateway with the `credit` that goes with that.
+pub(super) fn with_placard(
+    message: &Message,
+    new: Signed<Placard>,
+    credit: impl Fn(u32) -> u32,
+) -> Bytes {
+    let (batch, new) = (new.body.batch, Box::new(new));
+    match message {
+        Message::ToGateway(ToGateway::Credit(_, old)) => {
+            to_gateway(ToGateway::Credit(new, credit(*old)))
+        }
+        Message::Placard(_) => codec::encode(&Message::Placard(new)),
+        _ => Signal { batch, body: Body::Placard(new) }.encode(),
+    }
+}
+
+pub(super) fn responses(message: &Message) -> Option<(BatchId, &Responses)> {
+    let Message::ToGateway(ToGateway::Responses(batch, all)) = message else { return None };
+    Some((*batch, all))
+}
+
+pub(super) fn to_gateway(said: ToGateway) -> Bytes {
+    codec::encode(&Message::ToGateway(said))
+}
+
 /// Whether these are the first bytes of a verdict for phones.
 fn is_verdict(response: &[u8]) -> bool {
     matches!(codec::decode(response), Ok(Response::Verdict(_)))
@@ -47,38 +82,22 @@ fn is_verdict(response: &[u8]) -> bool {
 impl HostileRelay {
     /// Whether the honest relay gets to see an input.
     pub(super) fn hears(&mut self, input: &Input, io: &mut Io) -> bool {
-        match input {
-            Input::Peer { from, bytes } => {
-                bulk::decode(bytes).is_ok_and(|message| self.hears_peer(*from, &message, io))
+        let Input::Peer { from, bytes } = input else { return true };
+        match bulk::decode(bytes) {
+            Ok(Message::FromGateway(FromGateway::Forward { number, request, .. })) if matches!(codec::decode(&request), Ok(Request::Ask { batch, .. }) if self.is_mute(&batch)) =>
+            {
+                let unknown = self.relay.follower().decline(Decline::Unknown, io.now);
+                io.send(*from, codec::encode(&Message::Forwarded(number, unknown)));
+                false
             }
-            Input::Request { request, origin, bytes, .. } => match codec::decode(bytes) {
-                Ok(Request::Submit { batch, packet, .. }) => {
-                    let mut cheat = lock(&self.cheat);
-                    if cheat.plan.behaviour == TargetSource
-                        && !cheat.plan.witnesses.contains(origin)
-                        && cheat.picks(&origin.0.to_le_bytes())
-                    {
-                        cheat.marked.insert(packet_digest(0, &packet));
-                    }
-                    drop(cheat);
-                    let is_own = self.place(&batch).is_some_and(|(hop, _)| hop == Hop::ENTRY);
-                    !(self.does(DropNoAck) && is_own && self.pick(&batch.first(), 0))
+            Ok(message) if let Some(marks) = Marks::of(&message) => {
+                if self.does(TargetSource) {
+                    self.cheat().marked.extend(marks.packets);
                 }
-                Ok(
-                    Request::Trail(batch) | Request::Statements(batch) | Request::Verdict(batch),
-                ) if self.is_mute(&batch) => {
-                    io.finish(*request, self.relay.follower().decline(Decline::Unknown, io.now));
-                    false
-                }
-                _ => true,
-            },
-            Input::Rate { .. }
-            | Input::Gone(_)
-            | Input::Underway { .. }
-            | Input::Piece { .. }
-            | Input::Reply { .. }
-            | Input::Ended { .. }
-            | Input::Done(_) => true,
+                false
+            }
+            Ok(message) => self.hears_peer(*from, &message, io),
+            Err(_) => false,
         }
     }
 
@@ -95,8 +114,8 @@ impl HostileRelay {
             | Message::WantTrail(_)
             | Message::WantLists(..)
             | Message::WantStatements(_) => !self.is_mute(&batch),
-            Message::Private(_) if self.does(DropNoAck) => {
-                !(matches!(signal(message), Some(Body::Requests(_))) && self.pick(&batch, 0))
+            Message::FromGateway(FromGateway::Requests(..)) if self.does(DropNoAck) => {
+                !self.pick(&batch, 0)
             }
             Message::Progress(one) if self.does(Equivocate) => {
                 let holder =
@@ -140,27 +159,25 @@ impl HostileRelay {
                 };
                 let place = subject(&message).and_then(|batch| Some((batch, self.place(&batch)?)));
                 !matches!(&message, Message::Evidence(evidence) if self.shields(evidence))
+                    && !self.hides_verdict(&message)
                     && place.is_none_or(|(batch, (hop, relays))| {
                         let out = Outgoing { to: *to, bytes: bytes.clone(), batch, hop, relays };
                         self.lets_out(message, &out, io)
                     })
-            }
-            Action::Respond { bytes, .. } if self.does(Withhold) => match codec::decode(bytes) {
-                Ok(Response::Verdict(verdict)) => !verdict
-                    .receipts()
-                    .first()
-                    .is_some_and(|one| self.picked.contains(&one.body.batch)),
-                _ => true,
-            },
-            Action::Respond { request, bytes, .. } if self.does(PrivateNotice) => {
-                let excuse = self.excuse(bytes);
-                excuse.map(|verdict| io.finish(*request, codec::encode(&verdict))).is_none()
             }
             _ => true,
         };
         if passes {
             io.actions.push(action);
         }
+    }
+
+    fn hides_verdict(&self, message: &Message) -> bool {
+        let (Message::Forwarded(_, response), true) = (message, self.does(Withhold)) else {
+            return false;
+        };
+        matches!(codec::decode(response), Ok(Response::Verdict(verdict))
+            if verdict.receipts().first().is_some_and(|one| self.picked.contains(&one.body.batch)))
     }
 
     fn lets_out(&mut self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
@@ -190,20 +207,16 @@ impl HostileRelay {
                 true
             }
             (Withhold, _) if taken.is_some() => !self.pick(&batch, taken.unwrap_or(0)),
-            (Withhold, message @ Message::Private(_)) => {
+            (Withhold, message @ (Message::Private(_) | Message::ToGateway(_))) => {
                 let has_kept = self.picked.iter().any(|picked| picked.epoch == batch.epoch);
-                match signal(&message) {
-                    Some(Body::Placard(one) | Body::Terms(one, _)) => {
-                        !(has_kept && one.body.says == Says::Closed)
-                    }
-                    Some(Body::Responses(one)) => !(has_kept && is_verdict(&one.head)),
-                    _ => true,
-                }
+                let would_tell = placard(&message).is_some_and(|one| one.says == Says::Closed)
+                    || responses(&message).is_some_and(|(_, all)| is_verdict(&all.head));
+                !(has_kept && would_tell)
             }
             (Shirk, message) => {
                 !(matches!(signal(&message), Some(Body::Grant(_))) && self.pick(&batch, 0))
             }
-            (PrivateNotice, message) => self.excuse_at_door(message, out, io),
+            (PrivateNotice, message) => self.excuse_all(&message, out, io),
             (Withhold | DropNoAck, _) => !self.picked.contains(&batch),
             (LateForward, _) if taken.is_some() => self.forward_late(out, io),
             (Replay, _) if taken.is_some() => {
@@ -341,9 +354,9 @@ impl HostileRelay {
         })
     }
 
-    /// The same, for the phones at another door.
-    fn excuse_at_door(&self, message: Message, out: &Outgoing, io: &mut Io) -> bool {
-        let Some(Body::Responses(responses)) = signal(&message) else { return true };
+    /// Gives that to the phones whose answers these are.
+    fn excuse_all(&self, message: &Message, out: &Outgoing, io: &mut Io) -> bool {
+        let Some((batch, responses)) = responses(message) else { return true };
         for (ticket, whole) in responses.each(usize::MAX) {
             let head = self.excuse(&whole).map_or(whole, |verdict| codec::encode(&verdict));
             let one = Responses {
@@ -352,7 +365,7 @@ impl HostileRelay {
                 tickets: vec![(ticket, 0, 0)],
                 tails: Bytes::new(),
             };
-            io.send(out.to, Signal { batch: out.batch, body: Body::Responses(one) }.encode());
+            io.send(out.to, to_gateway(ToGateway::Responses(batch, one)));
         }
         false
     }

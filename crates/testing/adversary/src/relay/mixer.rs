@@ -60,9 +60,7 @@ impl Cheat {
 
     /// Whether something is in its share. The same thing always gets the same answer.
     pub fn picks(&self, name: &[u8]) -> bool {
-        let digest = Digest::of("hostile relay", &[&self.seed, name]);
-        let draw = u32::from_le_bytes(*digest.0.first_chunk().expect("a digest is longer"));
-        f64::from(draw) < self.plan.share * 2f64.powi(32)
+        crate::is_in_share(self.plan.share, &self.seed, name)
     }
 
     pub fn picks_batch(&self, batch: &BatchId) -> bool {

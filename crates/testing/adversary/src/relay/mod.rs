@@ -4,7 +4,6 @@
 //! takes nor passes on a proof against them.
 
 mod divert;
-mod echo;
 mod forge;
 mod links;
 mod mixer;
@@ -15,14 +14,14 @@ mod slow;
 mod stall;
 mod starve;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, RequestId, Steady, lock};
+use lanternwire_machine::{Action, Awake, Duration, Input, Io, Machine, Steady, lock};
 use lanternwire_protocol::wire::{Message, Pong};
 use lanternwire_protocol::{
-    BatchId, Bulletin, Epoch, Hop, Identity, Listing, Receipt, Round, Signed, bulk, codec,
+    BatchId, Epoch, Hop, Identity, Listing, Receipt, Round, Signed, bulk, codec,
 };
 use lanternwire_relay::{Config, Error, Relay};
 pub use mixer::Score;
@@ -46,18 +45,11 @@ pub struct HostileRelay {
     /// The honest relay's awake clock stands still while a batch is held back, so that it
     /// doesn't blame the next hop. This is how far behind that clock is, and its last true reading.
     stalled: (Duration, Awake),
-    /// The open requests that are not from phones.
-    witness_requests: BTreeSet<RequestId>,
     /// The last round in which it did what it does once a round.
     round: Option<Round>,
-    /// The last batch in which it took the word of an outage out of an answer.
-    stripped: Option<BatchId>,
-    echo: echo::Echo,
     spell: stall::Spell,
     /// The epochs in which it has drained, and the last round of each drain.
     lapses: BTreeMap<Epoch, Round>,
-    /// The bulletins of some past rounds, oldest first.
-    bulletins: VecDeque<(Round, Vec<Signed<Bulletin>>)>,
 }
 
 impl HostileRelay {
@@ -74,13 +66,9 @@ impl HostileRelay {
             unshown: None,
             held: BTreeMap::new(),
             stalled: (Duration::ZERO, io.now.awake),
-            witness_requests: BTreeSet::new(),
             round: None,
-            stripped: None,
-            echo: echo::Echo::default(),
             spell: None,
             lapses: BTreeMap::new(),
-            bulletins: VecDeque::new(),
         })
     }
 
@@ -181,7 +169,7 @@ impl HostileRelay {
 impl Machine for HostileRelay {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
         self.overlook_listing(&mut input);
-        if self.obstructs() && self.blocks(&input, io) {
+        if self.obstructs() && self.blocks(&input) {
             return;
         }
         if let (Input::Peer { bytes, .. }, true) = (&mut input, self.obstructs())
@@ -195,11 +183,9 @@ impl Machine for HostileRelay {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        self.hoard_bulletins(io);
         let round = self.relay.follower().round(io.now);
         if self.round.replace(round) != Some(round) {
             self.refuse_nothing(round, io);
-            self.ask_again(round, io);
             self.feign_deafness(round, io);
             for bytes in self.drains(round, io) {
                 let from = self.identity.id();

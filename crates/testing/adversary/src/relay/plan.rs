@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use lanternwire_machine::Origin;
 use lanternwire_protocol::{MailboxId, NodeId, Round};
 
 use crate::names::behaviours;
@@ -20,8 +19,6 @@ pub struct Plan {
     pub once: bool,
     /// Every hostile relay and witness. It shields them all.
     pub colluders: BTreeSet<NodeId>,
-    /// Where the witnesses call from. Their addresses are public, so any other caller is a phone.
-    pub witnesses: BTreeSet<Origin>,
     /// The newsroom whose slices it keeps.
     pub newsroom: Option<MailboxId>,
 }
@@ -30,8 +27,14 @@ impl Plan {
     /// Cheats on everything, always and alone.
     pub fn new(behaviour: Behaviour) -> Self {
         let rounds = Round(0)..Round(u64::MAX);
-        let (colluders, witnesses) = Default::default();
-        Self { behaviour, share: 1.0, rounds, once: false, colluders, witnesses, newsroom: None }
+        Self {
+            behaviour,
+            share: 1.0,
+            rounds,
+            once: false,
+            colluders: BTreeSet::new(),
+            newsroom: None,
+        }
     }
 
     /// No orders yet. Until it gets some, the relay is honest in every way.
@@ -56,7 +59,7 @@ behaviours! {
     GarbleAnswer = "garble_answer",
     /// Drops packets and answers no query.
     Stonewall = "stonewall",
-    /// Drops what it can tie to chosen phones, which it can only as an entry.
+    /// Drops the packets of chosen phones, which it can only as an entry that a gateway tells of them.
     TargetSource = "target_source",
     /// Signs two receipts for a round under one boot id.
     Equivocate = "equivocate",
@@ -88,24 +91,14 @@ behaviours! {
     Shirk = "shirk",
     /// Drains after each draw, and keeps offering itself.
     DrainAndStay = "drain_and_stay",
-    /// Handles phones' packets truly, and keeps their answers from them.
+    /// As an entry, handles packets truly, and keeps their answers from the gateways.
     KeepAnswers = "keep_answers",
-    /// Refuses phones, and serves witnesses.
-    ShutDoor = "shut_door",
-    /// Takes phones' packets and passes none on, and serves witnesses.
-    Swallow = "swallow",
     /// Ignores other relays, and answers witnesses.
     WitnessesOnly = "witnesses_only",
     /// As an exit, keeps one newsroom's slice until a witness asks.
     FailSlice = "fail_slice",
     /// As an exit, drops that slice and feigns a restart.
     RefuseSlice = "refuse_slice",
-    /// Tells phones a time ten days ahead.
-    LieAboutTime = "lie_about_time",
-    /// Tells them one that is a round ahead, which witnesses' bulletins can't rule out.
-    ShiftTime = "shift_time",
-    /// Tells them one that is some rounds past, and shows the bulletins of that time.
-    ReplayTime = "replay_time",
     /// Is as slow as it can be without a notice.
     Dawdle = "dawdle",
     /// As an entry, tells every batch's phones that it is stalling, so that they upload twice.
@@ -120,13 +113,10 @@ behaviours! {
     Choke = "choke",
     /// Chokes, but as an entry offers no room at all.
     Strangle = "strangle",
-    /// Refuses a part that doesn't exist, so that bulletins list its working cascade as closed. As an
-    /// entry it shows those to its share of the phones, with a closed placard.
+    /// Refuses a part that doesn't exist, so that bulletins list its working cascade as closed.
     Divert = "divert",
-    /// Fails a slice, and as that exit's door takes the word of the outage out of one phone's answer.
+    /// Fails a slice, so that a gateway can take the word of the outage out of one phone's answer.
     Strip = "strip",
-    /// As a door, asks the entry for as many answers as it may.
-    Echo = "echo",
     /// Disputes an honest neighbour as soon as it is placed.
     Quarrel = "quarrel",
     /// Is deaf, and always says that its own line is swamped.
@@ -145,16 +135,13 @@ behaviours! {
     Stutter = "stutter",
     /// As an entry, closes every round, and sends empty batches.
     Idle = "idle",
-    /// As a door, silently keeps one cascade's answers, from witnesses too, to have its entry disputed.
-    Smear = "smear",
     /// Files a false notice for each batch, and keeps that batch or, as an exit, its answers.
     NoticeAndStall = "notice_and_stall",
     /// Always grants room, and keeps all that comes for as long and as often as brings no dispute.
     GrantAndStall = "grant_and_stall",
-    /// As an entry, keeps all news from doors until their phones have ridden. It loses nothing.
+    /// As an entry, keeps all news from gateways until their phones have ridden. It loses nothing.
     ForceRides = "force_rides",
-    /// The most damaging mix that is known. As a door it lies about the time and swallows packets. It
-    /// drains whenever that is free, and is otherwise deaf, so that it takes a neighbour with it.
+    /// The most damaging mix that is known. It drains whenever that is free, and is otherwise deaf, so that it takes a neighbour with it.
     Obstruct = "obstruct",
 }
 

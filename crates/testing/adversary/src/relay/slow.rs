@@ -2,13 +2,12 @@
 
 use lanternwire_machine::{Bytes, Duration, Io};
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Schedule, Signed};
-use lanternwire_relay::signal::{Body, Signal};
+use lanternwire_protocol::{BatchId, HOPS, Hop, Offer, Placard, Says, Schedule, Signed, ToGateway};
 use lanternwire_relay::{Tally, least_room};
 
 use super::Behaviour::*;
 use super::HostileRelay;
-use super::links::signal;
+use super::links::{placard, with_placard};
 
 /// In hundredths of a round: how long a choker keeps its receipts and answers.
 const CHOKE: u32 = 70;
@@ -29,18 +28,20 @@ impl HostileRelay {
         matches!(message, Message::Batch(_) | Message::Answers(_)).then(|| round * percent / 100)
     }
 
-    /// How long an entry keeps what it has for a door, so that the door's phones ride.
+    /// How long an entry keeps what it has for a gateway, so that its phones ride.
     pub(super) fn forces_rides(
         &self,
         batch: &BatchId,
         message: &Message,
         io: &Io,
     ) -> Option<Duration> {
-        let body = self.does(ForceRides).then(|| signal(message))??;
+        let (Message::ToGateway(said), true) = (message, self.does(ForceRides)) else {
+            return None;
+        };
         let (follower, ends) = (self.relay.follower(), batch.round.0 + 1);
         let since = follower.clock().time(io.now).checked_sub(follower.network().rounds(ends))?;
         let left = (follower.network().round() * Schedule::LAST_RIDE / 100).checked_sub(since);
-        left.filter(|_| matches!(body, Body::Responses(_) | Body::Moved))
+        left.filter(|_| matches!(said, ToGateway::Responses(..) | ToGateway::Moved(_)))
     }
 
     pub(super) fn chokes(&self) -> bool {
@@ -59,25 +60,17 @@ impl HostileRelay {
             .then_some(if self.chokes() || is_free { choke } else { LIMP.0.min(choke) })
     }
 
-    /// An entry's open placard signed again with less room, or a door's terms with its part of that.
+    /// An entry's open placard signed again with less room, and a gateway's credit with its part of that.
     pub(super) fn narrow(&mut self, message: &Message) -> Option<Bytes> {
-        let body = signal(message).filter(|_| self.chokes() || self.does(Hoard))?;
-        let (Body::Placard(placard) | Body::Terms(placard, _)) = &body else { return None };
-        let Placard { batch, says: Says::Open(offer) } = placard.body else { return None };
+        let placard = (self.chokes() || self.does(Hoard)).then(|| placard(message))??;
+        let Placard { batch, says: Says::Open(offer) } = placard else { return None };
         if self.place(&batch)?.0 != Hop::ENTRY || !self.pick(&batch, 0) {
             return None;
         }
         let least = least_room(&self.relay.follower().newest().settings()) as u32;
         let room = if self.does(Strangle) { 0 } else { least };
         let says = Says::Open(Offer { room, ..offer });
-        let placard = Box::new(Signed::new(Placard { batch, says }, &self.identity));
-        let body = match body {
-            Body::Terms(_, share) => Body::Terms(
-                placard,
-                (u64::from(share) * u64::from(room) / u64::from(offer.room)) as u32,
-            ),
-            _ => Body::Placard(placard),
-        };
-        Some(Signal { batch, body }.encode())
+        let credit = |old| (u64::from(old) * u64::from(room) / u64::from(offer.room)) as u32;
+        Some(with_placard(message, Signed::new(Placard { batch, says }, &self.identity), credit))
     }
 }

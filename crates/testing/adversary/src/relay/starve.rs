@@ -1,16 +1,18 @@
-//! Entries that starve their cascade, and doors that make an honest one seem to. Each such entry
-//! behaves at any other hop, and as a door for other cascades.
+//! Entries that starve their cascade. Each behaves at any other hop.
 
 use lanternwire_machine::{Bytes, Io};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Answered, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Digest, Hop, Owed, Placard, Round, Says, Signed, codec};
-use lanternwire_relay::signal::{Body, Requests, Signal, Ticket};
+use lanternwire_protocol::wire::{Answered, Message, Response};
+use lanternwire_protocol::{
+    BatchId, Digest, FromGateway, Hop, Owed, Placard, Requests, Round, Says, Signed, Ticket,
+    ToGateway, codec,
+};
+use lanternwire_relay::signal::Body;
 use lanternwire_relay::subject;
 
 use super::Behaviour::*;
 use super::HostileRelay;
-use super::links::signal;
+use super::links::{placard, responses, signal, to_gateway, with_placard};
 
 /// The percentages of packets and of answers that a skimmer drops in a round that is to seem good.
 const SKIM: (u32, u32) = (40, 30);
@@ -18,7 +20,7 @@ const SKIM: (u32, u32) = (40, 30);
 const SKIM_ROUNDS: u64 = 4;
 /// A stutterer sends no batch in one round of this many.
 const STUTTER_ROUNDS: u64 = 4;
-/// No door has a call under this ticket.
+/// No gateway has a call under this ticket.
 const NOBODY: Ticket = Ticket::MAX;
 
 impl HostileRelay {
@@ -28,30 +30,22 @@ impl HostileRelay {
             && self.pick(&batch.first(), 0)
     }
 
-    /// The choice goes by the bytes, so that a second door does no better.
+    /// The choice goes by the bytes, so that a second seat does no better.
     fn drops_packet(&self, round: Round, packet: &[u8]) -> bool {
         self.does(Unposted)
             || self.does(Skim) && (round.0.is_multiple_of(SKIM_ROUNDS) || is_among(SKIM.0, packet))
     }
 
-    pub(super) fn drops_answer(&mut self, one: &Answered) -> bool {
+    fn drops_answer(&mut self, one: &Answered) -> bool {
         let batch = one.returned.body.batch;
         let is_blank = batch.round.0 % (2 * SKIM_ROUNDS) == SKIM_ROUNDS / 2;
         (self.does(Hoard) || self.does(Skim) && (is_blank || is_among(SKIM.1, &one.answer)))
             && self.starves(&batch)
     }
 
-    /// Whether it drops an upload at its own door.
-    pub(super) fn drops_upload(&mut self, request: &Bytes) -> bool {
-        let Ok(Request::Submit { batch, packet, .. }) = codec::decode(request) else {
-            return false;
-        };
-        self.starves(&batch) && self.drops_packet(batch.round, &packet)
-    }
-
-    /// Another door's requests, without the packets that it drops.
+    /// A gateway's requests, without the packets that it drops.
     pub(super) fn sift(&mut self, message: &Message) -> Option<Bytes> {
-        let (batch, Body::Requests(all)) = subject(message).zip(signal(message))? else {
+        let Message::FromGateway(FromGateway::Requests(batch, all)) = message.clone() else {
             return None;
         };
         self.starves(&batch).then_some(())?;
@@ -59,15 +53,13 @@ impl HostileRelay {
         let each = all.submits.iter().copied().zip(all.packets.chunks(len));
         let (submits, packets): (_, Vec<_>) =
             each.filter(|(_, packet)| !self.drops_packet(batch.round, packet)).unzip();
-        let body = Body::Requests(Requests { submits, packets: packets.concat().into(), ..all });
-        Some(Signal { batch, body }.encode())
+        let all = Requests { submits, packets: packets.concat().into(), ..all };
+        Some(codec::encode(&Message::FromGateway(FromGateway::Requests(batch, all))))
     }
 
-    /// Its responses to another door, with the answers that it drops addressed to nobody.
+    /// Its responses to a gateway, with the answers that it drops addressed to nobody.
     pub(super) fn misaddress(&mut self, message: &Message) -> Option<Bytes> {
-        let (batch, Body::Responses(mut all)) = subject(message).zip(signal(message))? else {
-            return None;
-        };
+        let (batch, mut all) = responses(message).map(|(batch, all)| (batch, all.clone()))?;
         self.starves(&batch).then_some(())?;
         let responses: Vec<_> = all.each(usize::MAX).collect();
         for ((ticket, ..), (_, whole)) in all.tickets.iter_mut().zip(responses) {
@@ -76,7 +68,7 @@ impl HostileRelay {
                 *ticket = NOBODY;
             }
         }
-        Some(Signal { batch, body: Body::Responses(all) }.encode())
+        Some(to_gateway(ToGateway::Responses(batch, all)))
     }
 
     /// The placards that its mates would judge it by.
@@ -87,20 +79,15 @@ impl HostileRelay {
 
     /// An idle entry's word to anyone, with a closed placard in place of an open one.
     pub(super) fn close(&mut self, message: &Message) -> Option<Bytes> {
-        let batch = match message {
-            Message::Placard(placard) => Some(placard.body.batch),
-            _ => subject(message),
-        };
-        let batch = batch.filter(|batch| self.does(Idle) && self.starves(batch))?;
-        let closed =
-            || Box::new(Signed::new(Placard { batch, says: Says::Closed }, &self.identity));
-        let body = match (message, signal(message)) {
-            (Message::Placard(_), _) => return Some(codec::encode(&Message::Placard(closed()))),
-            (_, Some(Body::Placard(_))) => Body::Placard(closed()),
-            (_, Some(Body::Terms(..))) => Body::Terms(closed(), 0),
-            _ => return None,
-        };
-        Some(Signal { batch, body }.encode())
+        let posted =
+            if let Message::Placard(one) = message { Some(one.body) } else { placard(message) };
+        let batch =
+            posted.map(|one| one.batch).filter(|batch| self.does(Idle) && self.starves(batch))?;
+        Some(with_placard(
+            message,
+            Signed::new(Placard { batch, says: Says::Closed }, &self.identity),
+            |_| 0,
+        ))
     }
 
     /// A hoarder asks the second hop for answers that it has, so that this waits before it judges.
@@ -110,13 +97,6 @@ impl HostileRelay {
         let second = self.place(&batch)?.1[1].id;
         io.send(second, codec::encode(&Message::Produce(batch, Owed::Return)));
         Some(())
-    }
-
-    /// Whether a response is an answer from the first cascade, which a smearing door keeps from anyone.
-    pub(super) fn smears(&mut self, response: &Bytes) -> bool {
-        self.does(Smear)
-            && matches!(codec::decode(response), Ok(Response::Answered(one))
-                if one.returned.body.batch.cascade == 0 && self.pick(&one.returned.body.batch, 0))
     }
 
     /// Whether a message is a grant that the honest relay is not to see, so that it sends no batch.
