@@ -80,13 +80,17 @@ fn add_comebacks(scenario: &mut Scenario, rng: &mut Rng) {
 
 /// Puts obstructors in the place of any other hostile relays.
 fn obstruct(scenario: &mut Scenario, rng: &mut Rng) {
-    let all = HostileRole::Relay.behaviours().iter().copied();
-    let obstructors: Vec<_> = all.filter(obstructs).collect();
+    let obstructors: Vec<_> = Behaviour::ALL.iter().copied().filter(obstructs).collect();
     scenario.adversaries.retain(|block| block.role != HostileRole::Relay);
+    let (behaviour, count) = (pick(rng, &obstructors), rng.random_range(1..=4));
+    let (role, count) = match HostileRole::Relay.behaviours().contains(&behaviour) {
+        true => (HostileRole::Relay, count),
+        false => (HostileRole::Gateway, count.min((scenario.network.authorities - 1) / 3)),
+    };
     scenario.adversaries.push(Adversary {
-        role: HostileRole::Relay,
-        behaviour: pick(rng, &obstructors),
-        count: rng.random_range(1..=4),
+        role,
+        behaviour,
+        count,
         from_s: scenario.duration_s * pick(rng, &[0.0, 0.1, 0.3]),
         share: pick(rng, &[1.0, 1.0, 0.3]),
         per_epoch: 4,
@@ -193,7 +197,7 @@ fn obstructs(behaviour: &Behaviour) -> bool {
 
 /// Obstructors have seeds of their own, so that a new one changes no other seed's scenario.
 fn behaviours(role: HostileRole) -> Vec<Behaviour> {
-    role.behaviours().iter().copied().filter(|one| !obstructs(one)).collect()
+    role.behaviours().into_iter().filter(|one| !obstructs(one)).collect()
 }
 
 fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -> Vec<FaultBlock> {

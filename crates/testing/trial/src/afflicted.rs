@@ -97,17 +97,16 @@ impl Afflictions {
         lock(&self.unsent).extend(actions.extract_if(.., waits));
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
-            Action::Respond { .. } | Action::Invite { .. } => self.is_open_to_public(io.now),
-            Action::Call { .. } | Action::GoOn { .. } | Action::Resume { .. } => {
+            Action::Respond { .. } => self.is_open_to_public(io.now),
+            Action::Call { .. } | Action::Probe { .. } => {
                 self.reaches(None, io.now)
             }
             Action::Admit(_)
             | Action::Reserve(_)
             | Action::Expect { .. }
-            | Action::Confirm(_)
+            | Action::Credential(_)
             | Action::HangUp(_)
-            | Action::Keep(_)
-            | Action::KeepFor(_)
+            | Action::EndSession(_)
             | Action::LeastLine(_)
             | Action::Job(_) => true,
         });
@@ -228,6 +227,7 @@ impl<M: Machine> Machine for Afflicted<M> {
         let arrives = match &input {
             Input::Peer { bytes, .. } if self.afflictions.withholds(bytes, io.now) => false,
             Input::Peer { from: peer, .. }
+            | Input::Credential { from: peer, .. }
             | Input::Piece { from: peer, .. }
             | Input::Rate { peer, .. }
             | Input::Gone(peer)

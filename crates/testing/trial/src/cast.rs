@@ -135,10 +135,9 @@ impl Cast {
         self.endpoints.get(&node)
     }
 
-    /// A relay's or a witness's public port.
+    /// A witness's public port.
     pub fn public(&self, node: Node) -> Option<Address> {
-        let faces_public = matches!(node.role, Role::Relay | Role::Witness);
-        self.endpoint(node).filter(|_| faces_public).map(Endpoint::public)
+        self.endpoint(node).filter(|_| node.role == Role::Witness).map(Endpoint::public)
     }
 
     pub fn mailbox(&self, newsroom: u32) -> MailboxId {

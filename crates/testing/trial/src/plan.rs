@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Rng};
-use lanternwire_protocol::{HOPS, Params, Schedule, Share};
+use lanternwire_protocol::{HOPS, Params, Schedule, Share, Thresholds};
 use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
 
 use crate::{
-    Adversary, BadScenario, Fault, FaultKind, HostileRole, Node, REPLICAS, Role, Scenario, timeline,
+    Adversary, BadScenario, Behaviour, Fault, FaultKind, HostileRole, Node, REPLICAS, Role, Scenario, timeline,
 };
 
 /// What one process of phones sends at most. A packet holds a connection for a round or two, and
@@ -36,6 +36,8 @@ pub struct Plan {
     pub phone_nodes: u32,
     /// Each hostile node's block in the scenario. A hostile authority's witness is here too.
     pub hostile: BTreeMap<Node, Adversary>,
+    /// The seats whose gateways are hostile, each with its block. Their witnesses may be honest in all else.
+    pub hostile_gateways: BTreeMap<u32, Adversary>,
     /// In the order of their starts.
     pub faults: Vec<Fault>,
 }
@@ -49,9 +51,10 @@ impl Plan {
         let by_phones = peak * params.rounds(params.slot_rounds).as_secs_f64() / PROCESS_PHONES;
         let needed = by_round.max(by_phones).max(peak / PROCESS_PACKETS_A_SECOND).ceil() as u32;
         let phone_nodes = needed.clamp(1, scenario.traffic.phones);
-        let mut plan =
-            Self { scenario, params, phone_nodes, hostile: BTreeMap::new(), faults: Vec::new() };
+        let (hostile, hostile_gateways, faults) = Default::default();
+        let mut plan = Self { scenario, params, phone_nodes, hostile, hostile_gateways, faults };
         plan.hostile = plan.draw_hostile();
+        plan.hostile_gateways = plan.draw_hostile_gateways();
         plan.faults = timeline::draw(&plan)?;
         Ok(plan)
     }
@@ -150,6 +153,7 @@ impl Plan {
                     .flat_map(|seat| [seat, Role::Witness.node(seat.index)])
                     .collect(),
                 HostileRole::Mailbox => mailboxes.by_ref().take(count).collect(),
+                HostileRole::Gateway => continue,
                 HostileRole::Client => {
                     hostile.extend(
                         self.share_out(block).zip(&mut mobs).map(|(part, mob)| (mob, part)),
@@ -160,6 +164,22 @@ impl Plan {
             hostile.extend(nodes.into_iter().map(|node| (node, block.clone())));
         }
         hostile
+    }
+
+    /// The seats with hostile authorities come first. An entry can tell no phone's packet from another, so
+    /// one that is to pick on some is told of them by as many other seats as may lie.
+    fn draw_hostile_gateways(&self) -> BTreeMap<u32, Adversary> {
+        let mut seats = Vec::from_iter(0..self.count(Role::Authority));
+        seats.shuffle(&mut self.rng("hostile gateways"));
+        seats.sort_by_key(|seat| self.is_honest(Role::Authority.node(*seat)));
+        let (blocks, liars) = (&self.scenario.adversaries, Thresholds::of(seats.len()).liars);
+        let own = blocks.iter().filter(|block| block.role == HostileRole::Gateway);
+        let own = own.flat_map(|block| std::iter::repeat_n(block.clone(), block.count as usize));
+        let is_targeting =
+            |block: &&Adversary| (block.role, block.behaviour) == (HostileRole::Relay, Behaviour::TargetSource);
+        let informers = blocks.iter().find(is_targeting).into_iter().cycle().take(liars.max(1)).cloned();
+        let informers = seats.iter().copied().rev().zip(informers);
+        informers.chain(seats.iter().copied().zip(own)).collect()
     }
 
     /// Splits a block of hostile clients into parts that one thread each can play.

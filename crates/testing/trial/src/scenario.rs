@@ -234,7 +234,7 @@ words! {
 }
 
 words! {
-    HostileRole { Relay, Authority, Mailbox, Client }
+    HostileRole { Relay, Authority, Mailbox, Client, Gateway }
 }
 
 words! {
@@ -302,13 +302,18 @@ words! {
 }
 
 impl HostileRole {
-    pub fn behaviours(self) -> &'static [Behaviour] {
+    pub fn behaviours(self) -> Vec<Behaviour> {
         use Behaviour::*;
+        use lanternwire_adversary::{gateway, relay};
+        let named = |is_known: fn(&str) -> bool| {
+            Behaviour::ALL.iter().copied().filter(|one| is_known(&one.to_string())).collect()
+        };
         match self {
-            Self::Relay => &Behaviour::ALL[..=Obstruct as usize],
-            Self::Authority => &[Silent, Equivocate, Censor, Frame, RotateKeys],
-            Self::Mailbox => &[RefuseExits],
-            Self::Client => &[FalseIsolation, Malformed, Replay],
+            Self::Relay => named(|name| name.parse::<relay::Behaviour>().is_ok()),
+            Self::Gateway => named(|name| name.parse::<gateway::Behaviour>().is_ok()),
+            Self::Authority => vec![Silent, Equivocate, Censor, Frame, RotateKeys],
+            Self::Mailbox => vec![RefuseExits],
+            Self::Client => vec![FalseIsolation, Malformed, Replay],
         }
     }
 }
@@ -381,6 +386,7 @@ impl Scenario {
         (1..).zip(&self.adversaries).try_for_each(|(number, block)| block.check(number))?;
         self.check_hostile_count(HostileRole::Relay, network.relays)?;
         self.check_hostile_count(HostileRole::Mailbox, network.newsrooms * crate::REPLICAS)?;
+        self.check_hostile_count(HostileRole::Gateway, network.authorities)?;
         self.check_hostile_count(HostileRole::Authority, network.authorities)
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lanternwire_adversary::authority::{self as hostile_authority, HostileAuthority};
 use lanternwire_adversary::client::{self as hostile_client, Mob};
+use lanternwire_adversary::gateway::{self as hostile_gateway, HostileGateway};
 use lanternwire_adversary::mailbox::{self as hostile_mailbox, HostileMailbox};
 use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
@@ -37,7 +38,7 @@ pub struct Stage {
     pub cast: Arc<Cast>,
     pub cue: Cue,
     pub recorder: Recorder,
-    /// The witnesses, as a hostile relay's driver names its callers.
+    /// The witnesses, as a hostile gateway's driver names its callers.
     pub witnesses: Arc<BTreeSet<Origin>>,
 }
 
@@ -47,7 +48,7 @@ impl Stage {
         match node.role {
             Role::Relay => self.relay(node, io),
             Role::Authority => self.authority(node, io),
-            Role::Witness => self.witness(node, io),
+            Role::Witness => self.as_gateway(node, self.witness(node, io)?, io),
             Role::Mailbox => self.mailbox(node, io),
             Role::Desk => Ok(Box::new(Journalist::open(self.clone(), node, io)?)),
             Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
@@ -95,7 +96,7 @@ impl Stage {
         let config = lanternwire_relay::Config {
             network: self.cast.network().clone(),
             identity: self.identity(node)?,
-            endpoint: self.cast.endpoint(node).ok_or("a relay has an endpoint")?.clone(),
+            address: self.cast.endpoint(node).ok_or("a relay has an endpoint")?.peers.clone(),
         };
         if let Some(block) = self.cast.plan.hostile.get(&node) {
             return self.hostile_relay(node, block, config, io);
@@ -131,7 +132,6 @@ impl Stage {
             rounds: NOT_YET,
             once: block.once,
             colluders: self.colluders(),
-            witnesses: (*self.witnesses).clone(),
             newsroom: Some(self.cast.mailbox(0)),
             ..hostile_relay::Plan::new(block.behaviour.to_string().parse()?)
         };
@@ -205,6 +205,20 @@ impl Stage {
         self.cued(HostileWitness::open(config, plan, io)?, block, HostileWitness::set_rounds)
     }
 
+    /// Has a witness cheat as a gateway, if its seat's do.
+    fn as_gateway(&self, node: Node, machine: Box<dyn Machine + Send>, io: &mut Io) -> Opened {
+        let Some(block) = self.cast.plan.hostile_gateways.get(&node.index) else { return Ok(machine) };
+        let plan = hostile_gateway::Plan {
+            behaviour: block.behaviour.to_string().parse()?,
+            share: block.share,
+            rounds: NOT_YET,
+            colluders: self.colluders(),
+            witnesses: (*self.witnesses).clone(),
+        };
+        let keys = (self.cast.network().clone(), self.identity(node)?);
+        self.cued(HostileGateway::new(machine, keys, plan, io), block, HostileGateway::set_rounds)
+    }
+
     fn honest_witness(&self, node: Node, witness: Witness) -> Opened {
         let (mut seen, mut undated) = (BTreeSet::new(), Vec::new());
         self.tend(
@@ -241,12 +255,14 @@ impl Stage {
 
     fn mob(&self, node: Node) -> Opened {
         let block = self.cast.plan.hostile.get(&node).ok_or(format!("the plan has no {node}"))?;
+        let informers = self.cast.plan.hostile_gateways.iter();
+        let informers = informers.filter(|(_, block)| block.behaviour == Behaviour::TargetSource);
         let plan = hostile_client::Plan {
             network: self.cast.network().clone(),
             behaviour: block.behaviour.to_string().parse()?,
             count: block.count,
             per_epoch: block.per_epoch,
-            colluders: self.colluders(),
+            informers: informers.flat_map(|(seat, _)| self.cast.ids(Role::Witness.node(*seat))).collect(),
             rounds: NOT_YET,
         };
         let (from_s, mut told) = (block.from_s, [0; 2]);

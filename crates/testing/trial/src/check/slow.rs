@@ -95,7 +95,7 @@ impl Run<'_> {
             }
             None => match self.longest_stay(batch) {
                 Some((ends, span)) => (ends, span, "slow trip"),
-                None => return Cause::Other("lost or late at the doors".to_owned()),
+                None => return Cause::Other("lost or late at the gateways".to_owned()),
             },
         };
         let has_begun = |node: &&Node| {

@@ -81,7 +81,7 @@ impl Run<'_> {
             || filed.is_some_and(|round| self.sound(Role::Witness, round..round + 1) == 0)
     }
 
-    /// A sound entry has the verdict, and witnesses do otherwise. A phone whose doors fail it holds
+    /// A sound entry has the verdict, and witnesses do otherwise. A phone whose gateways fail it holds
     /// out for a final one until round 12. One on a batch that was delivered can name a link on the way
     /// back only after that link's limit.
     fn late_verdict(&self, batch: &BatchKey, named: &Named) -> Option<String> {

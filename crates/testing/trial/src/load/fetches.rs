@@ -6,10 +6,11 @@
 
 use std::collections::VecDeque;
 
-use lanternwire_client::{SURVEYED, Slot};
-use lanternwire_machine::{CallId, Io, Steady};
+use lanternwire_client::Slot;
+use lanternwire_machine::{CallId, Connection, Io, Steady};
 use lanternwire_protocol::wire::Request;
 use lanternwire_protocol::{Roster, Round, codec};
+use rand::Rng as _;
 use rand::seq::IndexedRandom as _;
 
 use super::sleep::Sleep;
@@ -55,14 +56,14 @@ impl Fetches {
         if std::mem::replace(held, keys) != keys {
             *changed = round;
         }
-        let wanted =
-            [(last < *changed, Request::KeysSince(last), 1), (lost_time, Request::Time, SURVEYED)];
+        let surveyed = if lost_time { 2 * roster.thresholds().liars + 1 } else { 0 };
+        let (keys, time) = (Request::KeysSince(last), Request::Time(io.rng.random()));
         let before = self.calls;
-        for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {
-            for relay in roster.cascades.as_flattened().choose_multiple(io.rng, servers) {
-                let to = relay.endpoint.public();
+        for (request, seats) in [(keys, usize::from(last < *changed)), (time, surveyed)] {
+            for seat in roster.seats.choose_multiple(io.rng, seats) {
+                let to = roster.sites_of(seat).choose(io.rng).expect("a seat has a site").clone();
                 let call = CallId(FIRST_CALL + self.calls);
-                io.call(call, to, codec::encode(&request));
+                io.call(call, to, Connection::Unpinned, codec::encode(&request));
                 self.calls += 1;
                 self.open.push_back((io.now.steady + params.round() / 2, call));
             }

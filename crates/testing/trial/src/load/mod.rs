@@ -9,6 +9,7 @@ mod fetches;
 mod observer;
 mod real;
 mod returns;
+mod sessions;
 mod setbacks;
 mod sleep;
 mod slices;

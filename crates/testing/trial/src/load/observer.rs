@@ -1,7 +1,7 @@
 //! Reads every document from every authority's public port, and keeps those that are certified.
 
 use lanternwire_directory::{Item, Loss, Offence, Snub};
-use lanternwire_machine::{CallId, Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{CallId, Connection, Duration, Input, Io, Machine, Site, Steady};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Epoch, Seen, Signed, Silence, codec};
 
@@ -146,7 +146,8 @@ impl Machine for Observer {
             let request = if wants_keys { Request::Keys } else { Request::Document(seat.wanted) };
             seat.call.replace(CallId(self.calls)).into_iter().for_each(|old| io.hang_up(old));
             seat.due = now + cast.plan.params.rounds(4);
-            io.call(CallId(self.calls), witness, codec::encode(&request));
+            let to = Site::pinned(witness, cast.id(Role::Witness.node(index)).unwrap_or_default());
+            io.call(CallId(self.calls), to, Connection::Unpinned, codec::encode(&request));
         }
         self.seats.iter().map(|seat| seat.due - now).min().unwrap_or(Duration::MAX)
     }

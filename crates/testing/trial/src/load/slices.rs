@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_machine::{Address, CallId, Duration, Io, Steady};
+use lanternwire_machine::{CallId, Connection, Duration, Io, Site, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, Stall, Trail, Verdict, codec};
+use lanternwire_protocol::wire::{Question, Request, Response};
+use lanternwire_protocol::{BatchId, Hop, Stall, Trail, Verdict, codec};
 
 /// The client's calls have lower ids.
 const FIRST_CALL: u64 = 1 << 63;
@@ -38,11 +38,12 @@ impl Slices {
         self.open.len()
     }
 
-    pub fn ask(&mut self, sent: Arc<Sent>, entry: Address, patience: Duration, io: &mut Io) {
+    pub fn ask(&mut self, sent: Arc<Sent>, through: Site, patience: Duration, io: &mut Io) {
         let query = self.open.entry(sent.batch).or_insert_with(|| {
             self.calls += 1;
             let call = CallId(FIRST_CALL + self.calls);
-            io.call(call, entry, codec::encode(&Request::Statements(sent.batch)));
+            let ask = Request::Ask { batch: sent.batch, hop: Hop::ENTRY, question: Question::Statements };
+            io.call(call, through, Connection::Own, codec::encode(&ask));
             Query { call, until: io.now.steady + patience, packets: Vec::new() }
         });
         query.packets.push(sent);

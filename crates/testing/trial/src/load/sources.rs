@@ -12,9 +12,11 @@ use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::{Digest, Round, Schedule};
+use rand::seq::IndexedRandom as _;
 
 use super::fetches::Fetches;
 use super::real::Writer;
+use super::sessions::Sessions;
 use super::sleep::Sleep;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
@@ -48,6 +50,7 @@ pub struct Sources {
     unstored: BTreeMap<client::MessageId, (u64, usize)>,
     /// The tips, by phone and number, whose replies may be on a mailbox and haven't been shown.
     owed: BTreeMap<(PhoneId, u64), ThreadId>,
+    sessions: Sessions,
     asked: Option<Round>,
     report_at: Steady,
 }
@@ -100,6 +103,7 @@ impl Sources {
             unstored: BTreeMap::new(),
             owed: BTreeMap::new(),
             asked: None,
+            sessions: Sessions::default(),
             report_at: Steady::default(),
             stage,
         })
@@ -157,7 +161,7 @@ impl Sources {
         if self.phones.in_flight() > 0 || !std::mem::take(&mut writer.is_sleepy) {
             return;
         }
-        self.phones.hang_up(PhoneId(0), io);
+        self.drive(io, |phones, io| phones.hang_up(PhoneId(0), io));
         self.phones.save_outbox(io).expect("no fault falls on a phone's disk");
         let shipped = client::Config::new(self.stage.cast.network().clone());
         let mut woken = Phones::open(shipped, io).expect("no fault falls on a phone's disk");
@@ -166,15 +170,14 @@ impl Sources {
         self.phones = woken;
     }
 
-    /// Lets the phones act, and counts the calls and the packets that they send.
+    /// Lets the phones act, and counts the connections and the packets that they send.
     fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
         let (before, whole) = (io.actions.len(), packet_len(&self.stage.cast.plan.params, 0));
         let done = act(&mut self.phones, io);
         let is_upload =
-            |one: &&_| matches!(one, Action::GoOn { bytes, .. } if bytes.len() >= whole);
+            |one: &&_| matches!(one, Action::Call { bytes, .. } if bytes.len() >= whole);
         let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
-        let calls = io.actions[before..].iter().filter(|one| matches!(one, Action::Call { .. }));
-        let calls = calls.count() as u64;
+        let calls = io.actions[before..].iter().filter(|one| self.sessions.opens(one)).count() as u64;
         if uploads + calls > 0 {
             self.stage.recorder.with(|record| {
                 record.uploads += uploads;
@@ -219,9 +222,13 @@ impl Sources {
         // A phone's clock may be a little behind.
         let at = at.max(self.stage.cast.round_at(crate::millis(io.now.wall)));
         let Some(sent) = self.accounts.ended(sent, ending, at, record) else { return };
-        match (ending, self.accounts.entry(&sent.batch)) {
-            (Ending::SliceFailed, Some(entry)) => {
-                self.slices.ask(sent, entry, self.stage.cast.plan.params.rounds(2), io);
+        let gateway = |roster: &lanternwire_protocol::Roster| {
+            let seat = roster.seats.choose(io.rng)?;
+            roster.sites_of(seat).choose(io.rng).cloned()
+        };
+        match (ending, self.phones.roster().and_then(gateway)) {
+            (Ending::SliceFailed, Some(gateway)) => {
+                self.slices.ask(sent, gateway, self.stage.cast.plan.params.rounds(2), io);
             }
             _ => self.phones.trace(sent),
         }
@@ -243,7 +250,10 @@ impl Sources {
                 Event::Confirmed { slot, .. } | Event::Unconfirmed(slot),
                 _,
             ) => {
-                fetches.sleep.falls().then(|| self.phones.hang_up(slot.phone, io));
+                if fetches.sleep.falls() {
+ self.phones.hang_up(slot.phone, io);
+ io.actions.last().map(|ending| self.sessions.opens(ending));
+ }
             }
             _ => {}
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use lanternwire_client::Ending;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{
-    Address, BatchId, Digest, Epoch, Network, Roster, Round, Schedule, Stall, Step, Verdict,
+    Digest, Epoch, Network, Roster, Round, Schedule, Stall, Step, Verdict,
 };
 
 use crate::fate::Fate;
@@ -45,10 +45,6 @@ impl Accounts {
 
     pub fn learn(&mut self, roster: Roster) {
         self.rosters.insert(roster.epoch, roster);
-    }
-
-    pub fn entry(&self, batch: &BatchId) -> Option<Address> {
-        Some(self.rosters.get(&batch.epoch)?.cascade(batch).ok()?[0].endpoint.public())
     }
 
     /// Gives the packet back if it must be traced.
