@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use lanternwire_machine::{Bytes, CallId, Duration, Steady};
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Decline, Present, Request, Response, TryKind, Upload};
-use lanternwire_protocol::{Acceptance, BatchId, Consensus, Roster, Says, Schedule};
+use lanternwire_protocol::wire::{Decline, Present, Request, Response, Status, TryKind, Upload};
+use lanternwire_protocol::{Acceptance, BatchId, Consensus, Epoch, Roster, Says, Schedule};
 use rand::Rng as _;
 
 use crate::checks::Receipted;
@@ -38,7 +38,6 @@ pub struct Try {
 #[derive(Clone, Copy)]
 struct Aim {
     batch: BatchId,
-    parts: u8,
     kind: TryKind,
 }
 
@@ -50,6 +49,9 @@ struct Line {
     preliminaries: u8,
     /// Whether the seat has been given the packet, or asked for its answer.
     has_packet: bool,
+    /// Whether a status of its has been reported, from before it had the packet and from after. Each
+    /// may nudge the sender's clock.
+    has_told_time: [bool; 2],
     state: State,
 }
 
@@ -57,8 +59,8 @@ struct Line {
 enum State {
     /// For the placard of this cascade.
     Asking(u16),
-    /// A newer directory.
-    Fetching,
+    /// A newer directory than this.
+    Fetching(Epoch),
     /// The seat is to have the packet once that is built.
     Invited,
     Open,
@@ -88,11 +90,10 @@ impl Try {
     /// Takes the directory that runs the round, now that this call has brought one.
     pub fn update(&mut self, call: CallId, roster: Roster, cx: &mut Cx) -> Option<End> {
         let line = self.line_of(call)?;
-        if self.lines[line].state != State::Fetching {
+        if !matches!(self.lines[line].state, State::Fetching(held) if held < roster.epoch) {
             return self.fail(line, cx);
-        } else if roster.epoch > self.plan.roster.epoch {
-            self.plan.roster = roster;
         }
+        self.plan.roster = roster;
         self.ask_for_placard(line, None, cx)
     }
 
@@ -102,12 +103,11 @@ impl Try {
         if response.is_some() && !std::mem::replace(&mut self.has_heard, true) {
             (cx.report)(Report::Path(cx.io.now.steady - asked));
         }
-        // A cache may have held what comes for any other request.
-        let fresh = (state == State::Open).then_some(asked);
         let is_token = |token| self.sent.as_ref().is_some_and(|sent| sent.token() == token);
         match response {
+            Some(Response::Status(_)) if state != State::Open => None,
             Some(Response::Status(status)) => {
-                (cx.report)(Report::Status(status, fresh));
+                self.tell_time(line, (status, Some(asked)), cx);
                 None
             }
             Some(Response::Present(present)) => self.read(line, *present, cx),
@@ -118,7 +118,6 @@ impl Try {
             Some(Response::Taken(token)) if is_token(token) => self.wait(cx),
             Some(Response::Accepted(acceptance)) => self.accept(line, acceptance, cx),
             Some(Response::Answered(answered)) => {
-                (cx.report)(Report::Status(answered.status, None));
                 let (accepted, place) = (self.accepted(), self.receipt.as_ref().map(|one| one.1));
                 match accepted.filter(|one| cx.checks.answer(one, place, &answered)) {
                     Some(accepted) => Some(End::Answered(accepted, answered)),
@@ -141,11 +140,18 @@ impl Try {
                 None
             }
             Some(Response::Declined(why, status)) => {
-                (cx.report)(Report::Status(status, Some(asked)));
+                self.tell_time(line, (status, Some(asked)), cx);
                 self.was_busy |= why == Decline::Busy;
                 self.fail(line, cx)
             }
             _ => self.fail(line, cx),
+        }
+    }
+
+    fn tell_time(&mut self, line: usize, (status, asked): (Status, Option<Steady>), cx: &mut Cx) {
+        let Line { has_told_time, has_packet, .. } = &mut self.lines[line];
+        if !std::mem::replace(&mut has_told_time[usize::from(*has_packet)], true) {
+            (cx.report)(Report::Status(status, asked));
         }
     }
 
@@ -185,13 +191,18 @@ impl Try {
     /// Takes a gateway's word on a cascade's round: before the upload, or in refusing it.
     fn read(&mut self, line: usize, present: Present, cx: &mut Cx) -> Option<End> {
         let Present { status, epoch, bulletins, placard } = present;
-        (cx.report)(Report::Status(status, None));
+        // A cache may have held it, so it need not have been read after its request left.
+        self.tell_time(line, (status, None), cx);
         let news = cx.checks.bulletins(bulletins, &self.plan.roster);
         news.iter().for_each(|news| (cx.report)(Report::Signed(news.clone())));
         let (state, held) = (self.lines[line].state, self.plan.roster.epoch);
         let batch = match (state, self.aim) {
             (State::Asking(_), _) if epoch > held => {
-                return self.prepare(line, (State::Fetching, &Request::DirectoryAfter(held)), cx);
+                return self.prepare(
+                    line,
+                    (State::Fetching(held), &Request::DirectoryAfter(held)),
+                    cx,
+                );
             }
             (State::Asking(asked), _) => match self.way(news.as_ref(), cx) {
                 Some(routed) if routed.cascade == asked => routed,
@@ -215,14 +226,14 @@ impl Try {
                 let batch = BatchId { part: self.plan.group.part(offer.parts), ..batch };
                 self.leave_all(cx);
                 self.lines[line].state = State::Invited;
-                (self.aim, self.due) = (Some(Aim { batch, parts: offer.parts, kind }), None);
+                self.aim = Some(Aim { batch, kind });
                 (cx.report)(Report::Invited(batch, self.plan.roster.clone(), kind));
                 None
             }
             (Says::Full, State::Open) if !self.is_taken() => Some(End::Full),
             (Says::Closed, State::Open) if placard.body.batch <= batch => Some(End::Lost),
             // One gateway that shows a closed cascade may be keeping back the bulletins that move the lane.
-            (Says::Closed, _) if line > 0 => Some(End::Lost),
+            (Says::Closed, State::Asking(_)) if line > 0 => Some(End::Lost),
             _ => self.fail(line, cx),
         }
     }
@@ -240,14 +251,14 @@ impl Try {
         self.sent = Some(sent.into());
         let line = self.lines.iter().position(|one| one.state == State::Invited)?;
         self.hand_over(line, cx);
+        self.due = self.due.max(Some(cx.io.now.steady + self.least_patience()));
         None
     }
 
     /// Gives a seat the packet or, if the entry has that, asks it for the answer.
     fn hand_over(&mut self, line: usize, cx: &mut Cx) -> Option<()> {
-        let (Aim { batch, parts, kind }, sent) = self.aim.zip(self.sent.as_ref())?;
-        let stamp = sent.token().stamp(parts);
-        let upload = |packet| Request::Submit(Upload { batch, parts, stamp, kind, packet });
+        let Aim { batch, kind } = self.aim?;
+        let upload = |packet| Request::Submit(Upload { batch, kind, packet });
         let request = self.packet.clone().map(upload).or_else(|| self.collect())?;
         (self.lines[line].state, self.lines[line].has_packet) = (State::Open, true);
         self.send(line, &request, cx);
@@ -265,20 +276,22 @@ impl Try {
         let (now, own) = (cx.io.now.steady, &mut self.lines[line]);
         own.call.take().into_iter().for_each(|call| cx.hang_up(call));
         (own.call, own.asked) = (Some(cx.call(&own.way, self.plan.sender, request)), now);
-        if self.packet.is_some() || self.aim.is_none() {
-            self.due = Some(self.patience_ends(now));
-        }
     }
 
-    /// A seat gets a second, or half of the time that the round has left, so that another can have the rest.
-    /// On a path that is too slow for one after the other, the two run side by side.
+    /// For all of its requests together a seat gets a second, or half of the time that the round has left, so
+    /// that another can have the rest. On a path that is too slow for one after the other, the two run side by side.
     fn patience_ends(&self, now: Steady) -> Steady {
-        let Plan { ends, roster, sure_path, .. } = &self.plan;
-        let (round, schedule) = (roster.params.round(), self.schedule());
+        let Plan { ends, roster, .. } = &self.plan;
         // Until the first slot is due, the entry need have said nothing.
-        let from = now.max(Steady((ends.0 + schedule.slots().start).saturating_sub(round)));
-        let bundling = if self.aim.is_some() { schedule.bundling() } else { Duration::ZERO };
-        (from + PATIENCE.min((*ends - from) / 2)).max(now + 2 * *sure_path + bundling)
+        let first_slot =
+            (ends.0 + self.schedule().slots().start).saturating_sub(roster.params.round());
+        let from = now.max(Steady(first_slot));
+        (from + PATIENCE.min((*ends - from) / 2)).max(now + self.least_patience())
+    }
+
+    /// What its next request may take: the path and, for an upload, the gateway's bundle and its link.
+    fn least_patience(&self) -> Duration {
+        2 * (self.plan.sure_path + self.schedule().bundling() * u32::from(self.aim.is_some()))
     }
 
     fn accept(&mut self, line: usize, acceptance: Box<Acceptance>, cx: &mut Cx) -> Option<End> {
@@ -319,12 +332,21 @@ impl Try {
         // A further call that would come too late is only load.
         let takes = if self.lines.is_empty() { Duration::ZERO } else { self.plan.sure_path };
         let is_in_time = cx.io.now.steady + takes < self.plan.ends;
+        self.due = Some(self.patience_ends(cx.io.now.steady));
         match is_in_time.then(|| self.dial(MOST_SEATS - 1, cx)).flatten() {
             Some(line) if self.aim.is_none() => return self.ask_for_placard(line, None, cx),
             Some(line) => _ = self.hand_over(line, cx),
-            None => self.due = Some(self.at(Schedule::GIVEN_UP_BY)),
+            None => self.due = Some(self.given_up_at()),
         }
         (!self.has_line()).then(|| self.lost())
+    }
+
+    /// A proxy that buffers passes nothing on until its request ends.
+    fn given_up_at(&self) -> Steady {
+        let open =
+            self.lines.iter().filter(|one| one.state == State::Open && !one.has_told_time[1]);
+        let held_for = self.schedule().holding() + self.least_patience();
+        open.map(|one| one.asked + held_for).fold(self.at(Schedule::GIVEN_UP_BY), Ord::max)
     }
 
     fn lost(&self) -> End {
@@ -338,8 +360,10 @@ impl Try {
     pub fn wake(&mut self, cx: &mut Cx) -> Option<End> {
         let now = cx.io.now.steady;
         self.due.take_if(|due| *due <= now)?;
-        if !self.is_taken() {
-            let is_over = now >= self.at(Schedule::GIVEN_UP_BY);
+        if self.aim.is_some() && self.sent.is_none() {
+            return None;
+        } else if !self.is_taken() {
+            let is_over = now >= self.given_up_at();
             return if is_over { Some(self.lost()) } else { self.move_on(cx) };
         }
         let overdue = self.at(Schedule::OVERDUE_FROM);
@@ -385,6 +409,7 @@ impl Try {
             asked,
             preliminaries: 0,
             has_packet: false,
+            has_told_time: [false; 2],
             state,
         });
         Some(self.lines.len() - 1)

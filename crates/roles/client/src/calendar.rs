@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_caller::Sender;
+use lanternwire_caller::{End, Sender};
 use lanternwire_machine::{Duration, Rng, Steady, Timers};
 use lanternwire_protocol::{Params, Round, Schedule};
 use rand::Rng as _;
@@ -47,6 +47,8 @@ struct Habit {
     earlier_ms: Option<u16>,
     /// Picks the seat that it calls first. It is drawn at each waking.
     home: u64,
+    /// Whether its next slot begins at another.
+    strays: bool,
     /// The round of its last slot, less its high bits.
     last: Option<u32>,
     /// The slots left in which it is waking.
@@ -90,7 +92,15 @@ impl Calendar {
     }
 
     pub fn sender(&self, phone: PhoneId) -> Sender {
-        Sender { number: phone.0, home: Some(self.habits[phone.0 as usize].home), strays: false }
+        let Habit { home, strays, .. } = self.habits[phone.0 as usize];
+        Sender { number: phone.0, home: Some(home), strays }
+    }
+
+    /// A home can leave its phone no time for another seat, by feigning a slow path. So a first try that
+    /// began there and got no place is followed by one that begins elsewhere. No seat would do better in a full round.
+    pub fn note_end(&mut self, phone: PhoneId, end: &End) {
+        let strays = &mut self.habits[phone.0 as usize].strays;
+        *strays = !*strays && matches!(end, End::Lost | End::Crowded | End::Unheard);
     }
 
     /// Notes a slot that the phone takes.

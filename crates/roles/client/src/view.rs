@@ -547,8 +547,14 @@ impl View {
         let params = *self.params();
         let Some(asked) = self.time.due(&params, self.usual_patience(), io) else { return };
         let mut servers = self.seated(io.rng);
-        if asked == Asked::Some {
-            servers.truncate(2 * self.newest().thresholds().liars + 1);
+        match asked {
+            Asked::Some => servers.truncate(2 * self.newest().thresholds().liars + 1),
+            // The gateways that it knows may all be gone.
+            Asked::All if io.rng.random() => {
+                let seats = self.newest().seats.iter();
+                servers = seats.map(|seat| (seat.signer, seat.body.witness_site())).collect();
+            }
+            Asked::All => {}
         }
         if self.time.trusted.is_none() {
             self.currency.doubt();
@@ -587,7 +593,10 @@ impl View {
             let base =
                 if std::mem::take(&mut self.lacks_base) { Epoch(0) } else { self.newest().epoch };
             let request = Request::DirectoryAfter(base);
-            self.errands.start(Need::Directory, &request, self.gateways(io.rng), self.patience());
+            let mut servers = self.gateways(io.rng);
+            let witnesses = self.newest().seats.iter().map(|seat| seat.body.witness_site());
+            servers.extend(Vec::from_iter(witnesses.filter(|site| !servers.contains(site))));
+            self.errands.start(Need::Directory, &request, servers, self.patience());
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_machine::{Bytes, Duration, NodeId, Origin, Steady};
 use lanternwire_protocol::wire::{Decline, Question, Request};
-use lanternwire_protocol::{FromGateway, codec};
+use lanternwire_protocol::{FromGateway, HOPS, Lists, codec};
 use rand::Rng as _;
 
 use crate::downloads::{Download, Downloads};
@@ -15,8 +15,10 @@ use crate::service::{Caller, Cx};
 
 /// The callers that may wait: in all, and from one address.
 const MOST_WAITING: (usize, usize) = (16_384, 256);
-/// The requests that may be out at one relay: in all, and begun by one address.
+/// The requests for trails, and the others, that may be out at one relay: in all, and begun by one address.
 const MOST_AT_A_RELAY: (usize, usize) = (64, 8);
+/// More than a batch's statements take, with its deliveries to the most mailboxes.
+const STATEMENTS_BYTES: usize = 512 << 10;
 /// Past this, a response is not kept.
 const MOST_KEPT_BYTES: usize = 64 << 20;
 
@@ -41,6 +43,8 @@ pub struct Forwards {
 struct Out {
     key: Key,
     reuse: Reuse,
+    /// The longest response that an honest server gives.
+    longest: usize,
     callers: Vec<Caller>,
     until: Steady,
 }
@@ -108,7 +112,14 @@ impl Forwards {
         cx: &mut Cx,
     ) -> Result<(), Decline> {
         let is_for_relay = matches!(request, Request::Ask { .. });
-        if is_for_relay && !self.has_room_at(key.0, caller.origin) {
+        let longest = match request {
+            Request::Ask { question: Question::Trail, .. } => {
+                STATEMENTS_BYTES + Lists::OUTWARD.bytes(cx.params().max_packets(HOPS) as u32)
+            }
+            Request::Ask { .. } => STATEMENTS_BYTES,
+            _ => usize::MAX,
+        };
+        if is_for_relay && !self.has_room_at((key.0, longest), caller.origin) {
             return Err(Decline::Busy);
         }
         let next = self.next.get_or_insert_with(|| cx.io.rng.random::<u64>() / 2);
@@ -119,14 +130,15 @@ impl Forwards {
             self.shared.insert(key.clone(), number);
         }
         let until = cx.io.now.steady + cx.schedule().holding();
-        self.out.insert(number, Out { key, reuse, callers: vec![caller], until });
+        self.out.insert(number, Out { key, reuse, longest, callers: vec![caller], until });
         Ok(())
     }
 
-    fn has_room_at(&self, relay: NodeId, origin: Origin) -> bool {
+    fn has_room_at(&self, (relay, longest): (NodeId, usize), origin: Origin) -> bool {
         let there =
             self.shared.range((relay, Bytes::new())..).take_while(|(key, _)| key.0 == relay);
-        let first_callers = there.map(|(_, number)| self.out[number].callers[0].origin);
+        let alike = there.map(|(_, number)| &self.out[number]).filter(|out| out.longest == longest);
+        let first_callers = alike.map(|out| out.callers[0].origin);
         first_callers.clone().count() < MOST_AT_A_RELAY.0
             && first_callers.filter(|one| *one == origin).count() < MOST_AT_A_RELAY.1
     }
@@ -138,7 +150,8 @@ impl Forwards {
         downloads: &mut Downloads,
         cx: &mut Cx,
     ) {
-        if self.out.get(&number).is_none_or(|out| out.key.0 != from) {
+        if self.out.get(&number).is_none_or(|out| out.key.0 != from || response.len() > out.longest)
+        {
             return;
         }
         let Out { key, reuse, callers, .. } = self.end(number);

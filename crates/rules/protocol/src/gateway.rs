@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{BatchId, Digest, Directory, NodeId, Placard, Seat, Signed, Stamp};
+use crate::{BatchId, Digest, Directory, NodeId, Placard, Seat, Signed};
 
 crate::statements!(GatewayCertificate => "gateway");
 
@@ -65,7 +65,7 @@ pub struct Requests {
     /// How many of those that it took were first tries through their lane's own cascade.
     pub own: u32,
     /// Each with its part. Their packets are in `packets`, in the same order.
-    pub submits: Vec<(Ticket, u8, Stamp)>,
+    pub submits: Vec<(Ticket, u8)>,
     /// Each with whether it may take one of the gateway's answers. If not, it gets only a verdict.
     pub collects: Vec<(Ticket, u8, Digest, bool)>,
     pub packets: Bytes,

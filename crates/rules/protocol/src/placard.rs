@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Digest, Hop};
+use crate::{BatchId, ByRelay, Hop};
 
 crate::statements! {
     Grant => "grant",
@@ -48,18 +48,6 @@ pub struct Offer {
 /// Shows that the entry has opened a packet's outer layer. Only it and the sender can make one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Token(pub [u8; 16]);
-
-/// A sender's word to the entry on how many parts it took the round to have. Its gateway can't alter
-/// that, so a packet that was built on a wrong guess never joins another group's batch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stamp(pub [u8; 8]);
-
-impl Token {
-    pub fn stamp(&self, parts: u8) -> Stamp {
-        let digest = Digest::of("lanternwire/1/stamp", &[&self.0, &[parts]]);
-        Stamp(std::array::from_fn(|at| digest.0[at]))
-    }
-}
 
 impl ByRelay for Grant {
     fn place(&self) -> (&BatchId, Hop) {

@@ -8,7 +8,7 @@ use lanternwire_crypto::merkle::Path;
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
     Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId, NodeId,
-    Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round, Signed, Slice, Stamp, Standing,
+    Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing,
     ToGateway, Token, Trail, Verdict, Version,
 };
 
@@ -200,13 +200,10 @@ pub enum Request {
     Versions,
 }
 
-/// A packet, and what its gateway needs to know of it. The entry is given only the part and the stamp.
+/// A packet, and what its gateway needs to know of it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Upload {
     pub batch: BatchId,
-    /// How many batches its sender takes that round of that cascade to have.
-    pub parts: u8,
-    pub stamp: Stamp,
     pub kind: TryKind,
     pub packet: Bytes,
 }

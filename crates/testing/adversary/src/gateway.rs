@@ -238,7 +238,7 @@ impl<M: Machine> HostileGateway<M> {
         let packets = bundle.packets.chunks(packet_len(&self.network.genesis().params, 0));
         let mut digests = packets.map(|packet| packet_digest(0, packet));
         if let Some((_, packet)) = self.echoes.get_mut(&(first.round, to))
-            && let Some((_, part, _)) = bundle.submits.first()
+            && let Some((_, part)) = bundle.submits.first()
         {
             *packet = digests.next().map(|digest| (BatchId { part: *part, ..first }, digest));
         } else if !self.marked.is_empty() && self.plan.colluders.contains(&to) {

@@ -125,7 +125,8 @@ impl Simulation {
     fn add(&mut self, node: Node) {
         let stage = self.stage.clone();
         let link_port = || Some(stage.cast.endpoint(node)?.peers.clone());
-        let place = Place { id: stage.cast.id(node), public: stage.cast.public(node).or_else(link_port) };
+        let place =
+            Place { id: stage.cast.id(node), public: stage.cast.public(node).or_else(link_port) };
         let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
         let plan = &self.stage.cast.plan;
         if let Some(limits) = plan.scenario.limits {

@@ -98,9 +98,7 @@ impl Afflictions {
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } => self.is_open_to_public(io.now),
-            Action::Call { .. } | Action::Probe { .. } => {
-                self.reaches(None, io.now)
-            }
+            Action::Call { .. } | Action::Probe { .. } => self.reaches(None, io.now),
             Action::Admit(_)
             | Action::Reserve(_)
             | Action::Expect { .. }

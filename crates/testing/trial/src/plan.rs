@@ -10,7 +10,8 @@ use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
 
 use crate::{
-    Adversary, BadScenario, Behaviour, Fault, FaultKind, HostileRole, Node, REPLICAS, Role, Scenario, timeline,
+    Adversary, BadScenario, Behaviour, Fault, FaultKind, HostileRole, Node, REPLICAS, Role,
+    Scenario, timeline,
 };
 
 /// What one process of phones sends at most. A packet holds a connection for a round or two, and
@@ -175,9 +176,11 @@ impl Plan {
         let (blocks, liars) = (&self.scenario.adversaries, Thresholds::of(seats.len()).liars);
         let own = blocks.iter().filter(|block| block.role == HostileRole::Gateway);
         let own = own.flat_map(|block| std::iter::repeat_n(block.clone(), block.count as usize));
-        let is_targeting =
-            |block: &&Adversary| (block.role, block.behaviour) == (HostileRole::Relay, Behaviour::TargetSource);
-        let informers = blocks.iter().find(is_targeting).into_iter().cycle().take(liars.max(1)).cloned();
+        let is_targeting = |block: &&Adversary| {
+            (block.role, block.behaviour) == (HostileRole::Relay, Behaviour::TargetSource)
+        };
+        let informers =
+            blocks.iter().find(is_targeting).into_iter().cycle().take(liars.max(1)).cloned();
         let informers = seats.iter().copied().rev().zip(informers);
         informers.chain(seats.iter().copied().zip(own)).collect()
     }

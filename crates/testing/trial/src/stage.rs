@@ -207,7 +207,9 @@ impl Stage {
 
     /// Has a witness cheat as a gateway, if its seat's do.
     fn as_gateway(&self, node: Node, machine: Box<dyn Machine + Send>, io: &mut Io) -> Opened {
-        let Some(block) = self.cast.plan.hostile_gateways.get(&node.index) else { return Ok(machine) };
+        let Some(block) = self.cast.plan.hostile_gateways.get(&node.index) else {
+            return Ok(machine);
+        };
         let plan = hostile_gateway::Plan {
             behaviour: block.behaviour.to_string().parse()?,
             share: block.share,
@@ -262,7 +264,9 @@ impl Stage {
             behaviour: block.behaviour.to_string().parse()?,
             count: block.count,
             per_epoch: block.per_epoch,
-            informers: informers.flat_map(|(seat, _)| self.cast.ids(Role::Witness.node(*seat))).collect(),
+            informers: informers
+                .flat_map(|(seat, _)| self.cast.ids(Role::Witness.node(*seat)))
+                .collect(),
             rounds: NOT_YET,
         };
         let (from_s, mut told) = (block.from_s, [0; 2]);

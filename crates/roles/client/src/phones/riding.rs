@@ -25,8 +25,8 @@ impl Phones {
         let Some(journey) = self.journeys.get_mut(&slot) else { return };
         let (phone, group) = (slot.phone, calendar.cohort(slot.phone).group(&roster.params));
         let (path, usual) = (calendar.path(phone), calendar.sender(phone));
-        // Its home may be why the try that is still open has brought nothing.
-        let sender = Sender { strays: journey.open_tries > 0, ..usual };
+        // Its home may be why the last try has brought nothing.
+        let sender = Sender { strays: usual.strays || ride > 0, ..usual };
         journey.is_accepted = false;
         journey.open_tries += 1;
         if ride < Ride::last(&roster) {

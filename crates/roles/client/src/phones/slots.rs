@@ -133,6 +133,9 @@ impl Phones {
     fn close(&mut self, attempt @ Attempt { slot, .. }: Attempt, end: End, io: &mut Io) {
         let Some(mut flight) = self.flights.remove(attempt) else { return };
         (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
+        if attempt.ride == 0 {
+            self.calendar.note_end(slot.phone, &end);
+        }
         if matches!(end, End::Unheard) {
             self.view.note_unheard();
         }

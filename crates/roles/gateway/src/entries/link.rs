@@ -129,9 +129,9 @@ impl Link {
 
     /// Takes a packet that has been [admitted](Self::admit).
     pub fn submit(&mut self, held: (RequestId, Steady), upload: &Upload, cx: &mut Cx) {
-        let Upload { batch, stamp, packet, .. } = upload;
+        let Upload { batch, packet, .. } = upload;
         let ticket = self.tickets.issue(held, (batch.part, packet_digest(0, packet)), cx);
-        self.bundle.0.submits.push((ticket, batch.part, *stamp));
+        self.bundle.0.submits.push((ticket, batch.part));
         self.bundle.1.extend_from_slice(packet);
         cx.totals.gateway_packets += 1;
         self.send_if_full(cx);

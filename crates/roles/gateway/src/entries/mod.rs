@@ -100,8 +100,8 @@ impl Entries {
                     Some(_) => return Ok(Served::NotYet),
                 }
             }
-            Wish::Submit(upload @ Upload { batch, parts, packet, kind, .. }) => {
-                if packet.len() != packet_len(cx.params(), 0) || batch.part >= *parts {
+            Wish::Submit(upload @ Upload { batch, packet, kind, .. }) => {
+                if packet.len() != packet_len(cx.params(), 0) {
                     return Err(Decline::Invalid);
                 }
                 match self.taking(batch.first(), cx)? {
@@ -109,7 +109,7 @@ impl Entries {
                     Some(link) if !link.has_spoken() => return Ok(Served::NotYet),
                     Some(link) => match link.parts() {
                         None => (batch.round, link.closing().cloned()),
-                        Some(offered) if offered != *parts => return Err(Decline::Invalid),
+                        Some(parts) if batch.part >= parts => return Err(Decline::Invalid),
                         Some(_) if link.admit(caller.origin, *kind, cx) => {
                             link.submit((caller.request, until), upload, cx);
                             return Ok(Served::Open);

@@ -14,7 +14,7 @@ fn batch() -> BatchId {
 }
 
 fn requests() -> Vec<Bytes> {
-    let (batch, stamp, packet) = (batch(), Default::default(), "packet".into());
+    let (batch, packet) = (batch(), "packet".into());
     let ask = |question| Request::Ask { batch, hop: Hop::EXIT, question };
     let all = [
         Request::Present,
@@ -34,7 +34,7 @@ fn requests() -> Vec<Bytes> {
         Request::Versions,
         Request::Time([5; 16]),
         Request::KeysWith(Default::default()),
-        Request::Submit(Upload { batch, parts: 2, stamp, kind: TryKind::Own, packet }),
+        Request::Submit(Upload { batch, kind: TryKind::Own, packet }),
     ];
     all.iter().map(codec::encode).collect()
 }

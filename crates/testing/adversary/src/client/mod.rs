@@ -11,9 +11,7 @@ use lanternwire_machine::{
 };
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::{Request, Response, Status};
-use lanternwire_protocol::{
-    Acceptance, KeyRing, Network, NodeId, Offer, Roster, Round, Says, codec,
-};
+use lanternwire_protocol::{Acceptance, KeyRing, Network, NodeId, Roster, Round, Says, codec};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use serde_json::json;
 
@@ -136,17 +134,11 @@ impl Mob {
         if matches!(response, Some(Response::Status(_) | Response::Taken(_))) {
             return;
         }
-        if let (Some(Response::Present(present)), Some((to, mut bytes))) =
+        if let (Some(Response::Present(present)), Some((to, bytes))) =
             (&response, self.uploads.remove(&call))
-            && let Some(Says::Open(Offer { parts, .. })) =
-                present.placard.as_ref().map(|one| one.body.says)
+            && present.placard.iter().any(|one| matches!(one.body.says, Says::Open(_)))
             && let Some((_, sent)) = self.calls.remove(&call)
         {
-            if let Ok(Request::Submit(mut upload)) = codec::decode(&bytes) {
-                upload.parts = parts;
-                upload.stamp = sent.as_ref().map_or(upload.stamp, |sent| sent.token().stamp(parts));
-                bytes = codec::encode(&Request::Submit(upload));
-            }
             io.hang_up(call);
             return self.call(to, bytes, sent, io);
         }

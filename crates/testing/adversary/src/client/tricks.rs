@@ -8,7 +8,7 @@ use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
 use lanternwire_protocol::wire::{Question, Request, TryKind, Upload};
 use lanternwire_protocol::{
     Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, Omission, Opening, Order, Proof,
-    Roster, Round, Stamp, codec,
+    Roster, Round, codec,
 };
 use rand::Rng as _;
 
@@ -205,8 +205,6 @@ impl Mob {
     }
 }
 
-/// Its parts and its stamp are put right if it follows a placard.
 fn submission(batch: BatchId, packet: Vec<u8>) -> Bytes {
-    let (stamp, kind) = (Stamp::default(), TryKind::Own);
-    codec::encode(&Request::Submit(Upload { batch, parts: 1, stamp, kind, packet: packet.into() }))
+    codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet: packet.into() }))
 }

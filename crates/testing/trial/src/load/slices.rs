@@ -42,7 +42,8 @@ impl Slices {
         let query = self.open.entry(sent.batch).or_insert_with(|| {
             self.calls += 1;
             let call = CallId(FIRST_CALL + self.calls);
-            let ask = Request::Ask { batch: sent.batch, hop: Hop::ENTRY, question: Question::Statements };
+            let ask =
+                Request::Ask { batch: sent.batch, hop: Hop::ENTRY, question: Question::Statements };
             io.call(call, through, Connection::Own, codec::encode(&ask));
             Query { call, until: io.now.steady + patience, packets: Vec::new() }
         });

@@ -177,7 +177,8 @@ impl Sources {
         let is_upload =
             |one: &&_| matches!(one, Action::Call { bytes, .. } if bytes.len() >= whole);
         let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
-        let calls = io.actions[before..].iter().filter(|one| self.sessions.opens(one)).count() as u64;
+        let calls =
+            io.actions[before..].iter().filter(|one| self.sessions.opens(one)).count() as u64;
         if uploads + calls > 0 {
             self.stage.recorder.with(|record| {
                 record.uploads += uploads;
@@ -251,9 +252,9 @@ impl Sources {
                 _,
             ) => {
                 if fetches.sleep.falls() {
- self.phones.hang_up(slot.phone, io);
- io.actions.last().map(|ending| self.sessions.opens(ending));
- }
+                    self.phones.hang_up(slot.phone, io);
+                    io.actions.last().map(|ending| self.sessions.opens(ending));
+                }
             }
             _ => {}
         }

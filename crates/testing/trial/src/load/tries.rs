@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use lanternwire_client::Ending;
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::{
-    Digest, Epoch, Network, Roster, Round, Schedule, Stall, Step, Verdict,
-};
+use lanternwire_protocol::{Digest, Epoch, Network, Roster, Round, Schedule, Stall, Step, Verdict};
 
 use crate::fate::Fate;
 use crate::{BatchKey, Named, Record};

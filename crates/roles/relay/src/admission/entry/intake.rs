@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use lanternwire_machine::Io;
 use lanternwire_protocol::wire::Decline;
-use lanternwire_protocol::{Digest, Stamp, Token};
+use lanternwire_protocol::{Digest, Token};
 use lanternwire_signer::{Hashed, Input, Pile};
 
 use super::responses::Waiter;
@@ -20,12 +20,12 @@ struct Part {
     pile: Pile,
     /// Never iterated where the order could matter.
     kept: HashMap<Digest, Kept>,
-    /// The uploads whose stamps are to be checked once their packets have peeled.
-    unchecked: Vec<(Digest, Waiter, Stamp)>,
+    /// The uploads that are to be told once their packets have peeled.
+    unchecked: Vec<(Digest, Waiter)>,
 }
 
 pub struct Kept {
-    /// Those that came with its sender's stamp. Without one it joins no batch.
+    /// Empty until it has peeled. One that doesn't joins no batch.
     pub waiters: Vec<Waiter>,
     /// `None` until it has peeled.
     token: Option<Token>,
@@ -54,13 +54,7 @@ impl Intake {
     }
 
     /// The same packet may come through several gateways, and is kept once.
-    pub fn take(
-        &mut self,
-        (waiter, stamp): (Waiter, Stamp),
-        part: u8,
-        packet: Hashed,
-        news: &mut News,
-    ) {
+    pub fn take(&mut self, waiter: Waiter, part: u8, packet: Hashed, news: &mut News) {
         let Some(Some(Part { pile, kept, unchecked })) = self.parts.get_mut(usize::from(part))
         else {
             return news.declined.push((waiter, Decline::WrongRound));
@@ -75,7 +69,7 @@ impl Intake {
             Kept { waiters: Vec::new(), token: None }
         };
         kept.entry(digest).or_insert_with(new);
-        unchecked.push((digest, waiter, stamp));
+        unchecked.push((digest, waiter));
     }
 
     /// Whether the packet is here, and has earned its token.
@@ -92,14 +86,13 @@ impl Intake {
     }
 
     pub fn peel(&mut self, news: &mut News) {
-        let parts = self.parts.len() as u8;
-        self.parts.iter_mut().flatten().for_each(|part| part.peel(parts, news));
+        self.parts.iter_mut().flatten().for_each(|part| part.peel(news));
     }
 
     /// The next part's packets that peeled, in the order of their digests.
     pub fn close_part(&mut self, news: &mut News) -> Option<(Vec<Kept>, Input)> {
         let mut part = self.parts.iter_mut().find_map(Option::take)?;
-        part.peel(self.parts.len() as u8, news);
+        part.peel(news);
         let Part { mut pile, mut kept, .. } = part;
         kept.retain(|_, one| !one.waiters.is_empty());
         pile.retain(|digest| kept.contains_key(digest));
@@ -110,14 +103,12 @@ impl Intake {
 }
 
 impl Part {
-    fn peel(&mut self, parts: u8, news: &mut News) {
+    fn peel(&mut self, news: &mut News) {
         for opened in self.pile.peel() {
             self.kept.entry(opened.digest()).and_modify(|kept| kept.token = opened.token());
         }
-        for (digest, waiter, stamp) in self.unchecked.drain(..) {
-            let is_stamped =
-                |kept: &&mut Kept| kept.token.is_some_and(|it| it.stamp(parts) == stamp);
-            match self.kept.get_mut(&digest).filter(is_stamped) {
+        for (digest, waiter) in self.unchecked.drain(..) {
+            match self.kept.get_mut(&digest).filter(|kept| kept.token.is_some()) {
                 Some(kept) => kept.join(waiter, news),
                 None => news.declined.push((waiter, Decline::Invalid)),
             }
@@ -154,7 +145,7 @@ mod tests {
         let (rng, actions) = (&mut Rng::seed_from_u64(1), &mut Vec::new());
         let io = &mut Io { now: Now::default(), disk: &mut MemoryDisk::new(), rng, actions };
         let identity = Identity::from_seed([1; 32]);
-        let waiter = (Waiter { gateway: identity.id(), ticket: 0 }, Stamp::default());
+        let waiter = Waiter { gateway: identity.id(), ticket: 0 };
         let mut signer =
             Signer::open(identity, Params::default(), Box::new(Honest), &[], io).unwrap();
         let endpoint = Endpoint { peers: "relay:1".parse().unwrap(), public_port: 2 };

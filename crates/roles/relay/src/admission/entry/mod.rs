@@ -139,14 +139,14 @@ impl Entry {
         shares.hear(from, callers, own);
         let gateway = from.gateway;
         let hashed = Hashed::all(packets.chunks(len).map(|one| packets.slice_ref(one)));
-        for ((ticket, part, stamp), packet) in submits.into_iter().zip(hashed) {
+        for ((ticket, part), packet) in submits.into_iter().zip(hashed) {
             let waiter = Waiter { gateway, ticket };
             match intake {
                 None => news.declined.push((waiter, Decline::WrongRound)),
                 Some(_) if !shares.take_packet(from, so_far) => {
                     news.declined.push((waiter, Decline::Busy))
                 }
-                Some(intake) => intake.take((waiter, stamp), part, packet, &mut news),
+                Some(intake) => intake.take(waiter, part, packet, &mut news),
             }
         }
         intake.iter_mut().for_each(|intake| intake.share_out(cx.io));

@@ -6,11 +6,17 @@
 
 use std::collections::BTreeMap;
 
+use lanternwire_follower::MOST_GATEWAYS;
 use lanternwire_machine::NodeId;
-use lanternwire_protocol::{Params, burst_of, most_collected};
+use lanternwire_protocol::{Params, Schedule, burst_of, most_collected};
 
 /// [`Shares::divide`] takes the part of the round that has been let in out of this.
 pub const WHOLE: u32 = 1 << 10;
+
+const BEFORE_SLOTS: u32 = WHOLE * Schedule::SLOTS.start / Schedule::SLOTS.end;
+
+/// The packets for which a gateway keeps credit though it has had no caller.
+const SPARE: u32 = 4;
 
 pub struct Shares {
     room: u32,
@@ -96,6 +102,9 @@ impl Shares {
     /// at the next division.
     pub fn add(&mut self, Sender { gateway, seat }: Sender) -> u32 {
         let gateways = &mut self.seats.entry(seat).or_default().gateways;
+        if gateways.len() > 2 * MOST_GATEWAYS {
+            return gateways.get(&gateway).map_or(0, |share| share.credit);
+        }
         let credit = self.room.div_ceil(self.seat_count * (gateways.len() as u32 + 1));
         gateways.entry(gateway).or_insert(Share { credit, ..Share::default() }).credit
     }
@@ -135,19 +144,27 @@ impl Shares {
 
     /// Divides the room anew, if a gateway is running short or a seat has been given too much.
     pub fn divide(&mut self, so_far: u32) -> Division {
-        let room = self.room;
+        let (room, equal) = (self.room, self.room / self.seat_count);
+        // Some is let in before the first slot. Until a quarter of the slots have come, their pace says little.
+        let slots_gone = so_far.saturating_sub(BEFORE_SLOTS) * WHOLE / (WHOLE - BEFORE_SLOTS);
         let need = |share: &Share| {
-            let at_this_pace = u64::from(share.callers) * u64::from(WHOLE) / u64::from(so_far);
+            let at_this_pace =
+                u64::from(share.callers) * u64::from(WHOLE) / u64::from(slots_gone.max(WHOLE / 4));
             at_this_pace.min(u64::from(room) + 1) as u32
         };
+        // Its count is a bundle old, and new credit takes as long to reach it.
+        let wish = |share: &Share| need(share) + need(share) / 4 + SPARE;
+        let kept = if slots_gone < WHOLE / 4 { equal } else { 0 };
         let shares = || self.seats.values().flat_map(|seat| seat.gateways.values());
         let given: u32 = shares().map(|share| share.credit).sum();
-        let is_tight = shares().any(|share| need(share) > share.credit * 7 / 8);
         let mut changed = Vec::new();
-        if is_tight || given > room + shares().count() as u32 {
-            let by_seat = share_out(room, self.seats.values().map(|seat| seat.sum(need)).collect());
+        if shares().any(|share| wish(share) > share.credit)
+            || given > room + shares().count() as u32
+        {
+            let by_seat =
+                share_out(room, self.seats.values().map(|seat| seat.sum(wish).max(kept)).collect());
             for (Seat { gateways, .. }, own) in self.seats.values_mut().zip(by_seat) {
-                let credits = share_out(own, gateways.values().map(need).collect());
+                let credits = share_out(own, gateways.values().map(wish).collect());
                 for ((gateway, share), new) in gateways.iter_mut().zip(credits) {
                     if new.max(1).abs_diff(share.credit) > share.credit / 32 {
                         share.credit = new.max(1);
@@ -179,7 +196,7 @@ fn share_out(room: u32, needs: Vec<u32>) -> Vec<u32> {
 mod tests {
     use super::*;
 
-    /// The credit out of a room of 1,000 halfway through the round, for gateways with these seats
+    /// The credit out of a room of 1,000 when half of the slots have come, for gateways with these seats
     /// and callers, and whether it is full.
     fn divided(gateways: &[(u8, u32)]) -> (Vec<u32>, bool) {
         let mut shares = Shares::new(1000, 5);
@@ -188,7 +205,7 @@ mod tests {
             shares.add(sender);
             shares.hear(sender, *callers, 0);
         }
-        let is_full = shares.divide(WHOLE / 2).is_full;
+        let is_full = shares.divide((WHOLE + BEFORE_SLOTS) / 2).is_full;
         (shares.gateways().map(|(_, credit)| credit).collect(), is_full)
     }
 
@@ -199,14 +216,14 @@ mod tests {
     #[test]
     fn what_one_seat_does_not_need_goes_to_the_others() {
         assert_eq!(by_seat([10; 5]), (vec![200; 5], false));
-        assert_eq!(by_seat([0, 0, 150, 150, 150]), (vec![20, 20, 320, 320, 320], false));
+        assert_eq!(by_seat([0, 0, 120, 120, 120]), (vec![20, 20, 320, 320, 320], false));
     }
 
     #[test]
     fn a_seat_that_claims_a_flood_takes_nothing_that_others_need_and_fills_no_round() {
         assert_eq!(
-            by_seat([u32::MAX, u32::MAX, 90, 90, 90]),
-            (vec![230, 230, 180, 180, 180], false)
+            by_seat([u32::MAX, u32::MAX, 70, 70, 70]),
+            (vec![231, 231, 179, 179, 179], false)
         );
         assert_eq!(by_seat([u32::MAX, 400, 400, 400, 400]), (vec![200; 5], true));
     }

@@ -48,7 +48,6 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
         "payload": hex::encode(PAYLOAD),
         "answer": hex::encode(ANSWER),
         "failed": FAILED,
-        "stamp_for_3_parts": hex::encode(sent.token().stamp(3).0),
         "token": hex::encode(sent.token().0),
         "links": (0..=HOPS).map(link).collect::<Value>(),
     })
