@@ -314,27 +314,18 @@ STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
 LISTINGS = many(record(epoch=U64, round=U64, closed=blob, parts=U8))
 BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, troubled=blob)
 BULLETINS = many(BULLETIN)
+PLACARD = signed(
+    "placard", batch=BATCH, says=choice(Open=record(parts=U8, room=U32), Closed=None, Full=None)
+)
 RESPONSE = choice(
     Status=STATUS,
-    Directory=CERTIFIED,
-    Keys=BUNDLE,
-    Taken=fixed(16),
-    Accepted=record(receipt=RECEIPT, path=PATH),
-    Answered=record(returned=RETURN, onward=many(RETURN), status=STATUS, answer=blob, path=PATH),
-    Verdict=VERDICT,
-    Trail=TRAIL,
-    Document=blob,
-    Done=None,
-    Declined=record(reason=U8, status=STATUS),
-    Shown=record(
-        status=STATUS,
+    Present=record(status=STATUS, epoch=U64, bulletins=BULLETINS, placard=maybe(PLACARD)),
+    Time=record(
+        reading=signed("reading", network=DIGEST, nonce=fixed(16), status=STATUS),
+        certificate=maybe(signed("gateway", network=DIGEST, gateway=KEY)),
         bulletins=BULLETINS,
-        placard=signed(
-            "placard",
-            batch=BATCH,
-            says=choice(Open=record(parts=U8, room=U32), Closed=None, Full=None),
-        ),
     ),
+    Directory=CERTIFIED,
     Delta=record(
         base=U64,
         rest=CERTIFIED,
@@ -348,14 +339,18 @@ RESPONSE = choice(
             )
         ),
     ),
-    Time=record(status=STATUS, bulletins=BULLETINS),
+    Keys=BUNDLE,
+    Taken=fixed(16),
+    Accepted=record(receipt=RECEIPT, path=PATH),
+    Stopped=None,
+    Answered=record(returned=RETURN, onward=many(RETURN), status=STATUS, answer=blob, path=PATH),
+    Verdict=VERDICT,
+    Trail=TRAIL,
+    Document=blob,
     CaughtUp=many(KEY),
     Versions=many(record(server=KEY, version=U8)),
-    Stopped=None,
-    SignedTime=record(
-        reading=signed("reading", network=fixed(32), nonce=fixed(16), status=STATUS),
-        bulletins=BULLETINS,
-    ),
+    Done=None,
+    Declined=record(reason=U8, status=STATUS),
 )
 
 # The start of a document: all that comes before its reports.

@@ -57,11 +57,13 @@ class Audit:
         self.lies: dict[bytes, int] = {}
         # By link and epoch, the first batch's round that witnesses saw lost, or that was refused.
         self.failed_links: dict[tuple[frozenset[bytes], int], int] = {}
+        self.carriers: set[bytes] = set()
         self.counts["turned away before the upload"] = run.record.turned_away
         self.counts["rounds in which the host was starved"] = len(run.starved)
         self.check_served()
         for one in run.record.tries:
             self.check_try(one)
+        self.counts["seats that carried packets"] = len(self.carriers)
         self.check_recalls()
         self.check_sanctions()
         self.check_rests()
@@ -84,6 +86,9 @@ class Audit:
 
     def part(self, relay: bytes) -> Json:
         return self.run.cast["relays"][relay.hex()]
+
+    def seat(self, authority: bytes) -> Json:
+        return self.run.cast["authorities"][authority.hex()]
 
     def faults(self, role: str, first: float, last: float) -> Iterator[Json]:
         """The scenario's faults that could have stopped a node at some time between two rounds.
@@ -110,8 +115,8 @@ class Audit:
     def is_unsound(self, part: Json, role: str, first: float, last: float) -> bool:
         return bool(part["behaviour"] or self.faults_of(part, role, first, last))
 
-    def verdict_due(self, batch: Batch, door: bytes) -> float:
-        """A sound entry and door give the verdict in time, unless a relay keeps failing. Witnesses do else."""
+    def verdict_due(self, batch: Batch, seat: bytes) -> float:
+        """A sound entry and gateway give the verdict in time, unless a relay keeps failing. Witnesses do else."""
         first = int(batch.id.round)
         span = (first, first + VERDICT_ROUNDS)
         parts = [self.part(relay) for relay in batch.relays]
@@ -119,8 +124,8 @@ class Audit:
             sum(one["kind"] != "restart" for one in self.faults_of(part, "relay", *span)) > 1
             for part in parts
         )
-        ends = (parts[0], self.part(door))
-        if not keeps_failing and not any(self.is_unsound(part, "relay", *span) for part in ends):
+        ends = (parts[0], "relay"), (self.seat(seat), "authority"), (self.seat(seat), "witness")
+        if not keeps_failing and not any(self.is_unsound(*end, *span) for end in ends):
             return span[1]
         honest = sum(not part["behaviour"] for part in self.run.cast["authorities"].values())
         for start in range(first, ceil(self.run.record.ended)):
@@ -137,8 +142,7 @@ class Audit:
         if fate.mailbox is None:
             return False
         if fate.mailbox < len(seats):
-            part = self.run.cast["authorities"][seats[fate.mailbox].authority.hex()]
-            return self.is_unsound(part, "authority", *span)
+            return self.is_unsound(self.seat(seats[fate.mailbox].authority), "authority", *span)
         # A newsroom must do without one replica.
         return sum(fault["count"] for fault in self.faults("mailbox", *span)) > 1
 
@@ -150,13 +154,13 @@ class Audit:
         batch, heard = self.batch_of(one), one.heard()
         name = name_of(batch)
         self.counts["sent"] += 1
-        is_door_honest = not self.part(one.door)["behaviour"]
+        is_seat_honest = not self.seat(one.seat)["behaviour"]
         try:
             require_signed(heard[0][1][1].placard, batch.relays[0])
             tokens = {body for _, (kind, body) in heard if kind == "Taken"}
             require(tokens <= {one.loop.token()}, "the token is not this packet's")
         except Broken as error:
-            if is_door_honest and not self.part(batch.relays[0])["behaviour"]:
+            if is_seat_honest and not self.part(batch.relays[0])["behaviour"]:
                 self.broken["false welcome"].append(f"{name}: {error}")
         acceptance = next((body for _, (kind, body) in heard if kind == "Accepted"), None)
         if acceptance is None:
@@ -165,17 +169,17 @@ class Audit:
             batch.require_own(acceptance.receipt, 0)
             require_placed(acceptance.receipt.input, one.loop.digests[:1], acceptance.path)
         except Broken as error:
-            if is_door_honest and not self.part(batch.relays[0])["behaviour"]:
+            if is_seat_honest and not self.part(batch.relays[0])["behaviour"]:
                 self.broken["false receipt"].append(f"{name}: {error}")
             return
         self.counts["accepted"] += 1
-        self.counts["accepted through another door"] += one.door != batch.relays[0]
+        self.carriers.add(one.seat)
         self.counts["accepted in a later part"] += batch.id.part > 0
         self.counts["accepted in a long batch"] += acceptance.receipt.input.count >= LONG_BATCH
         fates = [(at, fate) for at, said in heard if (fate := batch.fate(said, one.loop))]
-        self.check_fates(batch, one.door, fates)
+        self.check_fates(batch, one.seat, fates)
 
-    def check_fates(self, batch: Batch, door: bytes, fates: list[tuple[float, Fate]]) -> None:
+    def check_fates(self, batch: Batch, seat: bytes, fates: list[tuple[float, Fate]]) -> None:
         """All that was heard of an accepted packet, each with its time."""
         round_, name = batch.id.round, name_of(batch)
         arrived = min((at for at, fate in fates if not fate.relays), default=inf)
@@ -196,7 +200,7 @@ class Audit:
         elif namings:
             self.counts[f"named by {namings[0].kind}"] += 1
             self.counts[SLOWEST] = max(self.counts[SLOWEST], ceil(named - round_))
-            if named > self.verdict_due(batch, door) + CALL_ROUNDS + REST_ROUNDS:
+            if named > self.verdict_due(batch, seat) + CALL_ROUNDS + REST_ROUNDS:
                 self.broke_by_time(
                     "verdict late", f"{name}: {named - round_:.1f} rounds", round_, named
                 )

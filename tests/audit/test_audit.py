@@ -33,12 +33,12 @@ def test_every_promise_holds_with_a_dropper_and_restarts(run: Run) -> None:
     assert audit.unexplained() == []
     assert audit.counts["expelled"] == 1
     assert audit.counts["receipts shown again"] and audit.counts["messages confirmed"]
-    assert audit.counts["accepted through another door"]
+    assert audit.counts["seats that carried packets"] == len(run.network.genesis.seats)
 
 
 def answered(run: Run) -> Try:
     """A try that was accepted and answered, and asked nothing more."""
-    plain = ["Shown", "Taken", "Accepted", "Answered"]
+    plain = ["Present", "Taken", "Accepted", "Answered"]
     return next(one for one in run.record.tries if [k for _, (k, _) in one.heard()] == plain)
 
 
@@ -233,7 +233,7 @@ def test_a_verdict_fails_if_nobody_cheated_and_nothing_failed(run: Run) -> None:
         fate = batch.verdict(("Lie", proof))
         assert fate
         audit.broken.clear()
-        audit.check_fates(batch, batch.relays[0], [(id_.round + 5, fate)])
+        audit.check_fates(batch, answered(run).seat, [(id_.round + 5, fate)])
         assert bool(audit.broken["sound link named"]) == is_found
 
 
@@ -264,7 +264,7 @@ def test_a_verdict_has_twelve_rounds_though_the_entry_is_hostile(
     batch = audit.batch_of(answered(run))
     audit.part(batch.relays[hop])["behaviour"] = does
     fate = Fate("notice", tuple(batch.relays[-2:]))
-    audit.check_fates(batch, batch.relays[0], [(batch.id.round + rounds, fate)])
+    audit.check_fates(batch, answered(run).seat, [(batch.id.round + rounds, fate)])
     assert bool(audit.broken["verdict late"]) == is_late
 
 

@@ -1,4 +1,4 @@
-"""What a phone believes of the bulletins that a door shows it."""
+"""What a phone believes of the bulletins that a gateway shows it."""
 
 from dataclasses import replace
 from types import SimpleNamespace
@@ -22,11 +22,7 @@ def bulletin(key, round=ROUND, closed=b"\x02\x02", parts=3):
 
 def believed(*shown):
     seats = [SimpleNamespace(body=SimpleNamespace(witness=bulletin(key).signer)) for key in SEATS]
-    phone: Any = SimpleNamespace(
-        liars=1,
-        newest=SimpleNamespace(seats=seats),
-        held=True,
-    )
+    phone: Any = SimpleNamespace(liars=1, seats=seats)
     return Network.believe(phone, list(shown))
 
 

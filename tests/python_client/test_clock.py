@@ -6,11 +6,11 @@ from lanternwire_client.clock import Survey
 HONEST = 100.5, 99.8
 
 
-def believed(replies, held=None, witnesses=None, failures=0):
+def believed(replies, held=None, failures=0):
     survey = Survey(began=0)
     for told, signed in replies:
         survey.note(told, signed, now=0.01)
-    offset = survey.believed(held, witnesses, failures)
+    offset = survey.believed(held, 3, failures)
     return offset and round(offset, 1)
 
 
@@ -20,10 +20,10 @@ def test_readings_outside_the_newest_bulletins_are_ignored(lie):
     assert believed([lie] * 6 + [HONEST]) is None
 
 
-def test_relays_that_disagree_within_the_bulletins_settle_nothing_but_a_held_clock():
-    replies = [(101.5, 99.8)] * 2 + [HONEST] * 5
-    assert believed(replies) is None
-    assert believed(replies, held=100.45) == believed(replies, witnesses=3) == 100.5
+def test_seats_that_may_all_be_liars_neither_settle_the_time_nor_move_it():
+    liars = [(101.5, 99.8)] * 2
+    assert believed(liars) is believed(liars + [HONEST] * 2) is None
+    assert believed(liars + [HONEST] * 3) == believed(liars + [HONEST] * 3, held=101.5) == 100.5
 
 
 def test_a_time_without_bulletins_is_a_last_resort():

@@ -1,23 +1,21 @@
 """Ends of different releases say which of them must upgrade."""
 
-import asyncio
-import os
+import ssl
 import subprocess
 import sys
-import threading
 import tomllib
 from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPSConnection
 from pathlib import Path
-from socketserver import StreamRequestHandler, ThreadingTCPServer
 
 import pytest
-from lanternwire_client import channel, wire
 from lanternwire_client.documents import read_genesis
+from lanternwire_client.https import NEW_VERSION, OLD_VERSION
 
+from gateways import Gateway, gateway
 from support import PROGRAM, ROOT
 from terminal import Demo, Phone
-
-OURS = channel.RELEASE
 
 
 def test_the_program_its_package_and_this_client_are_one_release() -> None:
@@ -25,37 +23,26 @@ def test_the_program_its_package_and_this_client_are_one_release() -> None:
     client = tomllib.loads((ROOT / "clients/python/pyproject.toml").read_text())
     assert client["project"]["version"] == version
     assert (ROOT / "CHANGELOG.md").read_text().split("\n## ")[1].startswith(f"{version}\n")
-    # Connections name the release that last changed their framing.
-    assert f"FRAMING: u8 = {OURS};" in (ROOT / "crates/base/machine/src/release.rs").read_text()
     assert (ROOT / "packaging/debian/changelog").read_text().startswith(f"lanternwire ({version})")
 
 
-@pytest.mark.parametrize("theirs", [0, OURS + 1])
-def test_a_server_tells_a_caller_of_another_release_its_own_and_nothing_else(
-    demo: Demo, monkeypatch: pytest.MonkeyPatch, theirs: int
+@pytest.mark.parametrize(("theirs", "status"), [(0, OLD_VERSION), (2, NEW_VERSION)])
+def test_a_server_tells_a_caller_of_another_release_which_is_older_and_nothing_else(
+    demo: Demo, theirs: int, status: int
 ) -> None:
     genesis = read_genesis(Path(demo["genesis"]).read_bytes())
-
-    async def ask() -> tuple[bytes, bool]:
-        monkeypatch.setattr(channel, "RELEASE", theirs)
-        async with wire.call(genesis.id, genesis.seats[0].body.witness_address, wire.TIME) as call:
-            monkeypatch.undo()
-            return await call.read(), call.is_over
-
-    assert asyncio.run(ask()) == (b"", True)
+    at, unchecked = genesis.seats[0].body.witness_address, ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    unchecked.check_hostname, unchecked.verify_mode = False, ssl.CERT_NONE
+    with closing(HTTPSConnection(at.peers.host, at.public_port, context=unchecked)) as call:
+        call.request("GET", f"/v{theirs}/{genesis.id.hex()[:16]}/present")
+        answer = call.getresponse()
+        assert (answer.status, answer.read()) == (status, b"")
 
 
 @pytest.fixture
-def genesis(tmp_path: Path) -> Iterator[Path]:
-    """Of a network whose one witness answers as a server of `channel.RELEASE` does."""
-
-    class Witness(StreamRequestHandler):
-        def handle(self) -> None:
-            up, salt = channel.salted(network, self.rfile.read(channel.SALT)), os.urandom(12)
-            down = channel.Flow(channel.salted(up, salt))
-            self.wfile.write(salt + down.write(channel.Kind.LAST, b""))
-
-    with ThreadingTCPServer(("127.0.0.1", 0), Witness) as server:
+def network(tmp_path: Path) -> Iterator[tuple[Path, Gateway]]:
+    """The genesis of a network that has one gateway, and that."""
+    with gateway() as server:
         port = server.server_address[1]
         at = f"--authority 127.0.0.1:1 --witness 127.0.0.1:2 --public-port {port}"
         steps = ["begin --name Test", f"join --keys keys --name One {at}", "deal --keys keys"]
@@ -64,20 +51,18 @@ def genesis(tmp_path: Path) -> Iterator[Path]:
             subprocess.run(command, cwd=tmp_path, check=True)
             charter = tmp_path / "ceremony/charter.toml"
             charter.write_text(charter.read_text().replace("round_ms = 4000", "round_ms = 500"))
-        network = read_genesis((tmp_path / "genesis.bin").read_bytes()).id
-        threading.Thread(target=server.serve_forever).start()
-        yield tmp_path / "genesis.bin"
-        server.shutdown()
+        yield tmp_path / "genesis.bin", server
 
 
-@pytest.mark.parametrize(("theirs", "word"), [(0, "older"), (OURS + 1, "newer")])
+@pytest.mark.parametrize(("status", "word"), [(NEW_VERSION, "older"), (OLD_VERSION, "newer")])
 def test_every_caller_says_whether_the_servers_are_older_or_newer(
-    genesis: Path, monkeypatch: pytest.MonkeyPatch, theirs: int, word: str
+    network: tuple[Path, Gateway], status: int, word: str
 ) -> None:
     def said(*command: str | Path) -> str:
         return subprocess.run(command, capture_output=True, text=True, check=False).stderr
 
-    monkeypatch.setattr(channel, "RELEASE", theirs)
+    genesis, server = network
+    server.status = status
     phone = Phone({"genesis": str(genesis)}, genesis.parent / "phone")
     for error in (
         phone.error("send", "--timeout", "5", "--to", "Anyone", "A tip"),

@@ -1,8 +1,9 @@
-"""Slots that do without a hello, and that ride, on a running network."""
+"""Slots that ride, on a running network."""
 
 import asyncio
 import subprocess
 import time
+from contextlib import aclosing
 
 import pytest
 from lanternwire_client import wire
@@ -50,18 +51,20 @@ def genesis(tmp_path_factory):
             lab.terminate()
 
 
-def fly(genesis, monkeypatch, is_swallowed):
-    """Fills slots until one that began with a guess is answered. Gives its uploads."""
+def test_a_slot_whose_upload_is_swallowed_at_every_seat_rides_through_another_cascade(
+    genesis, monkeypatch
+):
     slots = Slots(Network(genesis), 1, phase=0)
-    go_on, uploads = wire.Call.go_on, list[tuple[BatchId, bool]]()
+    call, uploads = wire.call, list[BatchId]()
 
-    def upload(call, server, request):
-        batch, handling, _ = decode(request[1:], tuple[BatchId, wire.Handling, bytes])
-        uploads.append((batch, handling.guess is not None))
-        with monkeypatch.context() as patch:
-            if is_swallowed and uploads[0][1] and batch.round == slots.round:
-                patch.setattr(call._writer, "write", len)
-            go_on(call, server, request)
+    async def swallowing(session, site, request):
+        if request.path == "submit":
+            uploads.append(decode(request.body[2:], wire.Upload).batch)
+            if slots.rides.may_ride and uploads[-1].round == slots.round:
+                await asyncio.Event().wait()
+        async with aclosing(call(session, site, request)) as responses:
+            async for response in responses:
+                yield response
 
     def payload():
         return encode(cover(), Payload)
@@ -70,23 +73,14 @@ def fly(genesis, monkeypatch, is_swallowed):
         while True:
             await slots.wait()
             uploads.clear()
+            has_a_ride = slots.rides.may_ride
             carried = await slots.carry(0, payload(), iter(payload, None))
-            if carried and uploads[0][1] and (is_swallowed or len(uploads) == 1):
+            if carried and has_a_ride and uploads[0].round == slots.round:
                 assert carried.answer and read_answer(carried.answer) == Nothing()
-                return [batch for batch, _ in uploads], slots.round
+                return
 
-    monkeypatch.setattr(wire.Call, "go_on", upload)
-    return asyncio.run(asyncio.wait_for(fill(), 120))
-
-
-def test_a_settled_phone_is_answered_without_a_hello(genesis, monkeypatch):
-    [batch], slot = fly(genesis, monkeypatch, is_swallowed=False)
-    assert batch.round == slot
-
-
-def test_a_slot_whose_upload_is_swallowed_at_every_door_rides_through_another_cascade(
-    genesis, monkeypatch
-):
-    [first, *_, ride], slot = fly(genesis, monkeypatch, is_swallowed=True)
-    assert first.round == slot < ride.round <= slot + 2
+    monkeypatch.setattr(wire, "call", swallowing)
+    asyncio.run(asyncio.wait_for(fill(), 120))
+    first, *_, ride = uploads
+    assert first.round == slots.round < ride.round <= slots.round + 2
     assert (first.epoch, first.cascade) != (ride.epoch, ride.cascade)

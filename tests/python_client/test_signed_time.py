@@ -1,36 +1,57 @@
-"""Which readings the Python client counts on a network that has switched signed time on."""
+"""Which readings of the time the Python client counts."""
 
-import asyncio
-import json
 from dataclasses import replace
-from pathlib import Path
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lanternwire_client import wire
-from lanternwire_client.network import Network, random
+from lanternwire_client.network import Network
+from lanternwire_client.signed import Signed
 
-SAMPLES = json.loads((Path(__file__).parents[2] / "vectors/wire.json").read_text())["samples"]
+AUTHORITY, WITNESS, GATEWAY, STRANGER = (Ed25519PrivateKey.generate() for _ in range(4))
+NETWORK, NONCE, STATUS = b"n" * 32, b"o" * 16, wire.Status(1, 1, bytes(8))
 
 
-@pytest.mark.parametrize("fault", [None, "nonce", "network", "server", "signature"])
-def test_a_reading_counts_only_if_its_server_has_signed_it_for_this_request(monkeypatch, fault):
-    told = wire.read_response(bytes.fromhex(SAMPLES["response SignedTime"]))
-    assert isinstance(told, wire.SignedTime)
-    reading = told.reading
+def id_of(key):
+    return key.public_key().public_bytes_raw()
 
-    def spoilt(name, value):
-        return bytes(len(value)) if fault == name else value
 
-    told = replace(told, reading=replace(reading, signature=spoilt("signature", reading.signature)))
-    genesis = Mock(id=spoilt("network", reading.body.network), params=Mock(round_ms=500), version=1)
-    network = Network(genesis)
-    relay, ask = Mock(id=spoilt("server", reading.signer)), AsyncMock(return_value=told)
-    monkeypatch.setattr(Network, "newest", SimpleNamespace(version=3, relays=[relay], seats=[]))
-    monkeypatch.setattr(network, "held", [Mock()])
-    monkeypatch.setattr(network, "_ask", ask)
-    monkeypatch.setattr(random, "randbytes", lambda _: spoilt("nonce", reading.body.nonce))
-    counted = asyncio.run(network._ask_time(relay.endpoint))
-    assert counted == (None if fault else wire.Time(reading.body.status, []))
-    assert fault or ask.call_args.args[2] == bytes.fromhex(SAMPLES["request SignedTime"])[1:]
+def signed(key, body):
+    unsigned = Signed(id_of(key), body, b"")
+    return replace(unsigned, signature=key.sign(unsigned.digest))
+
+
+def reading(key=WITNESS, network=NETWORK, nonce=NONCE):
+    return signed(key, wire.Reading(network, nonce, STATUS))
+
+
+def certificate(key=AUTHORITY, network=NETWORK):
+    return signed(key, wire.Gateway(network, id_of(GATEWAY)))
+
+
+def counts(reading, certificate):
+    network = Network(Mock(id=NETWORK, params=Mock(round_ms=500)))
+    seat = Mock(authority=id_of(AUTHORITY), witness=id_of(WITNESS))
+    return network._is_reading_of(seat, NONCE, wire.Time(reading, certificate, []))
+
+
+def test_a_seats_witness_and_its_certified_gateway_both_speak_for_it():
+    assert counts(reading(), None) and counts(reading(GATEWAY), certificate())
+
+
+FALSE = {
+    "nonce": (reading(nonce=bytes(16)), None),
+    "network": (reading(network=bytes(32)), None),
+    "server": (reading(STRANGER), None),
+    "signature": (replace(reading(), signature=bytes(64)), None),
+    "another seat's gateway": (reading(GATEWAY), certificate(STRANGER)),
+    "another network's gateway": (reading(GATEWAY), certificate(network=bytes(32))),
+    "another gateway's certificate": (reading(STRANGER), certificate()),
+    "a forged certificate": (reading(GATEWAY), replace(certificate(), signature=bytes(64))),
+}
+
+
+@pytest.mark.parametrize("fault", FALSE)
+def test_a_reading_counts_only_if_its_seat_has_signed_it_for_this_request(fault):
+    assert not counts(*FALSE[fault])

@@ -1,8 +1,9 @@
-"""A slot on a running network, whose doors misbehave on the way to this client only."""
+"""A slot on a running network, whose gateways misbehave on the way to this client only."""
 
 import asyncio
 import os
 import subprocess
+from contextlib import aclosing
 from contextvars import ContextVar
 from dataclasses import replace
 from pathlib import Path
@@ -10,14 +11,14 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from lanternwire_client import doors, wire
+from lanternwire_client import tries, wire
 from lanternwire_client.codec import encode
-from lanternwire_client.documents import read_genesis
+from lanternwire_client.documents import Certified, Delta, read_genesis
 from lanternwire_client.lanes import Group, cascade_order, route
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
 from lanternwire_client.packet import packet_digest
-from lanternwire_client.placards import Bulletin, Bulletins, Closed, Full, Listing, Placard
+from lanternwire_client.placards import Bulletin, Bulletins, Closed, Full, Listing, Offer, Placard
 from lanternwire_client.signed import Signed
 from lanternwire_client.slots import Slots
 from lanternwire_client.statements import Acceptance
@@ -68,94 +69,113 @@ async def false_answer(response):
     return response
 
 
-def fly(demo, monkeypatch, meddle, is_wary=False):
-    """Gives what the first slot invited on its only call brought, its try, and the phone's slots.
+def fly(demo, monkeypatch, meddle):
+    """Gives what the first slot that its first seat invited brought, its try, and the phone's slots.
 
-    `meddle` gets each of that try's responses from a door's placard on, and whether it is from the
-    door that first invited. A door's time and directories pass as they are, and the try's `had_news`
-    says whether any came.
+    `meddle` gets each of that try's responses from an open placard on, and whether it is from the
+    seat that first invited. Statuses, directories and word of a later epoch pass as they are.
     """
-    take, receive, target = doors.Try._converse, wire.Call.receive, list[Any]()
-    line = ContextVar[Any]("line", default=None)
+    converse, call, target = tries.Try._converse, wire.call, list[Any]()
+    context = ContextVar[Any]("line", default=None)
 
-    async def converse(one, door, request):
-        line.set(SimpleNamespace(one=one, door=door))
-        one.had_news = getattr(one, "had_news", False)
-        await take(one, door, request)
+    async def noted(one, line):
+        context.set(SimpleNamespace(one=one, line=line))
+        await converse(one, line)
 
-    async def meddled(call):
-        response, at = await receive(call), line.get()
-        if not at:
+    async def meddled(response):
+        if not (at := context.get()) or isinstance(response, wire.Status | Certified | Delta):
             return response
-        if isinstance(response, wire.Status | wire.Certified | wire.Delta):
-            at.one.had_news = True
-            return response
-        is_invitation = isinstance(response, wire.Shown) and not call.is_over
-        if not target and is_invitation and len(at.one.called) == 1:
-            target.extend([at.one, at.door])
-        return await meddle(response, at.door == target[1]) if target else response
+        if isinstance(response, wire.Present):
+            if not response.placard or response.epoch > at.one.certified.directory.epoch:
+                return response
+            is_open = isinstance(response.placard.body.says, Offer)
+            if not target and is_open and len(at.one.called) == 1 and not at.one.sent:
+                target.extend([at.one, at.line])
+        return await meddle(response, at.line is target[1]) if target else response
+
+    async def calling(*arguments):
+        async with aclosing(call(*arguments)) as responses:
+            async for response in responses:
+                yield await meddled(response)
 
     async def one_slot():
         slots = Slots(Network(read_genesis(Path(demo["genesis"]).read_bytes())), LANE, phase=0)
         while not target:
             await slots.wait()
-            # The earliest moment of a slot, which leaves the most time for other doors.
+            # The earliest moment of a slot, which leaves the most time for other seats.
             slots.round += slots.network.params.slot_rounds
             await asyncio.sleep(slots.network.seconds_until(slots.round + 0.15))
-            slots.is_wary = is_wary
+            slots.strays = False
             carried = await slots.carry(0, encode(cover(), Payload))
         return carried, target[0], slots
 
-    monkeypatch.setattr(doors.Try, "_converse", converse)
-    monkeypatch.setattr(wire.Call, "receive", meddled)
+    monkeypatch.setattr(tries.Try, "_converse", noted)
+    monkeypatch.setattr(wire, "call", calling)
     return asyncio.run(asyncio.wait_for(one_slot(), 60))
 
 
 FAILINGS = [broken, silent, busy, false_token, false_placard, false_receipt, false_answer]
 
 
-@pytest.mark.parametrize("door", [honest, *FAILINGS])
-def test_a_door_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, door):
-    async def meddle(response, is_first_door):
-        return await (door if is_first_door else honest)(response)
+@pytest.mark.parametrize("seat", [honest, *FAILINGS])
+def test_a_seat_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, seat):
+    async def meddle(response, is_first_seat):
+        return await (seat if is_first_seat else honest)(response)
 
     carried, one, slots = fly(demo, monkeypatch, meddle)
     assert read_answer(carried.answer) == Nothing()
     assert carried.receipt.packet == packet_digest(0, one.sent.packet)
-    assert one.batch.round == slots.round and not (slots.is_wary or slots.strays)
+    assert one.batch.round == slots.round and not slots.strays
 
 
-@pytest.mark.parametrize("door", FAILINGS)
-def test_a_phone_that_every_door_fails_gives_up_its_slot_within_three_calls(
-    demo, monkeypatch, door
+@pytest.mark.parametrize("seat", FAILINGS)
+def test_a_phone_that_every_seat_fails_gives_up_its_slot_within_five_of_them(
+    demo, monkeypatch, seat
 ):
-    carried, one, slots = fly(demo, monkeypatch, lambda response, _: door(response))
-    assert carried is None and 2 <= len({door.id for door in one.called}) == len(one.called) <= 3
-    assert slots.has_left == (door in (false_token, false_receipt, false_answer))
-    if door in (broken, silent, busy):
-        assert slots.is_wary == (door is busy or not one.had_news)
-    assert slots.strays == (door != false_answer and not slots.is_wary)
+    carried, one, slots = fly(demo, monkeypatch, lambda response, _: seat(response))
+    before_any_repeat = [line.seat for line in one.called[: len(slots.network.seats)]]
+    assert carried is None and len(one.called) <= 5
+    assert 2 <= len(set(before_any_repeat)) == len(before_any_repeat)
+    assert slots.has_left == (seat in (false_token, false_receipt, false_answer))
+    if seat in (broken, silent, busy):
+        assert one.was_crowded == (seat is busy or not one.has_heard)
+    assert slots.strays == (seat != false_answer)
 
 
-@pytest.mark.parametrize("door", [silent, busy])
-def test_a_wary_phone_calls_no_second_door_after_silence_or_a_full_one(demo, monkeypatch, door):
-    carried, one, _ = fly(demo, monkeypatch, lambda response, _: door(response), is_wary=True)
-    assert carried is None and len(one.called) == 1
+def test_a_seat_that_sends_status_after_status_moves_the_clock_once(demo, monkeypatch):
+    async def hurrying(session, site, request):
+        for _ in range(100):
+            yield wire.Status(int((network.now() + 0.1) * network.params.round_ms), 0, bytes(8))
+
+    async def slot():
+        await slots.wait()
+        before = network._offset or 0
+        monkeypatch.setattr(wire, "call", hurrying)
+        assert await slots.carry(0, b"") is None
+        return (network._offset or 0) - before
+
+    network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
+    slots = Slots(network, LANE, phase=0)
+    assert asyncio.run(asyncio.wait_for(slot(), 60)) < 5 / 128
 
 
 @pytest.mark.parametrize(("says", "calls"), [(Full(), 1), (Closed(), 2)])
 def test_an_entrys_word_alone_moves_no_packet_to_another_cascade(demo, monkeypatch, says, calls):
+    """A closed placard answers the question, and a full one the upload."""
+
     async def meddle(response, _):
-        return saying(response, says)
+        shown.append(response)
+        return response if says == Full() and len(shown) == 1 else saying(shown[0], says)
 
     def is_signed(one):
         return isinstance(one.body, Placard) or authentic(one)
 
+    shown = list[Any]()
     authentic = vars(Signed)["authentic"].fget
     monkeypatch.setattr(Signed, "authentic", property(is_signed))
     carried, one, slots = fly(demo, monkeypatch, meddle)
-    assert carried is None and not slots.has_left and len(one.called) == calls
-    assert slots.is_wary == (says == Full())
+    assert carried is None and len(one.called) == calls
+    assert slots.has_left == one.was_crowded == (says == Full())
 
 
 def test_a_waking_phone_takes_no_invitation_without_bulletins(demo, monkeypatch):
@@ -200,8 +220,8 @@ def test_a_phone_whose_connections_hang_gives_up_its_slot_and_fills_the_next(dem
             patch.setattr(asyncio, "open_connection", full_port)
             assert await slots.carry(0, encode(cover(), Payload)) is None
             await asyncio.sleep(0)
-        assert 1 <= len(hung) <= 2 and not slots.has_left
-        assert all(began < 1.1 and ended < doors.GIVEN_UP_BY + 0.75 for began, ended in hung)
+        assert 1 <= len(hung) <= 4 and not slots.has_left
+        assert all(began < 1.1 and ended < tries.GIVEN_UP_BY + 0.75 for began, ended in hung)
         await slots.wait()
         while not await slots.carry(0, encode(cover(), Payload)):
             await slots.wait()
@@ -226,7 +246,7 @@ def test_a_running_phone_takes_up_a_new_reading_key(demo):
             await slots.carry(0, encode(cover(), Payload))
             await slots.wait()
         await slots.carry(0, encode(cover(), Payload))
-        assert slots.network._other_keys == 0, "its ring has the digest that doors name"
+        assert slots.network._other_keys == 0, "its ring has the digest that gateways name"
 
     asyncio.run(asyncio.wait_for(until_it_has(), 60))
 

@@ -1,17 +1,14 @@
 """The Python client obeys every vector, and rejects what the vectors say must be rejected."""
 
-import asyncio
 import json
 from dataclasses import replace
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from lanternwire_client import channel, envelopes, hpke, letters, messages, packet, wire
+from lanternwire_client import envelopes, hpke, letters, messages, packet, wire
 from lanternwire_client.codec import (
     U16,
-    U64,
-    Bytes32,
     Invalid,
     decode,
     decode_file,
@@ -20,7 +17,7 @@ from lanternwire_client.codec import (
     encode,
 )
 from lanternwire_client.documents import Certified, read_genesis
-from lanternwire_client.lanes import Group, Ride, cascade_order, doors_of, ride_cascade
+from lanternwire_client.lanes import Group, Ride, cascade_order, ride_cascade
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.phone import Thread
@@ -30,7 +27,6 @@ from lanternwire_client.verdicts import verify_exhibit
 
 from audit import formats
 from audit.claims import is_signed
-from audit.phones import lane_doors
 from support import ROOT
 
 PROSE = {"name", "why", "result", "text", "messages", "relays"}
@@ -141,28 +137,24 @@ def test_each_group_has_its_order_of_cascades(case):
         assert taken == by_draw
 
 
-@pytest.mark.parametrize("case", DOORS["doors"])
-def test_each_lane_has_its_doors(case):
-    relays = [SimpleNamespace(id=bytes([number]) * 32) for number in range(15)]
-    params = SimpleNamespace(lanes=len(case["by_lane"]))
-    directory: Any = SimpleNamespace(relays=relays, term_seed=case["term_seed"], params=params)
-    by_lane = [[door.id[0] for door in doors_of(directory, lane)] for lane in range(params.lanes)]
-    assert by_lane == case["by_lane"]
-    for lane, doors in enumerate(by_lane):
-        assert [door.id[0] for door in lane_doors(relays, case["term_seed"], lane, params)] == doors
+def test_each_request_with_a_body_is_made_as_its_sample_is():
+    submit, time = SAMPLES["request Submit"], SAMPLES["request Time"]
+    assert wire.submit_request(decode(submit[2:], wire.Upload)).body == submit
+    assert wire.time_request(time[2:]).body == time
 
 
-@pytest.mark.parametrize(
-    ("name", "make", "fields"),
-    [
-        ("Hello", wire.hello_request, tuple[U64, U64, Group, bool, Ride | None]),
-        ("Submit", wire.submit_request, tuple[BatchId, wire.Handling, bytes]),
-        ("Collect", wire.collect_request, tuple[BatchId, Bytes32]),
-    ],
-)
-def test_each_request_to_a_door_is_made_as_its_sample_is(name, make, fields):
-    sample = SAMPLES[f"request {name}"]
-    assert make(*decode(sample[2:], fields)) == sample[1:]
+def test_each_request_has_the_path_of_its_vector():
+    vector = json.loads((ROOT / "vectors/http.json").read_text())
+    network = bytes.fromhex(vector["network"])
+    paths = {one["path"]: bytes.fromhex(one["request"]) for one in vector["requests"]}
+    batch = BatchId(network, 3, b"\xcd" * 32, 12, 2701, 1)
+    upload = wire.Upload(batch, 2, bytes(8), wire.TryKind.OWN, b"packet")
+    posts = [wire.submit_request(upload), wire.time_request(b"\5" * 16)]
+    gets = [wire.KEYS, wire.NEWEST_DIRECTORY, wire.directory_after_request(7)]
+    gets += [wire.collect_request(batch, b"\xef" * 32), wire.offer_request(2701, 12)]
+    root = f"/v1/{network.hex()[:16]}/"
+    assert [paths[root + one.path] for one in posts] == [one.body for one in posts]
+    assert {root + one.path for one in gets} <= paths.keys()
 
 
 @pytest.mark.parametrize("case", DOORS["offers"])
@@ -313,38 +305,6 @@ def test_replies_that_do_not_name_each_other_stand_in_the_order_of_their_posting
 def test_a_bad_payload_is_rejected(payload):
     with pytest.raises(Invalid):
         decode_padded(payload.ljust(MESSAGES["room_in"], b"\0"), messages.Payload)
-
-
-def test_both_ends_of_the_recorded_call_are_read():
-    vector = load("channel")
-    flights, said = vector["flights"], [text.encode() for text in vector["messages"]]
-
-    async def read(flow, flight):
-        reader = asyncio.StreamReader()
-        reader.feed_data(flight)
-        reader.feed_eof()
-        return await flow.read(reader)
-
-    def message(flow, flight):
-        return asyncio.run(read(flow, flight))[1]
-
-    up = channel.Flow(channel.salted(vector["network"], flights[0][:12]))
-    down = channel.Flow(channel.salted(up.key, flights[1][:12]))
-    assert message(up, flights[0][12:]) == said[0]
-    welcome, seed = message(down, flights[1][12:]), vector["x_wing_seed"]
-    assert (welcome[:1216], welcome[1280:]) == (hpke.x_wing_public_key(seed), said[1])
-    upload = message(up, flights[2])
-    context = hpke.x_wing_recipient(seed, upload[:1120], b"lanternwire seal" + down.key)
-    assert context.open(upload[1120:]) == said[2]
-    with pytest.raises(Invalid):
-        message(down, flights[3])
-    up, down = (channel.Flow(context.export(way), True) for way in (b"requests", b"responses"))
-    ways = [down, down, down, up, down, up, down]
-    read_back = [asyncio.run(read(*pair)) for pair in zip(ways, flights[3:], strict=True)]
-    kinds = ["PLAIN", "PLAIN", "KEPT", "PLAIN", "PLAIN", "PLAIN", "LAST"]
-    assert [(kind.name, text) for kind, text in read_back] == list(
-        zip(kinds, said[3:], strict=True)
-    )
 
 
 def test_the_sample_delta_makes_the_last_sample_directory():

@@ -9,7 +9,7 @@ from math import inf
 
 from .placards import BULLETIN_ROUNDS
 
-TOLERANCE, FEWEST = 1 / 16, 3
+TOLERANCE = 1 / 16
 
 Span = tuple[float, float]
 
@@ -46,14 +46,13 @@ class Survey:
             min(max(statistics.median_high(values), least), most), len(group), len(counted)
         )
 
-    def believed(self, held: float | None, witnesses: int | None, failures: int) -> float | None:
-        """`witnesses` is how many must agree, if it is they who were asked."""
-        enough, is_last_resort = witnesses or FEWEST, failures > 1 + (held is not None)
+    def believed(self, held: float | None, enough: int, failures: int) -> float | None:
+        """`enough` seats include an honest one."""
         tally = self.signed and self.tally(*self.signed, held)
         if tally and tally.agreeing >= enough:
-            is_unopposed = tally.agreeing == tally.counted > len(self.readings) / 2
-            is_good = witnesses or is_last_resort or is_unopposed or is_near(held, tally.offset)
-            return tally.offset if is_good else None
+            return tally.offset
+        # Too few witnesses may be running to sign bulletins.
+        is_last_resort = failures > 1 + (held is not None)
         tally = self.tally(self.signed[0] if self.signed else -inf, inf, held)
         if is_last_resort and tally and enough <= tally.agreeing > tally.counted / 2:
             return tally.offset

@@ -1,23 +1,19 @@
-"""Which relays are a lane's doors, and which cascade takes its packets (docs/spec/doors.md)."""
+"""Which cascade takes a lane's packets (docs/spec/phones.md)."""
 
 import struct
 from dataclasses import dataclass
-from functools import lru_cache
-from itertools import chain, cycle
 
 from .codec import U8, U16, U32, U64, Invalid, digest, encode
-from .documents import Directory, Relay, Unplaced
+from .documents import Directory
 from .packet import GROUPS
 from .placards import Bulletins
 
-FEWEST_DOORS, RIDE_ROUNDS = 5, 2
-
-Door = Relay | Unplaced
+RIDE_ROUNDS = 2
 
 
 @dataclass(frozen=True)
 class Group:
-    """All that a door is told of a phone."""
+    """A sixth of a lane."""
 
     lane: U16
     index: U8
@@ -31,30 +27,6 @@ class Group:
 class Ride:
     rounds: U8
     draw: U32
-
-
-def doors_of(directory: Directory, lane: int) -> list[Door]:
-    relays = {one.id: one for one in directory.relays}
-    dealt = _deal(frozenset(relays), directory.term_seed, directory.params.lanes)
-    return [relays[id] for id in dealt[lane]]
-
-
-@lru_cache(maxsize=2)
-def _deal(relays: frozenset[bytes], term_seed: bytes, lanes: int) -> list[list[bytes]]:
-    """Relays take turns to join the first lane of their own choosing that has room."""
-    each, more = divmod(len(relays), lanes)
-    room = [max(each + (lane < more), min(FEWEST_DOORS, len(relays))) for lane in range(lanes)]
-    doors: list[list[bytes]] = [[] for _ in room]
-    turns = cycle(sorted((digest("door", term_seed, id), id) for id in relays))
-    while any(room):
-        lot, id = next(turns)
-        wanted = struct.unpack("<16H", lot)
-        for lane in (at % lanes for at in chain(wanted, range(wanted[-1], wanted[-1] + lanes))):
-            if room[lane] and id not in doors[lane]:
-                doors[lane].append(id)
-                room[lane] -= 1
-                break
-    return doors
 
 
 def _turn(directory: Directory, round: int) -> int:

@@ -7,19 +7,32 @@ from contextlib import suppress
 from random import SystemRandom
 
 from . import wire
-from .channel import OtherRelease
-from .charters import SIGNED_TIME, Params, liars
+from .charters import Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
-from .documents import Bundle, Certified, Delta, Directory, Endpoint, Genesis, KeyRing, Unusable
+from .documents import (
+    Address,
+    Bundle,
+    Certified,
+    Delta,
+    Directory,
+    Genesis,
+    KeyRing,
+    Seat,
+    Site,
+    Unusable,
+)
+from .https import OtherRelease, Request
 from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
 from .signed import Signed
 
 random = SystemRandom()
 
 STALE_ROUNDS, SILENT_ROUNDS, CONTRARY, OTHER_KEYS = 32, 32, 4, 3
-# The most that one door's status moves the clock, in rounds.
+# The most that one gateway's status moves the clock, in rounds.
 LEAN = 1 / 128
+# The fewest seconds for which a gateway is waited for, however short the rounds are.
+LEAST_PATIENCE = 0.5
 
 
 def since_boot() -> float:
@@ -37,18 +50,19 @@ class Network:
         self.round_seconds = genesis.params.round_ms / 1000
         self.held: list[Certified] = []
         self.ring = KeyRing()
-        # How long a call takes to bring its first response, in rounds.
-        self.path = 0.0
+        # How long a request takes to bring its first response, in rounds, and the lesser of the
+        # last two such times.
+        self.path = self.sure_path = 0.0
         self._offset: float | None = None
-        self._asked_witnesses = self._wants_time = False
+        self._wants_time = False
         # By the device's monotonic clock: when the time was last borne out, and the next survey may be.
         self._borne_out = self._rested = 0.0
-        self._failures = self._idle = self._contrary = self._doubts = 0
+        self._failures = self._idle = self._contrary = 0
         self._epoch_heard = 0
         # Whether it has only the directory that came with the genesis, if any.
         self._is_new = True
         # Each surveyed server's bulletins: who signed them, and whether their epoch was over.
-        self._shown: list[tuple[Endpoint, set[bytes], bool]] = []
+        self._shown: list[tuple[Site, set[bytes], bool]] = []
         # The statuses in a row that have named another key ring, and the fetches that brought none.
         self._other_keys = self._vain_fetches = 0
         self._silent_since: float | None = None
@@ -62,8 +76,10 @@ class Network:
         return since_boot() / self.round_seconds
 
     def note_path(self, took: float) -> None:
-        """Takes the time that a first response took. One slow door can only double the last."""
-        self.path = min(took, 2 * max(self.path, 1 / 8)) if self.path else took
+        """Takes the time that a first response took. One slow gateway can only double the last."""
+        last = self.path
+        self.path = min(took, 2 * max(last, 1 / 8)) if last else took
+        self.sure_path = min(self.path, last or self.path)
 
     def seconds_until(self, round: float) -> float:
         return max(0.0, round - self.now()) * self.round_seconds
@@ -78,7 +94,11 @@ class Network:
 
     @property
     def liars(self) -> int:
-        return liars(len((self.newest if self.held else self.genesis).seats))
+        return liars(len(self.seats))
+
+    @property
+    def seats(self) -> list[Signed[Seat]]:
+        return (self.newest if self.held else self.genesis).seats
 
     def running(self, round: int) -> Certified | None:
         return next((each for each in self.held[::-1] if each.directory.starts <= round), None)
@@ -89,7 +109,7 @@ class Network:
         return {box: key.body.key for (box, of), key in self.ring.keys.items() if of == period}
 
     def hear(self, status: wire.Status, asked: float = 0) -> None:
-        """Notes a door's status. `asked` is when its call began, if it was read after that."""
+        """Notes a gateway's status. `asked` is when its request left, if it was read after that."""
         told, now = status.time_ms / self.params.round_ms, self.now()
         if not self._is_over(status.epoch, status.time_ms):
             self._silent_since = None
@@ -101,7 +121,6 @@ class Network:
             behind, ahead = told - now, asked - told - 1 / self.params.round_ms
             self._offset += min(max(behind, 0), LEAN) - min(max(ahead, 0), LEAN)
             self._borne_out, self._contrary = self._steady(), max(self._contrary - 2, 0)
-            self._doubts = self._doubts if self._contrary else 0
 
     def _is_over(self, epoch: int, time_ms: int) -> bool:
         """Whether a later epoch had started some rounds before that time."""
@@ -110,17 +129,14 @@ class Network:
 
     def believe(self, shown: list[Signed[Bulletin]]) -> Bulletins | None:
         """The first bulletins, if they are of enough seats to include an honest one."""
-        first, seats = (
-            shown[: self.liars + 1],
-            (self.newest if self.held else self.genesis).seats,
-        )
+        first = shown[: self.liars + 1]
         signers = {one.signer for one in first if one.authentic}
-        if len(signers & {seat.body.witness for seat in seats}) <= self.liars:
+        if len(signers & {seat.body.witness for seat in self.seats}) <= self.liars:
             return None
         return Bulletins([one.body for one in first])
 
-    async def _ask(self, kind: type[wire.R], server: Endpoint, request: bytes) -> wire.R | None:
-        seconds = self.round_seconds / 2
+    async def _ask(self, kind: type[wire.R], server: Site, request: Request) -> wire.R | None:
+        seconds = max(self.round_seconds / 2, LEAST_PATIENCE)
         try:
             return await wire.ask_for(kind, self.genesis.id, server, request, seconds)
         except OtherRelease as mismatch:
@@ -128,7 +144,7 @@ class Network:
             return None
 
     def begin_slot(self) -> None:
-        """A phone to which no door says anything may have only dead addresses."""
+        """A phone to which no gateway says anything may have only dead addresses."""
         self._silent_since = self._silent_since or self.now()
         if self.now() - self._silent_since > SILENT_ROUNDS:
             self._wants_time, self._silent_since = True, None
@@ -147,7 +163,7 @@ class Network:
             )
             await self._survey()
             # Servers may sign with keys that only a newer directory lists.
-            if self._offset is None and self._needs_signed_time():
+            if self._offset is None:
                 await self._fetch_directory()
         if (self._wants_time or self._contrary >= CONTRARY) and self._steady() >= self._rested:
             await self._survey()
@@ -161,61 +177,47 @@ class Network:
         if keys or are_others or not self._has_keys():
             await self._fetch_keys()
 
-    def _witnesses(self) -> list[Endpoint]:
-        seats = self.newest.seats if self.held else self.genesis.seats
-        return random.sample([seat.body.witness_address for seat in seats], len(seats))
+    def _gateways(self) -> list[tuple[Seat, Site]]:
+        """One way to each seat, in a random order."""
 
-    def _relays(self, count: int) -> list[Endpoint]:
-        relays = [relay.endpoint for relay in self.newest.relays] if self.held else []
-        return random.sample(relays, min(count, len(relays)))
+        def way(seat: Signed[Seat]) -> tuple[Seat, Site]:
+            if self.held:
+                return seat.body, random.choice(self.newest.sites_of(seat))
+            own = seat.body.witness_address
+            return seat.body, Site(Address(own.peers.host, own.public_port), "", seat.body.witness)
 
-    def _sources(self) -> list[Endpoint]:
-        return self._relays(4) + self._witnesses()[: self.liars + 1]
+        return [way(seat) for seat in random.sample(self.seats, len(self.seats))]
 
-    def _surveyed_servers(self) -> list[Endpoint]:
-        has_clock, relays = self._offset is not None, self._relays(7)
-        if self._contrary >= CONTRARY:
-            self._contrary, self._doubts = 0, self._doubts + 1
-        relays_failed = self._failures > has_clock or self._doubts > 1
-        self._asked_witnesses = not relays or (relays_failed and not self._asked_witnesses)
-        if not self._asked_witnesses:
-            return relays
-        asks_all = self._failures > bool(relays) and not has_clock
-        return self._witnesses()[: None if asks_all else 2 * self.liars + 1]
-
-    def _needs_signed_time(self) -> bool:
-        return bool(self.held) and max(self.genesis.version, self.newest.version) >= SIGNED_TIME
-
-    async def _ask_time(self, server: Endpoint) -> wire.Time | None:
-        if not self._needs_signed_time():
-            return await self._ask(wire.Time, server, wire.TIME)
-        nonce = random.randbytes(16)
-        if not (told := await self._ask(wire.SignedTime, server, wire.signed_time_request(nonce))):
-            return None
-        listed = [(relay.id, relay.endpoint) for relay in self.newest.relays]
-        listed += [(seat.body.witness, seat.body.witness_address) for seat in self.newest.seats]
-        reading = told.reading
-        is_its_own = (reading.signer, server) in listed and reading.authentic
+    def _is_reading_of(self, seat: Seat, nonce: bytes, told: wire.Time) -> bool:
+        """Whether the seat's witness, or a gateway that it has certified, signed for this nonce."""
+        reading, certificate = told.reading, told.certificate
+        if certificate:
+            names_it = certificate.body == wire.Gateway(self.genesis.id, reading.signer)
+            is_its = names_it and certificate.signer == seat.authority and certificate.authentic
+        else:
+            is_its = reading.signer == seat.witness
         is_fresh = (reading.body.network, reading.body.nonce) == (self.genesis.id, nonce)
-        return wire.Time(reading.body.status, told.bulletins) if is_its_own and is_fresh else None
+        return is_its and is_fresh and reading.authentic
 
     async def _survey(self) -> None:
-        async def read_clock(server: Endpoint) -> None:
-            if told := await self._ask_time(server):
+        async def read_clock(seat: Seat, server: Site) -> None:
+            nonce = random.randbytes(16)
+            if told := await self._ask(wire.Time, server, wire.time_request(nonce)):
                 news = self.believe(told.bulletins)
                 is_set_back = news is not None and self._is_over(news.epoch, news.time_ms)
                 self._shown.append((server, {one.signer for one in told.bulletins}, is_set_back))
-                signed = news.time_ms / round_ms if news else None
-                survey.note(told.status.time_ms / round_ms, signed, self._steady())
-                said = told.status.epoch if self._asked_witnesses else 0
-                self._epoch_heard = max(self._epoch_heard, news.epoch if news else said)
+                status, signed = told.reading.body.status, news.time_ms / round_ms if news else None
+                self._epoch_heard = max(self._epoch_heard, news.epoch if news else status.epoch)
+                if self._is_reading_of(seat, nonce, told):
+                    survey.note(status.time_ms / round_ms, signed, self._steady())
 
         survey, round_ms = Survey(self._steady()), self.params.round_ms
         rest = random.uniform(1, 2) * (2 << min(self._idle, 6))
         self._rested, self._idle = survey.began + rest, self._idle + 1
-        await asyncio.gather(*map(read_clock, self._surveyed_servers()))
-        witnesses = self.liars + 1 if self._asked_witnesses else None
-        if (offset := survey.believed(self._offset, witnesses, self._failures)) is None:
+        self._contrary = 0 if self._contrary >= CONTRARY else self._contrary
+        asked = self._gateways()[: None if self._failures else 2 * self.liars + 1]
+        await asyncio.gather(*(read_clock(*one) for one in asked))
+        if (offset := survey.believed(self._offset, self.liars + 1, self._failures)) is None:
             self._wants_time, self._failures = True, self._failures + 1
             return
         if not is_near(self._offset, offset):
@@ -227,7 +229,7 @@ class Network:
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)
         refusals: list[Unusable] = []
-        for server in self._sources():
+        for _, server in self._gateways():
             update = await self._ask(object, server, request)
             try:
                 if isinstance(update, Certified | Delta) and self.take(update):
@@ -294,7 +296,7 @@ class Network:
     async def _fetch_keys(self) -> None:
         before, self._other_keys = self.ring.digest(), 0
         self._vain_fetches += 1
-        for server in self._sources():
+        for _, server in self._gateways():
             if bundle := await self._ask(Bundle, server, wire.KEYS):
                 self.ring.absorb(bundle, self.newest, int(self.now()))
                 if self.ring.digest() != before:

@@ -1,4 +1,4 @@
-"""What a phone is shown at a door, by the entry and by witnesses (docs/spec/doors.md)."""
+"""What a phone is shown by a gateway: the entry's word and the witnesses' (docs/spec/gateways.md)."""
 
 from dataclasses import dataclass
 

@@ -7,19 +7,19 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from .doors import EARLY_ROUNDS, Carried, Plan, Try, wait
-from .kept import Kept
+from .https import Session
 from .lanes import RIDE_ROUNDS, Ride, ride_rounds
 from .network import Network, random
+from .tries import EARLY_ROUNDS, Carried, Plan, Try, wait
 
 MOST_SAVED = CALM_SLOTS = 4
 # In a round: when slots fall, when a ride does while an answer may yet come, and at the latest.
 SLOTS, RIDES, LAST_RIDE = (0.15, 0.75), (0.65, 0.75), 0.9
 
 
-def lead(path: float, paths: float = 1.5) -> float:
+def lead(path: float) -> float:
     """By how many rounds a phone on a slow path calls early."""
-    return min(max(paths * path - 1 / 8, 0), EARLY_ROUNDS - 1)
+    return min(max(1.5 * path - 1 / 8, 0), EARLY_ROUNDS - 1)
 
 
 @dataclass
@@ -45,7 +45,7 @@ class Journey:
     """One slot. A try that is still open when another is answered goes on by itself."""
 
     def __init__(
-        self, network: Network, kept: Kept, allowance: Allowance, note_end: Callable[[Try], None]
+        self, network: Network, kept: Session, allowance: Allowance, note_end: Callable[[Try], None]
     ) -> None:
         self.network, self._kept, self._allowance = network, kept, allowance
         self._note_end, self._changed = note_end, asyncio.Event()
@@ -64,7 +64,7 @@ class Journey:
                 break
             allowance.saved -= 1
             # Its home may be why the try that is still open has brought nothing.
-            strays = plan.strays or bool(self._open) or not self.tries[0].is_accepted
+            strays = bool(self._open)
             at, drawn = plan.round + ride, Ride(ride, random.getrandbits(32))
             self._begin(replace(plan, certified=certified, round=at, ride=drawn, strays=strays))
         while self._open and not self._carried:

@@ -9,16 +9,14 @@ from collections.abc import Iterable
 from itertools import chain
 
 from .codec import require
-from .doors import Carried, Plan, Try
-from .kept import Kept
+from .https import Session
 from .lanes import Group
 from .network import Network, random
 from .rides import SLOTS, Allowance, Journey, lead
+from .tries import Carried, Plan, Try
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
-# The most slots in a row without a place after which a phone tries another door than its home.
-LONGEST_STAY = 8
 
 
 class Slots:
@@ -27,17 +25,17 @@ class Slots:
         self.round = -1
         # Whether the last payload that it was given went into a packet.
         self.has_left = False
-        self.is_wary = self.strays = False
-        self._home, self._kept, self.rides = random.getrandbits(16), Kept(), Allowance()
+        # Whether its next slot begins at any seat but its home.
+        self.strays = False
+        self._home, self._kept, self.rides = 0, Session(network.genesis.id), Allowance()
         self._last: int | None = None
-        self._waking = self._missed = self._backoff = 0
+        self._waking = 0
 
     async def wait(self) -> None:
         """Sleeps until it is time to call for the next slot. A slow path makes that earlier."""
         network = self.network
         await network.refresh()
-        paths = 2.5 if self._kept.has_untried else 1.5
-        moment = random.uniform(*SLOTS) - lead(network.path, paths)
+        moment = random.uniform(*SLOTS) - lead(network.path)
         earliest = max(int(network.now() - moment) + 1, self.round + 1)
         self.round = earliest + (self.phase - earliest) % network.params.slot_rounds
         await asyncio.sleep(network.seconds_until(self.round + moment))
@@ -55,8 +53,11 @@ class Slots:
             return None
         has_slept = self._last is None or self.round - self._last > SLEPT_SLOTS * params.slot_rounds
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
+        if has_slept:
+            self._home = random.getrandbits(64)
+            self._kept.close()
         group = Group.of(self.lane, certified.directory.params.lanes)
-        habits = self._home, self.is_wary, self._waking > 0, self.strays
+        habits = self._home, self._waking > 0, self.strays
         plan = Plan(certified, self.round, group, mailbox, chain([payload], again), *habits)
         journey = Journey(self.network, self._kept, self.rides, self._note_end)
         carried = await journey.run(plan)
@@ -65,15 +66,7 @@ class Slots:
 
     def _note_end(self, one: Try) -> None:
         self._waking = 0 if one.sent else self._waking
-        if one.plan.ride:
-            return
-        if one.is_accepted:
-            self._backoff //= 2
-        elif one.is_full:
-            self._backoff = LONGEST_STAY - 1
-        elif self.strays or one.was_crowded and not self.is_wary:
-            self._backoff = min(2 * self._backoff + 1, LONGEST_STAY - 1)
-        missed = 0 if one.is_accepted else self._missed + 1
-        self.strays = missed > self._backoff
-        self._missed = 0 if self.strays else missed
-        self.is_wary = self._backoff > 1 or one.was_crowded
+        if not one.has_heard:
+            self.network.doubt_clock()
+        if not one.plan.ride:
+            self.strays = not (one.is_accepted or self.strays)

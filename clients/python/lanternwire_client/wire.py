@@ -1,16 +1,15 @@
-"""The public port: one call on each connection (docs/spec/wire.md)."""
+"""What a phone asks of a gateway, and what it gets back (docs/spec/wire.md)."""
 
 import asyncio
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, closing
+from collections.abc import AsyncGenerator
+from contextlib import aclosing, closing, suppress
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
-from .channel import Channel, OtherRelease
 from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
-from .documents import Bundle, Certified, Delta, Endpoint
-from .lanes import Group, Ride
+from .documents import Bundle, Certified, Delta, Site
+from .https import OtherRelease, Request, Session
 from .merkle import Path
 from .packet import BatchId
 from .placards import Bulletin, Placard
@@ -21,36 +20,39 @@ from .verdicts import Verdict
 # What a server that is down, slow or hostile can cause.
 FAILURES = (OSError, EOFError, Invalid, UnicodeError)
 
-NEWEST_DIRECTORY, KEYS, TIME = b"\x01\x00", b"\x02", b"\x0f"
+NEWEST_DIRECTORY, KEYS = Request("directory", limit=4 << 20), Request("keys", limit=8 << 20)
 
-
-def directory_after_request(epoch: int) -> bytes:
-    return b"\x0e" + encode(epoch, U64)
-
-
-def signed_time_request(nonce: bytes) -> bytes:
-    return b"\x15" + encode(nonce, Bytes16)
-
-
-def hello_request(
-    epoch: int, round: int, group: Group, is_waking: bool, ride: Ride | None
-) -> bytes:
-    fields = (epoch, round, group, is_waking, ride)
-    return b"\x0d" + encode(fields, tuple[U64, U64, Group, bool, Ride | None])
+TryKind = IntEnum("TryKind", "OWN MOVED RIDE", start=0)
 
 
 @dataclass(frozen=True)
-class Handling:
-    guess: U8 | None
+class Upload:
+    batch: BatchId
+    parts: U8
     stamp: Annotated[bytes, 8]
+    kind: TryKind
+    packet: bytes
 
 
-def submit_request(batch: BatchId, handling: Handling, packet: bytes) -> bytes:
-    return b"\x03" + encode(batch) + encode(handling) + encode(packet)
+def offer_request(round: int, cascade: int) -> Request:
+    return Request(f"present/{round}/{cascade}")
 
 
-def collect_request(batch: BatchId, packet_digest: bytes) -> bytes:
-    return b"\x04" + encode(batch) + encode(packet_digest, Bytes32)
+def time_request(nonce: bytes) -> Request:
+    return Request("time", VERSION + b"\x02" + encode(nonce, Bytes16))
+
+
+def directory_after_request(epoch: int) -> Request:
+    return Request(f"directory/after/{epoch}", limit=NEWEST_DIRECTORY.limit)
+
+
+def submit_request(upload: Upload) -> Request:
+    return Request("submit", VERSION + b"\x08" + encode(upload))
+
+
+def collect_request(batch: BatchId, packet_digest: bytes) -> Request:
+    name = f"{batch.epoch}/{batch.directory.hex()}/{batch.cascade}/{batch.round}/{batch.part}"
+    return Request(f"batch/{name}/packet/{packet_digest.hex()}")
 
 
 @dataclass(frozen=True)
@@ -75,16 +77,11 @@ class Answered:
 
 
 @dataclass(frozen=True)
-class Shown:
+class Present:
     status: Status
+    epoch: U64
     bulletins: list[Signed[Bulletin]]
-    placard: Signed[Placard]
-
-
-@dataclass(frozen=True)
-class Time:
-    status: Status
-    bulletins: list[Signed[Bulletin]]
+    placard: Signed[Placard] | None
 
 
 @dataclass(frozen=True)
@@ -95,8 +92,17 @@ class Reading:
 
 
 @dataclass(frozen=True)
-class SignedTime:
+class Gateway:
+    """An authority's certificate for one of its seat's gateways."""
+
+    network: Bytes32
+    gateway: Bytes32
+
+
+@dataclass(frozen=True)
+class Time:
     reading: Signed[Reading]
+    certificate: Signed[Gateway] | None
     bulletins: list[Signed[Bulletin]]
 
 
@@ -110,9 +116,7 @@ class Judged:
     verdict: Verdict
 
 
-Why = IntEnum(
-    "Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN TAKEN ASK_FIRST", start=0
-)
+Why = IntEnum("Why", "INVALID WRONG_EPOCH WRONG_ROUND CLOSED BUSY PENDING UNKNOWN TAKEN", start=0)
 
 
 @dataclass(frozen=True)
@@ -122,8 +126,8 @@ class Declined:
 
 
 # The other responses answer requests that this client never makes.
-RESPONSES = {0: Status, 1: Certified, 2: Bundle, 3: Taken, 4: Acceptance, 5: Answered, 6: Judged}
-RESPONSES |= {10: Declined, 11: Shown, 12: Delta, 13: Time, 16: Stopped, 17: SignedTime}
+RESPONSES = {0: Status, 1: Present, 2: Time, 3: Certified, 4: Delta, 5: Bundle, 6: Taken}
+RESPONSES |= {7: Acceptance, 8: Stopped, 9: Answered, 10: Judged, 16: Declined}
 
 
 def read_response(body: bytes) -> object:
@@ -131,39 +135,34 @@ def read_response(body: bytes) -> object:
     return decode_file(body[:1] + body[2:], RESPONSES[body[1]])
 
 
-class Call(Channel):
-    def ask(self, request: bytes) -> None:
-        self.begin(VERSION + request)
-
-    def go_on(self, server: bytes, request: bytes) -> None:
-        self.seal(server, VERSION + request)
-
-    async def receive(self) -> object:
-        return read_response(await self.read())
-
-
-async def connect(network: bytes, server: Endpoint) -> Call:
-    return Call(network, *await asyncio.open_connection(server.peers.host, server.public_port))
-
-
-@asynccontextmanager
-async def call(network: bytes, server: Endpoint, request: bytes) -> AsyncIterator[Call]:
-    """Connects and makes the first request. The caller sets the time limit."""
-    with closing(await connect(network, server)) as one:
-        one.ask(request)
-        yield one
+async def call(session: Session, site: Site, request: Request) -> AsyncGenerator[object, None]:
+    """Gives a request's responses. By the last, its connection is free for another."""
+    async with aclosing(session.ask(site, request)) as bodies:
+        async for body in bodies:
+            response = read_response(body)
+            if isinstance(response, Status | Taken | Acceptance | Stopped):
+                yield response
+                continue
+            with suppress(*FAILURES):
+                await anext(bodies, None)
+            yield response
+            return
 
 
 R = TypeVar("R")
 
 
 async def ask_for(
-    kind: type[R], network: bytes, server: Endpoint, request: bytes, seconds: float
+    kind: type[R], network: bytes, site: Site, request: Request, seconds: float
 ) -> R | None:
-    """The one response, if it comes in time and is of that kind. May raise `OtherRelease`."""
+    """The one response, if it comes in time and is of that kind. May raise `OtherRelease`.
+
+    It is public and signed, and the keys that a phone knows for the site may have been replaced.
+    """
     try:
-        async with asyncio.timeout(seconds), call(network, server, request) as one:
-            response = await one.receive()
+        with closing(Session(network, checks_keys=False)) as session:
+            async with asyncio.timeout(seconds), aclosing(call(session, site, request)) as all:
+                response = await anext(all, None)
     except OtherRelease:
         raise
     except FAILURES:
