@@ -147,9 +147,6 @@ class Loop:
     def token(self) -> bytes:
         return hashed("lanternwire/1/taken", self.answer_keys[0])[:16]
 
-    def stamp(self, parts: int) -> bytes:
-        return hashed("lanternwire/1/stamp", self.token() + bytes([parts]))[:8]
-
     def is_answered_by(self, answer: bytes, failed: list[int]) -> bool:
         """Only the mailbox can make an answer that opens to the last layer."""
         inner: bytes | None = answer

@@ -122,7 +122,7 @@ class Phones:
         name = batch_id(running, directory_digest(running), cascade, round_, part)
         loop, packet = build(name, running, cascade, key)
         self.record.tries.append(one := Try(loop, seat.authority, said))
-        body = SUBMIT + name + struct.pack("<B8sBI", parts, loop.stamp(parts), 0, len(packet))
+        body = SUBMIT + name + struct.pack("<BI", 0, len(packet))
         until, path, body = self.now() + ANSWER_ROUNDS, "submit", body + packet
         # A gateway holds no request for that long.
         while said := await self.call(seat.endpoint, path, body, until - self.now()):

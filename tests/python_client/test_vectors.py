@@ -109,7 +109,6 @@ def test_answers_and_digests_match_on_every_link():
 
 def test_the_token_matches():
     assert SENT.token == JOURNEY["token"]
-    assert SENT.stamp(3) == JOURNEY["stamp_for_3_parts"]
 
 
 DOORS, SAMPLES = load("doors"), load("wire")["samples"]
@@ -148,7 +147,7 @@ def test_each_request_has_the_path_of_its_vector():
     network = bytes.fromhex(vector["network"])
     paths = {one["path"]: bytes.fromhex(one["request"]) for one in vector["requests"]}
     batch = BatchId(network, 3, b"\xcd" * 32, 12, 2701, 1)
-    upload = wire.Upload(batch, 2, bytes(8), wire.TryKind.OWN, b"packet")
+    upload = wire.Upload(batch, wire.TryKind.OWN, b"packet")
     posts = [wire.submit_request(upload), wire.time_request(b"\5" * 16)]
     gets = [wire.KEYS, wire.NEWEST_DIRECTORY, wire.directory_after_request(7)]
     gets += [wire.collect_request(batch, b"\xef" * 32), wire.offer_request(2701, 12)]

@@ -60,6 +60,11 @@ class Seat:
     witness: Bytes32
     witness_address: Endpoint
 
+    @property
+    def witness_site(self) -> "Site":
+        own = self.witness_address
+        return Site(Address(own.peers.host, own.public_port), "", self.witness)
+
 
 @dataclass(frozen=True)
 class Newsroom:
@@ -200,8 +205,7 @@ class Directory:
         for one, listed in zip(self.seats, self.gateways, strict=False):
             if one.signer == seat.signer and listed and listed.sites:
                 return listed.sites
-        own = seat.body.witness_address
-        return [Site(Address(own.peers.host, own.public_port), "", seat.body.witness)]
+        return [seat.body.witness_site]
 
     def is_closed(self, mailbox: int) -> bool:
         return any(one.mailbox == mailbox for one in self.closures)
@@ -229,7 +233,7 @@ class Directory:
 
     @property
     def relays(self) -> list[Relay | Unplaced]:
-        """Every relay that phones may call, the placed ones first."""
+        """Every relay that it lists, the placed ones first."""
         return [*(relay for cascade in self.cascades for relay in cascade), *self.unplaced]
 
     @cached_property

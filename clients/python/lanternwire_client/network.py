@@ -11,7 +11,6 @@ from .charters import Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
 from .documents import (
-    Address,
     Bundle,
     Certified,
     Delta,
@@ -177,16 +176,12 @@ class Network:
         if keys or are_others or not self._has_keys():
             await self._fetch_keys()
 
-    def _gateways(self) -> list[tuple[Seat, Site]]:
+    def _gateways(self, by_witnesses: bool = False) -> list[tuple[Seat, Site]]:
         """One way to each seat, in a random order."""
-
-        def way(seat: Signed[Seat]) -> tuple[Seat, Site]:
-            if self.held:
-                return seat.body, random.choice(self.newest.sites_of(seat))
-            own = seat.body.witness_address
-            return seat.body, Site(Address(own.peers.host, own.public_port), "", seat.body.witness)
-
-        return [way(seat) for seat in random.sample(self.seats, len(self.seats))]
+        seats = random.sample(self.seats, len(self.seats))
+        if by_witnesses or not self.held:
+            return [(seat.body, seat.body.witness_site) for seat in seats]
+        return [(seat.body, random.choice(self.newest.sites_of(seat))) for seat in seats]
 
     def _is_reading_of(self, seat: Seat, nonce: bytes, told: wire.Time) -> bool:
         """Whether the seat's witness, or a gateway that it has certified, signed for this nonce."""
@@ -215,7 +210,11 @@ class Network:
         rest = random.uniform(1, 2) * (2 << min(self._idle, 6))
         self._rested, self._idle = survey.began + rest, self._idle + 1
         self._contrary = 0 if self._contrary >= CONTRARY else self._contrary
-        asked = self._gateways()[: None if self._failures else 2 * self.liars + 1]
+        if self._failures:
+            # The gateways that it knows may all be gone.
+            asked = self._gateways(by_witnesses=random.random() < 1 / 2)
+        else:
+            asked = self._gateways()[: 2 * self.liars + 1]
         await asyncio.gather(*(read_clock(*one) for one in asked))
         if (offset := survey.believed(self._offset, self.liars + 1, self._failures)) is None:
             self._wants_time, self._failures = True, self._failures + 1
@@ -228,19 +227,20 @@ class Network:
 
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)
-        refusals: list[Unusable] = []
-        for _, server in self._gateways():
+        refusals: dict[Seat, Unusable] = {}
+        ways = self._gateways() + self._gateways(by_witnesses=True)
+        for seat, server in dict.fromkeys(ways):
             update = await self._ask(object, server, request)
             try:
                 if isinstance(update, Certified | Delta) and self.take(update):
                     return True
             except Invalid as refusal:
-                refusals += [refusal] if isinstance(refusal, Unusable) else []
+                refusals |= {seat: refusal} if isinstance(refusal, Unusable) else {}
                 # The network may have abandoned the delta's base.
                 if isinstance(update, Delta):
                     request = wire.directory_after_request(0)
         if len(refusals) > self.liars:
-            raise refusals[0]
+            raise refusals.popitem()[1]
         return False
 
     async def _fetch_rivals(self) -> None:

@@ -94,10 +94,6 @@ class Sent:
         """What the entry shows once it has opened its layer."""
         return digest("taken", self.answer_keys[0])[:16]
 
-    def stamp(self, parts: int) -> bytes:
-        """Tells the entry how many parts the round was taken to have."""
-        return digest("stamp", self.token, bytes([parts]))[:8]
-
     def open(self, answer: bytes, failed: list[int]) -> bytes:
         for layer, key in enumerate(self.answer_keys):
             opened = open_answer(key, answer, failed)

@@ -63,10 +63,9 @@ class Journey:
             if not (certified and allowance.may_ride):
                 break
             allowance.saved -= 1
-            # Its home may be why the try that is still open has brought nothing.
-            strays = bool(self._open)
+            # Its home may be why the last try has brought nothing.
             at, drawn = plan.round + ride, Ride(ride, random.getrandbits(32))
-            self._begin(replace(plan, certified=certified, round=at, ride=drawn, strays=strays))
+            self._begin(replace(plan, certified=certified, round=at, ride=drawn, strays=True))
         while self._open and not self._carried:
             await asyncio.wait(self._open.values(), return_when=asyncio.FIRST_COMPLETED)
         if self._carried and not has_wanted_ride:

@@ -69,4 +69,4 @@ class Slots:
         if not one.has_heard:
             self.network.doubt_clock()
         if not one.plan.ride:
-            self.strays = not (one.is_accepted or self.strays)
+            self.strays = not (one.is_accepted or one.is_full or self.strays)

@@ -7,7 +7,8 @@ another for the same bytes, and nothing else does.
 import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import aclosing, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from math import inf
 
 from . import wire
 from .codec import U64, Invalid, digest, encode, require
@@ -75,6 +76,10 @@ class Line:
     seat: int
     site: Site
     session: Session
+    # When it was given the packet, or asked for the answer.
+    given: float | None = None
+    # A status may move the clock, so only one counts from before that, and one from after.
+    told_time: set[bool] = field(default_factory=set)
 
 
 class Try:
@@ -122,29 +127,34 @@ class Try:
         await wait(self.network.seconds_until(until), self._changed, lambda: self._over or done())
 
     async def _hand_over(self) -> None:
-        ends, last = self.plan.round + 1, self.plan.round + GIVEN_UP_BY
-        while not (self._taken or self._over) and (now := self.network.now()) < last:
+        while not (self._taken or self._over) and (now := self.network.now()) < self._given_up_at():
             if now >= self._due:
                 # A further request that would come too late is only load.
-                is_in_time = now + (self.network.sure_path if self.called else 0) < ends
-                self._due = last
-                if is_in_time and self._dial(MOST_SEATS - 1):
-                    self._allow_for_seat()
+                is_in_time = now + self.network.sure_path * bool(self.called) < self.plan.round + 1
+                has_dialled = is_in_time and self._dial(MOST_SEATS - 1)
+                self._due = self._patience_ends(now) if has_dialled else inf
             if not self._open:
                 return
             await self._wait_for_news(self._due)
 
     async def _wait_for_news(self, due: float) -> None:
-        await self._wait(due, lambda: self._taken or self._due != due)
+        await self._wait(min(due, self._given_up_at()), lambda: self._taken or self._due != due)
 
-    def _allow_for_seat(self) -> None:
+    def _given_up_at(self) -> float:
+        """A proxy that buffers passes nothing on until its request ends."""
+        silent = (line.given for line in self._open if True not in line.told_time)
+        held = (given + HOLDING + self._least_patience() for given in silent if given is not None)
+        return max([self.plan.round + GIVEN_UP_BY, *held])
+
+    def _patience_ends(self, now: float) -> float:
         """A seat gets a second, or half of the time that is left, so that another has the rest."""
-        now, second = self.network.now(), 1 / self.network.round_seconds
         start = max(now, self.plan.round + FIRST_SLOT)
-        share = min(PATIENCE * second, max(self.plan.round + 1 - start, 0) / 2)
-        gathering = min(1 / 16, BUNDLING * second) if self.sent else 0
-        self._due = max(start + share, now + 2 * self.network.sure_path + gathering)
-        self._changed.set()
+        share = min(PATIENCE / self.network.round_seconds, max(self.plan.round + 1 - start, 0) / 2)
+        return max(start + share, now + self._least_patience())
+
+    def _least_patience(self) -> float:
+        bundling = min(1 / 16, BUNDLING / self.network.round_seconds) if self.sent else 0
+        return 2 * (self.network.sure_path + bundling)
 
     async def _collect(self) -> None:
         """Waits for the answer, and asks another seat if the request breaks or brings none."""
@@ -194,9 +204,9 @@ class Try:
             self._open.pop(line, None)
             self._changed.set()
 
-    async def _ask(self, line: Line, request: Request, is_cached: bool = False) -> object:
+    async def _ask(self, line: Line, request: Request) -> object:
         """Takes a request's responses, and gives the last."""
-        network, asked, has_status = self.network, self.network.now(), False
+        network, asked = self.network, self.network.now()
         async with aclosing(wire.call(line.session, line.site, request)) as responses:
             async for response in responses:
                 if not self.has_heard:
@@ -204,9 +214,8 @@ class Try:
                 self.has_heard = True
                 match response:
                     case wire.Status():
-                        require(not has_status, "each further status would move the clock")
-                        has_status = True
-                        network.hear(response, 0 if is_cached else asked)
+                        if line.given is not None:
+                            self._tell_time(line, response, asked)
                     case wire.Stopped() if self.sent:
                         self.has_stopped = True
                     case wire.Taken(token):
@@ -217,7 +226,7 @@ class Try:
                         response.check(self.certified.directory, self.batch, own)
                         self._acceptance, self._taken = self._acceptance or response, True
                     case wire.Declined(why, status) if why != wire.Why.PENDING:
-                        network.hear(status, asked)
+                        self._tell_time(line, status, asked)
                         self._was_busy |= why == wire.Why.BUSY
                         raise Invalid("the gateway has declined")
                     case _:
@@ -236,10 +245,10 @@ class Try:
                 continue
             require(directory.cascades, "the directory has no cascades")
             asked = way(directory, plan.group, plan.round, plan.ride, news)
-            present = await self._ask(line, wire.offer_request(plan.round, asked), is_cached=True)
+            present = await self._ask(line, wire.offer_request(plan.round, asked))
             if not isinstance(present, wire.Present):
                 raise Invalid("no gateway sends that")
-            news = self._hear(present)
+            news = self._hear(line, present)
             is_behind = present.epoch > self.certified.directory.epoch
             has_moved = asked != way(directory, plan.group, plan.round, plan.ride, news)
             if is_behind or has_moved or directory is not self.certified.directory:
@@ -248,7 +257,8 @@ class Try:
             if placard and isinstance(placard.says, Offer) and self._is_current(news):
                 self._build(directory.batch(asked, plan.round), placard.says)
                 self._leave_all(but=line)
-                return self._allow_for_seat()
+                self._due = max(self._due, self.network.now() + self._least_patience())
+                return self._changed.set()
             # One gateway that shows a closed cascade may be keeping back the bulletins that move it.
             self._over |= bool(placard and placard.says == Closed() and line is not self.called[0])
             return require(self._over, "that placard doesn't apply")
@@ -256,7 +266,7 @@ class Try:
 
     async def _catch_up(self, line: Line) -> None:
         held = self.certified.directory.epoch
-        update = await self._ask(line, wire.directory_after_request(held), is_cached=True)
+        update = await self._ask(line, wire.directory_after_request(held))
         if not isinstance(update, Certified | Delta):
             raise Invalid("no gateway sends that")
         self.network.take(update)
@@ -270,6 +280,7 @@ class Try:
         assert self.batch and self.sent and self._upload
         collect = wire.collect_request(self.batch, packet_digest(0, self.sent.packet))
         request, asked = collect if self._taken else self._upload, self.network.now()
+        line.given = asked
         # The gateway holds no request for longer, and keeps what comes meanwhile.
         while isinstance(last := await self._ask(line, request), wire.Declined):
             require(self.network.now() - asked >= HOLDING / 2, "it didn't hold the request")
@@ -283,14 +294,20 @@ class Try:
                 require(outcome.named and outcome.mailbox is None, "it didn't fail")
                 self._over = True
             case wire.Present() if not self._acceptance:
-                if placard := self._placard(last, self.batch, self._hear(last)):
+                if placard := self._placard(last, self.batch, self._hear(line, last)):
                     self.is_full = placard.says == Full() and not self._taken
                     is_off = placard.says == Closed() and placard.batch.part <= self.batch.part
                     self._over |= self.is_full or is_off
         require(self._over, "no gateway sends that")
 
-    def _hear(self, present: wire.Present) -> Bulletins | None:
-        self.network.hear(present.status)
+    def _tell_time(self, line: Line, status: wire.Status, asked: float = 0) -> None:
+        if (has_packet := line.given is not None) not in line.told_time:
+            line.told_time.add(has_packet)
+            self.network.hear(status, asked)
+
+    def _hear(self, line: Line, present: wire.Present) -> Bulletins | None:
+        # A cache may have held it, so it need not have been read after its request left.
+        self._tell_time(line, present.status)
         return self.network.believe(present.bulletins)
 
     def _placard(
@@ -327,10 +344,8 @@ class Try:
         own = way(self.certified.directory, self.plan.group, batch.round, None, None)
         kind = wire.TryKind.OWN if batch.cascade == own else wire.TryKind.MOVED
         kind = wire.TryKind.RIDE if self.plan.ride else kind
-        upload = wire.Upload(
-            batch, offer.parts, self.sent.stamp(offer.parts), kind, self.sent.packet
-        )
-        self.batch, self._upload = batch, wire.submit_request(upload)
+        self.batch = batch
+        self._upload = wire.submit_request(wire.Upload(batch, kind, self.sent.packet))
 
     def _check_answer(self, answered: wire.Answered) -> Carried:
         if not (self._acceptance and self.batch and self.sent):
@@ -340,7 +355,6 @@ class Try:
         require(path.first == self._acceptance.path.first, "the answer is another packet's")
         placed = path.places([answer_digest(answered.answer)], returned.answers_out)
         require(placed, "the return lacks the answer")
-        self.network.hear(answered.status)
         answer, failed = None, returned.failed
         try:
             answer = self.sent.open(answered.answer, failed)

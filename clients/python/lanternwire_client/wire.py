@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
-from .codec import U8, U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
+from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Site
 from .https import OtherRelease, Request, Session
 from .merkle import Path
@@ -28,8 +28,6 @@ TryKind = IntEnum("TryKind", "OWN MOVED RIDE", start=0)
 @dataclass(frozen=True)
 class Upload:
     batch: BatchId
-    parts: U8
-    stamp: Annotated[bytes, 8]
     kind: TryKind
     packet: bytes
 
