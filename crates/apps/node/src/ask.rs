@@ -1,96 +1,111 @@
-//! One blocking request to a public port, for commands and tools that run no node.
+//! One blocking request to a gateway, for commands and tools that run no node.
 
-use std::io::{Error, ErrorKind, Read, Result, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::cell::Cell;
+use std::io::{Error, ErrorKind, Result};
+use std::net::TcpStream;
+use std::pin::pin;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Address, Bytes, Rng, download};
+use lanternwire_machine::{Address, Bytes, Site, download};
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Digest, Network, codec};
-use lanternwire_transport::channel::{BadFrame, Caller};
-use mio::{Events, Interest, Poll, Token};
-use rand::SeedableRng;
+use lanternwire_transport::http::{BadHead, Target};
+use tokio::sync::oneshot;
 
-use crate::dial::{Dial, HEAD_START};
-use crate::{Options, names};
-
-const UNANSWERED: &str =
-    "it hung up unanswered, as a server of another network or of version 0.1 may";
+use crate::Options;
+use crate::calls::{Channel, Dialler, Heard, new_runtime};
+use crate::proxy::Isolation;
 
 /// Sends a request on a new connection and returns its first response. From a server of another
 /// release, the error holds a [`Mismatch`](lanternwire_machine::Mismatch).
 ///
 /// A long response has more than `timeout`, for as long as it keeps coming.
-pub fn ask(
+pub fn ask(network: &Network, to: &Site, request: &Request, timeout: Duration) -> Result<Response> {
+    ask_as(network, to, true, request, timeout)
+}
+
+/// The same, but the server need not have the site's key. It is for what is public and signed.
+pub fn ask_unpinned(
     network: &Network,
-    to: &Address,
+    to: &Site,
     request: &Request,
     timeout: Duration,
 ) -> Result<Response> {
-    let request = codec::encode(request);
-    let limit = Options::new(network).limits.responses_to(&request);
-    codec::decode(&ask_bytes(network.id(), to, request, limit, timeout)?).map_err(Error::other)
+    ask_as(network, to, false, request, timeout)
 }
 
-/// The same, for any port that is masked under `mask`, and a response of at most `limit` bytes.
-pub fn ask_bytes(
-    mask: Digest,
-    to: &Address,
-    request: Bytes,
+/// Takes a visit to the founders' meeting that has this `id`, and returns its answer.
+pub fn ask_meeting(id: Digest, to: &Site, visit: Bytes, timeout: Duration) -> Result<Bytes> {
+    let options = Options::default();
+    let limit = options.limits.message;
+    first_response(channel(options, to, true), &Target::meeting(id, visit), limit, timeout)
+}
+
+fn ask_as(
+    network: &Network,
+    to: &Site,
+    is_pinned: bool,
+    request: &Request,
+    timeout: Duration,
+) -> Result<Response> {
+    let (options, request) = (Options::new(network), codec::encode(request));
+    let limit = options.limits.responses_to(&request);
+    let target = Target::of(options.network, &request);
+    let target = target.ok_or(Error::other("that batch belongs to another network"))?;
+    let response = first_response(channel(options, to, is_pinned), &target, limit, timeout)?;
+    codec::decode(&response).map_err(Error::other)
+}
+
+fn channel(options: Options, to: &Site, is_pinned: bool) -> Channel {
+    Channel::new(Dialler::new(options).into(), to.clone(), is_pinned, Isolation::new())
+}
+
+fn first_response(
+    channel: Channel,
+    target: &Target,
     limit: usize,
     timeout: Duration,
 ) -> Result<Bytes> {
-    let began = Instant::now();
-    let mut stream = connect(to, timeout)?;
-    stream.set_write_timeout(Some(timeout))?;
-    let mut channel = Caller::new(mask, request, &mut Rng::from_os_rng());
-    while !channel.writer.is_empty() {
-        channel.writer.write(|bytes| stream.write(bytes))?;
-    }
-    let mut buffer = vec![0; 64 << 10];
-    loop {
-        let allowed = download::limit(timeout, channel.held(), began.elapsed());
-        let left = allowed.checked_sub(began.elapsed()).ok_or(ErrorKind::TimedOut)?;
-        stream.set_read_timeout(Some(left))?;
-        let len = match stream.read(&mut buffer) {
-            Ok(0) => return Err(Error::new(ErrorKind::UnexpectedEof, UNANSWERED)),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Err(ErrorKind::TimedOut)?,
-            other => other?,
-        };
-        if let Some(reply) = channel.next(&mut &buffer[..len], limit).map_err(unwrapped)? {
-            return Ok(reply.bytes);
+    let (began, allowed) = (Instant::now(), Cell::new(timeout));
+    let (first, mut came) = oneshot::channel();
+    let mut first = Some(first);
+    let hear = |heard| match heard {
+        Heard::Response(bytes) => drop(first.take().map(|first| first.send(bytes))),
+        Heard::Part(len) => allowed.set(download::limit(timeout, len, began.elapsed())),
+    };
+    new_runtime()?.block_on(async {
+        let mut fetching = pin!(channel.fetch(target, limit, hear));
+        while let Some(left) = allowed.get().checked_sub(began.elapsed()) {
+            tokio::select! {
+                biased;
+                Ok(bytes) = &mut came => return Ok(bytes),
+                ended = &mut fetching => {
+                    let unanswered = Error::new(ErrorKind::UnexpectedEof, "it is too busy to answer");
+                    return came.try_recv().map_err(|_| ended.map_or_else(unwrapped, |()| unanswered));
+                }
+                () = tokio::time::sleep(left) => {}
+            }
         }
-    }
+        Err(ErrorKind::TimedOut.into())
+    })
 }
 
-fn unwrapped(frame: BadFrame) -> Error {
-    match frame {
-        BadFrame::Release(mismatch) => Error::other(mismatch),
-        other => Error::other(other),
+fn unwrapped(error: Error) -> Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(BadHead::Release(mismatch)) => Error::other(*mismatch),
+        _ => error,
     }
 }
 
 /// Connects to the first of a host's addresses that answers.
 pub fn connect(to: &Address, timeout: Duration) -> Result<TcpStream> {
-    connect_any(names::resolve(to)?, timeout)
-}
-
-fn connect_any(addresses: Vec<SocketAddr>, timeout: Duration) -> Result<TcpStream> {
-    let (deadline, mut dial) = (Instant::now() + timeout, Dial::new(addresses));
-    let (mut poller, mut events) = (Poll::new()?, Events::with_capacity(1));
-    loop {
-        let start = |address| {
-            let mut stream = mio::net::TcpStream::connect(address)?;
-            poller.registry().register(&mut stream, Token(0), Interest::WRITABLE).map(|()| stream)
-        };
-        if let Some((_, stream)) = dial.advance(start)? {
-            let stream = TcpStream::from(stream);
-            return stream.set_nonblocking(false).map(|()| stream);
-        }
-        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        match poller.poll(&mut events, Some(left.min(HEAD_START))) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
-            _ => {}
-        }
-    }
+    new_runtime()?.block_on(async {
+        let (dialler, progress) = (Dialler::new(Options::default()), Mutex::default());
+        let connecting = dialler.connect(to, Isolation::new(), &progress);
+        let stream =
+            tokio::time::timeout(timeout, connecting).await.or(Err(ErrorKind::TimedOut))??;
+        let stream = stream.into_std()?;
+        stream.set_nonblocking(false).map(|()| stream)
+    })
 }

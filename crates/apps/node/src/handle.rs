@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use lanternwire_machine::{Io, Machine};
 use mio::Waker;
@@ -24,6 +25,7 @@ pub enum Command<M> {
     Count(mpsc::SyncSender<Traffic>),
     Reach(mpsc::SyncSender<Reach>),
     ForgetNetwork,
+    ClosePublic,
     Stop,
 }
 
@@ -84,9 +86,26 @@ impl<M: Machine + 'static> Handle<M> {
         result.recv().map_err(|_| Stopped)
     }
 
-    /// Forgets the names that were looked up, and the [`Reach`], which may not hold on another network.
+    /// Forgets the names that were looked up, the idle connections and the [`Reach`], which may not hold on another network.
     pub fn forget_network(&self) -> Result<(), Stopped> {
         self.send(Command::ForgetNetwork)
+    }
+
+    /// Closes the public port, and waits for up to `patience` until its callers have had their answers.
+    pub fn drain_public(&self, patience: Duration) -> Result<(), Stopped> {
+        /// Callers have had this long to learn that the port is closing.
+        const NOTICE: Duration = Duration::from_secs(1);
+        self.send(Command::ClosePublic)?;
+        let (began, mut busy_at) = (Instant::now(), Instant::now());
+        while began.elapsed() < patience && busy_at.elapsed() < NOTICE {
+            std::thread::sleep(Duration::from_millis(20));
+            match self.traffic()? {
+                Traffic { open_connections: 0, .. } => break,
+                Traffic { open_requests: 1.., .. } => busy_at = Instant::now(),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// Has the status show this under `"cap"`, from now on.

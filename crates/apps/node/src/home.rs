@@ -1,15 +1,16 @@
 //! A server's folder: `node.toml`, `identity.key`, `genesis.bin` and `data/`.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
+use ipnet::IpNet;
 use lanternwire_crypto::Identity;
-use lanternwire_protocol::{Address, Endpoint, Network, Version};
+use lanternwire_protocol::{Address, Network, Version};
 use lanternwire_store::{FileDisk, Folder};
 
-use crate::Options;
 use crate::files::{self, FileError};
+use crate::{Certificate, Https, Options};
 
 /// A server's folder, read and checked.
 #[derive(Clone, Debug)]
@@ -27,6 +28,7 @@ pub enum Role {
     Mailbox,
     Authority,
     Witness,
+    Gateway,
 }
 
 /// `node.toml`. `docs/reference/settings.md` describes each setting.
@@ -34,13 +36,13 @@ pub enum Role {
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     pub role: Role,
-    /// Where to listen for other servers.
-    pub listen: SocketAddr,
-    /// Where a relay or a witness listens for the public.
+    /// Where to listen for other servers. A gateway only dials them.
+    pub listen: Option<SocketAddr>,
+    /// Where a gateway or a witness serves HTTPS. Relays once had one, and now ignore it.
     pub listen_public: Option<SocketAddr>,
     /// Where other servers reach a relay.
     pub address: Option<Address>,
-    /// The port at which the public reaches a relay, if it is not the one listened on.
+    /// Likewise ignored.
     pub public_port: Option<u16>,
     /// Where a witness serves its status page.
     pub page: Option<SocketAddr>,
@@ -52,14 +54,26 @@ pub struct Settings {
     pub max_gb_per_month: Option<NonZeroU32>,
     /// The newest version of the protocol to offer, while an upgrade may still be undone.
     pub max_protocol: Option<Version>,
+    /// The addresses or ranges whose `X-Forwarded-For` is believed.
+    pub proxies: Option<Vec<String>>,
+    /// Whether a gateway speaks plain HTTP, to its proxies alone.
+    pub plain_http: Option<bool>,
+    /// PEM files. A relative path begins in the server's folder.
+    pub certificate: Option<PathBuf>,
+    pub private_key: Option<PathBuf>,
+    /// The ACME server that is to issue a certificate, the names for that, and an email address.
+    pub acme_directory: Option<String>,
+    pub acme_domains: Option<Vec<String>>,
+    pub acme_contact: Option<String>,
 }
 
 impl Settings {
+    /// `listen` is for other servers, or at a gateway for the public.
     pub fn new(role: Role, listen: SocketAddr) -> Self {
         Self {
             role,
-            listen,
-            listen_public: None,
+            listen: (role != Role::Gateway).then_some(listen),
+            listen_public: (role == Role::Gateway).then_some(listen),
             address: None,
             public_port: None,
             page: None,
@@ -67,6 +81,13 @@ impl Settings {
             max_mbit_per_second: None,
             max_gb_per_month: None,
             max_protocol: None,
+            proxies: None,
+            plain_http: None,
+            certificate: None,
+            private_key: None,
+            acme_directory: None,
+            acme_domains: None,
+            acme_contact: None,
         }
     }
 
@@ -79,22 +100,73 @@ impl Settings {
         self.monthly_bytes().map(|bytes| bytes / 31)
     }
 
-    /// Where a relay tells others to reach it.
-    pub fn endpoint(&self) -> Option<Endpoint> {
-        let public_port = self.public_port.or(self.listen_public.map(|one| one.port()))?;
-        Some(Endpoint { peers: self.address.clone()?, public_port })
+    /// Where it serves HTTPS, if it does.
+    pub fn public(&self) -> Option<SocketAddr> {
+        self.listen_public.filter(|_| self.role != Role::Relay)
+    }
+
+    /// What to tell its operator of settings that no longer do anything.
+    pub fn note(&self) -> Option<&'static str> {
+        let has_any = self.listen_public.is_some() || self.public_port.is_some();
+        (self.role == Role::Relay && has_any).then_some(
+            "relays no longer have a public port, so listen_public and public_port are ignored; \
+             remove them from node.toml, and close that port in the firewall",
+        )
+    }
+
+    /// `folder` is the server's.
+    fn https(&self, folder: &Path) -> Result<Https, String> {
+        let read = |text: &String| {
+            let range = text.trim().parse().or(text.trim().parse::<IpAddr>().map(IpNet::from));
+            range.map_err(|_| {
+                format!("{text:?} in proxies is no address, nor a range like \"10.0.0.0/8\"")
+            })
+        };
+        let proxies: Vec<_> = self.proxies.iter().flatten().map(read).collect::<Result<_, _>>()?;
+        let files = match (&self.certificate, &self.private_key) {
+            (None, None) => None,
+            (Some(chain), Some(key)) => {
+                Some(Certificate::Files { chain: folder.join(chain), key: folder.join(key) })
+            }
+            _ => return Err("certificate and private_key go together".into()),
+        };
+        let acme =
+            match (self.acme_directory.clone(), self.acme_domains.clone(), &self.acme_contact) {
+                (None, None, None) => None,
+                (Some(directory), Some(domains), contact) if !domains.is_empty() => {
+                    let (contact, folder) = (contact.clone(), folder.join(Home::ACME));
+                    Some(Certificate::Acme { directory, domains, contact, folder })
+                }
+                _ => return Err("ACME needs both acme_directory and a name in acme_domains".into()),
+            };
+        let plain = (self.plain_http == Some(true)).then_some(Certificate::None);
+        if plain.is_some() && proxies.is_empty() {
+            return Err("plain_http needs a line like proxies = [\"127.0.0.1\"]".into());
+        }
+        let mut chosen = [files, acme, plain].into_iter().flatten();
+        match (chosen.next().unwrap_or_default(), chosen.next()) {
+            (certificate, None) => Ok(Https { certificate, proxies, is_meeting: false }),
+            _ => Err("choose only one of certificate, acme_domains and plain_http".into()),
+        }
     }
 
     /// A setting that the role needs must be there, and one that it would ignore must not.
-    fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), String> {
         let Self { role, .. } = self;
-        let (relay, witness) = (*role == Role::Relay, *role == Role::Witness);
+        let [relay, witness, gateway] =
+            [Role::Relay, Role::Witness, Role::Gateway].map(|one| *role == one);
+        let serves = witness || gateway;
         let uses = [
-            ("listen_public", self.listen_public.is_some(), relay || witness, Some("0.0.0.0:7401")),
+            ("listen", self.listen.is_some(), !gateway, Some("0.0.0.0:7400")),
+            ("listen_public", self.public().is_some(), serves, Some("[::]:443")),
             ("address", self.address.is_some(), relay, Some("relay.example.org:7400")),
             ("public_port", self.public_port.is_some(), relay, None),
             ("max_gb_per_month", self.max_gb_per_month.is_some(), relay, None),
             ("page", self.page.is_some(), witness, None),
+            ("proxies", self.proxies.is_some(), serves, None),
+            ("plain_http", self.plain_http.is_some(), gateway, None),
+            ("certificate", self.certificate.is_some(), serves, None),
+            ("acme_domains", self.acme_domains.is_some(), serves, None),
         ];
         for (name, given, used, example) in uses {
             match (given, used, example) {
@@ -107,13 +179,13 @@ impl Settings {
                 _ => {}
             }
         }
-        if self.listen_public.is_some_and(|public| public.port() == self.listen.port()) {
+        if self.public().zip(self.listen).is_some_and(|(public, own)| public.port() == own.port()) {
             return Err("listen and listen_public need different ports".into());
         }
         if self.metrics.is_some_and(|metrics| !metrics.ip().is_loopback()) {
             return Err("metrics must be on loopback, such as \"127.0.0.1:7402\"".into());
         }
-        Ok(())
+        self.https(Path::new("")).map(drop)
     }
 }
 
@@ -131,6 +203,10 @@ impl Home {
     pub const BEACON: &str = "beacon.key";
     /// The online keys that an authority had before, likewise.
     pub const EARLIER: &str = "earlier.key";
+    /// A gateway's certificate from its seat's authority, likewise.
+    pub const CERTIFICATE: &str = "gateway.bin";
+    /// The folder for an ACME account and what it has been issued.
+    pub const ACME: &str = "acme";
     pub const DATA: &str = FileDisk::DATA;
 
     /// Makes a home in a folder that holds no other identity. The settings are written last, so
@@ -195,11 +271,11 @@ impl Home {
         let settings = &self.settings;
         Options {
             identity: Some(self.identity.clone()),
-            peers: Some(settings.listen),
-            public: settings.listen_public,
+            peers: settings.listen,
+            public: settings.public(),
+            https: settings.https(&self.path).expect("a home's settings have been checked"),
             metrics: settings.metrics.or(Some(([127, 0, 0, 1], 0).into())),
             bandwidth: settings.max_mbit_per_second.map(|mbit| u64::from(mbit.get()) * 125_000),
-            daily_bytes: settings.daily_bytes(),
             ..Options::new(&self.network)
         }
     }

@@ -2,15 +2,15 @@
 //! and disks. `docs/spec/wire.md` describes what it puts on the wire.
 //!
 //! A node is one thread. Each turn serves server links first, then a bounded amount of public
-//! work, then the machine's timers. Other threads reach the machine through a [`Handle`]. In a
-//! rush, a second thread helps to close public connections. A machine's jobs have their own threads.
+//! work, then the machine's timers. Other threads reach the machine through a [`Handle`]. HTTPS
+//! has threads of its own, for the public port and for calls, and so have a machine's jobs.
 
 mod ask;
 mod calls;
 mod clock;
+mod counted;
 #[cfg(feature = "metrics")]
 mod dashboard;
-mod dial;
 pub mod files;
 mod frame;
 mod handle;
@@ -36,19 +36,22 @@ mod segments;
 mod strain;
 mod workers;
 
-pub use ask::{ask, ask_bytes, connect};
+pub use ask::{ask, ask_meeting, ask_unpinned, connect};
 pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups, on_stop_signal};
 pub use home::{Home, Role, Settings};
 pub use lanternwire_transport::Limits;
 #[cfg(feature = "coalition")]
 pub use local::{LocalCoalition, LocalError};
 pub use meter::{MonthlyCap, Traffic};
-pub use names::resolve;
+pub use names::{has_route, resolve};
 pub use net::{listen, listen_address, raise_descriptor_limit};
 pub use node::Node;
 pub use options::{Options, Origins};
 pub use ports::free_ports;
 pub use proxy::{BadProxy, BadVariable, Proxy};
+#[cfg(feature = "server")]
+pub use public::read_chain;
+pub use public::{Certificate, Https};
 pub use reach::{Failure, OtherReleases, Reach, Regained};
 pub use strain::Strain;
 

@@ -32,7 +32,7 @@ impl LocalCoalition {
     /// under `folder`.
     pub fn create(folder: &Path, mut spec: Spec, rng: &mut Rng) -> Result<Self, LocalError> {
         let replicas: usize = spec.newsrooms.iter().map(|one| one.replicas.len()).sum();
-        let mut ports = free_ports(4 * spec.authorities.len() + replicas + 2 * spec.relays.len())?;
+        let mut ports = free_ports(4 * spec.authorities.len() + replicas + spec.relays.len())?;
         let mut port = || ports.pop().expect("the ports were counted");
         for seat in &mut spec.authorities {
             seat.authority = address(port());
@@ -81,11 +81,8 @@ fn write_homes(
     }
     for (n, key) in coalition.relays.iter().enumerate() {
         let peers = port();
-        let settings = Settings {
-            listen_public: Some(socket(port())),
-            address: Some(address(peers)),
-            ..Settings::new(Role::Relay, socket(peers))
-        };
+        let settings =
+            Settings { address: Some(address(peers)), ..Settings::new(Role::Relay, socket(peers)) };
         homes.push(home(format!("relay-{n}"), settings, key)?);
     }
     Ok(homes)

@@ -47,6 +47,11 @@ where
 struct Budget(Mutex<HashMap<Identifier, Instant>>);
 
 impl<S: Subscriber> Layer<S> for Budget {
+    /// Libraries would log requests' paths and headers, and with them callers' addresses.
+    fn enabled(&self, metadata: &tracing::Metadata, _: Context<S>) -> bool {
+        !["h2", "hyper"].iter().any(|library| metadata.target().starts_with(library))
+    }
+
     fn event_enabled(&self, event: &Event, _: Context<S>) -> bool {
         let now = Instant::now();
         let mut places = self.0.lock().unwrap_or_else(PoisonError::into_inner);

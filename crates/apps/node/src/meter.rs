@@ -18,9 +18,9 @@ pub struct Traffic {
     /// Connections to the servers' port, from anyone.
     #[serde(skip)]
     pub knocks: u64,
-    /// Frames that were too long, and failed handshakes.
+    /// Frames that were too long, malformed requests, and failed handshakes.
     pub bad_frames: u64,
-    /// Public connections closed to make room, or for being slow.
+    /// Public connections and requests that were ended to make room, or for being slow.
     pub connections_shed: u64,
     /// Messages for a server that was unknown, unreachable or too far behind.
     pub messages_dropped: u64,
@@ -29,6 +29,11 @@ pub struct Traffic {
     /// Present values, not totals.
     pub open_links: u64,
     pub open_connections: u64,
+    #[serde(default)]
+    pub open_requests: u64,
+    /// Until the public port's certificate for the Web PKI expires, if it has shown one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certificate_left_ms: Option<u64>,
     pub descriptor_limit: u64,
     pub strain: Strain,
     pub other_releases: OtherReleases,

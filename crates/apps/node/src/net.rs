@@ -4,12 +4,11 @@ use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use lanternwire_machine::{Address, Input, Now, Origin, Rng};
-use lanternwire_transport::channel::Writer;
+use lanternwire_machine::{Address, Input, Now, Origin};
 use lanternwire_transport::shaper::Shaper;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
@@ -26,21 +25,10 @@ pub struct Net {
     pub shaper: Shaper,
     pub began: Instant,
     pub now: Now,
-    /// For salts, padding and seals.
-    pub rng: Rng,
     /// For the machine, in order.
     pub inputs: Vec<Input>,
     /// One read's worth of bytes.
     pub scratch: Box<[u8]>,
-}
-
-/// What one thread needs to read and write public connections.
-pub struct Hand<'a> {
-    pub options: &'a Options,
-    pub cap: &'a Cap,
-    pub now: Now,
-    pub traffic: &'a mut Traffic,
-    pub scratch: &'a mut [u8],
 }
 
 /// Whose socket an event is about.
@@ -48,9 +36,7 @@ pub struct Hand<'a> {
 pub enum Source {
     Waker,
     LinkPort,
-    PublicPort,
     Link(usize),
-    Call(usize),
 }
 
 impl From<Source> for Token {
@@ -58,21 +44,17 @@ impl From<Source> for Token {
         Self(match source {
             Source::Waker => 0,
             Source::LinkPort => 1,
-            Source::PublicPort => 2,
-            Source::Link(slot) => slot << 3 | 3,
-            Source::Call(slot) => slot << 3 | 4,
+            Source::Link(slot) => slot + 2,
         })
     }
 }
 
 impl From<Token> for Source {
     fn from(Token(token): Token) -> Self {
-        match token & 7 {
+        match token {
+            0 => Self::Waker,
             1 => Self::LinkPort,
-            2 => Self::PublicPort,
-            3 => Self::Link(token >> 3),
-            4 => Self::Call(token >> 3),
-            _ => Self::Waker,
+            _ => Self::Link(token - 2),
         }
     }
 }
@@ -114,48 +96,14 @@ impl Net {
         self.options.origins.of(caller)
     }
 
-    pub fn hand(&mut self) -> Hand<'_> {
-        let Self { options, cap, now, traffic, scratch, .. } = self;
-        Hand { options, cap, now: *now, traffic, scratch }
-    }
-}
-
-impl Hand<'_> {
     /// Reads once into the scratch buffer. Zero bytes means "not now"; the end is an error.
     pub fn read(&mut self, mut stream: &TcpStream) -> io::Result<usize> {
-        match stream.read(self.scratch) {
+        match stream.read(&mut self.scratch) {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if would_block(&error) => Ok(0),
             other => other,
         }
     }
-
-    /// Writes public frames until the socket is full or the cap is reached.
-    pub fn write(&mut self, stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<()> {
-        while !out.is_empty() && self.cap.allows(self.traffic) {
-            match write_once(stream, out, closing) {
-                Ok(len) => self.traffic.public_bytes_sent += len as u64,
-                Err(error) if would_block(&error) => break,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
-    }
-}
-
-/// With `closing`, the kernel holds the last segment for the close, and sends one packet instead
-/// of two.
-fn write_once(stream: &TcpStream, out: &mut Writer, closing: bool) -> io::Result<usize> {
-    let flags = nix::libc::MSG_NOSIGNAL | if closing { MORE } else { 0 };
-    out.write(|bytes| SockRef::from(stream).send_with_flags(bytes, flags))
-}
-
-/// Lets acknowledgements ride on the bytes that follow them, where the system allows that. A
-/// listener's connections inherit it. It saves a segment each for the handshake and the request.
-pub fn delay_acknowledgements(socket: SockRef) {
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    socket.set_tcp_quickack(false).ok();
-    let _ = socket;
 }
 
 /// `TCP_RTO_MAX_MS`, which Linux has had since 6.15.
@@ -173,11 +121,6 @@ pub fn resend_within(stream: &impl std::os::fd::AsRawFd, time: Duration) -> nix:
     let result = unsafe { setsockopt(socket, IPPROTO_TCP, LONGEST_RESENDING, value, len) };
     nix::errno::Errno::result(result).map(drop)
 }
-
-#[cfg(target_os = "linux")]
-const MORE: i32 = nix::libc::MSG_MORE;
-#[cfg(not(target_os = "linux"))]
-const MORE: i32 = 0;
 
 /// Some systems say "not connected" of a socket that is still connecting.
 pub fn would_block(error: &io::Error) -> bool {

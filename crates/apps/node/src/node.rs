@@ -22,7 +22,7 @@ use crate::memory::Memory;
 use crate::meter::{Cap, Traffic};
 use crate::names::Names;
 use crate::net::{Net, Source};
-use crate::public::{Public, Then};
+use crate::public::Public;
 use crate::workers::Workers;
 use crate::{Error, Handle, Listening, Options, Running};
 
@@ -85,31 +85,35 @@ impl<M: Machine + 'static> Node<M> {
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
         let descriptor_limit = crate::raise_descriptor_limit()?;
-        let memory = options.peers.is_some().then(Memory::keep_freed);
+        let memory = options.peers.or(options.public).is_some().then(Memory::keep_freed);
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
         let mut clock = Clock::of(&options);
+        let wake = waker.clone();
         let net = Net {
             registry: poller.registry().try_clone()?,
-            names: Names::new(waker.clone(), options.resolver),
+            names: Names::new(move || drop(wake.wake()), options.resolver),
             traffic: Traffic { descriptor_limit, ..Traffic::default() },
             cap: Cap::new(options.bandwidth, options.round),
             shaper: Shaper::new(rand::random(), &options.limits),
             admitted: usize::MAX,
             began: Instant::now(),
             now: clock.read(),
-            rng: Rng::from_os_rng(),
             inputs: Vec::new(),
             scratch: vec![0; 128 << 10].into(),
             options,
         };
         let links = net.options.identity.as_ref().map(|me| Links::new(me, &net)).transpose()?;
-        let public = net.options.public.map(|address| Public::new(address, &net)).transpose()?;
+        #[cfg(feature = "server")]
+        let public =
+            net.options.public.map(|at| Public::new(at, &net, waker.clone())).transpose()?;
+        #[cfg(not(feature = "server"))]
+        let public = None;
         #[cfg(feature = "metrics")]
         let page = net.options.metrics.map(lanternwire_web::Server::bind).transpose()?;
         let listening = Listening {
             peers: links.as_ref().and_then(Links::address),
-            public: public.as_ref().and_then(Public::address),
+            public: public.as_ref().map(Public::address),
             #[cfg(feature = "metrics")]
             metrics: page.as_ref().map(lanternwire_web::Server::address),
         };
@@ -122,7 +126,7 @@ impl<M: Machine + 'static> Node<M> {
         let machine = build(&mut lent.io()).map_err(|cause| Error::Open(cause.into()))?;
         let (sender, commands) = mpsc::sync_channel(MAX_COMMANDS);
         let handle = Handle { commands: sender, waker, cap: Arc::default(), listening };
-        let calls = Calls::new(&net.options);
+        let calls = Calls::new(&net, handle.waker.clone());
         Ok(Self {
             #[cfg(feature = "metrics")]
             _metrics: page
@@ -207,14 +211,13 @@ impl<M: Machine + 'static> Node<M> {
 
     fn idle_for(&self) -> Duration {
         let links = self.links.as_ref().is_some_and(|links| links.is_busy(&self.net));
-        if links || self.calls.is_busy() || !self.net.inputs.is_empty() {
+        if links || !self.net.inputs.is_empty() {
             return Duration::ZERO;
         }
         let public = self.public.as_ref().map_or(Duration::MAX, |one| one.idle_for(&self.net));
         let capped = if self.net.may_send() { Duration::MAX } else { self.net.options.gather() };
         let shaped = self.net.shaper.wakes_at().unwrap_or(Duration::MAX);
-        let may_sleep = self.net.options.sleeps && !self.calls.is_dialling();
-        let tick = if may_sleep { LONGEST_SLEEP } else { self.net.options.tick() };
+        let tick = if self.net.options.sleeps { LONGEST_SLEEP } else { self.net.options.tick() };
         let waits = [public, capped, shaped.saturating_sub(self.net.line_time()), tick];
         waits.into_iter().fold(self.poll_at - self.net.now.steady, Ord::min)
     }
@@ -222,16 +225,10 @@ impl<M: Machine + 'static> Node<M> {
     /// Waits for sockets, and gives the machine one turn's worth of what they bring.
     fn listen(&mut self, timeout: Duration) -> Result<(), Error> {
         self.hear_servers(timeout)?;
-        let began = Instant::now();
         if let Some(public) = &mut self.public {
-            public.leave_room_for(self.calls.open_count(), &self.net);
-            public.turn(&mut self.net);
+            public.turn(self.calls.open_count(), &mut self.net);
         }
         self.deliver();
-        // Without batches to carry, callers are better off in the machine's queues, where they take turns.
-        let has_mates = self.links.as_ref().is_some_and(Links::has_mates);
-        let held_up = if has_mates { began.elapsed() } else { Duration::ZERO };
-        self.public.iter_mut().for_each(|public| public.adapt(held_up, &self.net));
         Ok(())
     }
 
@@ -247,22 +244,20 @@ impl<M: Machine + 'static> Node<M> {
         }
         self.listened += self.net.now.steady - before;
         for event in &self.events {
-            match (event.token().into(), &mut self.links, &mut self.public) {
-                (Source::Waker, _, _) => self.memory.iter_mut().for_each(Memory::mind),
-                (Source::LinkPort, Some(links), _) => links.knock(),
-                (Source::Link(slot), Some(links), _) => links.event(slot, event),
-                (Source::PublicPort, _, Some(public)) => public.knock(&self.net),
-                (Source::Call(slot), _, _) => self.calls.event(slot, event),
-                _ => {}
+            match (event.token().into(), &mut self.links) {
+                (Source::Waker, _) => self.memory.iter_mut().for_each(Memory::mind),
+                (Source::LinkPort, Some(links)) => links.knock(),
+                (Source::Link(slot), Some(links)) => links.event(slot, event),
+                (Source::LinkPort | Source::Link(_), None) => {}
             }
         }
         if self.net.now.steady >= self.sweep_at {
             self.sweep_at = self.net.now.steady + SWEEP;
             // A generator can be run again from its start, and would give back every erased key.
-            (self.lent.rng, self.net.rng) = (Rng::from_os_rng(), Rng::from_os_rng());
+            self.lent.rng = Rng::from_os_rng();
             self.memory.iter_mut().for_each(Memory::sweep);
             self.links.iter_mut().for_each(|links| links.sweep(&mut self.net));
-            self.public.iter_mut().for_each(|public| public.sweep(&mut self.net));
+            self.calls.sweep(&self.net);
         }
         self.workers.collect(&mut self.net.inputs);
         self.links.iter_mut().for_each(|links| links.turn(&mut self.net));
@@ -293,7 +288,6 @@ impl<M: Machine + 'static> Node<M> {
     fn has_unread(&self) -> bool {
         self.events.iter().count() == self.events.capacity()
             || self.links.as_ref().is_some_and(Links::has_unread)
-            || self.calls.has_unread()
             || !self.net.inputs.is_empty()
     }
 
@@ -329,10 +323,10 @@ impl<M: Machine + 'static> Node<M> {
                     drop(answer.send(self.calls.reach(self.net.now.awake)))
                 }
                 Ok(Command::ForgetNetwork) => {
-                    self.net.names =
-                        Names::new(self.handle.waker.clone(), self.net.options.resolver);
-                    self.calls.forget_contact(self.net.now.awake);
+                    self.net.names.forget();
+                    self.calls.forget_network(self.net.now.awake);
                 }
+                Ok(Command::ClosePublic) => self.public.iter().for_each(Public::close),
                 Ok(Command::Stop) => self.stopping = true,
                 Err(_) => return,
             }
@@ -352,47 +346,31 @@ impl<M: Machine + 'static> Node<M> {
                     links.admit(peers);
                 }
                 (Action::LeastLine(rate), _, _) => net.shaper.set_least_line(rate),
-                (Action::KeepFor(time), _, _) => net.options.limits.kept_for = time,
+                (Action::Credential(bytes), Some(links), _) => links.set_credential(bytes),
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),
-                (Action::Reserve(_) | Action::Expect { .. }, None, _) => {}
                 (Action::Send { to, bytes }, Some(links), _) => {
                     links.send(to, bytes, net);
                     sent = true;
                 }
                 (Action::Respond { request, bytes, last }, _, Some(public)) => {
-                    public.respond(
-                        request,
-                        bytes,
-                        if last { Then::Close } else { Then::Hold },
-                        net,
-                    );
+                    public.respond(request, bytes, last);
                 }
-                (Action::Invite { request, bytes }, _, Some(public)) => {
-                    public.respond(request, bytes, Then::Listen, net);
+                (Action::Call { call, to, connection, bytes }, _, _) => {
+                    self.calls.call(call, to, connection, bytes, net);
                 }
-                (Action::Call { call, to, bytes }, _, _) => self.calls.call(call, to, bytes, net),
-                (Action::Confirm(call), _, _) => self.calls.confirm(call),
+                (Action::Probe { call, to }, _, _) => self.calls.probe(call, to, net),
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
-                (Action::GoOn { call, server, bytes }, _, _) => {
-                    self.calls.go_on(call, server, bytes, net)
-                }
-                (Action::Resume { call, bytes }, _, _) => self.calls.resume(call, bytes, net),
-                (Action::Keep(request), _, Some(public)) => public.keep(request),
-                (
-                    Action::Admit(_)
-                    | Action::Send { .. }
-                    | Action::Respond { .. }
-                    | Action::Invite { .. }
-                    | Action::Keep(_),
-                    _,
-                    _,
-                ) => {}
+                (Action::EndSession(session), _, _) => self.calls.end_session(session, net),
+                (Action::Admit(_) | Action::Reserve(_) | Action::Credential(_), None, _)
+                | (Action::Expect { .. } | Action::Send { .. }, None, _)
+                | (Action::Respond { .. }, _, None) => {}
             }
         }
         if let Some(links) = self.links.as_mut().filter(|_| sent) {
             links.turn(net);
         }
+        self.public.iter_mut().for_each(|public| public.flush(net));
     }
 
     fn has_unsent(&self) -> bool {
@@ -401,12 +379,13 @@ impl<M: Machine + 'static> Node<M> {
             || self.calls.has_unsent()
     }
 
-    fn traffic(&self) -> Traffic {
+    fn traffic(&mut self) -> Traffic {
+        self.calls.count(&mut self.net);
+        self.public.iter().for_each(|public| public.count(&mut self.net));
         let now = self.net.now;
         Traffic {
             paused_ms: now.steady.0.saturating_sub(now.awake.0).as_millis() as u64,
             open_links: self.links.as_ref().map_or(0, Links::open_count) as u64,
-            open_connections: self.public.as_ref().map_or(0, Public::open_count) as u64,
             ..self.net.traffic
         }
     }

@@ -3,6 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Identity};
@@ -10,28 +11,29 @@ use lanternwire_machine::Origin;
 use lanternwire_protocol::{Network, Params};
 use lanternwire_transport::Limits;
 
-use crate::Proxy;
 use crate::names::{self, Resolver};
+use crate::{Https, Proxy};
 
 /// How to run a node. The default suits a phone: it only makes calls.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The network's id, under which calls and the public port are masked.
+    /// The network's id, which every request's path names.
     pub network: Digest,
-    /// Without one, the node has no server links, and can invite no sealed request.
+    /// Without one, the node has no server links, and its public port has a key that nobody knows.
     pub identity: Option<Identity>,
     /// Where other servers dial in.
     pub peers: Option<SocketAddr>,
-    /// Where the public connects.
+    /// Where the public connects, with the feature `server`.
     pub public: Option<SocketAddr>,
+    pub https: Https,
+    /// A PEM file of roots that are trusted besides Mozilla's. By default `SSL_CERT_FILE` names it.
+    pub more_roots: Option<PathBuf>,
     /// A loopback address for `/metrics` and `/status`, with the feature `metrics`.
     pub metrics: Option<SocketAddr>,
     /// The length of a round, from which the driver derives its own timers.
     pub round: Duration,
     /// The most bytes to send in a second, averaged over two rounds.
     pub bandwidth: Option<u64>,
-    /// What the node may send in a day, if that is limited. No address may download much of it.
-    pub daily_bytes: Option<u64>,
     /// Carries every call. Links don't use it.
     pub proxy: Option<Proxy>,
     /// Ends every call at once, with no name looked up and no connection made.
@@ -99,10 +101,13 @@ impl Options {
             identity: None,
             peers: None,
             public: None,
+            https: Https::default(),
+            more_roots: std::env::var_os("SSL_CERT_FILE")
+                .filter(|it| !it.is_empty())
+                .map(Into::into),
             metrics: None,
             round: params.round(),
             bandwidth: None,
-            daily_bytes: None,
             proxy: None,
             offline: false,
             small_segments: false,
@@ -120,7 +125,7 @@ impl Options {
         (self.round / 8).clamp(Duration::from_millis(10), Duration::from_millis(250))
     }
 
-    /// How long public requests gather, so that one waking serves many.
+    /// How long the machine's actions may wait for it to take further inputs.
     pub(crate) fn gather(&self) -> Duration {
         Params { round_ms: self.round.as_millis() as u64, ..Params::default() }.schedule().step()
     }

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use lanternwire_machine::{Awake, Mismatch, RELEASE};
-use lanternwire_transport::channel::BadFrame;
+use lanternwire_transport::http::BadHead;
 
 #[derive(Clone, Debug, Default)]
 pub struct Reach {
@@ -57,7 +57,7 @@ pub enum Failure {
     NoTunnel,
     /// It opened, and no answer came.
     NoAnswer,
-    /// What came was in another protocol.
+    /// What came was in another protocol, or from a server without the right certificate.
     Foreign,
     /// The server runs an older release than this.
     Older,
@@ -153,16 +153,21 @@ impl Contact {
 impl Failure {
     /// `reached` is what the call would have failed of, had it been given up just before.
     pub(crate) fn of(error: &io::Error, reached: Self) -> Self {
-        let frame = error.get_ref().and_then(|cause| cause.downcast_ref::<BadFrame>());
-        match error.kind() {
-            _ if frame == Some(&BadFrame::Release(Mismatch::Older)) => Self::Older,
-            _ if frame == Some(&BadFrame::Release(Mismatch::Newer)) => Self::Newer,
-            _ if frame.is_some() => Self::Foreign,
-            ErrorKind::InvalidData => Self::Foreign,
-            ErrorKind::NetworkUnreachable
-            | ErrorKind::NetworkDown
-            | ErrorKind::AddrNotAvailable => Self::NoRoute,
-            _ => reached,
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(BadHead::Release(Mismatch::Older)) => Self::Older,
+            Some(BadHead::Release(Mismatch::Newer)) => Self::Newer,
+            // That is how a proxy says that the gateway behind it is down.
+            Some(BadHead::Refused(_) | BadHead::Foreign(500..)) => reached,
+            Some(BadHead::Foreign(_) | BadHead::OtherNetwork) => Self::Foreign,
+            None if error.kind() == ErrorKind::InvalidData => Self::Foreign,
+            None if Self::is_no_route(error) => Self::NoRoute,
+            None => reached,
         }
+    }
+
+    pub(crate) fn is_no_route(error: &io::Error) -> bool {
+        use ErrorKind::{AddrNotAvailable, NetworkDown, NetworkUnreachable};
+        matches!(error.kind(), NetworkUnreachable | NetworkDown | AddrNotAvailable)
+            || error.raw_os_error() == Some(nix::libc::EAFNOSUPPORT)
     }
 }

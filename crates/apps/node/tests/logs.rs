@@ -4,11 +4,9 @@ use std::convert::Infallible;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use lanternwire_machine::{Duration, Input, Io, Machine, Rng};
+use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_node::{Node, Options, logs};
 use lanternwire_store::MemoryDisk;
-use lanternwire_transport::channel::Caller;
-use rand::SeedableRng;
 use tracing::level_filters::LevelFilter;
 
 /// Warns about every request again and again, as a careless role might.
@@ -42,22 +40,22 @@ fn a_million_warnings_add_under_a_megabyte_of_logs_and_no_address() {
     let node = node.unwrap();
     let connect = || TcpStream::connect(node.listening.public.unwrap()).unwrap();
 
-    let mut rng = Rng::seed_from_u64(1);
-    for _ in 0..1000 {
-        let mut caller = Caller::new(Options::default().network, "junk".into(), &mut rng);
-        let mut stream = connect();
-        caller.writer.write(|bytes| stream.write(bytes)).unwrap();
-        stream.read_to_end(&mut Vec::new()).unwrap();
-    }
+    let url = format!("https://{}/v1/{:016}/present", node.listening.public.unwrap(), 0);
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["-sk", "--noproxy", "*", "-H", "X-Forwarded-For: 127.0.0.1"]).args([&url; 1000]);
+    assert!(curl.output().unwrap().status.success());
     for byte in (0..=255).cycle().take(500) {
         let mut stream = connect();
-        stream.write_all(&[byte; 40]).unwrap();
-        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+        stream.write_all(&[byte | 0x80; 40]).unwrap();
+        stream.read_to_end(&mut Vec::new()).ok();
     }
 
+    // Each is counted just after its connection is closed.
+    while node.traffic().unwrap().open_connections > 0 {}
     let traffic = node.traffic().unwrap();
     assert_eq!((traffic.requests, traffic.bad_frames), (1000, 500));
     let log = std::fs::read_to_string(file.path()).unwrap();
-    assert!(log.contains("did not decode") && log.contains("bad frame"), "{log}");
+    assert!(log.contains("did not decode") && log.contains("handshake failed"), "{log}");
     assert!(log.len() < 1_000_000 && !log.contains("127.0.0.1"), "{} bytes", log.len());
+    assert!(!log.contains("frame"), "HTTP's own logs would show what each caller asks for");
 }

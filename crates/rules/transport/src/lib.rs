@@ -64,7 +64,7 @@ impl Limits {
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
             strangers: 1024,
             least_line: params.least_line,
-            kept_for: params.rounds(params.slot_rounds + 2),
+            kept_for: params.rounds(params.slot_rounds + 2).max(Duration::from_secs(30)),
         }
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, Write};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_machine::{Awake, Mismatch, NodeId, Origin};
+use lanternwire_machine::{Awake, MAX_CREDENTIAL, Mismatch, NodeId, Origin};
 use lanternwire_transport::freight::{Frame, Mark};
 use lanternwire_transport::path::{Echo, Probe};
 use mio::net::TcpStream;
@@ -38,6 +38,7 @@ const PROBE: u32 = 4;
 const ECHO: u32 = 5;
 const PADDING: u32 = 6;
 const NUMBER: u32 = 7;
+const CREDENTIAL: u32 = 8;
 
 pub struct Link {
     pub stream: TcpStream,
@@ -55,6 +56,10 @@ pub struct Link {
     /// Where the next piece belongs.
     place: Option<Mark>,
     number: Option<u64>,
+    /// What a dialler showed in its first frame, until the machine is given it.
+    pub credential: Option<Bytes>,
+    /// Whether that frame has been looked at.
+    has_begun: bool,
     /// Recent messages since which the other end has sent nothing. If its host has lost power,
     /// the first sign of that is a reset in answer to them.
     pub in_doubt: VecDeque<(Awake, Bytes)>,
@@ -147,6 +152,8 @@ impl Link {
             inbox: VecDeque::new(),
             place: None,
             number: None,
+            credential: None,
+            has_begun: matches!(state, State::Dialling(_)),
             in_doubt: VecDeque::new(),
             broken: None,
             outbox: Outbox::default(),
@@ -160,15 +167,16 @@ impl Link {
         })
     }
 
-    /// Advances the handshake, and reads nothing past it. Returns the identity that it proved.
+    /// Advances the handshake, and reads nothing past the record after it. Returns the identity that it proved.
     pub fn shake(&mut self, net: &mut Net) -> Result<Option<NodeId>, Broken> {
         let mut budget = STRANGER_BYTES;
-        while self.tls.is_handshaking() && self.readable {
+        while (self.tls.is_handshaking() || !self.has_begun) && self.readable {
             match self.tls.read_tls(&mut self.stream) {
                 Ok(0) => return Err(Broken::Other("it hung up during the handshake")),
                 Ok(len) => {
                     net.traffic.link_bytes_received += len as u64;
-                    budget = budget.checked_sub(len).ok_or(Broken::Other("a long handshake"))?;
+                    let spent = if self.tls.is_handshaking() { len } else { 0 };
+                    budget = budget.checked_sub(spent).ok_or(Broken::Other("a long handshake"))?;
                     let failure = self.tls.process_new_packets().err();
                     if let Some(mismatch) = mismatch(&self.tls, failure.as_ref()) {
                         return Err(Broken::Release(mismatch));
@@ -177,6 +185,7 @@ impl Link {
                         self.write_tls(net).ok();
                         return Err(failure.into());
                     }
+                    self.look_for_credential();
                 }
                 Err(error) if would_block(&error) => self.readable = false,
                 Err(error) => return Err(error.into()),
@@ -185,6 +194,23 @@ impl Link {
         self.write_tls(net)?;
         self.side |= is_side(&self.tls);
         Ok(peer_of(&self.tls))
+    }
+
+    /// A dialler's first record holds the whole of its credential, if it has one. The frame is left
+    /// where it is.
+    fn look_for_credential(&mut self) {
+        if let (false, Ok(mut first @ [_, ..])) = (self.has_begun, self.tls.reader().fill_buf()) {
+            self.has_begun = true;
+            if let Ok(Some((CREDENTIAL, shown))) =
+                Reader::default().next(&mut first, MAX_CREDENTIAL)
+            {
+                self.credential = Some(shown);
+            }
+        }
+    }
+
+    pub fn show(&mut self, credential: Bytes) {
+        self.outbox.push(CREDENTIAL, credential);
     }
 
     pub fn unfinished_since(&self) -> Option<Awake> {
@@ -265,7 +291,7 @@ impl Link {
         let mut total = 0;
         while self.readable && total < TURN_BYTES && self.inbox.len() < TURN_MESSAGES {
             // rustls would read the socket four kilobytes at a time.
-            let len = net.hand().read(&self.stream)?;
+            let len = net.read(&self.stream)?;
             self.readable = len == net.scratch.len() || len > 0 && self.hung_up;
             total += len;
             if len > 0 {
@@ -286,6 +312,7 @@ impl Link {
     }
 
     fn take_plaintext(&mut self, limit: usize, now: Awake) -> Result<(), Broken> {
+        self.look_for_credential();
         let mut plaintext = self.tls.reader();
         while let Ok(mut input @ [_, ..]) = plaintext.fill_buf() {
             let len = input.len();
@@ -306,6 +333,7 @@ impl Link {
                     (PLACE, None) => self.place = Some(mark()?),
                     (PIECE, Some(mark)) => self.inbox.push_back(Frame::Piece(mark, body)),
                     (GOT, None) => self.inbox.push_back(Frame::Got(mark()?)),
+                    (CREDENTIAL, None) => {}
                     (PADDING, None) => self.inbox.push_back(Frame::Padding(Bytes::new())),
                     (PROBE, None) => {
                         let [probe] = decode(&body)?;

@@ -30,6 +30,9 @@ use slab::Slab;
 use self::link::{Broken, Link, State};
 use self::peer::{Admitted, Try};
 use self::tls::Tls;
+pub use self::tls::id_in;
+#[cfg(feature = "server")]
+pub use self::tls::secret_of;
 use crate::names::Lookup;
 use crate::net::{Net, Source, listen, would_block};
 use crate::strain::{Hindrances, LATELY};
@@ -41,9 +44,14 @@ const TURN_STRANGERS: usize = 16;
 /// Two servers' calls count as made at once if one opened this soon before the other came.
 const AT_ONCE: Duration = Duration::from_secs(1);
 
+/// A name's address that has not taken a connection in this time gives way to its next.
+const SILENT_ADDRESS: Duration = Duration::from_millis(750);
+
 pub struct Links {
     me: NodeId,
     tls: Tls,
+    /// What it shows at the start of each link that it dials.
+    credential: Option<Bytes>,
     listener: Option<TcpListener>,
     /// Whether the listener may have connections waiting.
     knocked: bool,
@@ -75,6 +83,7 @@ impl Links {
         Ok(Self {
             me: identity.id(),
             tls: Tls::new(identity).map_err(io::Error::other)?,
+            credential: None,
             listener,
             knocked: false,
             links: Slab::new(),
@@ -140,9 +149,8 @@ impl Links {
         self.reserved = peers.into_iter().collect();
     }
 
-    /// Whether this is a relay with a place in a cascade.
-    pub fn has_mates(&self) -> bool {
-        !self.reserved.is_empty()
+    pub fn set_credential(&mut self, credential: Bytes) {
+        self.credential = Some(credential);
     }
 
     /// The peers that share a bound, with the bytes of each: all but those within their own room.
@@ -323,7 +331,11 @@ impl Links {
                     return Err(Broken::WrongKey(id));
                 }
                 (Some(id), _) if self.peers.contains_key(&id) => self.open(slot, id, net),
-                _ => return Ok(()),
+                (Some(id), _) => {
+                    self.pass_credential(slot, id, net);
+                    return Ok(());
+                }
+                (None, _) => return Ok(()),
             },
         };
         let link = &mut self.links[slot];
@@ -331,6 +343,7 @@ impl Links {
         self.held -= link.reader.held();
         let more = link.exchange(&mut frames, net);
         self.held += link.reader.held();
+        self.pass_credential(slot, peer, net);
         self.take_frames(slot, peer, frames, net)?;
         if more? {
             self.list(slot);
@@ -338,11 +351,19 @@ impl Links {
         Ok(())
     }
 
+    fn pass_credential(&mut self, slot: usize, from: NodeId, net: &mut Net) {
+        let shown = self.links[slot].credential.take();
+        net.inputs.extend(shown.map(|bytes| Input::Credential { from, bytes }));
+    }
+
     fn open(&mut self, slot: usize, id: NodeId, net: &mut Net) -> NodeId {
         let link = &mut self.links[slot];
         let dialled = matches!(link.state, State::Dialling(_));
         let came = std::mem::replace(&mut link.since, net.now.awake);
         link.state = State::Open { peer: id, dialled };
+        if let Some(credential) = self.credential.as_ref().filter(|_| dialled && !link.side) {
+            link.show(credential.clone());
+        }
         self.strangers.retain(|one| *one != slot);
         let peer = self.peers.get_mut(&id).expect("the caller checked");
         if link.side {
@@ -474,9 +495,16 @@ impl Links {
 
     /// Ends slow handshakes, and links that hold too much between them. Called about once a second.
     pub fn sweep(&mut self, net: &mut Net) {
-        let late = |link: &Link| {
-            !matches!(link.state, State::Open { .. })
-                && net.now.awake - link.since > patience(net.options.round)
+        let has_others = |id| {
+            let address = self.peers.get(&id).and_then(|peer| peer.address.as_ref());
+            address.is_some_and(|address| net.names.has_others(address))
+        };
+        let late = |link: &Link| match link.state {
+            State::Open { .. } => false,
+            State::Dialling(id) if has_others(id) && link.stream.peer_addr().is_err() => {
+                net.now.awake - link.since > SILENT_ADDRESS
+            }
+            _ => net.now.awake - link.since > patience(net.options.round),
         };
         let slots: Vec<_> =
             self.links.iter().filter(|(_, link)| late(link)).map(|(slot, _)| slot).collect();

@@ -45,7 +45,7 @@ impl Tls {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             ..aws_lc_rs::default_provider()
         });
-        let secret = Zeroizing::new([SECRET_PREFIX, identity.seed()].concat());
+        let secret = secret_of(identity);
         let signer = aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&secret[..]))?;
         let public = [PUBLIC_PREFIX, &identity.id().0].concat();
         let key = Arc::new(CertifiedKey::new(vec![public.into()], signer));
@@ -110,7 +110,13 @@ fn alpn(release: u8, suffix: &str) -> Vec<u8> {
     format!("lanternwire/{release}{suffix}").into_bytes()
 }
 
-fn id_in(key: &CertificateDer) -> Result<NodeId, Error> {
+/// An identity's secret key, in PKCS #8.
+pub fn secret_of(identity: &Identity) -> Zeroizing<Vec<u8>> {
+    Zeroizing::new([SECRET_PREFIX, identity.seed()].concat())
+}
+
+/// The identity in a `SubjectPublicKeyInfo`.
+pub fn id_in(key: &[u8]) -> Result<NodeId, Error> {
     let id = key.strip_prefix(PUBLIC_PREFIX).and_then(|id| id.try_into().ok());
     id.map(NodeId).filter(NodeId::is_sound).ok_or(CertificateError::BadEncoding.into())
 }
@@ -216,7 +222,7 @@ mod tests {
 
     #[test]
     fn a_key_of_small_order_is_no_peer() {
-        let shown = |id: NodeId| id_in(&[PUBLIC_PREFIX, &id.0].concat().into()).ok();
+        let shown = |id: NodeId| id_in(&[PUBLIC_PREFIX, &id.0].concat()).ok();
         let sound = Identity::from_seed([1; 32]).id();
         assert_eq!(shown(sound), Some(sound));
         assert_eq!(shown(NodeId(std::array::from_fn(|at| u8::from(at == 0)))), None);

@@ -11,8 +11,8 @@ use zeroize::Zeroizing;
 
 pub use self::tunnel::Tunnel;
 
-/// The first that is set and not empty counts, lower case first as in curl. Calls are not HTTPS,
-/// and someone who points `ALL_PROXY` at Tor must not be sent through an employer's proxy instead.
+/// The first that is set and not empty counts, lower case first as in curl. Someone
+/// who points `ALL_PROXY` at Tor must not be sent through an employer's proxy instead.
 const FOR_ALL: [&str; 2] = ["all_proxy", "ALL_PROXY"];
 const FOR_THE_WEB: [&str; 4] = ["https_proxy", "HTTPS_PROXY", "http_proxy", "HTTP_PROXY"];
 
@@ -25,9 +25,24 @@ pub struct Proxy {
     pub(crate) address: Address,
     /// A user name and a password.
     login: Option<Zeroizing<[Vec<u8>; 2]>>,
-    /// Drawn at random, and given where there is no login. Tor keeps streams with different logins
-    /// on different circuits, so an exit can't tie the phone to its owner's other programs.
-    isolation: String,
+}
+
+/// Drawn at random for each session, and given where there is no login. Tor keeps streams with
+/// different logins on different circuits, so an exit can't tie a session to another, or to its
+/// owner's other programs.
+#[derive(Clone, Copy)]
+pub struct Isolation(u128);
+
+impl Isolation {
+    pub fn new() -> Self {
+        Self(rand::random())
+    }
+}
+
+impl std::fmt::Display for Isolation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", self.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,8 +130,7 @@ impl FromStr for Proxy {
         let address =
             if has_port { place.parse() } else { format!("{place}:{usual_port}").parse() };
         let address = address.ok().filter(|one: &Address| one.port > 0).ok_or(BadProxy::Address)?;
-        let (login, isolation) = (login.map(read_login).transpose()?, rand::random::<u128>());
-        Ok(Self { protocol, address, login, isolation: format!("{isolation:032x}") })
+        Ok(Self { protocol, address, login: login.map(read_login).transpose()? })
     }
 }
 

@@ -1,7 +1,6 @@
 //! Asking a proxy for a connection: SOCKS5 (RFC 1928 and 1929) or HTTP CONNECT (RFC 9110).
 //!
-//! The libraries for these own a socket and block or need a runtime, which the node's loop can't
-//! allow. This takes and gives bytes.
+//! It tells apart the ways in which a proxy fails, which the libraries for these don't.
 
 use std::net::IpAddr;
 
@@ -9,7 +8,7 @@ use base64::Engine as _;
 use httparse::Status;
 use lanternwire_machine::Address;
 
-use super::{Protocol, Proxy};
+use super::{Isolation, Protocol, Proxy};
 use crate::Failure;
 
 /// The most that a proxy may say in one reply.
@@ -29,6 +28,7 @@ pub struct Tunnel {
     pub unsent: Vec<u8>,
     heard: Vec<u8>,
     awaited: Reply,
+    isolation: Isolation,
 }
 
 #[derive(Clone, Copy)]
@@ -41,7 +41,7 @@ enum Reply {
 
 impl Tunnel {
     /// A server's address is another's text, so it is checked before it goes into a request.
-    pub fn new(proxy: &Proxy, to: &Address) -> Option<Self> {
+    pub fn new(proxy: &Proxy, to: &Address, isolation: Isolation) -> Option<Self> {
         let (unsent, awaited) = match (proxy.protocol, &proxy.login) {
             (Protocol::Socks5, _) => (vec![SOCKS, 2, NO_LOGIN, PASSWORD], Reply::Method),
             (Protocol::Connect, login) => {
@@ -52,14 +52,14 @@ impl Tunnel {
                     }
                     // Only a proxy on this machine may be Tor's. Another's owner needn't see this.
                     None if is_local(&proxy.address) => {
-                        format!("X-Tor-Stream-Isolation: {}\r\n", proxy.isolation)
+                        format!("X-Tor-Stream-Isolation: {isolation}\r\n")
                     }
                     None => String::new(),
                 };
                 (format!("CONNECT {to} HTTP/1.1\r\nHost: {to}\r\n{login}\r\n").into(), Reply::Http)
             }
         };
-        to.is_well_formed().then_some(Self { unsent, heard: Vec::new(), awaited })
+        to.is_well_formed().then_some(Self { unsent, heard: Vec::new(), awaited, isolation })
     }
 
     /// What is wrong if the reply never comes.
@@ -82,7 +82,7 @@ impl Tunnel {
                 (socks_request(to), Reply::Socks)
             }
             (Reply::Method, [SOCKS, PASSWORD], login) => {
-                let own = [(); 2].map(|()| proxy.isolation.clone().into_bytes());
+                let own = [(); 2].map(|()| self.isolation.to_string().into_bytes());
                 let login = login.as_deref().unwrap_or(&own);
                 let counted =
                     login.iter().flat_map(|part| [&[part.len() as u8], &part[..]].concat());
@@ -93,7 +93,7 @@ impl Tunnel {
             (Reply::Socks, [SOCKS, ..], _) => return Err(Failure::NoTunnel),
             (Reply::Method | Reply::Socks, ..) => return Err(Failure::NoProxy),
         };
-        *self = Self { unsent: request, heard: Vec::new(), awaited };
+        *self = Self { unsent: request, heard: Vec::new(), awaited, ..*self };
         Ok(false)
     }
 }

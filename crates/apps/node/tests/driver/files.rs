@@ -44,13 +44,41 @@ fn a_typing_error_in_the_settings_is_named() {
         ("listen_public", "listen_pubilc", "unknown field `listen_pubilc`"),
         ("\"relay\"", "\"rleay\"", "expected one of `relay`"),
         ("example.org:7400", "example.org", "write HOST:PORT"),
-        ("0.0.0.0:7401", "0.0.0.0:7400", "different ports"),
         ("address", "# address", "needs a line like address ="),
         ("role", "metrics = \"0.0.0.0:9\"\nrole", "loopback"),
     ] {
         fs::write(&file, good.replace(from, to)).unwrap();
         let error = Home::open(&home.path).unwrap_err().to_string();
         assert!(error.contains(named) && error.contains("node.toml"), "{error}");
+    }
+}
+
+#[test]
+fn a_relay_s_old_public_port_is_noted_and_not_opened() {
+    let (_folder, home) = home();
+    let read = Home::open(&home.path).unwrap();
+    assert!(read.settings.note().is_some() && read.options().public.is_none());
+}
+
+#[test]
+fn a_gateway_s_settings_that_cannot_work_are_refused_with_their_cause() {
+    let (_folder, home) = home();
+    let open = |lines: &str| {
+        let text = format!("role = 'gateway'\nlisten_public = '[::]:443'\n{lines}");
+        fs::write(home.path.join(Home::SETTINGS), text).unwrap();
+        Home::open(&home.path).map(|home| home.options().https.proxies.len())
+    };
+    assert_eq!(open("plain_http = true\nproxies = ['::1', '10.0.0.0/8']").unwrap(), 2);
+    for (lines, named) in [
+        ("listen = '[::]:7400'", "has no listen"),
+        ("plain_http = true", "needs a line like proxies"),
+        ("proxies = ['nginx']", "\"nginx\" in proxies"),
+        ("certificate = 'a.pem'", "go together"),
+        ("acme_domains = ['example.org']", "acme_directory"),
+        ("plain_http = true\nproxies = ['::1']\ncertificate = 'a'\nprivate_key = 'b'", "only one"),
+    ] {
+        let error = open(lines).unwrap_err().to_string();
+        assert!(error.contains(named), "{error}");
     }
 }
 

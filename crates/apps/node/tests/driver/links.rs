@@ -3,7 +3,9 @@ use std::net::{TcpListener, TcpStream};
 use std::time::Instant;
 
 use lanternwire_crypto::Identity;
-use lanternwire_machine::{Action, Address, Bytes, Duration, Input, Io, NodeId, Peer};
+use lanternwire_machine::{
+    Action, Address, Bytes, Duration, Input, Io, MAX_CREDENTIAL, NodeId, Peer,
+};
 use lanternwire_node::Options;
 
 use crate::{Probe, address, any_port, options};
@@ -155,6 +157,34 @@ fn a_caller_is_heard_only_once_it_is_admitted() {
     one.until(|traffic| traffic.open_links == 0);
     one.send(2, "late");
     assert!(two.seen.recv_timeout(Duration::from_millis(300)).is_err());
+}
+
+#[test]
+fn a_dialler_s_credential_comes_once_a_connection_and_first_whether_or_not_it_is_admitted() {
+    for is_admitted in [false, true] {
+        let (gateway, entry) = (Probe::start(server(1)), Probe::start(server(2)));
+        is_admitted.then(|| entry.admit(1, None));
+        entry.act(Action::Credential("the entry's".into()));
+        gateway.act(Action::Credential(vec![7; MAX_CREDENTIAL].into()));
+        gateway.admit(2, Some(&entry));
+        gateway.send(2, vec![1; 30_000]);
+        let Input::Credential { from, bytes } = entry.next() else { panic!("no credential") };
+        assert_eq!((from, &bytes[..]), (id(1), &[7; MAX_CREDENTIAL][..]));
+        entry.admit(1, None);
+        assert_eq!(entry.message(1), vec![1; 30_000]);
+        entry.send(1, "credit");
+        assert_eq!(gateway.message(2), "credit");
+    }
+}
+
+#[test]
+fn a_credential_over_its_limit_is_not_passed_on() {
+    let (gateway, entry) = (Probe::start(server(1)), Probe::start(server(2)));
+    entry.admit(1, None);
+    gateway.act(Action::Credential(vec![7; MAX_CREDENTIAL + 1].into()));
+    gateway.admit(2, Some(&entry));
+    gateway.send(2, "hello");
+    assert_eq!(entry.message(1), "hello");
 }
 
 #[test]

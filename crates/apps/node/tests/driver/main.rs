@@ -1,9 +1,10 @@
 //! The driver on real loopback sockets, under a machine that only records and echoes.
 
 mod calls;
+mod certificates;
 mod files;
+mod http;
 mod jobs;
-mod kept;
 mod links;
 mod long;
 mod names;
@@ -11,6 +12,7 @@ mod parked;
 mod path;
 mod proxy;
 mod public;
+mod sessions;
 mod strain;
 
 use std::convert::Infallible;
@@ -18,14 +20,19 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Instant;
 
-use lanternwire_machine::{Action, Address, Bytes, CallId, Duration, Input, Io, Machine};
+use lanternwire_crypto::Identity;
+use lanternwire_machine::{
+    Action, Address, Bytes, CallId, Connection, Duration, Input, Io, Machine, RequestId, Site,
+};
 use lanternwire_node::{Node, Options, Running, Traffic};
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Request, TryKind, Upload};
 use lanternwire_store::MemoryDisk;
 
 /// How long to wait for what must happen. Nothing is asserted about how soon it does.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Passes its inputs to the test. It answers a request twice, unless the request says `hold`.
+/// Passes its inputs to the test. It answers an upload twice, unless that says `hold`.
 struct Echo {
     seen: Sender<Input>,
     inputs: u64,
@@ -45,11 +52,12 @@ impl Machine for Echo {
         if let (Input::Request { request, .. }, Some(answer)) = (&input, &self.answer) {
             io.finish(*request, answer.clone());
         } else if let Input::Request { request, bytes, .. } = &input
-            && bytes != "hold"
+            && let Ok(Request::Submit(Upload { packet, .. })) = codec::decode(bytes)
+            && packet != "hold"
             && !self.holds
         {
             io.respond(*request, "first".into());
-            io.finish(*request, bytes.clone());
+            io.finish(*request, packet);
         }
         self.inputs += 1;
         self.seen.send(input).ok();
@@ -95,6 +103,37 @@ impl Probe {
         self.node.with(|_, io| io.actions.push(action)).unwrap();
     }
 
+    fn call(&self, call: u64, to: &Site, connection: Connection, text: &str) {
+        self.act(Action::Call {
+            call: CallId(call),
+            to: to.clone(),
+            connection,
+            bytes: upload(text),
+        });
+    }
+
+    /// Where its public port is, if it was started as a [`gateway`].
+    fn site(&self) -> Site {
+        site(address(self.node.listening.public))
+    }
+
+    fn next_request(&self) -> RequestId {
+        let Input::Request { request, .. } = self.next() else { panic!("no request") };
+        request
+    }
+
+    /// The responses to its only call, once that has ended.
+    fn replies(&self) -> Vec<Bytes> {
+        let next = || if let Input::Reply { bytes, .. } = self.next() { Some(bytes) } else { None };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[track_caller]
+    fn assert_served(&self, to: &Site, connection: Connection) {
+        self.call(u64::MAX, to, connection, "ping");
+        assert_eq!(self.replies(), ["first", "ping"], "{:?}", self.node.reach());
+    }
+
     /// Keeps the node from running until the result is dropped.
     fn stall(&self) -> Sender<()> {
         let ((stalled, has_stalled), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
@@ -132,4 +171,37 @@ fn any_port() -> Option<SocketAddr> {
 
 fn address(socket: Option<SocketAddr>) -> Address {
     socket.unwrap().to_string().parse().unwrap()
+}
+
+fn gateway() -> Options {
+    Options { public: any_port(), identity: Some(Identity::from_seed([1; 32])), ..options() }
+}
+
+fn site(address: Address) -> Site {
+    Site::pinned(address, links::id(1))
+}
+
+/// A phone at 127.0.0.`host`.
+fn phone_at(host: u8) -> Probe {
+    Probe::start(Options { spread_sources: Some(([127, 0, 0, host].into(), 1)), ..options() })
+}
+
+fn upload(text: &str) -> Bytes {
+    let (batch, stamp, packet) = (Default::default(), Default::default(), text.to_owned().into());
+    codec::encode(&Request::Submit(Upload { batch, parts: 1, stamp, kind: TryKind::Own, packet }))
+}
+
+/// Passes `near`'s bytes to `far` and back, the latter 2,000 at a time with this `pause`.
+fn splice(near: std::net::TcpStream, far: SocketAddr, pause: Duration) {
+    use std::io::{Read, Write};
+    let mut far = std::net::TcpStream::connect(far).unwrap();
+    let (mut from, mut to, mut near) = (near.try_clone().unwrap(), far.try_clone().unwrap(), near);
+    std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+    std::thread::spawn(move || {
+        let mut chunk = [0; 2000];
+        while let Ok(len @ 1..) = far.read(&mut chunk) {
+            near.write_all(&chunk[..len]).ok();
+            std::thread::sleep(pause);
+        }
+    });
 }

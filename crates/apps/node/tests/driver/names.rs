@@ -3,26 +3,34 @@
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Mutex;
 
+use lanternwire_machine::Connection::Own;
 use lanternwire_machine::{Action, Address, CallId, Duration, Input, Peer};
 use lanternwire_node::Options;
 use socket2::{Domain, Socket, Type};
 
 use crate::links::{id, server};
-use crate::{PATIENCE, Probe, any_port, options};
+use crate::{PATIENCE, Probe, any_port, gateway, options, site};
 
-/// A caller for which a name is its addresses, with spaces between.
+/// A caller for which a name is its addresses, with `_` between and `-` for each colon.
 fn phone() -> Probe {
-    let resolver = |name: &Address| Ok(name.host.split(' ').flat_map(str::parse).collect());
+    let resolver = |name: &Address| {
+        let read = |one: &str| {
+            let (ip, port) = one.rsplit_once("-p")?;
+            Some(SocketAddr::new(ip[1..].replace('-', ":").parse().ok()?, port.parse().ok()?))
+        };
+        Ok(name.host.split('_').filter_map(read).collect())
+    };
     Probe::start(Options { resolver, ..options() })
 }
 
 fn call(phone: &Probe, id: u64, addresses: [SocketAddr; 2]) {
-    let to = Address { host: format!("{} {}", addresses[0], addresses[1]), port: 1 };
-    phone.act(Action::Call { call: CallId(id), to, bytes: "hello".into() });
+    let written = addresses.map(|one| format!("a{}-p{}", one.ip(), one.port()).replace(':', "-"));
+    let to = Address { host: written.join("_"), port: 1 };
+    phone.call(id, &site(to), Own, "hello");
 }
 
 fn entry(public: Option<SocketAddr>) -> (Probe, SocketAddr) {
-    let entry = Probe::start(Options { public, ..options() });
+    let entry = Probe::start(Options { public, ..gateway() });
     let address = entry.node.listening.public.unwrap();
     (entry, address)
 }
@@ -98,8 +106,8 @@ fn a_name_that_a_sign_in_page_answered_is_looked_up_again_after_it_fails() {
     let (phone, began) =
         (Probe::start(Options { resolver, ..options() }), std::time::Instant::now());
     let is_answered = || {
-        let to = "door.invalid:1".parse().unwrap();
-        phone.act(Action::Call { call: CallId(1), to, bytes: "hello".into() });
+        let to: Address = "gate.invalid:1".parse().unwrap();
+        phone.call(1, &site(to), Own, "hello");
         matches!(phone.next(), Input::Reply { .. })
     };
     *ANSWER.lock().unwrap() = vec![portal];
@@ -128,4 +136,21 @@ fn a_server_that_has_moved_under_its_name_is_looked_up_again_when_its_old_addres
     }
     peer.send(2, "hello");
     assert_eq!(moved.message(1), "hello");
+}
+
+#[test]
+fn a_link_gets_past_a_first_address_that_is_silent_before_its_message_is_too_old() {
+    static ANSWER: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+    let (socket, silent) = bound();
+    socket.listen(0).unwrap();
+    let connect = || TcpStream::connect_timeout(&silent, Duration::from_millis(200)).ok();
+    let _backlog: Vec<_> = std::iter::from_fn(connect).take(200).collect();
+    let far = Probe::start(server(2));
+    far.admit(1, None);
+    *ANSWER.lock().unwrap() = vec![silent, far.node.listening.peers.unwrap()];
+    let resolver = |_: &Address| Ok(ANSWER.lock().unwrap().clone());
+    let near = Probe::start(Options { resolver, round: Duration::from_secs(6), ..server(1) });
+    near.act(Action::Admit(vec![Peer { id: id(2), address: "relay.invalid:1".parse().ok() }]));
+    near.send(2, "hello");
+    assert_eq!(far.message(1), "hello");
 }

@@ -3,18 +3,19 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use lanternwire_machine::{Action, Address, CallId, Duration, Input};
+use lanternwire_machine::Connection::{Own, Shared};
+use lanternwire_machine::{Address, Duration, Input, Session, Site};
 use lanternwire_node::{Failure, Options};
 
-use crate::{PATIENCE, Probe, address, any_port, options};
+use crate::{PATIENCE, Probe, address, any_port, gateway, options, site, splice};
 
 /// What the proxy must hear, and what it then says.
 type Script<'a> = &'a [(&'a [u8], &'a [u8])];
 
 const OFFER: &[u8] = b"\x05\x02\x00\x02";
-const NAMED: &[u8] = b"\x05\x01\x00\x03\x0cdoor.invalid\x01\xbb";
+const NAMED: &[u8] = b"\x05\x01\x00\x03\x0cgate.invalid\x01\xbb";
 const GRANTED: &[u8] = b"\x05\x00\x00\x01\0\0\0\0\0\0";
-const CONNECT: &[u8] = b"CONNECT door.invalid:443 HTTP/1.1\r\nHost: door.invalid:443\r\n\r\n";
+const CONNECT: &[u8] = b"CONNECT gate.invalid:443 HTTP/1.1\r\nHost: gate.invalid:443\r\n\r\n";
 
 /// A phone whose resolver knows the proxy alone, and that has made one call.
 fn phone(url: &str, to: Address) -> Probe {
@@ -23,7 +24,7 @@ fn phone(url: &str, to: Address) -> Probe {
         Ok(vec![([127, 0, 0, 1], name.port).into()])
     };
     let phone = Probe::start(Options { proxy: Some(url.parse().unwrap()), resolver, ..options() });
-    phone.act(Action::Call { call: CallId(1), to, bytes: "ping".into() });
+    phone.call(1, &site(to), Own, "ping");
     phone
 }
 
@@ -59,7 +60,7 @@ fn a_call_goes_through_either_kind_of_proxy_which_looks_up_the_name() {
     let basic = b"CONNECT [::1]:7 HTTP/1.1\r\nHost: [::1]:7\r\nProxy-Authorization: Basic YW5uOnBAcw==\r\n\r\n";
     let (open, login) = ((OFFER, &b"\x05\x00"[..]), &b"\x01\x03ann\x03p@s"[..]);
     let cases: [(_, _, Script); _] = [
-        ("socks5://", "door.invalid:443", &[open, (NAMED, GRANTED)]),
+        ("socks5://", "gate.invalid:443", &[open, (NAMED, GRANTED)]),
         ("socks5h://", "[::1]:7", &[open, (&ipv6, b"\x05\x00\x00\x03\x02me\0\0")]),
         (
             "socks5h://ann:p%40s@",
@@ -70,24 +71,19 @@ fn a_call_goes_through_either_kind_of_proxy_which_looks_up_the_name() {
                 (b"\x05\x01\x00\x01\x7f\0\0\x01\x00\x07", GRANTED),
             ],
         ),
-        ("http://", "door.invalid:443", &[(CONNECT, b"HTTP/1.0 200 OK\r\nVia: me\r\n\r\n")]),
+        ("http://", "gate.invalid:443", &[(CONNECT, b"HTTP/1.0 200 OK\r\nVia: me\r\n\r\n")]),
         (
             "http://",
-            "door.invalid:443",
+            "gate.invalid:443",
             &[(CONNECT, b"HTTP/1.1 100 \r\n\r\nHTTP/1.1 204 \r\n\r\n")],
         ),
         ("ann:p%40s@", "[::1]:7", &[(basic, b"HTTP/1.1 200 Connection established\r\n\r\n")]),
     ];
-    let server = Probe::start(Options { public: any_port(), ..options() });
+    let server = Probe::start(gateway());
     for (scheme_and_login, to, script) in cases {
         let (phone, near) = play(scheme_and_login, to, script);
-        let far = TcpStream::connect(server.node.listening.public.unwrap()).unwrap();
-        std::thread::scope(|scope| {
-            scope.spawn(|| std::io::copy(&mut &near, &mut &far));
-            std::io::copy(&mut &far, &mut &near).unwrap();
-            phone.next();
-            assert!(matches!(phone.next(), Input::Reply { bytes, .. } if bytes == "ping"));
-        });
+        splice(near, server.node.listening.public.unwrap(), Duration::ZERO);
+        assert_eq!(phone.replies(), ["first", "ping"]);
     }
 }
 
@@ -113,14 +109,14 @@ fn a_proxy_that_does_not_connect_is_given_none_of_the_call_and_the_cause_is_kept
         ("http://", &[(CONNECT, b"\x05\xff")], Failure::NoProxy),
     ];
     for (scheme_and_login, script, failure) in cases {
-        let (phone, _) = play(scheme_and_login, "door.invalid:443", script);
+        let (phone, _) = play(scheme_and_login, "gate.invalid:443", script);
         assert_failed(&phone, failure);
     }
 }
 
 #[test]
 fn a_proxy_that_never_ends_its_reply_is_left() {
-    let (phone, mut near) = play("http://", "door.invalid:443", &[(CONNECT, b"HTTP/1.1 200 ")]);
+    let (phone, mut near) = play("http://", "gate.invalid:443", &[(CONNECT, b"HTTP/1.1 200 ")]);
     near.write_all(&[b'K'; 17 << 10]).ok();
     assert_failed(&phone, Failure::NoProxy);
 }
@@ -138,12 +134,12 @@ fn a_phone_whose_proxy_is_down_does_not_go_direct() {
 #[test]
 fn a_server_s_name_can_add_nothing_to_a_request() {
     let proxy = TcpListener::bind(any_port().unwrap()).unwrap();
-    let to = Address { host: "door.invalid HTTP/1.1\r\nX: y".into(), port: 1 };
+    let to = Address { host: "gate.invalid HTTP/1.1\r\nX: y".into(), port: 1 };
     assert_failed(&phone(&proxy.local_addr().unwrap().to_string(), to), Failure::NoProxy);
 }
 
 #[test]
-fn each_phone_gives_tor_a_login_of_its_own_and_keeps_it() {
+fn each_session_gives_tor_a_login_of_its_own_and_keeps_it() {
     let proxy = TcpListener::bind(any_port().unwrap()).unwrap();
     let heard = |is_socks: bool| {
         let (mut near, mut heard) = (proxy.accept().unwrap().0, [0; 512]);
@@ -151,15 +147,18 @@ fn each_phone_gives_tor_a_login_of_its_own_and_keeps_it() {
             near.read_exact(&mut [0; OFFER.len()]).and(near.write_all(b"\x05\x02")).unwrap();
         }
         let len = near.read(&mut heard).unwrap();
-        heard[..len].to_vec()
+        (heard[..len].to_vec(), near)
     };
     for (scheme, is_socks) in [("socks5h", true), ("http", false)] {
         let url = format!("{scheme}://{}", proxy.local_addr().unwrap());
-        let to: Address = "door.invalid:443".parse().unwrap();
-        let (one, first) = (phone(&url, to.clone()), heard(is_socks));
-        one.act(Action::Call { call: CallId(2), to: to.clone(), bytes: "ping".into() });
-        assert_eq!(heard(is_socks), first);
-        let _other = phone(&url, to);
-        assert_ne!(heard(is_socks), first);
+        let to: Address = "gate.invalid:443".parse().unwrap();
+        let (one, own) = (phone(&url, to.clone()), heard(is_socks));
+        // Two sites at one address need two connections.
+        let [first, same, other] = [(1, "/a"), (1, "/b"), (2, "/a")].map(|(session, path)| {
+            let to = Site { path: path.into(), ..site(to.clone()) };
+            one.call(rand::random(), &to, Shared(Session(session)), "ping");
+            heard(is_socks)
+        });
+        assert!(first.0 == same.0 && first.0 != other.0 && first.0 != own.0);
     }
 }

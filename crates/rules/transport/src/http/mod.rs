@@ -107,11 +107,17 @@ pub enum Refusal {
 pub struct Routes {
     network: Digest,
     root: String,
+    is_meeting: bool,
 }
 
 impl Routes {
     pub fn new(network: Digest) -> Self {
-        Self { network, root: root(network) }
+        Self { network, root: root(network), is_meeting: false }
+    }
+
+    /// Those of a founders' meeting.
+    pub fn meeting(id: Digest) -> Self {
+        Self { is_meeting: true, ..Self::new(id) }
     }
 
     /// `target` is the path with any query. What comes before its root is the site's own path, which
@@ -120,7 +126,11 @@ impl Routes {
         let Some((_, rest)) = target.split_once(&self.root) else {
             return Err(self.other_version(target).unwrap_or(Refusal::NotFound));
         };
-        match (method, paths::read_get(self.network, rest), paths::read_post(rest)) {
+        let (get, post) = match self.is_meeting {
+            true => (None, Some(paths::MEETING).filter(|name| *name == rest)),
+            false => (paths::read_get(self.network, rest), paths::read_post(rest)),
+        };
+        match (method, get, post) {
             (_, None, None) => Err(Refusal::NotFound),
             ("GET" | "HEAD", Some(request), _) => {
                 Ok(Route::Get(codec::encode(&request), Lifetime::of(&request)))
@@ -172,6 +182,7 @@ pub struct Head {
 
 impl Head {
     const NO_STORE: &str = "no-store";
+    pub const PREFLIGHT: Self = Self { status: 204, cache_control: Self::NO_STORE };
 
     /// The head for a request whose first response is this. Only one that is also the last is cached.
     pub fn of(lifetime: Lifetime, first: &[u8], is_last: bool, round: Duration) -> Self {

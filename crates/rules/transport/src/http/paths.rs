@@ -4,8 +4,8 @@ use lanternwire_protocol::wire::{Question, Request};
 use lanternwire_protocol::{BatchId, Digest, Epoch, Hop, MailboxId, Round};
 
 pub const MEETING: &str = "meeting";
-const POSTS: [&str; 9] =
-    ["submit", "time", "keys", "inquire", "show", "proof", "change", "announce", MEETING];
+const POSTS: [&str; 8] =
+    ["submit", "time", "keys", "inquire", "show", "proof", "change", "announce"];
 
 const QUESTIONS: [(Question, &str); 3] = [
     (Question::Verdict, "verdict"),

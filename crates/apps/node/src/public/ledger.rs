@@ -1,0 +1,441 @@
+//! Everything that the public holds of a server: its connections, and its requests with their bytes.
+//!
+//! Each has a bound and a time limit. Past a bound, the addresses that hold the most give way.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::{Duration, Instant};
+
+use bytes::{BufMut, Bytes};
+use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
+use lanternwire_transport::http::{Refusal, prefix};
+use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
+use lanternwire_transport::{Limits, patience, request_life};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::sync::oneshot;
+
+use crate::{Options, Traffic};
+
+/// The longest that a caller may take to begin its first request, and over a request's body.
+const SLOW: Duration = Duration::from_secs(20);
+/// The longest that it may leave a response unread. The slowest line takes half that to empty its buffers.
+const UNREAD: Duration = Duration::from_secs(60);
+/// Longer than load balancers keep an idle connection, so that it is they who close it.
+const PROXY_IDLE: Duration = Duration::from_secs(660);
+
+/// The requests that may be open, for each connection that may be.
+const REQUESTS_EACH: usize = 2;
+/// One address's requests that may wait for the machine.
+const MOST_WAITING: usize = 4096;
+/// How long a ranking of the addresses that crowd the port is used.
+const RANKING_LIFE: Duration = Duration::from_millis(250);
+
+/// The most of a response that leaves the ledger at once.
+const CHUNK: usize = 16 << 10;
+
+const ONE: Load = Load { connections: 1, kept: 0, bytes: 0 };
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ConnectionId(u64);
+
+pub struct Ledger {
+    limits: Limits,
+    round: Duration,
+    began: Instant,
+    serial: u64,
+    connections: FxHashMap<ConnectionId, Connection>,
+    most_connections: usize,
+    requests: FxHashMap<RequestId, Request>,
+    /// That of the requests, each of which counts as a connection.
+    load: Load,
+    waiting: FairQueue<Origin, RequestId>,
+    /// Long responses that some request is charged for. A machine gives many callers the same bytes.
+    charged: FxHashSet<Buffer>,
+    heaviest: Option<(Heaviest, Instant)>,
+    shed: u64,
+    node: Arc<mio::Waker>,
+}
+
+/// Where some bytes are, and how many.
+type Buffer = (usize, usize);
+
+struct Connection {
+    origin: Origin,
+    is_proxy: bool,
+    /// Its requests that have not been answered in full.
+    open: usize,
+    /// When it is closed, if it has none by then.
+    idle_until: Instant,
+    since: Instant,
+    /// Dropping this closes it.
+    _keep: oneshot::Sender<()>,
+}
+
+struct Request {
+    origin: Origin,
+    /// `None` once its caller has gone.
+    connection: Option<ConnectionId>,
+    stage: Stage,
+    /// When its stage began, and when its caller last had all that there was or took some.
+    since: Instant,
+    moved: Instant,
+    load: Load,
+    charged: Option<Buffer>,
+    /// Its responses, and how much of the first has gone if its prefix has.
+    unsent: VecDeque<Bytes>,
+    sent: Option<usize>,
+    waker: Option<Waker>,
+}
+
+enum Stage {
+    Reading,
+    Waiting(Bytes),
+    /// The machine has it. It keeps its room even if its caller goes, since the machine isn't told.
+    Held,
+    /// The machine has given its last response.
+    Whole,
+    Cut(Refusal),
+}
+
+/// What a response's head is made from.
+pub struct First {
+    pub response: Bytes,
+    pub is_last: bool,
+    /// The body's length, if the machine has given all of it.
+    pub len: Option<usize>,
+}
+
+impl Ledger {
+    pub fn new(options: &Options, sockets: usize, node: Arc<mio::Waker>) -> Self {
+        let limits = options.limits;
+        Self {
+            limits,
+            round: options.round,
+            began: Instant::now(),
+            serial: 0,
+            connections: FxHashMap::default(),
+            most_connections: limits.public(sockets).connections,
+            requests: FxHashMap::default(),
+            load: Load::default(),
+            waiting: FairQueue::new(REQUESTS_EACH * limits.connections, MOST_WAITING),
+            charged: FxHashSet::default(),
+            heaviest: None,
+            shed: 0,
+            node,
+        }
+    }
+
+    pub fn set_sockets(&mut self, sockets: usize) {
+        self.most_connections = self.limits.public(sockets).connections;
+    }
+
+    pub fn count(&mut self, traffic: &mut Traffic) {
+        traffic.connections_shed += std::mem::take(&mut self.shed);
+        traffic.open_connections = self.connections.len() as u64;
+        traffic.open_requests = self.connections.values().map(|one| one.open as u64).sum();
+    }
+
+    pub fn count_shed(&mut self) {
+        self.shed += 1;
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.requests.values().any(|request| !request.unsent.is_empty())
+    }
+
+    pub fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    fn limit(&self) -> Load {
+        let connections = REQUESTS_EACH * self.limits.connections;
+        Load { connections, kept: 0, bytes: self.limits.public_bytes }
+    }
+
+    /// Enters a connection. The receiver ends when it is to be closed. A proxy's count as
+    /// different callers'.
+    pub fn connect(&mut self, origin: Option<Origin>) -> (ConnectionId, oneshot::Receiver<()>) {
+        self.serial += 1;
+        let (id, since, (_keep, closed)) =
+            (ConnectionId(self.serial), Instant::now(), oneshot::channel());
+        let (is_proxy, origin) = (origin.is_none(), origin.unwrap_or(Origin(self.serial)));
+        let idle_until = since + SLOW;
+        self.connections
+            .insert(id, Connection { origin, is_proxy, open: 0, idle_until, since, _keep });
+        let load = Load { connections: self.connections.len(), ..ONE };
+        let limit = Load { connections: self.most_connections, ..ONE };
+        if load.is_over(&limit) {
+            let holders = self.connections.iter().map(|(id, one)| Holder {
+                connection: *id,
+                origin: one.origin,
+                load: ONE,
+                is_asking: one.open > 0,
+                since: Awake(one.since - self.began),
+            });
+            for id in to_shed(holders.collect(), load, &limit) {
+                self.shed += 1;
+                self.disconnect(id);
+            }
+            tracing::warn!("the public port is full; closing connections of the heaviest users");
+        }
+        (id, closed)
+    }
+
+    pub fn disconnect(&mut self, id: ConnectionId) {
+        self.connections.remove(&id);
+    }
+
+    /// Enters a request whose head has come. Its caller must [`leave`](Self::leave) it.
+    pub fn begin(&mut self, connection: ConnectionId, origin: Origin) -> RequestId {
+        self.serial += 1;
+        let (id, now) = (RequestId(self.serial), Instant::now());
+        if let Some(connection) = self.connections.get_mut(&connection) {
+            (connection.open, connection.since) = (connection.open + 1, now);
+        }
+        let request = Request {
+            origin,
+            connection: Some(connection),
+            stage: Stage::Reading,
+            since: now,
+            moved: now,
+            load: ONE,
+            charged: None,
+            unsent: VecDeque::new(),
+            sent: None,
+            waker: None,
+        };
+        self.requests.insert(id, request);
+        self.load += ONE;
+        self.make_room();
+        id
+    }
+
+    /// Counts bytes that are held for a request.
+    pub fn charge(&mut self, id: RequestId, bytes: usize) {
+        if let Some(request) = self.requests.get_mut(&id).filter(|it| it.load.connections > 0) {
+            request.load.bytes += bytes;
+            self.load.bytes += bytes;
+            self.make_room();
+        }
+    }
+
+    /// Puts a whole request in line for the machine.
+    pub fn ask(&mut self, id: RequestId, bytes: Bytes) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        if let Stage::Reading = request.stage {
+            (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
+            if self.waiting.is_empty() {
+                self.node.wake().ok();
+            }
+            if let Some(displaced) = self.waiting.push(request.origin, id) {
+                self.cut(displaced, Refusal::TooFrequent);
+            }
+        }
+    }
+
+    pub fn next_request(&mut self) -> Option<Input> {
+        loop {
+            let (origin, id) = self.waiting.pop(|_| true)?;
+            let Some(request) = self.requests.get_mut(&id) else { continue };
+            let Stage::Waiting(bytes) = &mut request.stage else { continue };
+            let bytes = std::mem::take(bytes);
+            (request.stage, request.since) = (Stage::Held, Instant::now());
+            self.load.bytes -= std::mem::take(&mut request.load.bytes);
+            let crowded = self.is_crowded_to(origin);
+            return Some(Input::Request { request: id, origin, crowded, bytes });
+        }
+    }
+
+    fn is_crowded_to(&mut self, origin: Origin) -> bool {
+        let limit = self.limit();
+        if !self.load.is_crowded(&limit) {
+            return false;
+        }
+        self.heaviest.take_if(|(_, made)| made.elapsed() > RANKING_LIFE);
+        let all = self.requests.values().filter(|one| one.load.connections > 0);
+        let rank = || Heaviest::among(all.map(|one| (one.origin, one.load)), &limit);
+        self.heaviest.get_or_insert_with(|| (rank(), Instant::now())).0.has(origin)
+    }
+
+    /// Whether the machine's responses to it are still taken.
+    pub fn is_open(&self, id: RequestId) -> bool {
+        self.requests.get(&id).is_some_and(|request| matches!(request.stage, Stage::Held))
+    }
+
+    /// Counts a last response, which [`respond`](Self::respond) will be given when its turn comes.
+    pub fn expect(&mut self, id: RequestId, bytes: &Bytes) {
+        let buffer = (bytes.as_ptr().addr(), bytes.len());
+        if let Some(request) = self.requests.get_mut(&id).filter(|it| it.charged.is_none())
+            && self.charged.insert(buffer)
+        {
+            request.charged = Some(buffer);
+            self.charge(id, bytes.len());
+        }
+    }
+
+    /// Returns who is to be woken.
+    pub fn respond(&mut self, all: impl Iterator<Item = (RequestId, Bytes, bool)>) -> Vec<Waker> {
+        let (mut wakers, now) = (Vec::new(), Instant::now());
+        for (id, bytes, last) in all {
+            let is_held = |request: &&mut Request| matches!(request.stage, Stage::Held);
+            let Some(request) = self.requests.get_mut(&id).filter(is_held) else { continue };
+            if request.connection.is_none() {
+                last.then(|| self.remove(id));
+                continue;
+            }
+            if request.unsent.is_empty() {
+                request.moved = now;
+            }
+            if last {
+                (request.stage, request.since) = (Stage::Whole, now);
+            }
+            let len = if last { 0 } else { bytes.len() };
+            request.unsent.push_back(bytes);
+            wakers.extend(request.waker.take());
+            self.charge(id, len);
+        }
+        wakers
+    }
+
+    /// Waits for a request's first response, or for it to be refused.
+    pub fn poll_first(&mut self, id: RequestId, context: &Context) -> Poll<Result<First, Refusal>> {
+        let request = self.requests.get_mut(&id).expect("it is kept until its caller leaves");
+        let is_whole = matches!(request.stage, Stage::Whole);
+        match (&request.stage, request.unsent.front()) {
+            (Stage::Cut(why), _) => Poll::Ready(Err(*why)),
+            (_, Some(first)) => Poll::Ready(Ok(First {
+                response: first.clone(),
+                is_last: is_whole && request.unsent.len() == 1,
+                len: is_whole
+                    .then(|| request.unsent.iter().map(|it| prefix(0).len() + it.len()).sum()),
+            })),
+            (_, None) => request.wait(context),
+        }
+    }
+
+    /// Takes the next part of a response's body, with whether that ends it.
+    pub fn poll_body(
+        &mut self,
+        id: RequestId,
+        context: &Context,
+    ) -> Poll<Result<(Bytes, bool), Refusal>> {
+        let request = self.requests.get_mut(&id).expect("it is kept until its caller leaves");
+        match request.stage {
+            Stage::Cut(why) => Poll::Ready(Err(why)),
+            Stage::Held if request.unsent.is_empty() => request.wait(context),
+            _ => {
+                let chunk = request.take_chunk();
+                let is_end = request.unsent.is_empty() && matches!(request.stage, Stage::Whole);
+                Poll::Ready(Ok((chunk, is_end)))
+            }
+        }
+    }
+
+    /// The request's caller has had all of it, or has gone.
+    pub fn leave(&mut self, id: RequestId) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        if let Some(one) = request.connection.take().and_then(|it| self.connections.get_mut(&it)) {
+            let idle = if one.is_proxy { PROXY_IDLE } else { self.limits.kept_for };
+            (one.open, one.idle_until) = (one.open - 1, Instant::now() + idle);
+        }
+        match request.stage {
+            Stage::Held => (request.unsent, request.waker) = Default::default(),
+            _ => self.remove(id),
+        }
+    }
+
+    fn remove(&mut self, id: RequestId) {
+        if let Some(request) = self.requests.remove(&id) {
+            self.load -= request.load;
+            request.charged.map(|buffer| self.charged.remove(&buffer));
+        }
+    }
+
+    /// Ends a request early, and frees all that it holds.
+    fn cut(&mut self, id: RequestId, why: Refusal) {
+        let Some(request) = self.requests.get_mut(&id) else { return };
+        let Some(connection) = request.connection else { return self.remove(id) };
+        self.shed += 1;
+        self.load -= std::mem::take(&mut request.load);
+        request.charged.take().map(|buffer| self.charged.remove(&buffer));
+        request.stage = Stage::Cut(why);
+        request.waker.take().into_iter().for_each(Waker::wake);
+        // A caller that doesn't read will never be told. A proxy's other callers may be sound.
+        if !std::mem::take(&mut request.unsent).is_empty()
+            && self.connections.get(&connection).is_some_and(|one| !one.is_proxy)
+        {
+            self.disconnect(connection);
+        }
+    }
+
+    fn make_room(&mut self) {
+        let limit = self.limit();
+        if !self.load.is_over(&limit) {
+            return;
+        }
+        let mut held = std::collections::HashMap::<Origin, usize>::new();
+        let holders = self.requests.iter().filter(|(_, one)| one.load.connections > 0);
+        let holders = holders.map(|(id, one)| {
+            *held.entry(one.origin).or_default() += 1;
+            Holder {
+                connection: (*id, one.origin),
+                origin: one.origin,
+                load: one.load,
+                is_asking: one.connection.is_some() && !matches!(one.stage, Stage::Reading),
+                // The newest of equals goes first, since nothing has been done for it yet.
+                since: Awake(Duration::MAX - (one.since - self.began)),
+            }
+        });
+        for (id, origin) in to_shed(holders.collect(), self.load, &limit) {
+            self.cut(
+                id,
+                if held[&origin] > 1 { Refusal::TooFrequent } else { Refusal::Overloaded },
+            );
+        }
+        tracing::warn!("the public port is full; refusing requests of the heaviest users");
+    }
+
+    /// Ends what has had its time. Called about once a second.
+    pub fn sweep(&mut self, now: Instant) {
+        self.connections.retain(|_, one| one.open > 0 || now < one.idle_until);
+        let round = self.round;
+        let late = self.requests.iter().filter_map(|(id, request)| {
+            let (allowed, why) = match request.stage {
+                Stage::Reading => (SLOW, Refusal::TooSlow),
+                Stage::Waiting(_) => (patience(round), Refusal::Overloaded),
+                Stage::Held => (request_life(round), Refusal::Overloaded),
+                Stage::Whole => (download::LONGEST + UNREAD, Refusal::TooSlow),
+                Stage::Cut(_) => return None,
+            };
+            let is_unread = !request.unsent.is_empty() && now - request.moved > UNREAD;
+            (is_unread || now - request.since > allowed).then_some((*id, why))
+        });
+        Vec::from_iter(late).into_iter().for_each(|(id, why)| self.cut(id, why));
+    }
+}
+
+impl Request {
+    fn wait<T>(&mut self, context: &Context) -> Poll<T> {
+        self.waker = Some(context.waker().clone());
+        Poll::Pending
+    }
+
+    /// A copy, so that a caller that stops reading keeps no long response alive.
+    fn take_chunk(&mut self) -> Bytes {
+        self.moved = Instant::now();
+        let mut chunk = Vec::new();
+        while let Some(response) = self.unsent.front().filter(|_| chunk.len() < CHUNK) {
+            let rest = &response[self.sent.unwrap_or(0)..];
+            let part = &rest[..rest.len().min(CHUNK - chunk.len())];
+            chunk.reserve(prefix(0).len() + part.len());
+            if self.sent.is_none() {
+                chunk.put_slice(&prefix(response.len()));
+            }
+            chunk.put_slice(part);
+            self.sent = (part.len() < rest.len()).then(|| self.sent.unwrap_or(0) + part.len());
+            self.unsent.pop_front_if(|_| self.sent.is_none());
+        }
+        chunk.into()
+    }
+}
