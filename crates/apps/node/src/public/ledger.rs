@@ -53,6 +53,9 @@ pub struct Ledger {
     /// Long responses that some request is charged for. A machine gives many callers the same bytes.
     charged: FxHashSet<Buffer>,
     heaviest: Option<(Heaviest, Instant)>,
+    /// The bytes that may still be sent, and the responses that wait for more.
+    budget: u64,
+    starved: Vec<RequestId>,
     shed: u64,
     node: Arc<mio::Waker>,
 }
@@ -121,6 +124,8 @@ impl Ledger {
             waiting: FairQueue::new(REQUESTS_EACH * limits.connections, MOST_WAITING),
             charged: FxHashSet::default(),
             heaviest: None,
+            budget: 0,
+            starved: Vec::new(),
             shed: 0,
             node,
         }
@@ -128,6 +133,14 @@ impl Ledger {
 
     pub fn set_sockets(&mut self, sockets: usize) {
         self.most_connections = self.limits.public(sockets).connections;
+        self.shed_connections();
+    }
+
+    /// Sets what the bandwidth cap leaves for responses. Returns who is to be woken.
+    pub fn set_budget(&mut self, bytes: u64) -> Vec<Waker> {
+        self.budget = bytes;
+        let starved = self.starved.drain(..if bytes > 0 { self.starved.len() } else { 0 });
+        starved.filter_map(|id| self.requests.get_mut(&id)?.waker.take()).collect()
     }
 
     pub fn count(&mut self, traffic: &mut Traffic) {
@@ -163,6 +176,11 @@ impl Ledger {
         let idle_until = since + SLOW;
         self.connections
             .insert(id, Connection { origin, is_proxy, open: 0, idle_until, since, _keep });
+        self.shed_connections();
+        (id, closed)
+    }
+
+    fn shed_connections(&mut self) {
         let load = Load { connections: self.connections.len(), ..ONE };
         let limit = Load { connections: self.most_connections, ..ONE };
         if load.is_over(&limit) {
@@ -179,7 +197,6 @@ impl Ledger {
             }
             tracing::warn!("the public port is full; closing connections of the heaviest users");
         }
-        (id, closed)
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
@@ -324,8 +341,14 @@ impl Ledger {
         match request.stage {
             Stage::Cut(why) => Poll::Ready(Err(why)),
             Stage::Held if request.unsent.is_empty() => request.wait(context),
+            _ if self.budget == 0 => {
+                request.waker.is_none().then(|| self.starved.push(id));
+                self.node.wake().ok();
+                request.wait(context)
+            }
             _ => {
                 let chunk = request.take_chunk();
+                self.budget = self.budget.saturating_sub(chunk.len() as u64);
                 let is_end = request.unsent.is_empty() && matches!(request.stage, Stage::Whole);
                 Poll::Ready(Ok((chunk, is_end)))
             }

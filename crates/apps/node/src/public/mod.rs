@@ -102,8 +102,7 @@ impl Public {
     /// How long until it has work that no event will announce.
     pub fn idle_for(&self, net: &Net) -> Duration {
         match self.held.wakes_at(&net.shaper) {
-            _ if !net.may_send() => Duration::MAX,
-            _ if self.has_more => Duration::ZERO,
+            _ if self.has_more && net.may_send() => Duration::ZERO,
             Some(at) => at.saturating_sub(net.line_time()),
             None => Duration::MAX,
         }
@@ -124,9 +123,8 @@ impl Public {
             return;
         }
         let (mut ledger, now) = (lock(&self.ledger), net.line_time());
-        while net.may_send()
-            && let Some((request, bytes)) =
-                self.held.pop(|(request, _)| ledger.is_open(*request), &mut net.shaper, now)
+        while let Some((request, bytes)) =
+            self.held.pop(|(request, _)| ledger.is_open(*request), &mut net.shaper, now)
         {
             self.responses.push((request, bytes, true));
         }
@@ -146,5 +144,8 @@ impl Public {
         net.inputs.extend(std::iter::from_fn(|| ledger.next_request()).take(most));
         net.traffic.requests += (net.inputs.len() - before) as u64;
         self.has_more = ledger.has_waiting();
+        let wakers = ledger.set_budget(net.cap.left(&net.traffic));
+        drop(ledger);
+        wakers.into_iter().for_each(std::task::Waker::wake);
     }
 }

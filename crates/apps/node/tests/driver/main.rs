@@ -187,8 +187,8 @@ fn phone_at(host: u8) -> Probe {
 }
 
 fn upload(text: &str) -> Bytes {
-    let (batch, stamp, packet) = (Default::default(), Default::default(), text.to_owned().into());
-    codec::encode(&Request::Submit(Upload { batch, parts: 1, stamp, kind: TryKind::Own, packet }))
+    let (batch, packet) = (Default::default(), text.to_owned().into());
+    codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet }))
 }
 
 /// Passes `near`'s bytes to `far` and back, the latter 2,000 at a time with this `pause`.

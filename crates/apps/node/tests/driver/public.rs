@@ -90,6 +90,16 @@ fn addresses_take_turns_at_a_machine_that_has_fallen_behind() {
 }
 
 #[test]
+fn a_long_response_keeps_to_the_bandwidth_cap() {
+    let server = Probe::start(Options { bandwidth: Some(200_000), ..gateway() });
+    server.node.with(|echo, _| echo.answer = Some(vec![1; 500_000].into())).unwrap();
+    let (phone, began) = (phone_at(2), std::time::Instant::now());
+    phone.call(1, &server.site(), Own, "?");
+    assert_eq!(phone.replies().len(), 1);
+    assert!(began.elapsed().as_secs_f64() > 1.5);
+}
+
+#[test]
 fn a_closing_port_takes_no_new_caller_and_answers_those_that_it_has() {
     let (server, phone, idle) = (Probe::start(gateway()), phone_at(2), phone_at(3));
     idle.assert_served(&server.site(), ONE);
