@@ -4,6 +4,7 @@
 //! Each `add_` function places one server and starts it. `open` is given the role's usual
 //! configuration at every start, and returns the shipped machine or anything wrapped round it.
 
+mod callers;
 mod charters;
 mod desk;
 mod lies;
@@ -17,6 +18,7 @@ use lanternwire_protocol::{Address, GatewayCertificate, Identity, Network, Signe
 use lanternwire_world::{Handle, Place, World};
 use rand::SeedableRng;
 
+pub use callers::{Call, Caller, junk_packet, upload_of};
 pub use charters::{newcomer, ratify};
 pub use desk::{Desk, Tips, add_desk, add_later_desk};
 pub use lies::{Lies, Lying};

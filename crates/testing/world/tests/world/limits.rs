@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 
-use lanternwire_machine::{
+use lanternwire_machine::{Connection, Site, 
     Action, Address, Bytes, CallId, Duration, Input, Io, Machine, NodeId, Peer,
 };
 use lanternwire_protocol::wire::Message;
@@ -71,7 +71,8 @@ impl Net {
         let calls = self.calls..self.calls + count;
         self.calls = calls.end;
         let call = |_: &mut _, io: &mut Io| {
-            calls.for_each(|call| io.call(CallId(call), port(), vec![0; len].into()));
+            let site = || Site::pinned(port(), IDS[1]);
+ calls.for_each(|call| io.call(CallId(call), site(), Connection::Own, vec![0; len].into()));
         };
         self.world.with(self.crowd, call);
     }
