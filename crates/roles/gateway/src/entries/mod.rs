@@ -206,7 +206,8 @@ impl Entries {
         while let Some((origin, (caller, wish, until))) = held.pop(|_| true) {
             match self.serve((caller, until), &wish, cx) {
                 Ok(Served::Finished | Served::Open) => {}
-                Ok(Served::NotYet) if cx.io.now.steady >= until => {
+                // The next look may be as much later.
+                Ok(Served::NotYet) if cx.io.now.steady + cx.schedule().knock_gap() >= until => {
                     cx.decline(caller.request, Decline::Unknown)
                 }
                 Ok(Served::NotYet) => _ = self.held.push(origin, (caller, wish, until)),

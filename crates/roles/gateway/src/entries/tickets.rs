@@ -3,7 +3,7 @@
 //! A request is held only briefly, and a slow batch takes longer. Its ticket then stays, and keeps what
 //! comes for it. So a caller that comes back to this gateway costs the entry's line nothing more.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use lanternwire_machine::{Action, Bytes, RequestId, Rng, Steady};
 use lanternwire_protocol::wire::Decline;
@@ -25,10 +25,10 @@ pub struct Tickets {
     /// How many are not over, and how many of those have a request.
     live: usize,
     attended: usize,
-    /// When each request is to end, with its place in `all`. Nearly the soonest first.
+    /// When each request is to end, with its place in `all`. The soonest first.
     deadlines: VecDeque<(Steady, usize)>,
-    /// The places of those whose requests have ended, by their packets. Never iterated.
-    unattended: std::collections::HashMap<Digest, usize>,
+    /// The packets and places of those whose requests have ended.
+    unattended: BTreeSet<(Digest, usize)>,
 }
 
 struct Open {
@@ -62,8 +62,14 @@ impl Tickets {
         let (at, unsent) = (self.all.len(), Vec::new());
         self.all.push(Some(Open { request, packet, part, bytes_left, unsent, is_answered: false }));
         (self.live, self.attended) = (self.live + 1, self.attended + 1);
-        self.deadlines.push_back((until, at));
+        self.set_deadline(until, at);
         self.first.wrapping_add(at as u32)
+    }
+
+    /// A request that has waited for the entry's word is due before those that came after it.
+    fn set_deadline(&mut self, until: Steady, at: usize) {
+        let sooner = self.deadlines.partition_point(|(other, _)| *other <= until);
+        self.deadlines.insert(sooner, (until, at));
     }
 
     /// Gives a request the ticket that an earlier one has left, and what that has kept. `None` if there
@@ -74,11 +80,12 @@ impl Tickets {
         packet: &Digest,
         cx: &mut Cx,
     ) -> Option<bool> {
-        let at = self.unattended.remove(packet)?;
+        let (_, at) =
+            self.unattended.extract_if((*packet, 0)..=(*packet, usize::MAX), |_| true).next()?;
         let open = self.all[at].as_mut()?;
         let (unsent, is_answered) = (std::mem::take(&mut open.unsent), open.is_answered);
         (open.request, self.attended) = (Some(request), self.attended + 1);
-        self.deadlines.push_back((until, at));
+        self.set_deadline(until, at);
         let count = unsent.len();
         for (number, bytes) in (1..).zip(unsent) {
             cx.io.actions.push(Action::Respond {
@@ -146,7 +153,7 @@ impl Tickets {
                 && let Some(request) = open.request.take()
             {
                 self.attended -= 1;
-                self.unattended.insert(open.packet, at);
+                self.unattended.insert((open.packet, at));
                 cx.decline(request, Decline::Pending);
             }
         }
