@@ -19,7 +19,7 @@ struct Log {
     heard: Vec<Response>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy)]
 pub struct Call(Handle<Caller>, CallId);
 
 /// Added to a call's id for each request that follows it up.

@@ -13,7 +13,7 @@ use lanternwire_rig::{add_authority, newcomer, ratify};
 use lanternwire_witness::Witness;
 use lanternwire_world::{Handle, Place};
 
-use crate::rig::{Phone, Rig, params};
+use crate::rig::{Phone, Rig, params, petition};
 
 fn rig() -> Rig {
     Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, lanes: 3, ..params() }, 10)
@@ -26,9 +26,8 @@ pub fn amend(rig: &mut Rig, phone: Handle<Phone>, edit: impl FnOnce(&mut Proposa
     edit(&mut proposal);
     let Rig { world, coalition, .. } = rig;
     let change = ratify(&coalition.network, &base, proposal, &coalition.authorities, world.rng());
-    let bytes = codec::encode(&Request::Change(Box::new(change)));
-    let to = base.seats[1].body.witness_address.public();
-    world.with(phone, |_, io| io.call(CallId(u64::MAX - base.epoch.0), to, bytes));
+    let call = (CallId(u64::MAX - base.epoch.0), base.seats[1].body.witness_site());
+    petition(world, phone, call, &Request::Change(Box::new(change)));
     rig.until(60, "the charter comes in", |rig| {
         rig.roster(phone).charter() != base.charter() || rig.phone(phone).phones.refuses().is_some()
     });

@@ -92,7 +92,6 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
         }
     }
     assert_eq!(paths.len(), 120);
-    // A phone whose three doors are all dead misses that slot.
     let longest = |one: &Vec<_>| {
         paths
             .values()

@@ -12,7 +12,7 @@ use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Finding, Group, Order, Params, Round, Verdict, codec};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
-use crate::rig::{Phone, Rig, params};
+use crate::rig::{Phone, Rig, params, place_asked};
 
 const OFFENCE: Round = Round(20);
 
@@ -283,26 +283,22 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
         rig.until(20, "round 18", |rig| rig.world.elapsed() >= rig.params.rounds(18));
         let seen = Rc::new(RefCell::new(BTreeMap::<Node, Vec<_>>::new()));
         let (log, round) = (seen.clone(), rig.params.round().as_millis());
-        let witnesses: Vec<_> = rig.witnesses.iter().map(|id| rig.node(*id)).collect();
-        let door = rig.node(rig.relays[cheat]);
-        // The round in which each connection was made.
-        let made = Rc::new(RefCell::new(BTreeMap::new()));
-        let noted = made.clone();
         rig.world.watch(move |passing| {
-            if let (Via::Request(id), Ok(Request::Hello { .. })) =
-                (passing.via, codec::decode(passing.bytes))
-            {
-                noted
-                    .borrow_mut()
-                    .entry(id)
-                    .or_insert((passing.from, passing.at.as_millis() / round));
+            if let (Via::Request(_), Ok(request)) = (passing.via, codec::decode(passing.bytes)) {
+                let batch =
+                    if let Request::Submit(one) = &request { Some(one.batch) } else { None };
+                let is_for_witness = matches!(
+                    request,
+                    Request::Show(_)
+                        | Request::Trail(_)
+                        | Request::Inquire(_)
+                        | Request::Verdict(_)
+                        | Request::Proof(_)
+                );
+                let call =
+                    (passing.at.as_millis() / round, is_for_witness, (passing.bytes.len(), batch));
+                log.borrow_mut().entry(passing.from).or_default().push(call);
             }
-            let batch = match codec::decode(passing.bytes) {
-                Ok(Request::Submit { batch, .. }) => Some(batch),
-                _ => None,
-            };
-            let call = (passing.at.as_millis() / round, passing.to, (passing.bytes.len(), batch));
-            log.borrow_mut().entry(passing.from).or_default().push(call);
             Fate::Pass
         });
         rig.send(phones[0], &"tip ".repeat(2000));
@@ -314,7 +310,7 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             let (seen, pair) = (seen.borrow(), [a, b]);
             let [(shown_a, a), (shown_b, b)] = pair.map(|n| {
                 let calls = seen[&phones[n].0].iter().copied();
-                calls.partition::<Vec<_>, _>(|(_, to, _)| witnesses.contains(to))
+                calls.partition::<Vec<_>, _>(|(_, is_for_witness, _)| *is_for_witness)
             });
             // A failed batch's phones each show a random witness its verdict, and ask one for its trail.
             let [failed_a, failed_b] = pair.map(|n| {
@@ -327,20 +323,9 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             for (one, other) in shown_a.iter().zip(&shown_b).filter(|_| failed_a == failed_b) {
                 assert!(one.2 == other.2 && one.0.abs_diff(other.0) <= 4, "{one:?} and {other:?}");
             }
-            // A door is drawn at random, so calls are compared by their lengths and their batches.
-            // A hello that the cheat's door leaves without an upload is the luck of that draw.
-            // So is a moment that comes before the last answer, and leaves no call on which to guess.
-            let in_round = |calls: &[(u128, Node, (usize, Option<_>))], round| {
-                let is_new = made
-                    .borrow()
-                    .values()
-                    .any(|it| pair.map(|n| (phones[n].0, round)).contains(it));
-                let mut calls = calls.iter().filter(|call| call.0 == round);
-                if is_new {
-                    return Vec::from_iter(calls.next_back().map(|call| (0, call.2.1)));
-                }
-                let has_served = calls.clone().any(|call| call.1 == door && call.2.1.is_some());
-                Vec::from_iter(calls.filter(|call| has_served || call.1 != door).map(|call| call.2))
+            // A seat is drawn at random, so calls are compared by their lengths and their batches.
+            let in_round = |calls: &[(u128, bool, (usize, Option<_>))], round| {
+                Vec::from_iter(calls.iter().filter(|call| call.0 == round).map(|call| call.2))
             };
             (18..58).filter(|round| in_round(&a, *round) != in_round(&b, *round)).count()
         };
@@ -377,13 +362,13 @@ fn a_complaint_does_not_ride_past_a_cascade_that_witnesses_list_as_closed() {
 }
 
 #[test]
-fn a_complaint_that_doors_shut_out_waits_for_a_slot_that_they_let_in() {
+fn a_complaint_that_gateways_shut_out_waits_for_a_slot_that_they_let_in() {
     let mut rig = harmed_once(0, Behaviour::AckThenDrop);
     let phone = rig.phones(1);
     rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|slot, _| slot.round.0 % 2 == 0));
-    rig.lie(move |_, request| match request.asks_place() {
-        Some((_, round)) if round.0 % 2 == 0 => {
+    rig.lie(move |_, request| match place_asked(request) {
+        Some(round) if round.0 % 2 == 0 => {
             Some(Response::Declined(Decline::Closed, Status::default()))
         }
         _ => None,

@@ -48,7 +48,7 @@ fn a_phones_data_and_computing() {
         for (kind, up, down) in calls.take().into_values() {
             println!("  {kind}: {up} bytes up, {down} down");
         }
-        rig.world.with(crowd, |crowd, _| crowd.events.clear());
+        rig.world.with(crowd, |crowd, _| (crowd.events, crowd.calls) = Default::default());
     };
     rig.connect(phone);
     report(&mut rig, "first start");

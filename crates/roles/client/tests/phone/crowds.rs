@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_protocol::wire::{Message, Question, Request};
 use lanternwire_protocol::{bulk, codec};
 use lanternwire_world::{Fate, Handle, Passing, Via};
 
@@ -39,6 +39,10 @@ fn requests(
     (phones, count.get())
 }
 
+fn asks_for_trail(request: &Request) -> bool {
+    matches!(request, Request::Trail(_) | Request::Ask { question: Question::Trail, .. })
+}
+
 #[test]
 fn each_phone_of_a_crowd_searches_a_small_stalled_batch_itself() {
     let mut rig = Rig::new(params(), 5);
@@ -48,7 +52,7 @@ fn each_phone_of_a_crowd_searches_a_small_stalled_batch_itself() {
             && holds_crowd
             && matches!(bulk::decode(passing.bytes), Ok(Message::Batch(_)))
     };
-    let (phones, searches) = requests(&mut rig, is_batch, |one| matches!(one, Request::Trail(_)));
+    let (phones, searches) = requests(&mut rig, is_batch, asks_for_trail);
     let has_failed = |one: &Event| matches!(one, Event::Ended { ending: Ending::Batch(_), .. });
     assert_eq!(rig.phone(phones).count(has_failed), CROWD);
     assert!(searches >= CROWD, "{searches}");
@@ -61,6 +65,6 @@ fn each_phone_of_a_crowd_checks_the_exit_of_a_small_batch_whose_slice_failed() {
     rig.world.kill(early);
     rig.run(20);
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
-    let (_, checks) = requests(&mut rig, |_| false, |one| matches!(one, Request::Trail(_)));
+    let (_, checks) = requests(&mut rig, |_| false, asks_for_trail);
     assert_eq!(checks, CROWD, "each asks the entry");
 }

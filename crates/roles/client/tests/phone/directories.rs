@@ -4,31 +4,30 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
-use lanternwire_protocol::wire::{Decline, Request, Response, Status};
+use lanternwire_machine::Connection;
+use lanternwire_protocol::wire::{Decline, Present, Request, Response, Status};
 use lanternwire_protocol::{Delta, Epoch, Params, Places, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
 use crate::rig::{Phone, Rig, params};
+use crate::seats::home_of;
 
 #[derive(Default)]
 struct Seen {
     deltas: Vec<Delta>,
-    stale_hellos: usize,
-    fetches: usize,
+    stale_uploads: usize,
 }
 
 fn watch(rig: &mut Rig, phone: Handle<Phone>) -> Rc<RefCell<Seen>> {
     let seen = Rc::new(RefCell::new(Seen::default()));
     let log = seen.clone();
+    rig.world.with(phone, |one, _| one.calls.clear());
     rig.world.watch(move |passing| {
         let seen = &mut *log.borrow_mut();
-        match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
-            (Via::Request(_), Ok(Request::Directory(_) | Request::DirectoryAfter(_)), _) => {
-                seen.fetches += usize::from(passing.from == phone.0);
-            }
-            (Via::Response(_), _, Ok(response)) if passing.to == phone.0 => match response {
+        match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Response(_), Ok(response)) if passing.to == phone.0 => match response {
                 Response::Delta(delta) => seen.deltas.push(*delta),
-                Response::Declined(Decline::WrongEpoch, _) => seen.stale_hellos += 1,
+                Response::Declined(Decline::WrongEpoch, _) => seen.stale_uploads += 1,
                 _ => {}
             },
             _ => {}
@@ -36,6 +35,15 @@ fn watch(rig: &mut Rig, phone: Handle<Phone>) -> Rc<RefCell<Seen>> {
         Fate::Pass
     });
     seen
+}
+
+/// The connections that it has made only to ask for a directory, since [`watch`].
+fn fetches(rig: &Rig, phone: Handle<Phone>) -> usize {
+    let own = rig.phone(phone).calls.iter().filter(|it| !matches!(it.1, Connection::Shared(_)));
+    own.filter(|it| {
+        matches!(codec::decode(&it.2), Ok(Request::Directory(_) | Request::DirectoryAfter(_)))
+    })
+    .count()
 }
 
 fn set_awake(rig: &mut Rig, phone: Handle<Phone>, awake: bool) {
@@ -53,7 +61,7 @@ fn an_awake_phone_is_sent_each_draw_once_and_makes_no_connection_for_it() {
     let seen = watch(&mut rig, phone);
     rig.until(130, "epoch 5", |rig| rig.roster(phone).epoch == Epoch(5));
     let seen = seen.borrow();
-    assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (4, 0, 0));
+    assert_eq!((seen.deltas.len(), seen.stale_uploads, fetches(&rig, phone)), (4, 0, 0));
     for delta in &seen.deltas {
         assert!(delta.places.iter().all(|places| matches!(places, Places::Rekeyed { .. })));
         assert!(codec::encode(delta).len() < 550 + 35 * 10);
@@ -93,41 +101,44 @@ fn each_phone_of_a_crowd_that_slept_through_draws_is_sent_one_delta_on_its_first
         set_awake(&mut rig, crowd, true);
         rig.run(10);
         let (seen, phones) = (seen.borrow(), phones as usize);
-        assert_eq!((seen.deltas.len(), seen.stale_hellos, seen.fetches), (phones, 0, 0));
+        assert_eq!((seen.deltas.len(), seen.stale_uploads, fetches(&rig, crowd)), (phones, 0, 0));
         let waits = &rig.phone(crowd).waits()[before..];
         assert!(waits.len() >= 2 * phones && waits.iter().all(|one| *one < rig.params.rounds(2)));
     }
 }
 
 #[test]
-fn a_door_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
-    // Two liars among five doors have both calls of one slot in five, if one is the phone's home.
-    for (forges, liars, lost) in [(false, 1, 0), (true, 1, 0), (false, 2, 200), (true, 2, 200)] {
-        let mut rig = Rig::new(params(), 5);
+fn a_seat_that_claims_or_forges_a_newer_epoch_costs_only_its_turn() {
+    for (forges, liars) in [(false, 1), (true, 1), (false, 2), (true, 2)] {
+        let mut rig = Rig::seated(params(), 5, 5);
         let phone = rig.phones(1);
-        let (roster, liars) = (rig.roster(phone), rig.relays[..liars].to_vec());
+        rig.run(2);
+        let (roster, home) = (rig.roster(phone), home_of(&rig, phone));
+        let others = rig.witnesses.iter().copied().filter(|id| *id != home);
+        let liars = Vec::from_iter([home].into_iter().chain(others).take(liars));
         let mut forged = Delta::between(&roster, roster.certified());
-        forged.rest.directory.epoch = roster.epoch + 1;
-        let status = Status { epoch: roster.epoch + 1, ..Status::default() };
-        let lie = match forges {
-            true => Response::Delta(Box::new(forged)),
-            false => Response::Declined(Decline::WrongEpoch, status),
-        };
-        rig.lie(move |node, request| {
-            (liars.contains(&node) && request.asks_place().is_some()).then(|| lie.clone())
+        let epoch = roster.epoch + 1;
+        forged.rest.directory.epoch = epoch;
+        let status = Status { epoch, ..Status::default() };
+        rig.lie(move |node, request| match request {
+            _ if !liars.contains(&node) => None,
+            Request::Offer { .. } => {
+                Some(Response::Present(Box::new(Present { status, epoch, ..Present::default() })))
+            }
+            Request::DirectoryAfter(_) if forges => Some(Response::Delta(Box::new(forged.clone()))),
+            Request::DirectoryAfter(_) => Some(Response::Declined(Decline::WrongEpoch, status)),
+            _ => None,
         });
-        let seen = watch(&mut rig, phone);
+        watch(&mut rig, phone);
         rig.run(800);
-        assert!(
-            rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 798 - lost
-        );
-        assert!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))) <= lost);
-        assert_eq!((rig.roster(phone).epoch, seen.borrow().fetches), (roster.epoch, 0));
+        assert!(rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) >= 798);
+        assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+        assert_eq!((rig.roster(phone).epoch, fetches(&rig, phone)), (roster.epoch, 0));
     }
 }
 
 #[test]
-fn a_phone_whose_every_door_has_gone_finds_the_network_again() {
+fn a_phone_whose_every_relay_has_gone_finds_the_network_again() {
     let mut rig = Rig::new(terms_of(30), 10);
     let spare = rig.relays[5..].iter().map(|id| rig.node(*id)).collect::<Vec<_>>();
     spare.iter().for_each(|node| rig.world.kill(*node));

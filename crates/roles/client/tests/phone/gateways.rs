@@ -1,4 +1,4 @@
-//! Doors that are shut, swallow packets, keep answers or are full, and answers that are late.
+//! Gateways that are shut, swallow packets, keep answers or are full, and answers that are late.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -6,27 +6,29 @@ use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event, State};
 use lanternwire_machine::{Duration, NodeId};
-use lanternwire_protocol::wire::{Decline, Message, Request, Response, Shown, Status};
-use lanternwire_protocol::{HOPS, Params, Placard, Round, Says, Signed, Token, codec};
+use lanternwire_protocol::wire::{
+    Decline, Message, Present, Question, Request, Response, Status, Upload,
+};
+use lanternwire_protocol::{HOPS, Params, Placard, Round, Says, Signed, ToGateway, Token, codec};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
-use crate::rig::{ME, Phone, Rig, params};
+use crate::rig::{ME, Phone, Rig, params, place_asked};
 
 #[derive(Default)]
 struct Calls {
-    /// The round that each hello named.
-    hellos: Vec<Round>,
+    /// The round that each request for a placard named.
+    offers: Vec<Round>,
     uploads: u32,
     collects: u32,
     inquiries: u32,
-    /// Those for a verdict that show no receipt, as go to an entry.
+    /// Those that are for an entry's verdict.
     questions: u32,
     /// When the first of each was sent to a phone.
     answer_at: Option<Duration>,
     verdict_at: Option<Duration>,
 }
 
-/// What a watcher sees go to a door or come from it.
+/// What a watcher sees go to a seat or come from it.
 enum Seen<'a> {
     Request(&'a Request),
     Response(&'a Response),
@@ -62,11 +64,11 @@ fn slots(
         match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
             (Via::Request(_), Ok(request), _) => {
                 match request {
-                    Request::Hello { round, .. } => calls.hellos.push(round),
-                    Request::Submit { .. } => calls.uploads += 1,
+                    Request::Offer { round, .. } => calls.offers.push(round),
+                    Request::Submit(_) => calls.uploads += 1,
                     Request::Collect { .. } => calls.collects += 1,
                     Request::Inquire(_) => calls.inquiries += 1,
-                    Request::Verdict(_) => calls.questions += 1,
+                    Request::Ask { question: Question::Verdict, .. } => calls.questions += 1,
                     _ => {}
                 }
                 fate(passing.to, Seen::Request(&request))
@@ -95,13 +97,13 @@ fn slots(
     (phones, calls.take())
 }
 
-/// One cascade with rounds of 4 s, and its doors from the entry on.
-fn cascade() -> (Rig, [NodeId; HOPS]) {
-    let mut rig = Rig::new(Params { round_ms: 4000, ..params() }, 5);
+/// One cascade with rounds of 4 s, and five seats' gateways.
+fn cascade() -> (Rig, Vec<NodeId>) {
+    let mut rig = Rig::seated(Params { round_ms: 4000, ..params() }, 5, 5);
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
-    let doors = rig.roster(phone).cascades[0].each_ref().map(|relay| relay.id);
-    (rig, doors)
+    let seats = rig.witnesses.clone();
+    (rig, seats)
 }
 
 /// The batches in which packets were answered, and how many were.
@@ -114,39 +116,39 @@ fn answered(phones: &Phone) -> (usize, usize) {
 }
 
 #[test]
-fn a_packet_costs_one_connection_and_the_five_doors_share_them() {
-    let (mut rig, doors) = cascade();
+fn a_packet_costs_two_requests_and_the_five_seats_share_them() {
+    let (mut rig, seats) = cascade();
     let (phones, calls) = one_slot(&mut rig, 500, |_, _| Fate::Pass);
     assert_eq!(answered(rig.phone(phones)), (1, 500));
     assert_eq!(
-        (calls.hellos.len(), calls.uploads, calls.collects, calls.inquiries),
+        (calls.offers.len(), calls.uploads, calls.collects, calls.inquiries),
         (500, 500, 0, 0)
     );
-    for door in doors {
-        let taken = rig.world.status(rig.node(door))["door_packets"].as_u64().unwrap();
+    for seat in seats {
+        let taken = rig.world.status(rig.node(seat))["gateway_packets"].as_u64().unwrap();
         assert!((70..130).contains(&taken), "{taken}");
     }
 }
 
 #[test]
-fn a_shut_door_costs_one_more_call_and_no_upload() {
+fn a_shut_seat_costs_one_more_call_and_no_upload() {
     for (shut, why) in [(0, Decline::Closed), (3, Decline::Busy)] {
-        let (mut rig, doors) = cascade();
-        rig.lie(move |door, request| {
-            let shut = door == doors[shut] && request.asks_place().is_some();
+        let (mut rig, seats) = cascade();
+        rig.lie(move |seat, request| {
+            let shut = seat == seats[shut] && place_asked(request).is_some();
             shut.then_some(Response::Declined(why, Status::default()))
         });
         let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
         assert_eq!((answered(rig.phone(phones)), calls.uploads), ((1, 50), 50));
-        assert!((53..70).contains(&calls.hellos.len()), "{}", calls.hellos.len());
+        assert!((53..70).contains(&calls.offers.len()), "{}", calls.offers.len());
     }
 }
 
 #[test]
-fn two_shut_doors_keep_no_phone_from_its_cohorts_batch() {
-    let (mut rig, doors) = cascade();
-    rig.lie(move |door, request| {
-        let shut = doors[..2].contains(&door) && request.asks_place().is_some();
+fn two_shut_seats_keep_no_phone_from_its_cohorts_batch() {
+    let (mut rig, seats) = cascade();
+    rig.lie(move |seat, request| {
+        let shut = seats[..2].contains(&seat) && place_asked(request).is_some();
         shut.then_some(Response::Declined(Decline::Closed, Status::default()))
     });
     let (phones, calls) = one_slot(&mut rig, 50, |_, _| Fate::Pass);
@@ -154,17 +156,16 @@ fn two_shut_doors_keep_no_phone_from_its_cohorts_batch() {
 }
 
 #[test]
-fn a_door_that_is_silent_or_swallows_or_forges_the_token_costs_only_its_turn() {
+fn a_seat_that_is_silent_or_swallows_or_forges_the_token_costs_only_its_turn() {
     for trick in 0..3 {
-        let (mut rig, doors) = cascade();
-        let cheat = rig.node(doors[2]);
-        rig.lie(move |door, request| {
-            let forges =
-                trick == 2 && door == doors[2] && matches!(request, Request::Submit { .. });
+        let (mut rig, seats) = cascade();
+        let cheat = rig.node(seats[2]);
+        rig.lie(move |seat, request| {
+            let forges = trick == 2 && seat == seats[2] && matches!(request, Request::Submit(_));
             forges.then_some(Response::Taken(Token::default()))
         });
-        let (phones, calls) = one_slot(&mut rig, 200, move |door, seen| match (trick, seen) {
-            (0, Seen::Request(_)) | (1, Seen::Request(Request::Submit { .. })) if door == cheat => {
+        let (phones, calls) = one_slot(&mut rig, 200, move |seat, seen| match (trick, seen) {
+            (0, Seen::Request(_)) | (1, Seen::Request(Request::Submit(_))) if seat == cheat => {
                 Fate::Lose
             }
             _ => Fate::Pass,
@@ -179,12 +180,12 @@ fn a_door_that_is_silent_or_swallows_or_forges_the_token_costs_only_its_turn() {
 }
 
 #[test]
-fn an_answer_that_doors_keep_is_collected_at_another_without_a_complaint() {
-    let (mut rig, doors) = cascade();
-    let cheats = [rig.node(doors[0]), rig.node(doors[3])];
-    let (phones, calls) = one_slot(&mut rig, 100, move |door, seen| match seen {
-        Seen::Response(Response::Accepted(_)) if door == cheats[0] => Fate::Lose,
-        Seen::Response(Response::Answered(_)) if cheats.contains(&door) => Fate::Lose,
+fn an_answer_that_seats_keep_is_collected_at_another_without_a_complaint() {
+    let (mut rig, seats) = cascade();
+    let cheats = [rig.node(seats[0]), rig.node(seats[3])];
+    let (phones, calls) = one_slot(&mut rig, 100, move |seat, seen| match seen {
+        Seen::Response(Response::Accepted(_)) if seat == cheats[0] => Fate::Lose,
+        Seen::Response(Response::Answered(_)) if cheats.contains(&seat) => Fate::Lose,
         _ => Fate::Pass,
     });
     assert_eq!(answered(rig.phone(phones)), (1, 100));
@@ -193,21 +194,21 @@ fn an_answer_that_doors_keep_is_collected_at_another_without_a_complaint() {
 }
 
 #[test]
-fn a_phone_complains_only_once_three_doors_have_failed_it_and_uploads_no_more() {
+fn a_phone_complains_only_once_three_seats_have_failed_it_and_uploads_no_more() {
     let (mut rig, _) = cascade();
     let (asked, mut first) = (Rc::new(RefCell::new(BTreeSet::new())), None);
     let seen_at = asked.clone();
-    let (phone, calls) = one_slot(&mut rig, 1, move |door, seen| match seen {
+    let (phone, calls) = one_slot(&mut rig, 1, move |seat, seen| match seen {
         Seen::Response(Response::Answered(one))
             if *first.get_or_insert(one.returned.body.batch) == one.returned.body.batch =>
         {
-            seen_at.borrow_mut().insert(door);
+            seen_at.borrow_mut().insert(seat);
             Fate::Lose
         }
         _ => Fate::Pass,
     });
     assert_eq!((asked.borrow().len(), rig.phone(phone).phones.complaints()), (3, 1));
-    assert_eq!((calls.hellos.len(), calls.uploads, calls.collects), (1, 1, 2));
+    assert_eq!((calls.offers.len(), calls.uploads, calls.collects), (1, 1, 2));
 }
 
 #[test]
@@ -232,7 +233,7 @@ fn a_witness_that_overtakes_the_answer_causes_no_complaint() {
 }
 
 #[test]
-fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
+fn a_phone_waits_for_no_answer_long_after_seats_have_given_up_their_calls() {
     let mut rig = cascade().0;
     // Alone in its batch, it is in the sample.
     let of_all = 3 * rig.witnesses.len() as u32;
@@ -256,7 +257,7 @@ fn a_phone_waits_for_no_answer_long_after_doors_have_given_up_their_calls() {
 
 /// Its batch's lists are then fresh, and its verdict is in time even if it takes a trace.
 #[test]
-fn a_phone_whose_three_doors_have_all_hung_up_asks_a_witness_at_once() {
+fn a_phone_whose_three_seats_have_all_hung_up_asks_a_witness_at_once() {
     let (mut rig, _) = cascade();
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| {
@@ -274,23 +275,20 @@ fn a_phone_whose_three_doors_have_all_hung_up_asks_a_witness_at_once() {
     assert!(!waits.is_empty() && waits.iter().all(|rounds| *rounds < 8), "{waits:?}");
 }
 
-/// The batch never reaches the third hop, and no door passes the verdict on.
+/// The batch never reaches the third hop, and no seat passes the verdict on.
 #[test]
-fn a_phone_asks_the_entry_for_a_verdict_in_time_only_if_witnesses_fail_it_as_well_as_doors() {
+fn a_phone_asks_the_entry_for_a_verdict_in_time_only_if_witnesses_fail_it_as_well_as_seats() {
     for (witnesses, questions) in [(Fate::Pass, 0), (Fate::Lose, 20)] {
-        let (mut rig, doors) = cascade();
-        let (relays, mut sent, mut is_asked) = (doors.map(|id| rig.node(id)), None, false);
-        let (phones, calls) = one_slot(&mut rig, 20, move |server, seen| match seen {
-            Seen::Request(Request::Submit { batch, .. }) => {
-                sent = Some(*batch);
+        let (mut rig, mut sent) = (cascade().0, None);
+        let (phones, calls) = one_slot(&mut rig, 20, move |_, seen| match seen {
+            Seen::Request(Request::Submit(upload)) => {
+                sent = Some(upload.batch);
                 Fate::Pass
             }
             Seen::Request(Request::Inquire(_)) => witnesses,
-            Seen::Request(Request::Verdict(_)) => {
-                is_asked = true;
-                Fate::Pass
-            }
-            Seen::Response(Response::Verdict(_)) if relays.contains(&server) && !is_asked => {
+            Seen::Link(Message::ToGateway(ToGateway::Responses(_, all)))
+                if matches!(codec::decode(&all.head), Ok(Response::Verdict(_))) =>
+            {
                 Fate::Lose
             }
             Seen::Link(Message::Batch(one))
@@ -308,82 +306,109 @@ fn a_phone_asks_the_entry_for_a_verdict_in_time_only_if_witnesses_fail_it_as_wel
     }
 }
 
-/// The hellos of one phone in each of three slots, none of which is answered.
-fn hellos_in_vain(rig: &mut Rig, fate: Fate) -> Vec<usize> {
+/// The requests for a placard of one phone in each of three slots, none of which is answered.
+fn offers_in_vain(rig: &mut Rig, fate: Fate) -> Vec<usize> {
     let (phone, calls) = slots(rig, 1, 3, move |_, seen| match seen {
-        Seen::Request(Request::Hello { .. }) => fate,
+        Seen::Request(Request::Offer { .. }) => fate,
         _ => Fate::Pass,
     });
     assert_eq!((calls.uploads, calls.collects, calls.inquiries), (0, 0, 0));
     assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 3);
-    calls.hellos.chunk_by(Round::eq).map(<[_]>::len).collect()
+    calls.offers.chunk_by(Round::eq).map(<[_]>::len).collect()
 }
 
 #[test]
-fn doors_that_are_full_or_silent_earn_a_second_call_only_until_a_slot_has_shown_that() {
+fn seats_that_are_shut_or_full_or_silent_earn_no_more_than_four_calls_a_slot() {
     let declined = |why| {
         let mut rig = cascade().0;
         rig.lie(move |_, request| {
-            request.asks_place().is_some().then_some(Response::Declined(why, Status::default()))
+            place_asked(request).map(|_| Response::Declined(why, Status::default()))
         });
-        hellos_in_vain(&mut rig, Fate::Pass)
+        offers_in_vain(&mut rig, Fate::Pass)
     };
-    assert_eq!(declined(Decline::Closed), [3, 3, 3]);
-    assert_eq!(declined(Decline::Busy), [2, 1, 1]);
-    assert_eq!(hellos_in_vain(&mut cascade().0, Fate::Lose), [2, 1, 1]);
+    assert_eq!([Decline::Closed, Decline::Busy].map(declined), [[4; 3]; 2]);
+    assert!(
+        offers_in_vain(&mut cascade().0, Fate::Lose).iter().all(|calls| (2..=4).contains(calls))
+    );
 }
 
 #[test]
-fn a_refused_connection_earns_a_third_door() {
-    let mut rig = Rig::new(Params { round_ms: 4000, ..params() }, 7);
+fn a_refused_connection_earns_a_third_seat() {
+    let mut rig = Rig::seated(Params { round_ms: 4000, ..params() }, 7, 5);
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
-    let spares = rig.roster(phone).unplaced.clone();
-    spares.iter().for_each(|spare| rig.world.kill(rig.node(spare.id)));
+    rig.witnesses[..2].iter().for_each(|id| rig.world.kill(rig.world.node_of(*id).unwrap()));
     let (phones, calls) = one_slot(&mut rig, 300, |_, _| Fate::Pass);
-    assert_eq!((spares.len(), answered(rig.phone(phones)), calls.uploads), (2, (1, 300), 300));
+    assert_eq!((answered(rig.phone(phones)), calls.uploads), ((1, 300), 300));
 }
 
-/// Has every door answer hellos with a placard that one of the relays has signed as an entry.
-fn placard_ends_slot(says: Says, signer: usize) -> Vec<usize> {
-    let (mut rig, doors) = cascade();
+/// Has every seat answer the requests that `is_refused` picks with a placard that this hop has signed
+/// as an entry. Gives the requests for a placard and the uploads of 400 slots.
+fn placard_ends_slot(says: Says, hop: usize, is_refused: fn(&Request) -> bool) -> (usize, u32) {
+    let mut rig = cascade().0;
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
+    let tell = refusal(&rig, phone, says, hop);
+    rig.lie(move |_, request| place_asked(request).filter(|_| is_refused(request)).map(&tell));
+    let (phones, calls) = one_slot(&mut rig, 400, |_, _| Fate::Pass);
+    assert_eq!(rig.phone(phones).count(|event| matches!(event, Event::Unconfirmed(_))), 400);
+    (calls.offers.len(), calls.uploads)
+}
+
+/// Gives a round's refusal, with a placard that this hop has signed as an entry.
+pub fn refusal(
+    rig: &Rig,
+    phone: Handle<Phone>,
+    says: Says,
+    hop: usize,
+) -> impl Fn(Round) -> Response + use<> {
     let roster = rig.roster(phone);
-    let key = rig.coalition.relays.iter().find(|one| one.id() == doors[signer]).unwrap().clone();
-    rig.lie(move |_, request| {
-        let (_, round) = request.asks_place()?;
-        let placard = Signed::new(Placard { batch: roster.batch(0, round), says }, &key);
-        let status = Status { time_ms: round.0 * 4000 + 2000, ..Status::default() };
-        Some(Response::Shown(Box::new(Shown { status, bulletins: Vec::new(), placard })))
-    });
-    hellos_in_vain(&mut rig, Fate::Pass)
+    let key = rig
+        .coalition
+        .relays
+        .iter()
+        .find(|one| one.id() == roster.cascades[0][hop].id)
+        .unwrap()
+        .clone();
+    move |round| {
+        let placard = Some(Signed::new(Placard { batch: roster.batch(0, round), says }, &key));
+        let (epoch, time_ms) = (roster.epoch, (2 * round.0 + 1) * roster.params.round_ms / 2);
+        let status = Status { time_ms, ..Status::default() };
+        Response::Present(Box::new(Present { status, epoch, bulletins: Vec::new(), placard }))
+    }
 }
 
 #[test]
-fn only_the_entrys_word_that_its_round_is_full_spares_the_second_call() {
-    let calls = |says| [0, 1].map(|signer| placard_ends_slot(says, signer));
-    assert_eq!(calls(Says::Full), [[1; 3], [2; 3]]);
-    // The next door may show the bulletins that move the lane.
-    assert_eq!(calls(Says::Closed), [[2; 3], [2; 3]]);
+fn only_the_entrys_word_that_its_round_is_full_or_closed_spares_further_calls() {
+    let is_upload = |request: &Request| matches!(request, Request::Submit(_));
+    let [entrys, others] = [0, 1].map(|hop| placard_ends_slot(Says::Full, hop, is_upload));
+    // One in four tries a second seat, since the first may be showing that word to shut the phone out.
+    assert!(entrys.0 == 400 && (470..530).contains(&entrys.1), "{entrys:?}");
+    assert_eq!(others, (400, 4 * 400));
+    // The next seat may show the bulletins that move the lane.
+    let closed = [0, 1].map(|hop| placard_ends_slot(Says::Closed, hop, |_| true));
+    assert_eq!(closed, [(2 * 400, 0), (4 * 400, 0)]);
 }
 
-/// The slots that three short tips take in a network of two cascades, and the calls a slot.
-fn cost_of_tips(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> (usize, f64) {
+/// The slots that three short tips take in a network of two cascades, and the seats called in a slot.
+fn cost_of_tips(fail: impl FnOnce(&mut Rig, Handle<Phone>, [NodeId; HOPS])) -> (usize, f64) {
     let mut rig =
         Rig::new(Params { round_ms: 4000, slot_rounds: 8, witness_loops: 1, ..params() }, 10);
     let phone = rig.phones(1);
     rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
     let relays = rig.roster(phone).cascades[0].each_ref().map(|relay| relay.id);
-    fail(&mut rig, relays);
+    fail(&mut rig, phone, relays);
     rig.run(8);
-    let (hellos, offered) = (Rc::new(RefCell::new(0)), |rig: &Rig| {
+    let (offers, offered) = (Rc::new(RefCell::new(BTreeSet::new())), |rig: &Rig| {
         rig.phone(phone).count(|one| matches!(one, Event::Offered(_)))
     });
-    let (counted, before) = (hellos.clone(), offered(&rig));
+    let (counted, before) = (offers.clone(), offered(&rig));
     rig.world.watch(move |passing| {
-        let is_hello = matches!(codec::decode(passing.bytes), Ok(Request::Hello { .. }));
-        *counted.borrow_mut() += u32::from(is_hello && passing.from == phone.0);
+        if let Ok(Request::Offer { round, .. }) = codec::decode(passing.bytes)
+            && passing.from == phone.0
+        {
+            counted.borrow_mut().insert((round, passing.to));
+        }
         Fate::Pass
     });
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
@@ -400,23 +425,28 @@ fn cost_of_tips(fail: impl FnOnce(&mut Rig, [NodeId; HOPS])) -> (usize, f64) {
     let rides = rig.phone(phone).count(
         |event| matches!(event, Event::Confirmed { slot, by_ride: true, .. } if carrying.contains(slot)),
     );
-    (carrying.len() + rides, f64::from(hellos.take()) / (offered(&rig) - before) as f64)
+    (carrying.len() + rides, offers.take().len() as f64 / (offered(&rig) - before) as f64)
 }
 
 #[test]
 fn a_piece_passes_a_closed_cascade_on_its_one_call_only_if_witnesses_list_that() {
-    let kill = |rig: &mut Rig, relays: [NodeId; HOPS]| rig.world.kill(rig.node(relays[3]));
+    let kill = |rig: &mut Rig, _, relays: [NodeId; HOPS]| rig.world.kill(rig.node(relays[3]));
     // A short tip has two pieces.
     assert_eq!(cost_of_tips(kill), (3 * 2, 1.0));
-    let (carrying, _) = cost_of_tips(|rig, relays| {
-        kill(rig, relays);
-        rig.witnesses.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
+    let (carrying, _) = cost_of_tips(|rig, phone, relays| {
+        kill(rig, phone, relays);
+        let forge = |response: &mut Response, _: &[Event]| {
+            if let Response::Present(one) = response {
+                one.bulletins.clear();
+            }
+        };
+        rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
     });
     assert!(carrying > 3 * 2, "{carrying}");
 }
 
 #[test]
-fn a_door_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_slot() {
+fn a_seat_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_slot() {
     let mut rig = Rig::new(Params { slot_rounds: 4, ..params() }, 5);
     let phone = rig.phones(1);
     let newsroom = rig.roster(phone).newsroom_mailboxes().next().unwrap().0;
@@ -424,7 +454,7 @@ fn a_door_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_
     let packets = Rc::new(RefCell::new(BTreeSet::new()));
     let seen = packets.clone();
     rig.lie(move |_, request| {
-        let Request::Submit { batch, packet, .. } = request else { return None };
+        let Request::Submit(Upload { batch, packet, .. }) = request else { return None };
         seen.borrow_mut().insert((batch.round, packet.clone()));
         let status = Status { epoch: batch.epoch + 1, ..Status::default() };
         Some(Response::Declined(Decline::WrongEpoch, status))
@@ -437,7 +467,7 @@ fn a_door_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_
 }
 
 #[test]
-fn a_phone_hangs_up_on_silent_doors_when_its_round_ends() {
+fn a_phone_hangs_up_on_silent_seats_when_its_round_ends() {
     let (mut rig, _) = cascade();
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| {

@@ -8,7 +8,7 @@ use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node};
 
 use crate::charters::amend;
-use crate::rig::{Phone, Rig, params};
+use crate::rig::{Phone, Rig, params, petition};
 use crate::rollbacks::lose_new_keys;
 
 const EPOCH: u64 = 20;
@@ -205,10 +205,10 @@ fn an_emptied_seat_that_signs_a_new_first_epoch_makes_no_relay_drop_the_true_cha
     let replicas = vec![Replica { id, address: "late:1".parse().unwrap() }];
     let admission = founding.admission(Newsroom { name: "Late".into(), root, replicas });
     let sponsors = vec![Signed::new(admission, &rig.coalition.authorities[0].authority)];
-    let petition = codec::encode(&Request::Change(Box::new(Change::Newsroom(sponsors))));
-    let to = founding.seats[0].body.witness_address.public();
+    let change = Request::Change(Box::new(Change::Newsroom(sponsors)));
+    let to = founding.seats[0].body.witness_site();
     rig.run(2);
-    rig.world.with(submitter, |_, io| io.call(CallId(u64::MAX), to, petition));
+    petition(&mut rig.world, submitter, (CallId(u64::MAX), to), &change);
     rig.run(EPOCH);
     assert_eq!(epoch(&mut rig, seat[0]), 1);
 

@@ -4,17 +4,18 @@
 //! default, but each has far fewer rounds. The time for which it is awake is not.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
 use lanternwire_founding::Spec;
+use lanternwire_machine::Connection;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::{Params, codec};
-use lanternwire_transport::channel::{request_len, response_len};
+use lanternwire_transport::http::{HANDSHAKE_BYTES, REQUEST_FRAMING, RESPONSE_FRAMING};
 use lanternwire_world::{Fate, Node, Via};
 
-use crate::rig::Rig;
+use crate::rig::{Phone, Rig};
 
 const MOST_MB: f64 = 30.0;
 
@@ -41,30 +42,38 @@ fn kind(message: &impl std::fmt::Debug) -> String {
     format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
+fn on_wire(len: usize) -> usize {
+    len + 2 * HEADERS * len.div_ceil(SEGMENT)
+}
+
+/// The bytes of the connections that one run has opened.
+fn connection_bytes(phone: &Phone) -> usize {
+    let is_new = |(at, (site, connection, _)): &(usize, &(_, _, _))| {
+        !matches!(connection, Connection::Shared(_))
+            || !phone.calls[..*at].iter().any(|old| (&old.0, &old.1) == (site, connection))
+    };
+    let each = CONNECTION + HANDSHAKE_BYTES.map(on_wire).iter().sum::<usize>();
+    phone.calls.iter().enumerate().filter(is_new).count() * each
+}
+
 /// Each delta is counted as if it had the `missing` relays too.
 fn count_bytes(rig: &mut Rig, phone: Node, missing: usize) -> Bytes {
-    let (bytes, mut calls) = (Bytes::default(), BTreeSet::new());
+    let (bytes, mut calls) = (Bytes::default(), BTreeMap::new());
     let counted = bytes.clone();
     rig.world.watch(move |passing| {
         let add = |kind: String, len: usize| *counted.borrow_mut().entry(kind).or_default() += len;
-        let on_wire = |len: usize| len + 2 * HEADERS * len.div_ceil(SEGMENT);
         match passing.via {
             Via::Request(id) if passing.from == phone => {
                 let request: Request = codec::decode(passing.bytes).unwrap();
-                let (is_first, seals) =
-                    (calls.insert(id), matches!(request, Request::Submit { .. }));
-                add(kind(&request), on_wire(request_len(passing.bytes.len(), is_first, seals)));
-                add("connections".into(), usize::from(is_first) * CONNECTION);
+                calls.insert(id, false);
+                add(kind(&request), on_wire(passing.bytes.len() + REQUEST_FRAMING));
             }
-            Via::Response(id) if calls.contains(&id) => {
+            Via::Response(id) if let Some(is_later) = calls.get_mut(&id) => {
                 let response: Response = codec::decode(passing.bytes).unwrap();
                 let more =
                     usize::from(matches!(response, Response::Delta(_))) * missing * RELAY_BYTES;
-                let shows_key = matches!(response, Response::Shown(_));
-                add(
-                    kind(&response),
-                    on_wire(response_len(passing.bytes.len() + more, true, shows_key)),
-                );
+                let framing = RESPONSE_FRAMING[usize::from(std::mem::replace(is_later, true))];
+                add(kind(&response), on_wire(passing.bytes.len() + more + framing));
             }
             _ => {}
         }
@@ -112,6 +121,8 @@ fn check_a_month(relays: usize) {
         rig.world.start(phone).unwrap();
         let before = keys();
         rig.run(RUN_ROUNDS);
+        *bytes.borrow_mut().entry("connections".into()).or_default() +=
+            connection_bytes(rig.phone(phone));
         fetched.extend((keys() > before).then_some(run));
         answered += rig.phone(phone).count(|event| matches!(event, Event::Confirmed { .. }));
     }

@@ -9,7 +9,7 @@ use lanternwire_protocol::*;
 use lanternwire_rig::{add_authority, add_witness};
 use lanternwire_witness::Witness;
 
-use crate::rig::{Rig, params};
+use crate::rig::{Rig, params, petition};
 
 /// Gives a seat new online keys, and starts its new servers.
 pub fn rekey(rig: &mut Rig, at: usize) {
@@ -19,10 +19,10 @@ pub fn rekey(rig: &mut Rig, at: usize) {
         Seat { serial: 1, authority: authority.id(), witness: witness.id(), ..first.body.clone() };
     let change = Request::Change(Box::new(Change::Seat(Signed::new(seat, &old.root))));
     let servers = [old.witness.id(), old.authority.id()].map(|id| rig.node(id));
-    let (to, bytes) = (first.body.witness_address.public(), codec::encode(&change));
+    let to = first.body.witness_site();
     rig.coalition.authorities[at] = AuthorityKeys { authority, witness, ..old.clone() };
     let submitter = rig.phones(1);
-    rig.world.with(submitter, |_, io| io.call(CallId(u64::MAX), to, bytes));
+    petition(&mut rig.world, submitter, (CallId(u64::MAX), to), &change);
     rig.run(1);
     rig.world.kill(submitter);
     rig.run(2 * rig.params.epoch_rounds);

@@ -8,10 +8,12 @@ use lanternwire_adversary::relay::{HostileRelay, Plan};
 use lanternwire_client::{Config, Event, MessageId, PhoneId, Phones, State};
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::{CallId, Duration, Input, Io, Machine};
+use lanternwire_machine::{Action, Bytes, CallId, Connection, Duration, Input, Io, Machine, Site};
 use lanternwire_mailbox::Mailbox;
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{MailboxId, NodeId, Params, Roster, codec};
+use lanternwire_protocol::wire::{Reading, Request, Response, Status, Time};
+use lanternwire_protocol::{
+    Bulletin, Identity, MailboxId, NodeId, Params, Roster, Round, Signed, codec,
+};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
     Desk, Lies, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
@@ -38,6 +40,8 @@ pub struct Rig {
 pub struct Phone {
     pub phones: Phones,
     pub events: Vec<Event>,
+    /// Every call that it has made, with its request.
+    pub calls: Vec<(Site, Connection, Bytes)>,
     /// Real time spent in the phone's code.
     pub busy: Duration,
     /// The call on which it last had a response.
@@ -61,9 +65,32 @@ pub fn params() -> Params {
     }
 }
 
+/// The round in which a request seeks a place.
+pub fn place_asked(request: &Request) -> Option<Round> {
+    match request {
+        Request::Offer { round, .. } => Some(*round),
+        Request::Submit(upload) => Some(upload.batch.round),
+        _ => None,
+    }
+}
+
+/// Makes a phone's call, in the test's name.
+pub fn petition(
+    world: &mut World,
+    phone: Handle<Phone>,
+    (call, to): (CallId, Site),
+    request: &Request,
+) {
+    world.with(phone, |_, io| io.call(call, to, Connection::Own, codec::encode(request)));
+}
+
 impl Rig {
     pub fn new(params: Params, relays: usize) -> Self {
-        Self::of(Spec::named(params, 4, relays, 1), BTreeMap::new())
+        Self::seated(params, 4, relays)
+    }
+
+    pub fn seated(params: Params, seats: usize, relays: usize) -> Self {
+        Self::of(Spec::named(params, seats, relays, 1), BTreeMap::new())
     }
 
     pub fn of(spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
@@ -113,6 +140,19 @@ impl Rig {
         self.lies.tell(lie);
     }
 
+    /// Gives what a seat's witness answers to a nonce, if it has a mind to.
+    pub fn time_teller(
+        &self,
+    ) -> impl Fn(NodeId, [u8; 16], (Status, Vec<Signed<Bulletin>>)) -> Response + use<> {
+        let keys = Vec::from_iter(self.coalition.authorities.iter().map(|one| one.witness.clone()));
+        let network = self.coalition.network.id();
+        move |witness, nonce, (status, bulletins)| {
+            let key: &Identity = keys.iter().find(|key| key.id() == witness).unwrap();
+            let reading = Signed::new(Reading { network, nonce, status }, key);
+            Response::Time(Box::new(Time { reading, certificate: None, bulletins }))
+        }
+    }
+
     pub fn newsroom(&self) -> MailboxId {
         MailboxId(self.witnesses.len() as u16)
     }
@@ -126,6 +166,7 @@ impl Rig {
             phones.map(|phones| Phone {
                 phones,
                 events: Vec::new(),
+                calls: Vec::new(),
                 busy: Duration::ZERO,
                 heard_on: None,
                 forger: None,
@@ -205,10 +246,15 @@ impl Phone {
         self.all(|e| if let Event::Confirmed { wait, .. } = e { Some(*wait) } else { None })
     }
 
-    fn timed<T>(&mut self, work: impl FnOnce(&mut Phones) -> T) -> T {
-        let began = Instant::now();
-        let done = work(&mut self.phones);
+    fn timed<T>(&mut self, io: &mut Io, work: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
+        let (began, before) = (Instant::now(), io.actions.len());
+        let done = work(&mut self.phones, io);
         self.busy += began.elapsed();
+        for action in &io.actions[before..] {
+            if let Action::Call { to, connection, bytes, .. } = action {
+                self.calls.push((to.clone(), *connection, bytes.clone()));
+            }
+        }
         self.events.extend(self.phones.events());
         done
     }
@@ -225,11 +271,11 @@ impl Machine for Phone {
             forge(&mut response, &self.events);
             *bytes = codec::encode(&response);
         }
-        self.timed(|phones| phones.handle(input, io));
+        self.timed(io, |phones, io| phones.handle(input, io));
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        self.timed(|phones| phones.poll(io))
+        self.timed(io, |phones, io| phones.poll(io))
     }
 
     fn status(&self) -> serde_json::Value {

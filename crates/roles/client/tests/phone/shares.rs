@@ -5,7 +5,7 @@ use lanternwire_protocol::wire::{Decline, Response, Status};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
-use crate::rig::{Phone, Rig, params};
+use crate::rig::{Phone, Rig, params, place_asked};
 
 fn carried(rig: &Rig, phone: Handle<Phone>) -> usize {
     rig.phone(phone).count(|event| matches!(event, Event::Carries(..)))
@@ -59,13 +59,13 @@ fn a_piece_that_was_left_behind_must_win_each_later_slot_and_never_backs_off() {
         let accepted = |rig: &Rig| rig.phone(phone).states().contains(&State::Accepted);
         rig.until(30, "a first piece", |rig| sent_before == 0 || accepted(rig));
         rig.lie(move |_, request| {
-            let shut = matches!(request.asks_place(), Some((_, round)) if round.0 % 6 == phase);
+            let shut = place_asked(request).is_some_and(|round| round.0 % 6 == phase);
             shut.then_some(Response::Declined(Decline::Closed, Status::default()))
         });
         let won = |rig: &Rig| rig.phone(phone).count(|event| matches!(event, Event::Piece(..)));
         let won_before = won(&rig);
         rig.run(100 * 6);
-        // A phone whose doors are all shut doubts its cards half of the time, and then sends no piece.
+        // A phone whose seats are all shut doubts its cards half of the time, and then sends no piece.
         let tried = carried(&rig, phone) - sent_before;
         assert!(tried == won(&rig) - won_before && (15..=65).contains(&tried), "{tried} of 100");
         assert!(rig.texts().is_empty());

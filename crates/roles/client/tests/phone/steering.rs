@@ -73,7 +73,7 @@ fn calls_in_15_rounds(rig: &mut Rig, phone: Node) -> u32 {
     let seen = calls.clone();
     rig.world.watch(move |passing| {
         let asks =
-            matches!(codec::decode(passing.bytes), Ok(Request::Statements(_) | Request::Trail(_)));
+            matches!(codec::decode(passing.bytes), Ok(Request::Ask { .. } | Request::Trail(_)));
         let is_call = passing.from == phone && matches!(passing.via, Via::Request(_));
         seen.update(|count| count + u32::from(asks && is_call));
         Fate::Pass
@@ -82,7 +82,7 @@ fn calls_in_15_rounds(rig: &mut Rig, phone: Node) -> u32 {
     calls.get()
 }
 
-/// Such a call shows the entry an address that the door had hidden, and only the misled make it.
+/// Such a call shows a hostile gateway an address, and only the misled make it.
 #[test]
 fn a_list_that_only_the_entry_has_signed_makes_no_phone_call_the_cascade() {
     let (mut rig, misled) = misled();

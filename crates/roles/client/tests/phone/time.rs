@@ -1,39 +1,36 @@
-//! Relays that lie about the time, and what it takes for a phone to trouble the witnesses.
+//! Seats that lie about the time, and what it takes for a phone to ask it again.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
+use lanternwire_gateway::{Config, Gateway};
 use lanternwire_machine::{CallId, Duration, Machine as _, NodeId};
-use lanternwire_protocol::wire::{Decline, Reading, Request, Response, Status};
-use lanternwire_protocol::{Bulletin, Epoch, Identity, Params, Signed, Version, codec};
-use lanternwire_world::{Fate, Handle, Via};
+use lanternwire_protocol::wire::{Decline, Reading, Request, Response, Status, Time};
+use lanternwire_protocol::{Bulletin, Epoch, GatewayCertificate, Identity, Params, Signed, codec};
+use lanternwire_world::{Fate, Handle, Place, Via};
 
-use crate::charters::amend;
-use crate::rig::{Phone, Rig, params};
+use crate::rig::{Phone, Rig, params, place_asked};
 
 const TEN_DAYS_MS: i64 = 10 * 86_400_000;
 
-/// The bulletins in the last answer to `Time`, and the requests that relays and witnesses have had for one.
+/// The bulletins in the last answer to `Time`, and the requests for one.
 #[derive(Default)]
 struct Seen {
     now: Cell<Duration>,
     bulletins: Cell<Vec<Signed<Bulletin>>>,
-    asked: [Cell<u32>; 2],
+    asked: Cell<u32>,
 }
 
 fn watch(rig: &mut Rig, delay: Duration) -> Rc<Seen> {
-    let witnesses = Vec::from_iter(rig.witnesses.iter().map(|id| rig.node(*id)));
     let seen = Rc::new(Seen::default());
     let log = seen.clone();
     rig.world.watch(move |passing| {
         log.now.set(passing.at);
         match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
-            (Via::Request(_), Ok(Request::Time), _) => {
-                log.asked[usize::from(witnesses.contains(&passing.to))].update(|count| count + 1);
-            }
-            (Via::Response(_), _, Ok(Response::Time(_, shown))) => log.bulletins.set(shown),
+            (Via::Request(_), Ok(Request::Time(_)), _) => log.asked.update(|count| count + 1),
+            (Via::Response(_), _, Ok(Response::Time(time))) => log.bulletins.set(time.bulletins),
             _ => {}
         }
         let is_public = matches!(passing.via, Via::Request(_)) && !delay.is_zero();
@@ -44,11 +41,11 @@ fn watch(rig: &mut Rig, delay: Duration) -> Rc<Seen> {
 
 /// Has `liars` give a time that is `ms` out, with the bulletins that were last seen.
 fn lie(rig: &mut Rig, seen: &Rc<Seen>, liars: Vec<NodeId>, ms: i64) {
-    let (seen, shown) = (seen.clone(), seen.bulletins.take());
+    let (seen, shown, tell) = (seen.clone(), seen.bulletins.take(), rig.time_teller());
     rig.lie(move |node, request| {
         let time_ms = (seen.now.get().as_millis() as u64).saturating_add_signed(ms);
-        let lies = liars.contains(&node) && *request == Request::Time;
-        lies.then(|| Response::Time(Status { time_ms, ..Status::default() }, shown.clone()))
+        let (Request::Time(nonce), true) = (request, liars.contains(&node)) else { return None };
+        Some(tell(node, *nonce, (Status { time_ms, ..Status::default() }, shown.clone())))
     });
 }
 
@@ -63,8 +60,8 @@ fn restart(rig: &mut Rig, phone: Handle<Phone>) {
 }
 
 /// Leaves the network three quarters of the way through a round, where every phone has polled.
-fn started(relays: usize) -> (Rig, Handle<Phone>, Rc<Seen>) {
-    let mut rig = Rig::new(params(), relays);
+fn started(seats: usize) -> (Rig, Handle<Phone>, Rc<Seen>) {
+    let mut rig = Rig::seated(params(), seats, 5);
     let seen = watch(&mut rig, Duration::ZERO);
     let phone = rig.phones(1);
     let (round, past) = (rig.params.round_ms, rig.world.elapsed().as_millis() as u64);
@@ -73,9 +70,9 @@ fn started(relays: usize) -> (Rig, Handle<Phone>, Rc<Seen>) {
 }
 
 #[test]
-fn a_third_of_the_relays_never_give_a_waking_phone_a_false_time() {
-    let (mut rig, phone, seen) = started(15);
-    let (liars, round) = (rig.relays[..5].to_vec(), rig.params.round_ms as i64);
+fn two_hostile_seats_of_seven_never_give_a_waking_phone_a_false_time() {
+    let (mut rig, phone, seen) = started(7);
+    let (liars, round) = (rig.witnesses[..2].to_vec(), rig.params.round_ms as i64);
     for ms in [TEN_DAYS_MS, round, -round, -4 * round] {
         for _ in 0..40 {
             lie(&mut rig, &seen, liars.clone(), ms);
@@ -91,108 +88,91 @@ fn a_third_of_the_relays_never_give_a_waking_phone_a_false_time() {
 }
 
 #[test]
-fn a_phone_that_every_relay_has_fooled_is_put_right_by_witnesses() {
-    let (mut rig, phone, seen) = started(5);
+fn a_phone_that_every_seat_has_fooled_is_put_right_once_they_stop() {
+    let (mut rig, phone, seen) = started(4);
     rig.run(20);
-    let (all, old) = (rig.relays.clone(), seen.bulletins.take());
+    let (all, old) = (rig.witnesses.clone(), seen.bulletins.take());
     let ms = old[0].body.time_ms as i64 - rig.world.elapsed().as_millis() as i64 + 100;
     seen.bulletins.set(old);
     lie(&mut rig, &seen, all, ms);
     restart(&mut rig, phone);
-    let before = seen.asked[1].get();
-    rig.run(2);
-    assert!(
-        rig.phone(phone).phones.round(Default::default()).is_some() && !has_the_round(&rig, phone)
-    );
-    assert_eq!(seen.asked[1].get(), before);
+    rig.until(2, "it has a clock", |rig| {
+        rig.phone(phone).phones.round(Default::default()).is_some()
+    });
+    assert!(!has_the_round(&rig, phone));
+    rig.lie(|_, _| None);
+    let before = seen.asked.get();
     rig.until(20, "an answer", |rig| !rig.phone(phone).waits().is_empty());
-    assert_eq!(seen.asked[1].get(), before + 3);
+    assert_eq!(seen.asked.get(), before + 3);
 }
 
-/// What an enemy makes of a recorded reading, given the server's key, another's, and the phone's nonce.
-type Forgery = fn(Signed<Reading>, [&Identity; 2], [u8; 16], Vec<Signed<Bulletin>>) -> Response;
+/// What an enemy makes of a seat's recorded reading, once it has put in the phone's nonce. It is given
+/// that seat's witness's key, another seat's, a relay's, and the nonce that was signed.
+type Forgery = fn(&mut Time, [&Identity; 3], [u8; 16]);
 
-/// The enemy answers in the place of every server, with what that said 20 rounds before.
+/// The enemy answers in the place of every seat, with what that said 20 rounds before.
 fn believes_an_old_time(forge: Forgery) -> bool {
     let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
     let phone = rig.phones(1);
-    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
     let (record, recorded) = std::sync::mpsc::channel();
     rig.world.watch(move |passing| {
-        if let (Via::Response(_), Ok(Response::SignedTime(reading, shown))) =
+        if let (Via::Response(_), Ok(Response::Time(time))) =
             (passing.via, codec::decode(passing.bytes))
         {
-            record.send((reading.signer, (*reading, shown))).ok();
+            record.send((time.reading.signer, *time)).ok();
         }
         Fate::Pass
     });
-    restart(&mut rig, phone);
+    for _ in 0..8 {
+        restart(&mut rig, phone);
+        rig.world.run_for(rig.params.round() / 16);
+    }
     rig.run(20);
-    let (old, keys) = (BTreeMap::from_iter(recorded.try_iter()), rig.coalition.relays.clone());
-    assert_eq!(old.len(), 5);
+    let (old, relay) = (BTreeMap::from_iter(recorded.try_iter()), rig.coalition.relays[0].clone());
+    let keys = Vec::from_iter(rig.coalition.authorities.iter().map(|one| one.witness.clone()));
+    assert_eq!(old.len(), 4);
     rig.lie(move |node, request| {
-        let nonce = match request {
-            Request::SignedTime(nonce) => *nonce,
-            Request::Time => [0; 16],
-            _ => return None,
-        };
-        let own = keys.iter().position(|key| key.id() == node).unwrap_or(0);
-        let (reading, shown) = old[&keys[own].id()].clone();
-        Some(forge(reading, [&keys[own], &keys[(own + 1) % 5]], nonce, shown))
+        let Request::Time(nonce) = request else { return None };
+        let (own, mut time) = (keys.iter().position(|key| key.id() == node)?, old[&node].clone());
+        let signed = std::mem::replace(&mut time.reading.body.nonce, *nonce);
+        forge(&mut time, [&keys[own], &keys[(own + 1) % 4], &relay], signed);
+        Some(Response::Time(Box::new(time)))
     });
     restart(&mut rig, phone);
-    rig.run(20);
-    let is_believed = rig.phone(phone).phones.round(Default::default()).is_some();
+    rig.run(1);
+    let has_clock = |rig: &Rig| rig.phone(phone).phones.round(Default::default()).is_some();
+    let is_believed = lanternwire_rig::until(&mut rig, 19, |rig| rig.run(1), has_clock);
     rig.lie(|_, _| None);
     rig.until(60, "the phone recovers", |rig| !rig.phone(phone).waits().is_empty());
     is_believed
 }
 
+fn sign(time: &mut Time, key: &Identity) {
+    time.reading = Signed::new(Reading::clone(&time.reading.body), key);
+}
+
 #[test]
-fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time() {
-    let forgeries: [Forgery; 4] = [
-        |old, _, _, shown| Response::Time(old.body.status, shown),
-        |old, _, _, shown| Response::SignedTime(old.into(), shown),
-        |mut old, _, nonce, shown| {
-            old.body.nonce = nonce;
-            Response::SignedTime(old.into(), shown)
+fn whoever_holds_a_phones_connection_cannot_give_it_an_old_time_without_the_seats_own_keys() {
+    let forgeries: [Forgery; 6] = [
+        |time, _, signed| time.reading.body.nonce = signed,
+        |_, _, _| {},
+        |time, [_, other, _], _| sign(time, other),
+        |time, [_, _, relay], _| sign(time, relay),
+        |time, [_, _, relay], _| {
+            let network = time.reading.body.network;
+            time.certificate =
+                Some(Signed::new(GatewayCertificate { network, gateway: relay.id() }, relay));
+            sign(time, relay)
         },
-        |old, [_, other], nonce, shown| {
-            Response::SignedTime(Signed::new(Reading { nonce, ..old.body }, other).into(), shown)
-        },
+        |time, [own, ..], _| sign(time, own),
     ];
-    assert_eq!(forgeries.map(believes_an_old_time), [false; 4]);
+    assert_eq!(forgeries.map(believes_an_old_time), [false, false, false, false, false, true]);
 }
 
 #[test]
-#[should_panic(expected = "an old time was believed")]
-fn nor_can_one_who_has_relays_keys_too() {
-    let is_believed = believes_an_old_time(|old, [own, _], nonce, shown| {
-        Response::SignedTime(Signed::new(Reading { nonce, ..old.body }, own).into(), shown)
-    });
-    assert!(!is_believed, "an old time was believed");
-}
-
-#[test]
-#[should_panic(expected = "a replayed time was believed")]
-fn no_replayed_time_is_believed_before_the_network_signs_its_time() {
-    let (mut rig, phone, seen) = started(5);
-    rig.run(20);
-    let (all, old) = ([&rig.relays[..], &rig.witnesses[..]].concat(), seen.bulletins.take());
-    let ms = old[0].body.time_ms as i64 - rig.world.elapsed().as_millis() as i64 + 100;
-    seen.bulletins.set(old);
-    lie(&mut rig, &seen, all, ms);
-    restart(&mut rig, phone);
-    rig.run(2);
-    let has_clock = rig.phone(phone).phones.round(Default::default()).is_some();
-    assert!(!has_clock || has_the_round(&rig, phone), "a replayed time was believed");
-}
-
-#[test]
-fn witnesses_sign_the_time_for_a_phone_that_no_relay_answers() {
+fn a_phone_has_the_time_though_no_relay_runs() {
     let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
     let phone = rig.phones(1);
-    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
     rig.relays.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
     restart(&mut rig, phone);
     rig.until(15, "the phone has the time", |rig| has_the_round(rig, phone));
@@ -200,7 +180,18 @@ fn witnesses_sign_the_time_for_a_phone_that_no_relay_answers() {
 
 #[test]
 fn a_phone_starts_while_no_witness_answers() {
-    let (mut rig, phone, _) = started(5);
+    let (mut rig, phone, _) = started(4);
+    // Each seat's gateway takes over its witness's public address.
+    for (keys, seat) in rig.coalition.authorities.iter().zip(&rig.coalition.network.genesis().seats)
+    {
+        let (network, identity) =
+            (rig.coalition.network.clone(), Identity::generate(rig.world.rng()));
+        let body = GatewayCertificate { network: network.id(), gateway: identity.id() };
+        let place = Place::public(identity.id(), seat.body.witness_site().address);
+        let config = Config { network, identity, certificate: Signed::new(body, &keys.authority) };
+        rig.world.add(place, move |io| Ok::<_, String>(Gateway::open(config.clone(), io)));
+    }
+    rig.run(10);
     rig.witnesses.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
     rig.run(10);
     restart(&mut rig, phone);
@@ -208,24 +199,24 @@ fn a_phone_starts_while_no_witness_answers() {
 }
 
 #[test]
-fn doors_that_cry_wolf_bring_few_surveys_and_slow_ones_bring_none() {
-    let (mut rig, phone, seen) = started(5);
-    let before = seen.asked.each_ref().map(Cell::get);
+fn gateways_that_cry_wolf_bring_few_surveys_and_slow_ones_bring_none() {
+    let (mut rig, phone, seen) = started(4);
+    let before = seen.asked.get();
     rig.lie(|_, request| {
         let status = Status { time_ms: TEN_DAYS_MS as u64, ..Status::default() };
-        request.asks_place().is_some().then_some(Response::Declined(Decline::WrongRound, status))
+        place_asked(request).map(|_| Response::Declined(Decline::WrongRound, status))
     });
     rig.run(200);
-    let [relays, witnesses] = [0, 1].map(|at| seen.asked[at].get() - before[at]);
-    assert!(relays <= 4 * 5 && (3..=3 * 3).contains(&witnesses), "{relays} and {witnesses}");
+    let asked = seen.asked.get() - before;
+    assert!((3..=7 * 3).contains(&asked), "{asked}");
     assert!(has_the_round(&rig, phone));
 
-    let (mut rig, phone, _) = started(5);
+    let (mut rig, phone, _) = started(4);
     let late = rig.params.rounds(2);
     let seen = watch(&mut rig, late);
     rig.run(30);
     assert!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))) > 10);
-    assert_eq!(seen.asked.each_ref().map(Cell::get), [0, 0]);
+    assert_eq!(seen.asked.get(), 0);
 }
 
 #[test]
@@ -237,7 +228,7 @@ fn a_phone_on_a_slow_path_calls_early_enough_to_make_its_round() {
         // A call's first request also waits for the handshake, and no other call's waits behind it.
         rig.world.watch(move |passing| match codec::decode(passing.bytes) {
             _ if ![passing.from, passing.to].contains(&phone.0) => Fate::Pass,
-            Ok(Request::Submit { .. }) => Fate::Delay(one_way),
+            Ok(Request::Submit(_)) => Fate::Delay(one_way),
             _ => Fate::Delay(one_way * if passing.from == phone.0 { 3 } else { 1 }),
         });
         rig.connect(phone);
@@ -267,24 +258,24 @@ fn an_awake_phone_keeps_a_drifting_clock_right_with_no_survey() {
         let seen = watch(&mut rig, Duration::ZERO);
         rig.world.drift(phone, ppm);
         rig.run(1500);
-        assert_eq!(seen.asked.each_ref().map(Cell::get), [0, 0]);
+        assert_eq!(seen.asked.get(), 0);
         assert_eq!(rig.phone(phone).count(|event| matches!(event, Event::Unconfirmed(_))), 0);
     }
 }
 
 #[test]
-fn a_relay_that_trickles_its_answer_does_not_hold_a_survey() {
-    let (mut rig, phone, _) = started(5);
-    let slow = rig.node(rig.relays[0]);
+fn a_seat_that_trickles_its_answer_does_not_hold_a_survey() {
+    let (mut rig, phone, _) = started(4);
+    let slow = rig.node(rig.witnesses[0]);
     rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
-        (Via::Request(_), Ok(Request::Time)) if passing.to == slow => Fate::Lose,
+        (Via::Request(_), Ok(Request::Time(_))) if passing.to == slow => Fate::Lose,
         _ => Fate::Pass,
     });
     restart(&mut rig, phone);
     let mut first = None;
     for tenth in 1..=12 {
         rig.world.run_for(Duration::from_millis(100));
-        // The survey's five calls are numbered together, and four have been answered.
+        // The survey's calls are numbered together, and the others have been answered.
         let answered = *first.get_or_insert(rig.phone(phone).heard_on.unwrap().0);
         for call in (answered - 4..=answered + 4).map(CallId) {
             rig.world.with(phone, |one, io| one.phones.arriving(call, 250 * tenth, io));
@@ -295,18 +286,17 @@ fn a_relay_that_trickles_its_answer_does_not_hold_a_survey() {
 
 #[test]
 fn a_witness_that_names_a_false_directory_and_trickles_it_does_not_hold_a_waking_phone() {
-    let (mut rig, phone, _) = started(5);
-    let (liar, relays) =
-        (rig.witnesses[0], Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id))));
+    let (mut rig, phone, _) = started(4);
+    let (liar, tell) = (rig.witnesses[0], rig.time_teller());
     rig.lie(move |node, request| {
         let status = Status { epoch: Epoch(999), ..Status::default() };
-        (node == liar && *request == Request::Time).then_some(Response::Time(status, Vec::new()))
+        let Request::Time(nonce) = request else { return None };
+        (node == liar).then(|| tell(node, *nonce, (status, Vec::new())))
     });
     rig.world.kill(rig.node(rig.relays[4]));
     let trickled = Rc::new(Cell::new(false));
     let seen = trickled.clone();
     rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
-        (Via::Request(_), Ok(Request::Time)) if relays.contains(&passing.to) => Fate::Lose,
         (Via::Request(_), Ok(Request::DirectoryAfter(_)))
             if passing.from == phone.into() && !seen.replace(true) =>
         {

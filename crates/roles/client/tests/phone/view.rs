@@ -9,7 +9,7 @@ use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Certified, Epoch, Params, Round, codec};
 use lanternwire_world::{Fate, Via, World};
 
-use crate::rig::{ME, Rig, params};
+use crate::rig::{ME, Rig, params, place_asked};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -20,11 +20,11 @@ fn short_epochs() -> Params {
 #[test]
 fn a_wrong_clock_and_a_lying_server_cost_no_packet() {
     let mut rig = Rig::new(params(), 5);
-    let liars = [rig.witnesses[0], rig.relays[0]];
+    let (liar, tell) = (rig.witnesses[0], rig.time_teller());
     rig.lie(move |node, request| {
         let lie = Status { time_ms: u64::MAX, epoch: Epoch(u64::MAX), keys: [9; 8] };
-        (liars.contains(&node) && *request == Request::Time)
-            .then_some(Response::Time(lie, Vec::new()))
+        let Request::Time(nonce) = request else { return None };
+        (node == liar).then(|| tell(node, *nonce, (lie, Vec::new())))
     });
     let phone = rig.add_phones(1);
     rig.world.skew(phone, YEAR_MS);
@@ -81,7 +81,7 @@ fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
         rig.send(late, "through");
         rig.until(60, "the tip arrives", |rig| rig.texts() == ["through"]);
         rig.until(90, "epoch 5", |rig| rig.roster(late).epoch >= Epoch(5));
-        // A new phone takes an old directory, and its door then sends the next.
+        // A new phone takes an old directory, and its gateway then sends the next.
         assert!(told.get() >= [3, 3, 1][kind] && rig.roster(late).epoch < Epoch(20), "kind {kind}");
     }
 }
@@ -95,7 +95,7 @@ fn a_phone_never_rolls_back_even_across_a_restart() {
     let asked = Rc::new(Cell::new(false));
     let flag = asked.clone();
     rig.lie(move |_, request| {
-        let lies = matches!(request, Request::DirectoryAfter(_) | Request::Hello { .. });
+        let lies = matches!(request, Request::DirectoryAfter(_) | Request::Offer { .. });
         flag.set(flag.get() || lies);
         lies.then(|| Response::Directory(old.clone()))
     });
@@ -154,7 +154,7 @@ fn no_tip_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
 }
 
 #[test]
-fn a_phone_that_slept_through_a_repair_loses_one_try() {
+fn a_phone_that_slept_through_a_repair_asks_once_for_it_and_loses_no_upload() {
     let mut rig = Rig::new(params(), 6);
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
@@ -164,17 +164,18 @@ fn a_phone_that_slept_through_a_repair_loses_one_try() {
     rig.run(25);
     assert_eq!(rig.roster(phone).epoch, old.epoch);
 
-    let (stale, epoch) = (Rc::new(Cell::new(0)), old.epoch);
+    let (stale, epoch) = (Rc::new(Cell::new((0, 0))), old.epoch);
     let count = stale.clone();
     rig.lie(move |_, request| {
-        let is_stale = matches!(request, Request::Hello { epoch: used, .. } if *used == epoch);
-        count.set(count.get() + u32::from(is_stale));
+        let is_stale = matches!(request, Request::Submit(one) if one.batch.epoch == epoch);
+        let catches_up = *request == Request::DirectoryAfter(epoch);
+        count.update(|(a, b)| (a + u32::from(is_stale), b + u32::from(catches_up)));
         None
     });
     let before = rig.phone(phone).waits().len();
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
     rig.run(4);
-    assert_eq!((stale.get(), rig.roster(phone).epoch), (1, old.epoch + 1));
+    assert_eq!((stale.get(), rig.roster(phone).epoch), ((0, 1), old.epoch + 1));
     assert!(rig.phone(phone).waits()[before] < rig.params.rounds(2));
 }
 
@@ -187,10 +188,10 @@ fn a_clock_that_every_server_sets_back_stops_nothing() {
     let (losing, told) = (lost.clone(), Rc::new(Cell::new(None)));
     let telling = told.clone();
     rig.world.watch(move |passing| {
-        if let (Via::Response(_), Ok(Response::Time(status, shown))) =
+        if let (Via::Response(_), Ok(Response::Time(time))) =
             (passing.via, codec::decode(passing.bytes))
         {
-            telling.set(Some((status, shown)));
+            telling.set(Some((time.reading.body.status, time.bulletins)));
         }
         let answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
         if losing.get() && passing.to == phone.0 && answer { Fate::Lose } else { Fate::Pass }
@@ -198,9 +199,15 @@ fn a_clock_that_every_server_sets_back_stops_nothing() {
     rig.run(4);
     rig.world.skew(phone, YEAR_MS);
     rig.run(4);
-    let (status, shown) = told.take().unwrap();
-    let (time_ms, replayed) = (status.time_ms, Response::Time(status, shown));
-    rig.lie(move |_, request| (*request == Request::Time).then(|| replayed.clone()));
+    let (old, tell) = (told.take().unwrap(), rig.time_teller());
+    let time_ms = old.0.time_ms;
+    rig.lie(move |node, request| {
+        if let Request::Time(nonce) = request {
+            Some(tell(node, *nonce, old.clone()))
+        } else {
+            None
+        }
+    });
     rig.world.skew(phone, -YEAR_MS);
     rig.run(1);
     assert!(rig.phone(phone).phones.status()["round"].as_u64() < Some(time_ms / 400 + 2));
@@ -224,7 +231,7 @@ fn a_sleeping_phone_that_started_before_the_desk_gets_its_key() {
 }
 
 #[test]
-fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
+fn a_new_key_is_fetched_soon_even_after_gateways_have_cried_wolf() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
     let fetches = Rc::new(Cell::new(0));
@@ -233,7 +240,7 @@ fn a_new_key_is_fetched_soon_even_after_relays_have_cried_wolf() {
         count
             .set(count.get() + u32::from(matches!(request, Request::Keys | Request::KeysSince(_))));
         let status = Status { keys: [9; 8], ..Status::default() };
-        request.asks_place().is_some().then_some(Response::Declined(Decline::Closed, status))
+        place_asked(request).map(|_| Response::Declined(Decline::Closed, status))
     });
     rig.run(3);
     rig.lie(|_, _| None);

@@ -1,4 +1,4 @@
-//! Doors that keep from a waking phone the directories that it slept through.
+//! Gateways that keep from a waking phone the directories that it slept through.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,12 +13,12 @@ use lanternwire_world::{Fate, Place, Via};
 
 use crate::rig::{Rig, params};
 
-/// What a door shows beside the placard of a cascade that no longer runs.
+/// What a gateway shows beside the placard of a cascade that no longer runs.
 #[derive(Clone)]
 enum Beside {
     Nothing,
     Old(Vec<Signed<Bulletin>>),
-    /// The true bulletins, but for a first that a hostile seat has signed with the old epoch.
+    /// The true bulletins, but for the first two, which hostile seats have signed with the old epoch.
     Mixed(Vec<Identity>),
 }
 
@@ -33,27 +33,33 @@ impl Machine for Misled {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
         if let Input::Reply { bytes, .. } = &mut input {
             match (codec::decode(bytes), &self.lie) {
-                (Ok(Response::Time(_, shown)), None) => self.bulletins = shown,
+                (Ok(Response::Time(time)), None) => self.bulletins = time.bulletins,
                 (Ok(Response::Delta(_) | Response::Directory(_)), Some(_)) => return,
-                (Ok(Response::Shown(mut shown)), Some(beside)) => {
-                    let (old, real) = (self.phones.roster().unwrap(), shown.placard.body);
+                (Ok(Response::Present(mut shown)), Some(beside))
+                    if shown.placard.is_some() =>
+                {
+                    let (old, real) = (self.phones.roster().unwrap(), shown.placard.take().unwrap().body);
                     let order = Order::new(old, real.batch.round).unwrap();
                     let batch = order.route(old, Group::default(), None);
                     let entry = old.cascade(&batch).unwrap()[0].id;
                     let entry = self.relays.iter().find(|key| key.id() == entry).unwrap();
-                    shown.placard = Signed::new(Placard { batch, ..real }, entry);
-                    match (beside, shown.bulletins.first_mut()) {
-                        (Beside::Old(stale), _) => shown.bulletins = stale.clone(),
-                        (Beside::Mixed(seats), Some(first)) => {
-                            let seat = seats.iter().find(|key| key.id() == first.signer).unwrap();
-                            *first = Signed::new(
-                                Bulletin { epoch: old.epoch, ..first.body.clone() },
-                                seat,
-                            );
+                    shown.placard = Some(Signed::new(Placard { batch, ..real }, entry));
+                    (shown.epoch, shown.status.epoch) = (old.epoch, old.epoch);
+                    match beside {
+                        Beside::Old(stale) => shown.bulletins = stale.clone(),
+                        Beside::Mixed(seats) => {
+                            for first in shown.bulletins.iter_mut().take(2) {
+                                let seat =
+                                    seats.iter().find(|key| key.id() == first.signer).unwrap();
+                                *first = Signed::new(
+                                    Bulletin { epoch: old.epoch, ..first.body.clone() },
+                                    seat,
+                                );
+                            }
                         }
-                        _ => shown.bulletins.clear(),
+                        Beside::Nothing => shown.bulletins.clear(),
                     }
-                    *bytes = codec::encode(&Response::Shown(shown));
+                    *bytes = codec::encode(&Response::Present(shown));
                 }
                 _ => {}
             }
@@ -71,9 +77,9 @@ impl Machine for Misled {
 }
 
 #[test]
-fn no_door_can_have_a_waking_phone_upload_to_a_cascade_of_an_epoch_that_is_over() {
+fn no_gateway_can_have_a_waking_phone_upload_to_a_cascade_of_an_epoch_that_is_over() {
     for case in 0..4 {
-        let mut rig = Rig::new(Params { epoch_rounds: 30, slot_rounds: 4, ..params() }, 5);
+        let mut rig = Rig::seated(Params { epoch_rounds: 30, slot_rounds: 4, ..params() }, 7, 5);
         let (relays, config) =
             (rig.coalition.relays.clone(), Config::new(rig.coalition.network.clone()));
         let phone = rig.world.add(Place::default(), move |io| {
@@ -93,10 +99,10 @@ fn no_door_can_have_a_waking_phone_upload_to_a_cascade_of_an_epoch_that_is_over(
         let uploads = Rc::new(RefCell::new(Vec::new()));
         let seen = uploads.clone();
         rig.world.watch(move |passing| {
-            if let (Via::Request(_), Ok(Request::Submit { batch, .. })) =
+            if let (Via::Request(_), Ok(Request::Submit(upload))) =
                 (passing.via, codec::decode(passing.bytes))
             {
-                seen.borrow_mut().push(batch.epoch);
+                seen.borrow_mut().push(upload.batch.epoch);
             }
             Fate::Pass
         });
@@ -115,13 +121,21 @@ fn no_door_can_have_a_waking_phone_upload_to_a_cascade_of_an_epoch_that_is_over(
 }
 
 #[test]
-fn a_waking_phone_goes_on_after_three_slots_when_every_witness_is_down() {
+fn a_waking_phone_goes_on_after_three_slots_when_no_gateway_has_bulletins() {
     let mut rig = Rig::new(Params { slot_rounds: 2, ..params() }, 5);
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
-    rig.witnesses.clone().into_iter().for_each(|id| rig.world.kill(rig.node(id)));
+    let forge = |response: &mut Response, _: &[Event]| match response {
+        Response::Present(one) => one.bulletins.clear(),
+        Response::Time(one) => one.bulletins.clear(),
+        _ => {}
+    };
+    rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
     rig.run(12);
-    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
+    rig.world.with(phone, |one, _| {
+        one.events.clear();
+        one.phones.set_awake(|_, _| true)
+    });
     rig.until(10, "an entry accepts its packet", |rig| {
         rig.phone(phone).count(|event| matches!(event, Event::Accepted { .. })) > 0
     });

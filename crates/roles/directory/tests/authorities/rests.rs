@@ -108,8 +108,8 @@ fn both_ends_rest_for_128_rounds_the_first_time_whatever_two_liars_do() {
     while document.directory().starts < until {
         assert_eq!(document.standing(signer), Standing::Resting { with: Some(other), until });
         assert_eq!(document.standing(other), Standing::Resting { with: Some(signer), until });
-        let doors: Vec<_> = document.directory().unplaced.iter().map(|one| one.id).collect();
-        assert!(doors.contains(&signer) && doors.contains(&other));
+        let spares: Vec<_> = document.directory().unplaced.iter().map(|one| one.id).collect();
+        assert!(spares.contains(&signer) && spares.contains(&other));
         assert!(document.record.conduct.is_empty() && document.record.suspended().count() == 0);
         document = next(&mut rig);
     }

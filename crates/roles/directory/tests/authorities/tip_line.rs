@@ -36,9 +36,9 @@ pub fn a_tip_arrives(rig: &mut Rig, NewsroomKeys { root, replicas }: &NewsroomKe
         network = network.with_checkpoint(last.clone());
     }
     for identity in rig.relays.borrow().keys.values().cloned() {
-        let endpoint = endpoint_of(identity.id());
-        let place = Place::public(identity.id(), endpoint.public());
-        let config = lanternwire_relay::Config { network: network.clone(), identity, endpoint };
+        let address = endpoint_of(identity.id()).peers;
+        let place = Place::public(identity.id(), address.clone());
+        let config = lanternwire_relay::Config { network: network.clone(), identity, address };
         world.add(place, move |io| Relay::open(config.clone(), io));
     }
     let shown = Tips::default();

@@ -125,9 +125,15 @@ fn no_request_is_held_for_over_two_and_a_half_rounds() {
             Via::Response(id) => _ = seen.borrow_mut().entry(id).and_modify(|it| it.1 = passing.at),
             Via::Link => {}
         }
-        let is_for_gateway =
-            matches!(bulk::decode(passing.bytes), Ok(Message::ToGateway(_) | Message::Forwarded(..)));
-        if passing.from == entry && is_for_gateway && passing.at > silent { Fate::Lose } else { Fate::Pass }
+        let is_for_gateway = matches!(
+            bulk::decode(passing.bytes),
+            Ok(Message::ToGateway(_) | Message::Forwarded(..))
+        );
+        if passing.from == entry && is_for_gateway && passing.at > silent {
+            Fate::Lose
+        } else {
+            Fate::Pass
+        }
     });
     let mut calls = vec![rig.submit(0, 1, &sent)];
     rig.world.run_for(ROUND / 2);
@@ -135,7 +141,11 @@ fn no_request_is_held_for_over_two_and_a_half_rounds() {
         rig.submit(0, 1, &early),
         rig.collect(0, 2, &sent),
         rig.send(0, 1, &Request::Offer { round: now + 4, cascade: 0 }),
-        rig.send(0, 1, &Request::Ask { batch: sent.batch, hop: Hop::ENTRY, question: Question::Trail }),
+        rig.send(
+            0,
+            1,
+            &Request::Ask { batch: sent.batch, hop: Hop::ENTRY, question: Question::Trail },
+        ),
     ]);
     rig.run(20);
     for call in calls {

@@ -21,7 +21,9 @@ fn after_a_batch() -> (Rig, Round) {
 #[test]
 fn a_relay_is_asked_for_a_trail_once_however_many_callers_want_it() {
     let (mut rig, round) = after_a_batch();
-    let asked = rig.record(|_, it| matches!(it, Message::FromGateway(FromGateway::Forward { .. })).then_some(()));
+    let asked = rig.record(|_, it| {
+        matches!(it, Message::FromGateway(FromGateway::Forward { .. })).then_some(())
+    });
     let (trail, mut calls) = (ask(&rig, round, Question::Trail), Vec::new());
     for _ in 0..10 {
         calls.extend((0..16).map(|caller| rig.send(caller, 2, &trail)));
@@ -49,14 +51,16 @@ fn a_flood_of_questions_from_one_seat_is_bounded_at_the_relay_and_leaves_room_fo
     rig.world.set_delay(ROUND / 1000..=ROUND / 1000);
     let refused = rig.record(|_, message| match message {
         Message::Forwarded(_, response) => {
-            matches!(codec::decode(&response), Ok(Response::Declined(Decline::Busy, _))).then_some(())
+            matches!(codec::decode(&response), Ok(Response::Declined(Decline::Busy, _)))
+                .then_some(())
         }
         _ => None,
     });
     let (trail, entry) = (ask(&rig, round, Question::Trail), rig.roster.cascades[0][0].id);
     rig.world.with(rig.witnesses[0], |_, io| {
         for number in 0..1000 {
-            let one = FromGateway::Forward { number, origin: number, request: codec::encode(&trail) };
+            let one =
+                FromGateway::Forward { number, origin: number, request: codec::encode(&trail) };
             io.send(entry, codec::encode(&Message::FromGateway(one)));
         }
     });
@@ -70,7 +74,8 @@ fn a_flood_of_questions_from_one_seat_is_bounded_at_the_relay_and_leaves_room_fo
 fn statements_are_the_trail_without_its_lists_from_memory_and_from_disk() {
     let (mut rig, round) = after_a_batch();
     for _ in 0..2 {
-        let asked = [Question::Trail, Question::Statements].map(|it| rig.send(1, 2, &ask(&rig, round, it)));
+        let asked =
+            [Question::Trail, Question::Statements].map(|it| rig.send(1, 2, &ask(&rig, round, it)));
         rig.world.run_for(ROUND / 10);
         let [whole, bare] = asked.map(|call| rig.told(call));
         let ([Response::Trail(whole)], [Response::Trail(bare)]) = (&whole[..], &bare[..]) else {

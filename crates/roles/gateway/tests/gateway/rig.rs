@@ -39,11 +39,13 @@ impl Rig {
         let params = Params { lanes: 2, witness_loops: 0, relay_loops: 2, ..Params::default() };
         let spec = Spec::named(Params { max_batch, ..params }, SEATS, 5, 1);
         let (mut world, coalition) = found(spec, 1);
-        let relays = Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open)));
+        let relays =
+            Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open)));
         let (mut witnesses, mut authorities) = (Vec::new(), Vec::new());
         for (seat, keys) in coalition.authorities.iter().enumerate() {
             witnesses.push(add_witness(&mut world, &coalition, seat, Witness::open));
-            authorities.push(add_authority(&mut world, &coalition.network, keys, Authority::open).0);
+            authorities
+                .push(add_authority(&mut world, &coalition.network, keys, Authority::open).0);
         }
         let newest = |world: &World| world.get(witnesses[0]).unwrap().follower().newest().clone();
         assert!(world.run_until(30 * ROUND, |world| !newest(world).cascades.is_empty()));

@@ -18,7 +18,10 @@ fn a_gateway_declines_what_cant_be_carried_before_anything_is_acknowledged() {
         (named(rig.roster.batch(0, now - 1)), Decline::WrongRound),
         (named(rig.roster.batch(0, now + 9)), Decline::WrongRound),
         (named(BatchId { epoch: Epoch(9), ..good.batch }), Decline::WrongEpoch),
-        (Upload { packet: good.packet(0).split_off(1).into(), ..upload_of(&good) }, Decline::Invalid),
+        (
+            Upload { packet: good.packet(0).split_off(1).into(), ..upload_of(&good) },
+            Decline::Invalid,
+        ),
         (named(BatchId { part: 1, ..good.batch }), Decline::Invalid),
         (Upload { parts: 2, ..upload_of(&good) }, Decline::Invalid),
         (Upload { batch: good.batch, ..upload_of(&early) }, Decline::Invalid),
@@ -58,8 +61,11 @@ fn a_closed_cascade_is_shown_by_its_entrys_signature() {
     let says = |rig: &mut Rig| {
         let call = rig.send(0, 1, &Request::Offer { round: rig.round(), cascade: 0 });
         rig.world.run_for(ROUND / 2);
-        let [Response::Present(shown)] = &rig.told(call)[..] else { panic!("{:?}", rig.told(call)) };
-        let news = lanternwire_protocol::Consensus::of(shown.bulletins.iter().map(|one| one.body.clone()));
+        let [Response::Present(shown)] = &rig.told(call)[..] else {
+            panic!("{:?}", rig.told(call))
+        };
+        let news =
+            lanternwire_protocol::Consensus::of(shown.bulletins.iter().map(|one| one.body.clone()));
         let is_listed = news.lists(&rig.roster.batch(0, rig.round()));
         (shown.placard.as_ref().map(|one| rig.roster.check(one).unwrap().says), is_listed)
     };
@@ -74,10 +80,15 @@ fn a_closed_cascade_is_shown_by_its_entrys_signature() {
 fn a_caller_that_crowds_the_port_is_turned_away_at_once() {
     let mut rig = Rig::new(1000);
     let sent = rig.packet(rig.round());
-    for request in [Request::Offer { round: rig.round() + 2, cascade: 0 }, Request::Submit(upload_of(&sent))] {
+    for request in
+        [Request::Offer { round: rig.round() + 2, cascade: 0 }, Request::Submit(upload_of(&sent))]
+    {
         let (bytes, origin) = (codec::encode(&request), Origin(0));
         rig.world.with(rig.witnesses[0], |witness, io| {
-            witness.handle(Input::Request { request: RequestId(1 << 40), origin, crowded: true, bytes }, io);
+            witness.handle(
+                Input::Request { request: RequestId(1 << 40), origin, crowded: true, bytes },
+                io,
+            );
             let Some(Action::Respond { bytes, last: true, .. }) = io.actions.last() else {
                 panic!("it is held");
             };
@@ -109,7 +120,8 @@ fn no_relay_is_given_anything_that_depends_on_a_callers_address() {
             send(&mut rig, 2, Request::Ask { batch: one.batch, hop, question: Question::Trail });
         }
         rig.run(1);
-        let is_served = |call| matches!(rig.told(call)[..], [.., Response::Answered(_) | Response::Trail(_)]);
+        let is_served =
+            |call| matches!(rig.told(call)[..], [.., Response::Answered(_) | Response::Trail(_)]);
         assert!(calls.into_iter().all(is_served));
         given.take()
     });

@@ -1,22 +1,26 @@
 //! What a relay has signed, long after it signed it.
 
-use lanternwire_machine::{Action, Disk, Input, Machine, Origin, RequestId};
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{BatchId, Digest, HOPS, Params, Trail, codec};
+use lanternwire_machine::{Action, Disk, Input, Machine};
+use lanternwire_protocol::wire::{Message, Question, Request, Response};
+use lanternwire_protocol::{BatchId, Digest, FromGateway, HOPS, Hop, Params, Trail, codec};
 use lanternwire_world::Node;
 
 use crate::rig::{ROUND, Rig, params};
 
-/// The statements that a relay shows the public for a batch.
+/// The statements that a relay shows a gateway for a batch.
 fn shown(rig: &mut Rig, hop: usize, batch: BatchId) -> Option<Box<Trail>> {
-    let (request, bytes) = (RequestId(u64::MAX), codec::encode(&Request::Statements(batch)));
-    let ask = Input::Request { request, origin: Origin(0), crowded: false, sealed: false, bytes };
+    let ask = Request::Ask { batch, hop: Hop::new(hop)?, question: Question::Statements };
+    let ask = FromGateway::Forward { number: 0, origin: 0, request: codec::encode(&ask) };
+    let (from, bytes) =
+        (rig.roster.seats[0].body.witness, codec::encode(&Message::FromGateway(ask)));
     let told = rig.world.with(rig.at(hop), |relay, io| {
-        relay.handle(ask, io);
+        relay.handle(Input::Peer { from, bytes }, io);
         relay.poll(io);
         io.actions.iter().find_map(|action| match action {
-            Action::Respond { request: to, bytes, .. } if *to == request => {
-                codec::decode(bytes).ok()
+            Action::Send { bytes, .. }
+                if let Ok(Message::Forwarded(0, told)) = codec::decode(bytes) =>
+            {
+                codec::decode(&told).ok()
             }
             _ => None,
         })

@@ -1,5 +1,6 @@
 //! The three lies end in expulsion, and what only looks like one doesn't.
 
+use lanternwire_adversary::gateway::{self, HostileGateway};
 use lanternwire_adversary::relay::Behaviour::{self, *};
 use lanternwire_adversary::relay::Plan;
 use lanternwire_crypto::merkle::Tree;
@@ -8,7 +9,9 @@ use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
     BatchId, BootId, Evidence, HOPS, Hop, Params, Proof, Receipt, Round, Signed, codec,
 };
+use lanternwire_witness::Witness;
 use lanternwire_world::Fate;
+use lanternwire_world::Place;
 
 use crate::rig::{ROUND, Rig, at_each, params};
 
@@ -101,9 +104,21 @@ fn garbling_one_phones_answer_once_expels() {
 
 #[test]
 fn an_entry_that_targets_one_address_is_expelled() {
-    // It knows only the phones whose home is its own door. Among twelve there may be none.
+    // It knows only the phones whose home is the hostile seat. Among twelve there may be none.
     let mut rig =
         Rig::with(1, Params { relay_loops: 0, witness_loops: 0, ..short_epochs() }, 10, 80);
+    let (old, id) = (rig.witnesses[0], rig.roster.seats[0].body.witness);
+    let keys = (rig.network.clone(), rig.identities[&id].clone());
+    let plan = gateway::Plan {
+        colluders: [rig.id(0)].into(),
+        ..gateway::Plan::new(gateway::Behaviour::TargetSource)
+    };
+    rig.world.kill(old);
+    rig.world.add(Place::public(id, rig.roster.seats[0].body.witness_site().address), move |io| {
+        let (network, identity) = keys.clone();
+        let witness = Witness::open(lanternwire_witness::Config { network, identity }, io);
+        witness.map(|honest| HostileGateway::new(honest, keys.clone(), plan.clone(), io))
+    });
     rig.corrupt([(0, once(TargetSource))]);
     assert_expelled_alone(&mut rig, 0);
 }

@@ -3,7 +3,7 @@
 
 mod detours;
 mod disputes;
-mod doors;
+mod entries;
 mod epochs;
 mod faults;
 mod grants;

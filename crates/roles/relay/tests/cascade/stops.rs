@@ -2,7 +2,7 @@
 
 use lanternwire_directory::Offence;
 use lanternwire_machine::Duration;
-use lanternwire_protocol::{Endpoint, Params};
+use lanternwire_protocol::{Address, Params};
 use lanternwire_relay::{Config, Relay};
 use lanternwire_world::{Fate, Node, Place};
 
@@ -55,7 +55,7 @@ fn a_spare_that_drains_stays_until_no_repair_can_place_it() {
         let mut rig = Rig::with(1, params(), 6, 4);
         let is_spare = |id: &&_| rig.roster.place_of(**id).is_none();
         let spare = rig.relays[rig.relays.keys().find(is_spare).unwrap()];
-        // It misses the draw, so it is no door, and has no phone to wait for.
+        // It misses the draw, so nothing else keeps it.
         rig.world.kill(spare);
         rig.roster = rig.next_draw().verify(&rig.network).unwrap();
         rig.run_until(10, |rig| rig.round() > rig.roster.starts);
@@ -124,18 +124,18 @@ fn with_a_second_cascade_it_is_charged_once_as_absent_and_nobody_rests() {
 fn a_moved_relay_stays_at_its_new_address_though_its_old_server_boots_again() {
     let mut rig = Rig::with(1, params(), 5, 4);
     let (id, old) = (rig.id(2), rig.at(2));
-    let endpoint = Endpoint { peers: "moved:1".parse().unwrap(), public_port: 2 };
+    let address: Address = "moved:1".parse().unwrap();
     let listed = |rig: &Rig| {
         let document = rig.document();
         let mut placed = document.directory().cascades.iter().flatten();
-        placed.find(|one| one.id == id).map(|one| one.endpoint.clone())
+        placed.find(|one| one.id == id).map(|one| one.endpoint.peers.clone())
     };
     let former = listed(&rig);
     rig.world.kill(old);
     let (network, identity) = (rig.network.clone(), rig.identities[&id].clone());
-    let config = Config { network, identity, endpoint: endpoint.clone() };
-    rig.world.add(Place::public(id, endpoint.public()), move |io| Relay::open(config.clone(), io));
-    rig.run_until(200, |rig| listed(rig).as_ref() == Some(&endpoint));
+    let config = Config { network, identity, address: address.clone() };
+    rig.world.add(Place::public(id, address.clone()), move |io| Relay::open(config.clone(), io));
+    rig.run_until(200, |rig| listed(rig).as_ref() == Some(&address));
 
     // Servers use a key's newest link.
     rig.world.set_id(old, id);

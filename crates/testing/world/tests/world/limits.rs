@@ -2,8 +2,8 @@
 
 use std::convert::Infallible;
 
-use lanternwire_machine::{Connection, Site, 
-    Action, Address, Bytes, CallId, Duration, Input, Io, Machine, NodeId, Peer,
+use lanternwire_machine::{
+    Action, Address, Bytes, CallId, Connection, Duration, Input, Io, Machine, NodeId, Peer, Site,
 };
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Batch, Params, bulk, codec};
@@ -72,7 +72,9 @@ impl Net {
         self.calls = calls.end;
         let call = |_: &mut _, io: &mut Io| {
             let site = || Site::pinned(port(), IDS[1]);
- calls.for_each(|call| io.call(CallId(call), site(), Connection::Own, vec![0; len].into()));
+            calls.for_each(|call| {
+                io.call(CallId(call), site(), Connection::Own, vec![0; len].into())
+            });
         };
         self.world.with(self.crowd, call);
     }
@@ -168,19 +170,21 @@ fn a_link_that_is_silent_for_three_rounds_is_dialled_again_and_its_batch_starts_
 }
 
 #[test]
-fn a_call_takes_two_round_trips() {
+fn a_call_on_a_new_connection_takes_three_round_trips() {
     let mut net = Net::new(None, 0);
     net.call(2, 0);
     net.world.run_for(SECOND);
-    assert_eq!(net.times(net.relay, |_| true), [150, 150]);
-    assert_eq!(net.times(net.crowd, is_ending), [210, 210]);
+    assert_eq!(net.times(net.relay, |_| true), [250, 250]);
+    assert_eq!(net.times(net.crowd, is_ending), [310, 310]);
 }
 
 #[test]
 fn a_port_that_fills_says_so_and_then_sheds() {
     let mut net = Net::new(None, 0);
-    net.call(16_500, 1);
-    net.world.run_for(2 * SECOND);
+    for count in [12_000, 1, 4499] {
+        net.call(count, 1);
+        net.world.run_for(2 * SECOND);
+    }
     let calm = net.times(net.relay, |one| matches!(one, Input::Request { crowded: false, .. }));
     assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (12_001, 1001));
 }
@@ -193,8 +197,8 @@ fn a_server_answers_once_it_has_done_its_work_and_meanwhile_takes_nothing() {
     net.call(1, 0);
     net.world.run_for(5 * SECOND);
     let worked = net.world.take_used(net.relay).computing.as_millis();
-    assert!(worked > 200 && net.times(net.crowd, is_ending)[0] >= 200 + worked, "{worked}");
-    assert!(net.times(net.relay, |_| true)[10_000] >= 150 + worked);
+    assert!(worked > 200 && net.times(net.crowd, is_ending)[0] >= 300 + worked, "{worked}");
+    assert!(net.times(net.relay, |_| true)[10_000] >= 250 + worked);
 }
 
 #[test]
