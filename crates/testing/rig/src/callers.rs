@@ -95,8 +95,7 @@ pub fn junk_packet(roster: &Roster, mailbox: MailboxId, round: Round, rng: &mut 
     build(&roster.params, &route, &[], rng)
 }
 
-/// A slot's first try, in a round of one batch.
+/// A slot's first try.
 pub fn upload_of(sent: &Sent) -> Upload {
-    let (stamp, packet) = (sent.token().stamp(1), sent.packet(0).into());
-    Upload { batch: sent.batch, parts: 1, stamp, kind: TryKind::Own, packet }
+    Upload { batch: sent.batch, kind: TryKind::Own, packet: sent.packet(0).into() }
 }

@@ -35,10 +35,9 @@ impl Machine for Misled {
             match (codec::decode(bytes), &self.lie) {
                 (Ok(Response::Time(time)), None) => self.bulletins = time.bulletins,
                 (Ok(Response::Delta(_) | Response::Directory(_)), Some(_)) => return,
-                (Ok(Response::Present(mut shown)), Some(beside))
-                    if shown.placard.is_some() =>
-                {
-                    let (old, real) = (self.phones.roster().unwrap(), shown.placard.take().unwrap().body);
+                (Ok(Response::Present(mut shown)), Some(beside)) if shown.placard.is_some() => {
+                    let (old, real) =
+                        (self.phones.roster().unwrap(), shown.placard.take().unwrap().body);
                     let order = Order::new(old, real.batch.round).unwrap();
                     let batch = order.route(old, Group::default(), None);
                     let entry = old.cascade(&batch).unwrap()[0].id;

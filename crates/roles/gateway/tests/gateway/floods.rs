@@ -65,10 +65,7 @@ fn a_flood_from_one_seat_takes_nothing_that_the_others_need() {
         let uploads = [(); 20].map(|()| upload_of(&rig.packet(round)));
         let requests = Requests {
             callers: u32::MAX,
-            submits: (20 * turn..)
-                .zip(&uploads)
-                .map(|(ticket, one)| (ticket, 0, one.stamp))
-                .collect(),
+            submits: (20 * turn..).take(20).map(|ticket| (ticket, 0)).collect(),
             packets: uploads.iter().flat_map(|one| one.packet.clone()).collect(),
             ..Requests::default()
         };

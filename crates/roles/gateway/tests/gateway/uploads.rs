@@ -23,7 +23,6 @@ fn a_gateway_declines_what_cant_be_carried_before_anything_is_acknowledged() {
             Decline::Invalid,
         ),
         (named(BatchId { part: 1, ..good.batch }), Decline::Invalid),
-        (Upload { parts: 2, ..upload_of(&good) }, Decline::Invalid),
         (Upload { batch: good.batch, ..upload_of(&early) }, Decline::Invalid),
     ];
     let asked = cases.map(|(upload, why)| (rig.send(0, 2, &Request::Submit(upload)), why));
@@ -35,24 +34,6 @@ fn a_gateway_declines_what_cant_be_carried_before_anything_is_acknowledged() {
     assert!(rig.is_accepted(good) && !rig.is_accepted(early));
     rig.run(1);
     assert!(rig.is_accepted(early));
-}
-
-/// A hostile gateway passes on a packet that was built for a round of two parts, and asks for its token.
-#[test]
-fn an_entry_takes_no_packet_that_was_built_for_other_parts_and_a_false_stamp_spoils_no_other_copy()
-{
-    let mut rig = Rig::new(1000);
-    let [stray, sound] = [(); 2].map(|()| rig.packet(rig.round()));
-    let calls = [&stray, &sound].map(|sent| {
-        rig.send(0, 1, &Request::Submit(Upload { stamp: sent.token().stamp(2), ..upload_of(sent) }))
-    });
-    rig.world.run_for(ROUND / 4);
-    let (asked, again) = (rig.collect(0, 1, &stray), rig.submit(1, 2, &sound));
-    rig.run(2);
-    assert_eq!(calls.map(|call| rig.why(call)), [Some(Decline::Invalid); 2]);
-    assert_eq!(rig.why(asked), Some(Decline::Unknown));
-    let Response::Accepted(accepted) = &rig.told(again)[1] else { panic!("it was refused") };
-    assert_eq!(accepted.receipt.body.input.count, 1);
 }
 
 #[test]
