@@ -123,6 +123,8 @@ impl Service {
                     Some(relay) => {
                         self.forwards.ask(caller, (relay, &request), &mut self.downloads, cx)
                     }
+                    // The witness can tell from its archive which relay that was.
+                    None if cx.follower.roster(batch.epoch).is_none() => return Some(request),
                     None => Err(Decline::Unknown),
                 }
             }
@@ -146,16 +148,16 @@ impl Service {
         None
     }
 
-    /// Passes on a request that [`Self::take`] gave back.
-    pub(crate) fn forward(
+    /// Passes on a request that [`Self::take`] gave back, to the server that can answer it.
+    pub fn forward(
         &mut self,
         caller: Caller,
-        to_witness: (NodeId, &Request),
+        to: (NodeId, &Request),
         follower: &mut Follower,
         io: &mut Io,
     ) {
         let cx = &mut Cx::new(follower, &mut self.totals, io);
-        let asked = self.forwards.ask(caller, to_witness, &mut self.downloads, cx);
+        let asked = self.forwards.ask(caller, to, &mut self.downloads, cx);
         asked.unwrap_or_else(|why| cx.decline(caller.request, why));
     }
 

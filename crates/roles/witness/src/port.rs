@@ -11,7 +11,7 @@ use lanternwire_machine::{
     Bytes, Duration, FairQueue, Io, Metered, Origin, Rate, RequestId, Steady,
 };
 use lanternwire_protocol::wire::{Decline, Request};
-use lanternwire_protocol::{Evidence, Hop, codec};
+use lanternwire_protocol::{BatchId, Evidence, Hop, codec};
 
 use crate::BURST;
 use crate::station::Station;
@@ -196,7 +196,9 @@ impl Kind {
             | Request::Announce(_)
             | Request::CaughtUp(_)
             | Request::Versions => Ok(Self::Change),
-            Request::Document(epoch) | Request::Directory(Some(epoch)) => (*epoch
+            Request::Document(epoch)
+            | Request::Directory(Some(epoch))
+            | Request::Ask { batch: BatchId { epoch, .. }, .. } => (*epoch
                 <= follower.newest().epoch)
                 .then_some(Self::Document)
                 .ok_or(Decline::Unknown),

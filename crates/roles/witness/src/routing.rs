@@ -2,6 +2,7 @@
 
 use lanternwire_directory::BadChange;
 use lanternwire_evidence::batch_of;
+use lanternwire_gateway::Caller;
 use lanternwire_machine::{Bytes, CallId, Io, NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
 use lanternwire_protocol::{Evidence, FromGateway, Standing, bulk};
@@ -185,6 +186,14 @@ impl Witness {
             Request::Directory(Some(epoch)) => {
                 let document = station.liaison.document(epoch, io).ok_or(Decline::Unknown)?;
                 Response::Directory(Box::new(document.certified.clone()))
+            }
+            Request::Ask { batch, hop, .. } => {
+                let document = station.liaison.document(batch.epoch, io).ok_or(Decline::Unknown)?;
+                let cascade = document.directory().cascades.get(usize::from(batch.cascade));
+                let relay = cascade.ok_or(Decline::Unknown)?[hop.index()].id;
+                let caller = Caller { request: id, origin, crowded: false };
+                self.gateway.forward(caller, (relay, &request), &mut station.follower, io);
+                return Ok(None);
             }
             Request::Trail(batch) => {
                 events.push_back(Event::Wanted(batch, Job::Reader(id)));
