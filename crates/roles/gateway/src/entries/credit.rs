@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 pub struct Credit {
     pub packets: u32,
+    /// The most that it has been. Answers go by this, since a gateway that had few callers gets those of one that fails.
+    pub highest: u32,
     /// The packets that it has been offered, those that it has taken, and the first tries among those
     /// that came through their lane's own cascade.
     pub callers: u32,
@@ -62,7 +64,7 @@ impl Credit {
             return Err(Decline::Busy);
         }
         let wants_answer =
-            own.div_ceil(2) <= most_collected(self.packets).saturating_sub(self.answers);
+            own.div_ceil(2) <= most_collected(self.highest).saturating_sub(self.answers);
         self.collectors.insert(origin, own + 1);
         (self.collects, self.answers) = (self.collects + 1, self.answers + u32::from(wants_answer));
         Ok(wants_answer)

@@ -100,7 +100,7 @@ impl Link {
 
     /// Gives the requests whose batches this placard calls off, if there are any.
     pub fn post(&mut self, placard: Signed<Placard>, credit: u32) -> Option<Vec<RequestId>> {
-        self.credit.packets = credit;
+        (self.credit.packets, self.credit.highest) = (credit, credit.max(self.credit.highest));
         match placard.body.says {
             Says::Open(_) => _ = self.open.get_or_insert(placard),
             Says::Full => self.full = Some(placard),

@@ -133,7 +133,8 @@ impl Shares {
         if seat.collects as usize > params.most_taken(self.room as usize) {
             return None;
         }
-        let has_room = seat.found < most_collected(seat.credit());
+        let has_room =
+            seat.found < most_collected(seat.credit().max(self.room.div_ceil(self.seat_count)));
         Some(if has_room { Allowed::All } else { Allowed::Verdict })
     }
 
