@@ -25,7 +25,8 @@ pub struct Try {
     /// When [`Try::wake`] has work.
     pub due: Option<Steady>,
     has_heard: bool,
-    was_busy: bool,
+    /// The seats that have said that they are busy.
+    busy: usize,
     /// What the packet is built for.
     aim: Option<Aim>,
     sent: Option<Arc<Sent>>,
@@ -69,8 +70,8 @@ enum State {
 
 impl Try {
     pub fn new(plan: Plan) -> Self {
-        let (lines, due, has_heard, was_busy, aim, sent, packet, receipt) = Default::default();
-        Self { plan, lines, due, has_heard, was_busy, aim, sent, packet, receipt }
+        let (lines, due, has_heard, busy, aim, sent, packet, receipt) = Default::default();
+        Self { plan, lines, due, has_heard, busy, aim, sent, packet, receipt }
     }
 
     pub fn accepted(&self) -> Option<Accepted> {
@@ -141,7 +142,7 @@ impl Try {
             }
             Some(Response::Declined(why, status)) => {
                 self.tell_time(line, (status, Some(asked)), cx);
-                self.was_busy |= why == Decline::Busy;
+                self.busy += usize::from(why == Decline::Busy);
                 self.fail(line, cx)
             }
             _ => self.fail(line, cx),
@@ -333,7 +334,9 @@ impl Try {
         let takes = if self.lines.is_empty() { Duration::ZERO } else { self.plan.sure_path };
         let is_in_time = cx.io.now.steady + takes < self.plan.ends;
         self.due = Some(self.patience_ends(cx.io.now.steady));
-        match is_in_time.then(|| self.dial(MOST_SEATS - 1, cx)).flatten() {
+        // Once an honest seat is busy, only hostile ones may have room, if a hostile entry so divides its credit.
+        let is_full = self.busy >= self.plan.roster.thresholds().some_honest;
+        match (is_in_time && !is_full).then(|| self.dial(MOST_SEATS - 1, cx)).flatten() {
             Some(line) if self.aim.is_none() => return self.ask_for_placard(line, None, cx),
             Some(line) => _ = self.hand_over(line, cx),
             None => self.due = Some(self.given_up_at()),
@@ -341,8 +344,11 @@ impl Try {
         (!self.has_line()).then(|| self.lost())
     }
 
-    /// A proxy that buffers passes nothing on until its request ends.
+    /// A placard is no use once its round is over. A proxy that buffers passes on nothing of an upload until its request ends.
     fn given_up_at(&self) -> Steady {
+        if self.aim.is_none() {
+            return self.plan.ends;
+        }
         let open =
             self.lines.iter().filter(|one| one.state == State::Open && !one.has_told_time[1]);
         let held_for = self.schedule().holding() + self.least_patience();
@@ -350,7 +356,7 @@ impl Try {
     }
 
     fn lost(&self) -> End {
-        match (self.has_heard, self.was_busy) {
+        match (self.has_heard, self.busy > 0) {
             (false, _) => End::Unheard,
             (true, true) => End::Crowded,
             (true, false) => End::Lost,

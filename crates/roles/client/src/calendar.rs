@@ -24,6 +24,9 @@ const CATCH_UP: u64 = 2;
 const SLEPT_SLOTS: u64 = 4;
 const WAKING_SLOTS: u8 = 3;
 
+/// A phone leaves its home for a slot after this many full rounds in a row.
+const LONGEST_STAY: u8 = 8;
+
 pub struct Calendar {
     cohorts: Vec<Cohort>,
     habits: Vec<Habit>,
@@ -49,6 +52,8 @@ struct Habit {
     home: u64,
     /// Whether its next slot begins at another.
     strays: bool,
+    /// The first tries in a row that have found their round full.
+    full: u8,
     /// The round of its last slot, less its high bits.
     last: Option<u32>,
     /// The slots left in which it is waking.
@@ -97,10 +102,14 @@ impl Calendar {
     }
 
     /// A home can leave its phone no time for another seat, by feigning a slow path. So a first try that
-    /// began there and got no place is followed by one that begins elsewhere. No seat would do better in a full round.
+    /// began there and got no place is followed by one that begins elsewhere. No seat would do better in a full round,
+    /// so of those that end in the entry's word on that only a few are: the home may be its accomplice.
     pub fn note_end(&mut self, phone: PhoneId, end: &End) {
-        let strays = &mut self.habits[phone.0 as usize].strays;
-        *strays = !*strays && matches!(end, End::Lost | End::Crowded | End::Unheard);
+        let Habit { strays, full, .. } = &mut self.habits[phone.0 as usize];
+        let is_full = matches!(end, End::Full);
+        *full = if is_full { (*full + 1) % LONGEST_STAY } else { 0 };
+        *strays = !*strays
+            && (matches!(end, End::Lost | End::Crowded | End::Unheard) || is_full && *full == 0);
     }
 
     /// Notes a slot that the phone takes.

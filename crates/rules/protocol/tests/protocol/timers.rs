@@ -29,7 +29,7 @@ fn table() -> String {
         ("phone", "Its receipt, or the answer of a batch that has stopped", format!("`r` + 1.{} to 1.{}", Schedule::RIDES.start, Schedule::RIDES.end), "[Rides](phones.md#rides)"),
         ("phone", "Any token", format!("`r` + {}", Schedule::GIVEN_UP_BY / 100), "Hangs up"),
         ("entry", "A batch that is still out", Schedule::JOURNEY_ROUNDS.to_string(), "Closes its next round"),
-        ("phone", "Its answer", format!("`r` + {}", Schedule::COLLECTED_FROM / 100), "Asks another seat, and half a round later a third"),
+        ("phone", "Its answer", format!("`r` + {}", Schedule::COLLECTED_FROM / 100), "Asks another seat, and a further one each half round"),
         ("phone", "Its answer from any gateway", format!("`r` + {}", f64::from(Schedule::OVERDUE_FROM) / 100.0), "A sample ask the witnesses"),
         ("phone", "The same, outside the sample", format!("by `r` + {}", Schedule::ASKED_BY / 100), "Asks the witnesses"),
         ("phone", "A verdict from a gateway or a witness", format!("by `r` + {}", f64::from(Schedule::ENTRY_ASKED.end) / 100.0), "Asks the entry, twice at most"),
