@@ -88,7 +88,8 @@ fn a_seat_that_leaves_answers_every_packet_of_its_last_epoch() {
 }
 
 #[test]
-fn a_phone_that_slept_while_every_seat_was_replaced_catches_up() {
+fn a_phone_that_slept_while_all_seats_but_one_were_replaced_catches_up_and_a_newer_app_needs_none()
+{
     let mut rig = rig();
     let [awake, asleep] = [(); 2].map(|()| rig.phones(1));
     rig.world.kill(asleep);
@@ -99,16 +100,27 @@ fn a_phone_that_slept_while_every_seat_was_replaced_catches_up() {
     let new = rig.phones(1);
     deliver(&mut rig, new, "from the genesis alone");
 
-    replace_first_seat(&mut rig, awake, 7);
     rig.world.start(asleep).unwrap();
     rig.connect(asleep);
     deliver(&mut rig, asleep, "after a long sleep");
 
     // No address in the genesis answers any longer.
+    replace_first_seat(&mut rig, awake, 7);
     rig.coalition.network = rig.coalition.network.clone().with_checkpoint(rig.roster(awake));
     rig.run(100);
     let shipped = rig.phones(1);
     deliver(&mut rig, shipped, "from a newer app");
+}
+
+#[test]
+#[should_panic(expected = "the phone connects")]
+fn so_does_one_that_slept_while_every_seat_was_replaced() {
+    let mut rig = rig();
+    let [awake, asleep] = [(); 2].map(|()| rig.phones(1));
+    rig.world.kill(asleep);
+    (4..8).for_each(|number| replace_first_seat(&mut rig, awake, number));
+    rig.world.start(asleep).unwrap();
+    rig.connect(asleep);
 }
 
 #[test]

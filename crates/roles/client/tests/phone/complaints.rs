@@ -9,7 +9,9 @@ use lanternwire_client::{Ending, Event, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
-use lanternwire_protocol::{Finding, Group, Order, Params, Round, Verdict, codec};
+use lanternwire_protocol::{
+    Finding, Group, Hop, Order, Params, Responses, Round, ToGateway, Verdict, codec,
+};
 use lanternwire_world::{Fate, Handle, Node, Via};
 
 use crate::rig::{Phone, Rig, params, place_asked};
@@ -57,27 +59,30 @@ fn is_a_hidden_batch_traced(had_inquired: bool) -> bool {
         rig.world.watch(move |passing| {
             let (is_relays, bytes) = (relays.contains(&passing.from), passing.bytes);
             let is_lost = match passing.via {
-                Via::Link => {
-                    is_relays
-                        && !matches!(
-                            codec::decode(bytes),
-                            Ok(Message::Ping(_)
-                                | Message::Private(_)
-                                | Message::Placard(_)
-                                | Message::WantKeys
-                                | Message::WantDirectory(_))
+                Via::Link if is_relays => match codec::decode(bytes) {
+                    Ok(
+                        Message::ToGateway(ToGateway::Responses(_, Responses { head: told, .. }))
+                        | Message::Forwarded(_, told),
+                    ) => {
+                        matches!(
+                            codec::decode(&told),
+                            Ok(Response::Verdict(_) | Response::Trail(_))
                         )
-                }
+                    }
+                    other => !matches!(
+                        other,
+                        Ok(Message::Ping(_)
+                            | Message::Private(_)
+                            | Message::ToGateway(_)
+                            | Message::Placard(_)
+                            | Message::WantKeys
+                            | Message::WantDirectory(_))
+                    ),
+                },
                 Via::Request(_) => {
                     !may_inquire && matches!(codec::decode(bytes), Ok(Request::Inquire(_)))
                 }
-                Via::Response(_) => {
-                    is_relays
-                        && matches!(
-                            codec::decode(bytes),
-                            Ok(Response::Verdict(_) | Response::Trail(_))
-                        )
-                }
+                _ => false,
             };
             if is_lost { Fate::Lose } else { Fate::Pass }
         });
@@ -255,15 +260,18 @@ fn a_trace_waits_for_no_silent_witness_because_the_relays_were_busy_once() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
     rig.run(10);
-    let mut busy = rig.relays.clone();
-    rig.lie(move |server, request| {
-        let is_refused = |one: &_| *one == server && matches!(request, Request::Trail(_));
+    let mut busy = Vec::from_iter(Hop::all());
+    rig.lie(move |_, request| {
+        let is_refused = |one: &_| matches!(request, Request::Ask { hop, .. } if hop == one);
         busy.remove(busy.iter().position(is_refused)?);
         Some(Response::Declined(Decline::Busy, Status::default()))
     });
-    for witness in rig.witnesses.clone() {
-        rig.world.pause(rig.node(witness), rig.params.rounds(20));
-    }
+    rig.world.watch(|passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Trail(_) | Request::Verdict(_) | Request::Inquire(_))) => {
+            Fate::Lose
+        }
+        _ => Fate::Pass,
+    });
     let began = rig.world.elapsed();
     assert!(matches!(trace_last(&mut rig, phone, |_| true), Outcome::Delivered { .. }));
     assert!(rig.world.elapsed() - began <= rig.params.round());

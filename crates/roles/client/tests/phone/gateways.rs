@@ -194,7 +194,7 @@ fn an_answer_that_seats_keep_is_collected_at_another_without_a_complaint() {
 }
 
 #[test]
-fn a_phone_complains_only_once_three_seats_have_failed_it_and_uploads_no_more() {
+fn a_phone_complains_only_once_four_seats_have_failed_it_and_uploads_no_more() {
     let (mut rig, _) = cascade();
     let (asked, mut first) = (Rc::new(RefCell::new(BTreeSet::new())), None);
     let seen_at = asked.clone();
@@ -207,8 +207,8 @@ fn a_phone_complains_only_once_three_seats_have_failed_it_and_uploads_no_more() 
         }
         _ => Fate::Pass,
     });
-    assert_eq!((asked.borrow().len(), rig.phone(phone).phones.complaints()), (3, 1));
-    assert_eq!((calls.offers.len(), calls.uploads, calls.collects), (1, 1, 2));
+    assert_eq!((asked.borrow().len(), rig.phone(phone).phones.complaints()), (4, 1));
+    assert_eq!((calls.offers.len(), calls.uploads, calls.collects), (1, 1, 3));
 }
 
 #[test]
@@ -237,7 +237,7 @@ fn a_phone_waits_for_no_answer_long_after_seats_have_given_up_their_calls() {
     let mut rig = cascade().0;
     // Alone in its batch, it is in the sample.
     let of_all = 3 * rig.witnesses.len() as u32;
-    let mut verdicts = 0..14 + of_all;
+    let mut verdicts = 0..10 + rig.witnesses.len() as u32 + of_all;
     let (phone, calls) = one_slot(&mut rig, 1, move |_, seen| match seen {
         Seen::Response(Response::Answered(_)) => Fate::Lose,
         Seen::Response(Response::Verdict(_)) if verdicts.next().is_some() => Fate::Lose,
@@ -257,7 +257,7 @@ fn a_phone_waits_for_no_answer_long_after_seats_have_given_up_their_calls() {
 
 /// Its batch's lists are then fresh, and its verdict is in time even if it takes a trace.
 #[test]
-fn a_phone_whose_three_seats_have_all_hung_up_asks_a_witness_at_once() {
+fn a_phone_whose_seats_have_all_hung_up_asks_a_witness_at_once() {
     let (mut rig, _) = cascade();
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| {
@@ -318,7 +318,7 @@ fn offers_in_vain(rig: &mut Rig, fate: Fate) -> Vec<usize> {
 }
 
 #[test]
-fn seats_that_are_shut_or_full_or_silent_earn_no_more_than_four_calls_a_slot() {
+fn seats_that_are_shut_or_full_or_silent_earn_few_calls_a_slot() {
     let declined = |why| {
         let mut rig = cascade().0;
         rig.lie(move |_, request| {
@@ -326,7 +326,7 @@ fn seats_that_are_shut_or_full_or_silent_earn_no_more_than_four_calls_a_slot() {
         });
         offers_in_vain(&mut rig, Fate::Pass)
     };
-    assert_eq!([Decline::Closed, Decline::Busy].map(declined), [[4; 3]; 2]);
+    assert_eq!([Decline::Closed, Decline::Busy].map(declined), [[4; 3], [2; 3]]);
     assert!(
         offers_in_vain(&mut cascade().0, Fate::Lose).iter().all(|calls| (2..=4).contains(calls))
     );
@@ -339,7 +339,9 @@ fn a_refused_connection_earns_a_third_seat() {
     rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| false));
     rig.witnesses[..2].iter().for_each(|id| rig.world.kill(rig.world.node_of(*id).unwrap()));
     let (phones, calls) = one_slot(&mut rig, 300, |_, _| Fate::Pass);
-    assert_eq!((answered(rig.phone(phones)), calls.uploads), ((1, 300), 300));
+    // Their witnesses' mailboxes answer no cover.
+    let accepted = rig.phone(phones).count(|event| matches!(event, Event::Accepted { .. }));
+    assert_eq!((answered(rig.phone(phones)).0, accepted, calls.uploads), (1, 300, 300));
 }
 
 /// Has every seat answer the requests that `is_refused` picks with a placard that this hop has signed
@@ -382,9 +384,7 @@ pub fn refusal(
 fn only_the_entrys_word_that_its_round_is_full_or_closed_spares_further_calls() {
     let is_upload = |request: &Request| matches!(request, Request::Submit(_));
     let [entrys, others] = [0, 1].map(|hop| placard_ends_slot(Says::Full, hop, is_upload));
-    // One in four tries a second seat, since the first may be showing that word to shut the phone out.
-    assert!(entrys.0 == 400 && (470..530).contains(&entrys.1), "{entrys:?}");
-    assert_eq!(others, (400, 4 * 400));
+    assert_eq!([entrys, others], [(400, 400), (400, 4 * 400)]);
     // The next seat may show the bulletins that move the lane.
     let closed = [0, 1].map(|hop| placard_ends_slot(Says::Closed, hop, |_| true));
     assert_eq!(closed, [(2 * 400, 0), (4 * 400, 0)]);

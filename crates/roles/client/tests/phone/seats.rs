@@ -105,7 +105,7 @@ fn a_phone_draws_its_home_anew_at_each_waking_whichever_has_served_it() {
     let mut rig = Rig::new(params(), 5);
     let (phone, server) = (rig.phones(1), rig.witnesses[0]);
     rig.world.with(phone, |one, _| one.phones.set_awake(|slot, _| slot.round.0 % 6 == 0));
-    rig.lie(move |seat, request| busy(request).filter(|_| seat != server));
+    rig.lie(move |seat, request| refuse(Decline::Closed, request).filter(|_| seat != server));
     let slots = greetings(&mut rig, 100, |_| Fate::Pass);
     assert!(rig.phone(phone).waits().len() >= 199);
     for seat in &rig.witnesses {
@@ -114,9 +114,9 @@ fn a_phone_draws_its_home_anew_at_each_waking_whichever_has_served_it() {
     }
 }
 
-fn busy(request: &Request) -> Option<Response> {
+fn refuse(why: Decline, request: &Request) -> Option<Response> {
     let time_ms = place_asked(request)?.0 * params().round_ms + 200;
-    Some(Response::Declined(Decline::Busy, Status { time_ms, ..Status::default() }))
+    Some(Response::Declined(why, Status { time_ms, ..Status::default() }))
 }
 
 /// A third of the entries leave the honest seats no room, so that only hostile ones serve.
@@ -129,7 +129,7 @@ fn poor_service_moves_no_home_so_hostile_entries_win_hostile_seats_few_calls() {
     rig.lie(move |seat, request| {
         let round = place_asked(request)?;
         let is_starved = (round.0 / SLOT).is_multiple_of(3) && !hostile.contains(&seat);
-        busy(request).filter(|_| is_starved)
+        refuse(Decline::Busy, request).filter(|_| is_starved)
     });
     let hostile = hostile.map(|id| rig.node(id));
     let share = |seats: Vec<Node>| {

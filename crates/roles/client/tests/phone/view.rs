@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
-use lanternwire_machine::Machine;
+use lanternwire_machine::{Connection, Machine};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{Certified, Epoch, Params, Round, codec};
 use lanternwire_world::{Fate, Via, World};
@@ -164,18 +164,21 @@ fn a_phone_that_slept_through_a_repair_asks_once_for_it_and_loses_no_upload() {
     rig.run(25);
     assert_eq!(rig.roster(phone).epoch, old.epoch);
 
-    let (stale, epoch) = (Rc::new(Cell::new((0, 0))), old.epoch);
-    let count = stale.clone();
-    rig.lie(move |_, request| {
-        let is_stale = matches!(request, Request::Submit(one) if one.batch.epoch == epoch);
-        let catches_up = *request == Request::DirectoryAfter(epoch);
-        count.update(|(a, b)| (a + u32::from(is_stale), b + u32::from(catches_up)));
-        None
-    });
     let before = rig.phone(phone).waits().len();
-    rig.world.with(phone, |one, _| one.phones.set_awake(|_, _| true));
+    rig.world.with(phone, |one, _| {
+        one.calls.clear();
+        one.phones.set_awake(|_, _| true);
+    });
     rig.run(4);
-    assert_eq!((stale.get(), rig.roster(phone).epoch), ((0, 1), old.epoch + 1));
+    let of_tries =
+        rig.phone(phone).calls.iter().filter(|call| matches!(call.1, Connection::Shared(_)));
+    let stale =
+        of_tries.map(|call| codec::decode(&call.2).unwrap()).filter(|request| match request {
+            Request::Submit(one) => one.batch.epoch == old.epoch,
+            other => matches!(other, Request::DirectoryAfter(_)),
+        });
+    assert_eq!(Vec::from_iter(stale), [Request::DirectoryAfter(old.epoch)]);
+    assert_eq!(rig.roster(phone).epoch, old.epoch + 1);
     assert!(rig.phone(phone).waits()[before] < rig.params.rounds(2));
 }
 
