@@ -23,7 +23,7 @@ groups:
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: No witness answers the relay. Check that connections can get out.
+          summary: No witness answers the relay or the gateway. Check that connections can get out.
       - alert: LanternwireDiskFailing
         expr: lanternwire_disk_failed == 1 or lanternwire_disk_failing == 1
         for: 1m
@@ -58,6 +58,24 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: The replica is rationing cells, so tips may be slow to get in. Tell the newsroom.
+      - alert: LanternwireGatewayFull
+        expr: rate(lanternwire_driver_connections_shed_total[5m]) > 0.05 * rate(lanternwire_driver_requests_total[5m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway lacks room for its callers. Add an instance, or raise its limit on open files.
+      - alert: LanternwireGatewayDeclining
+        expr: rate(lanternwire_gateway_declined_total[5m]) > 0.25 * rate(lanternwire_gateway_requests_total[5m])
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway declines over a quarter of its requests. `lanternwire status` says why.
+      - alert: LanternwireCertificateExpiring
+        expr: lanternwire_driver_certificate_left_seconds < 10 * 86400
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: The gateway's certificate expires within ten days, and phones refuse it then. See its log.
       - alert: LanternwireNoQuorum
         expr: lanternwire_reaches_quorum == 0 or lanternwire_authorities_in_touch < lanternwire_quorum
         for: 5m

@@ -11,11 +11,11 @@ use lanternwire_directory::{Archive, Document, Ledger};
 use lanternwire_evidence::{Conviction, Lie};
 use lanternwire_machine::Disk;
 use lanternwire_node::Home;
-use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules};
+use lanternwire_protocol::{Address, Epoch, Network, Roster, Rules, Site};
 use lanternwire_store::{self as store, FileDisk, MemoryDisk};
 use serde_json::json;
 
-use crate::coalition::{Genesis, Witnesses, in_parallel, lack_of_noise};
+use crate::coalition::{Genesis, Witnesses, in_parallel, lack_of_noise, shown};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -25,9 +25,9 @@ Exit codes: 0 every document holds, 1 one doesn't or can't be read, 2 wrong argu
 pub struct Args {
     #[command(flatten)]
     genesis: Genesis,
-    /// Read the archive from this witness's public port
-    #[arg(long, value_name = "HOST:PORT", conflicts_with = "folder")]
-    witness: Option<Address>,
+    /// Read the archive from this witness's public port, or through this gateway's URL
+    #[arg(long, value_name = "HOST:PORT|URL", conflicts_with = "folder", value_parser = site)]
+    witness: Option<Site>,
     /// Read it offline, from a saved archive or the folder of a witness or an authority
     #[arg(long, value_name = "DIR")]
     folder: Option<PathBuf>,
@@ -40,6 +40,14 @@ pub struct Args {
     /// Print JSON, also when the audit fails
     #[arg(long)]
     json: bool,
+}
+
+/// A witness's key is not checked, so any will do.
+fn site(text: &str) -> Result<Site> {
+    Ok(match text.contains("://") {
+        true => text.parse()?,
+        false => Site::pinned(text.parse::<Address>()?, Default::default()),
+    })
 }
 
 enum Source {
@@ -129,11 +137,12 @@ impl Args {
     }
 }
 
-fn forked(at: &Address, shown: &Roster) -> anyhow::Error {
+fn forked(at: &Site, held: &Roster) -> anyhow::Error {
+    let at = shown(at);
     anyhow!(
         "the authorities' chain is forked: the witness at {at} holds a certified directory for epoch \
          {} that is not in the chain that was read. Keep each side with --witness and --save",
-        shown.epoch
+        held.epoch
     )
 }
 
@@ -214,7 +223,7 @@ impl Source {
         }
     }
 
-    fn shown(&self) -> &[(Address, Roster)] {
+    fn shown(&self) -> &[(Site, Roster)] {
         match self {
             Self::Witnesses(witnesses) => &witnesses.shown,
             Self::Folder(..) => &[],
@@ -232,7 +241,7 @@ impl Source {
         Ok(match self {
             Self::Witnesses(witnesses) => {
                 let (from, document) = witnesses.document_from(network, epoch, |_, it| Ok(it))?;
-                Read { place: format!("at {from}"), document }
+                Read { place: format!("at {}", shown(&from)), document }
             }
             Self::Folder(path, _) => {
                 Read { place: format!("in {}", path.display()), document: Self::load(path, epoch) }
@@ -369,17 +378,17 @@ mod tests {
         Archive::load(&mut disk, Epoch(epoch)).unwrap().unwrap()
     }
 
-    fn witness(documents: Vec<Document>) -> (Address, Running<Witness>) {
+    fn witness(documents: Vec<Document>) -> (Site, Running<Witness>) {
         let options = Options { public: "127.0.0.1:0".parse().ok(), ..Options::new(&network()) };
         let open = |_: &mut Io| Ok::<_, Infallible>(Witness(documents));
         let running = Node::spawn(options, MemoryDisk::new(), open).unwrap();
-        (running.listening.public.unwrap().to_string().parse().unwrap(), running)
+        (site(&running.listening.public.unwrap().to_string()).unwrap(), running)
     }
 
     /// Why an audit fails that asks `first` first, and goes as far as `second` has a directory.
-    fn failure(first: &Address, second: &Address) -> String {
+    fn failure(first: &Site, second: &Site) -> String {
         let mut witnesses = Witnesses::only(&network(), second.clone()).unwrap();
-        witnesses.addresses.insert(0, first.clone());
+        witnesses.sites.insert(0, first.clone());
         audit_at(witnesses).unwrap_err()
     }
 
@@ -429,7 +438,7 @@ mod tests {
         let beside = |held: Document| {
             let other = witness(vec![held]);
             let mut witnesses = Witnesses::only(&network(), ahead.0.clone()).unwrap();
-            witnesses.addresses.push(archive.0.clone());
+            witnesses.sites.push(archive.0.clone());
             witnesses.shown.extend(Witnesses::only(&network(), other.0.clone()).unwrap().shown);
             (audit_at(witnesses), other.0)
         };
@@ -447,7 +456,7 @@ mod tests {
         let ahead = witness((1..=3).map(document).collect());
         let with = |exported: Document| {
             let mut witnesses = Witnesses::only(&network(), ahead.0.clone()).unwrap();
-            witnesses.addresses.push(archive.0.clone());
+            witnesses.sites.push(archive.0.clone());
             audit_with(&network().with_checkpoint(exported.verify(&network()).unwrap()), witnesses)
         };
         assert_eq!([2, 3, 4].map(|epoch| with(document(epoch))), [Ok(()), Ok(()), Ok(())]);

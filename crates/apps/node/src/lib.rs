@@ -50,7 +50,7 @@ pub use options::{Options, Origins};
 pub use ports::free_ports;
 pub use proxy::{BadProxy, BadVariable, Proxy};
 #[cfg(feature = "server")]
-pub use public::read_chain;
+pub use public::check_certificate;
 pub use public::{Certificate, Https};
 pub use reach::{Failure, OtherReleases, Reach, Regained};
 pub use strain::Strain;

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use lanternwire_client::Errands;
-use lanternwire_machine::{Action, CallId, Input, Io, Machine};
+use lanternwire_machine::{Action, CallId, Connection, Input, Io, Machine};
 use lanternwire_node::{Node, Options};
 use lanternwire_protocol::wire::{Decline, Request, Response};
-use lanternwire_protocol::{Address, Network, codec};
+use lanternwire_protocol::{Network, Site, codec};
 use lanternwire_store::MemoryDisk;
 
 /// A witness that is busy is asked again this often, this far apart.
@@ -20,15 +20,28 @@ const PAUSE: Duration = Duration::from_millis(250);
 const BUSY: &str = "it is too busy; try later";
 const SILENT: &str = "it doesn't answer";
 
-/// Asks one witness.
+/// Asks one gateway for what is public and signed. It need not have the key in its site, which may
+/// have been replaced.
 pub fn ask(
     network: &Network,
-    at: &Address,
+    at: &Site,
+    request: &Request,
+    patience: Duration,
+) -> Result<Response> {
+    ask_by(lanternwire_node::ask_unpinned, network, at, request, patience)
+}
+
+type Ask = fn(&Network, &Site, &Request, Duration) -> std::io::Result<Response>;
+
+fn ask_by(
+    once: Ask,
+    network: &Network,
+    at: &Site,
     request: &Request,
     patience: Duration,
 ) -> Result<Response> {
     for _ in 0..TRIES {
-        match lanternwire_node::ask(network, at, request, patience).context(SILENT)? {
+        match once(network, at, request, patience).context(SILENT)? {
             Response::Declined(Decline::Busy, _) => std::thread::sleep(PAUSE),
             response => return Ok(response),
         }
@@ -40,29 +53,37 @@ pub fn ask(
 pub struct Canvass {
     network: Arc<Network>,
     patience: Duration,
+    once: Ask,
     /// How long each good answer took.
     times: Vec<Duration>,
 }
 
 impl Canvass {
     pub fn new(network: &Network, patience: Duration) -> Self {
-        Self { network: Arc::new(network.clone()), patience, times: Vec::new() }
+        let once = lanternwire_node::ask_unpinned;
+        Self { network: Arc::new(network.clone()), patience, once, times: Vec::new() }
+    }
+
+    /// For answers that nobody signs: each must come from the key in its site.
+    pub fn pinned(self) -> Self {
+        Self { once: lanternwire_node::ask, ..self }
     }
 
     /// What `read` makes of each answer that comes in time. Once enough have come to include an honest
     /// one, they show how fast the line is, and the rest get twice that long or the patience.
     pub fn ask<T: Send + 'static>(
         &mut self,
-        all: &[Address],
+        all: &[Site],
         request: &Request,
         read: fn(&Network, Response) -> Result<T>,
-    ) -> Vec<(Address, Result<T>)> {
+    ) -> Vec<(Site, Result<T>)> {
         let (began, (sender, answers)) = (Instant::now(), mpsc::channel());
         for (at, sender) in all.iter().cloned().zip(std::iter::repeat(sender)) {
-            let (network, request, patience) =
-                (self.network.clone(), request.clone(), self.patience);
+            let (network, request, Self { patience, once, .. }) =
+                (self.network.clone(), request.clone(), &*self);
+            let (patience, once) = (*patience, *once);
             std::thread::spawn(move || {
-                let answer = ask(&network, &at, &request, patience);
+                let answer = ask_by(once, &network, &at, &request, patience);
                 sender.send((at, answer.and_then(|response| read(&network, response)))).ok();
             });
         }
@@ -86,15 +107,15 @@ impl Canvass {
 /// rival, as at a phone. If none is accepted, it is the first refusal, or else one that was busy or silent.
 pub fn first<T: Send + 'static>(
     network: &Network,
-    all: &[Address],
+    all: &[Site],
     request: &Request,
     patience: Duration,
     read: impl Fn(Response) -> Result<T> + Clone + Send + 'static,
-) -> Result<(Address, Result<T>)> {
+) -> Result<(Site, Result<T>)> {
     let (mut left, mut refusal) = (all.to_vec(), None);
     for _ in 0..TRIES {
         let (sender, answers) = mpsc::channel();
-        let (errands, called) = (Errands::new(0), BTreeMap::new());
+        let (errands, called) = (Errands::new(0, Connection::Unpinned), BTreeMap::new());
         let mut race = Race { errands, called, read: read.clone(), answers: Some(sender) };
         race.errands.start((), request, std::mem::take(&mut left), patience);
         let open = |_: &mut Io| Ok::<_, Infallible>(race);
@@ -117,10 +138,10 @@ pub fn first<T: Send + 'static>(
 /// Runs one errand.
 struct Race<T, R> {
     errands: Errands<()>,
-    called: BTreeMap<CallId, Address>,
+    called: BTreeMap<CallId, Site>,
     read: R,
     /// Takes each server's answer, or none if it is busy. It is dropped when no server is left.
-    answers: Option<mpsc::Sender<(Address, Option<Result<T>>)>>,
+    answers: Option<mpsc::Sender<(Site, Option<Result<T>>)>>,
 }
 
 impl<T, R: Fn(Response) -> Result<T>> Machine for Race<T, R> {
@@ -207,22 +228,23 @@ mod tests {
             Self { network, running: Vec::new() }
         }
 
-        fn witness(&mut self, responses: Vec<Response>, bandwidth: Option<u64>) -> Address {
+        fn witness(&mut self, responses: Vec<Response>, bandwidth: Option<u64>) -> Site {
             let public = "127.0.0.1:0".parse().ok();
             let options = Options { public, bandwidth, ..Options::new(&self.network) };
             let open = |_: &mut Io| Ok::<_, Infallible>(Witness(responses));
             let running = Node::spawn(options, MemoryDisk::new(), open).unwrap();
             let address = running.listening.public.unwrap().to_string().parse().unwrap();
+            let address = Site::pinned(address, Default::default());
             self.running.push(running);
             address
         }
 
-        fn honest(&mut self) -> Address {
+        fn honest(&mut self) -> Site {
             self.witness(vec![Response::Done], None)
         }
 
         /// Its answer keeps coming for a minute, and would be as good as any.
-        fn trickler(&mut self) -> Address {
+        fn trickler(&mut self) -> Site {
             self.witness(vec![Response::Document(vec![0; 1_200_000].into())], Some(20_000))
         }
     }

@@ -12,8 +12,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_founding::meeting::{Minutes, Papers, Visit, cards, deals, signed_genesis};
 use lanternwire_founding::{BeaconShare, Card, Ceremony};
 use lanternwire_machine::{Duration, Input, Io, Machine};
-use lanternwire_node::{Home, Node, Options, ask_bytes, files, listen_address};
-use lanternwire_protocol::{Address, Digest, Identity, Network, NodeId, Signed, codec};
+use lanternwire_node::{Home, Https, Node, Options, ask_meeting, files, listen_address};
+use lanternwire_protocol::{Address, Digest, Identity, Network, NodeId, Signed, Site, codec};
 use lanternwire_store::MemoryDisk;
 
 use super::founding::{CHARTER, read_all, read_charter};
@@ -45,13 +45,19 @@ impl Meeting {
         Ok(path.exists().then(|| files::read_toml(&path)).transpose()?)
     }
 
-    fn mask(&self) -> Digest {
+    /// It is in the path of every visit.
+    fn id(&self) -> Digest {
         Digest::of("lanternwire/1/meeting", &[self.password.as_bytes()])
     }
 
+    /// What the meeting proves that it has, before it is shown that path.
+    fn key(&self) -> Identity {
+        Identity::from_seed(Digest::of("lanternwire/1/meeting key", &[self.password.as_bytes()]).0)
+    }
+
     fn visit(&self, visit: &Visit) -> Result<Vec<Papers>> {
-        let limit = Options::default().limits.message;
-        let answer = ask_bytes(self.mask(), &self.address, codec::encode(visit), limit, TIMEOUT);
+        let site = Site::pinned(self.address.clone(), self.key().id());
+        let answer = ask_meeting(self.id(), &site, codec::encode(visit), TIMEOUT);
         let answer =
             answer.with_context(|| format!("the meeting at {} doesn't answer", self.address))?;
         let minutes: Minutes = codec::decode(&answer)?;
@@ -157,12 +163,14 @@ pub fn hold(folder: &Path) -> Result<()> {
     let left = read_all(folder, "left")?.into_iter().collect();
     let host = Host { folder: folder.into(), seats, all, founded: None, left };
     let public = Some(listen_address(&meeting.address));
-    let options = Options { network: meeting.mask(), public, ..Options::default() };
+    let (identity, https) = (Some(meeting.key()), Https { is_meeting: true, ..Https::default() });
+    let options = Options { network: meeting.id(), identity, public, https, ..Options::default() };
     let node = Node::spawn(options, MemoryDisk::new(), |_| Ok::<_, Infallible>(host))?;
     println!("Waiting at {} for the servers of {seats} founders.", meeting.address);
     while node.with(move |host, _| host.left.len() < 2 * seats)? {
         std::thread::sleep(PAUSE);
     }
+    node.drain_public(TIMEOUT)?;
     println!("Every server has the genesis.");
     Ok(())
 }

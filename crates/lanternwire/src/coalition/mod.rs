@@ -4,6 +4,7 @@
 mod asking;
 mod charters;
 mod founding;
+mod instance;
 mod keys;
 mod meeting;
 mod petitions;
@@ -27,7 +28,7 @@ pub use asking::Canvass;
 pub use charters::{differences, lack_of_fixes, lack_of_noise};
 pub use keys::OWN_WITNESS;
 pub use meeting::{attend, is_awaited};
-pub use witnesses::{Handed, Witnesses, has_switched, in_parallel};
+pub use witnesses::{Handed, Witnesses, has_switched, in_parallel, shown};
 pub use {petitions::read_ticket, witnesses::submit};
 
 #[derive(Subcommand)]
@@ -113,6 +114,8 @@ pub enum Command {
     Amend(charters::Amend),
     /// As a new authority of a running network: make its keys, its servers' folders and its petition
     NewSeat(keys::NewSeat),
+    /// As an authority: make the folder for one instance of its seat's gateway, and certify its key
+    NewGateway(instance::NewGateway),
     /// Write the genesis with the newest charter and directory, for apps and new servers to start from
     Export {
         #[command(flatten)]
@@ -202,6 +205,7 @@ impl Command {
             }
             Self::Amend(amend) => amend.run(),
             Self::NewSeat(seat) => seat.run(),
+            Self::NewGateway(gateway) => gateway.run(),
             Self::Export { genesis, out } => charters::export(&genesis.read()?, &out),
             Self::Rekey(rekey) => rekey.run(),
             Self::StandIn(stand_in) => stand_in.run(),

@@ -1,4 +1,4 @@
-//! Asking the witnesses' public ports. None is trusted: whatever comes back is checked.
+//! Asking the witnesses, through their seats' gateways. None is trusted: whatever comes back is checked.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -13,8 +13,8 @@ use lanternwire_directory::{BadChange, Document, Ledger, Obstacle, Past};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
-    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Standing,
-    Version, codec,
+    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Signed, Site,
+    Standing, Version, codec,
 };
 
 use super::asking::{self, Canvass};
@@ -29,10 +29,10 @@ pub(super) const TELLING_ROUNDS: u64 = 4;
 /// The witnesses that answer, and the newest directory that any of them holds.
 pub struct Witnesses {
     /// Those that hold the newest come first.
-    pub addresses: Vec<Address>,
+    pub sites: Vec<Site>,
     pub newest: Roster,
     /// The certified directory that each gave.
-    pub shown: Vec<(Address, Roster)>,
+    pub shown: Vec<(Site, Roster)>,
     /// The one that gave the last document. It is asked first, so that a slow one costs only one turn.
     favourite: AtomicUsize,
 }
@@ -44,8 +44,8 @@ impl Witnesses {
         let (mut asked, mut answered, mut failures) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut canvass = Canvass::new(network, TIMEOUT);
         loop {
-            let listed = newest.seats.iter().map(|seat| seat.body.witness_address.public());
-            let new: Vec<_> = listed.filter(|address| asked.insert(address.clone())).collect();
+            let listed = newest.seats.iter().flat_map(|seat| newest.sites_of(seat));
+            let new: Vec<_> = listed.filter(|site| asked.insert(place(site))).collect();
             if new.is_empty() {
                 break;
             }
@@ -67,16 +67,16 @@ impl Witnesses {
         answered.sort_by_key(|(address, roster)| {
             (newest.discredits(roster), Reverse(roster.epoch), address.clone())
         });
-        let addresses = answered.iter().map(|(address, _)| address.clone()).collect();
-        Ok(Self { addresses, newest, shown: answered, favourite: 0.into() })
+        let sites = answered.iter().map(|(address, _)| address.clone()).collect();
+        Ok(Self { sites, newest, shown: answered, favourite: 0.into() })
     }
 
-    pub fn only(network: &Network, address: Address) -> Result<Self> {
+    pub fn only(network: &Network, address: Site) -> Result<Self> {
         let newest = asking::ask(network, &address, &Request::Directory(None), TIMEOUT)
             .and_then(|response| directory_in(network, response))
-            .with_context(|| format!("the witness at {address}"))?;
+            .with_context(|| format!("the witness at {}", shown(&address)))?;
         let shown = vec![(address.clone(), newest.clone())];
-        Ok(Self { addresses: vec![address], newest, shown, favourite: 0.into() })
+        Ok(Self { sites: vec![address], newest, shown, favourite: 0.into() })
     }
 
     /// What `check` makes of an epoch's document, from the first witness whose document it accepts.
@@ -95,8 +95,8 @@ impl Witnesses {
         network: &Network,
         epoch: Epoch,
         check: impl Fn(&Network, Document) -> Result<T> + Clone + Send + 'static,
-    ) -> Result<(Address, Result<T>)> {
-        let mut in_turn = self.addresses.clone();
+    ) -> Result<(Site, Result<T>)> {
+        let mut in_turn = self.sites.clone();
         in_turn.rotate_left(self.favourite.load(Ordering::Relaxed));
         let own = Arc::new(network.clone());
         let read = move |response| match response {
@@ -108,7 +108,7 @@ impl Witnesses {
         let (from, checked) =
             asking::first(network, &in_turn, &Request::Document(epoch), TIMEOUT, read)?;
         if checked.is_ok() {
-            let at = self.addresses.iter().position(|one| *one == from);
+            let at = self.sites.iter().position(|one| *one == from);
             self.favourite.store(at.expect("only these were asked"), Ordering::Relaxed);
         }
         Ok((from, checked))
@@ -179,32 +179,41 @@ impl Witnesses {
         told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
     }
 
-    /// A public port doesn't prove whose it is, so only its address and its own word can tell.
-    fn state(&self, seat: &Seat, strangers: &BTreeSet<Address>) -> String {
-        let public = seat.witness_address.public();
-        let there =
-            self.newest.seats.iter().filter(|one| one.body.witness_address.public() == public);
-        match self.shown.iter().find(|(at, _)| *at == public) {
-            None => "DOESN'T ANSWER".to_owned(),
-            Some(_) if there.count() > 1 => "SHARES THAT ADDRESS with another seat's".to_owned(),
-            Some((_, held))
-                if !held.is_witness(seat.witness) || held.epoch + 1 < self.newest.epoch =>
-            {
-                format!("IS BEHIND, in epoch {}", held.epoch)
-            }
-            Some(_) if strangers.contains(&public) => {
-                "RUNS ANOTHER KEY; start it from the folder of the seat's last `rekey`".to_owned()
-            }
-            Some(_) => "answers".to_owned(),
-        }
+    /// The first of a seat's sites that has answered.
+    pub fn site_of(&self, seat: &Signed<Seat>) -> Option<Site> {
+        let has_answered = |site: &Site| self.sites.iter().any(|one| place(one) == place(site));
+        self.newest.sites_of(seat).into_iter().find(has_answered)
     }
 
-    /// The seats' addresses at which another witness answers. Each names itself among the running servers.
-    fn strangers(&self, network: &Network) -> BTreeSet<Address> {
-        let seats = self.newest.seats.iter().map(|seat| &seat.body);
-        let listed = BTreeMap::from_iter(seats.map(|it| (it.witness_address.public(), it.witness)));
-        let is_anothers = |(at, answer): &(Address, Response)| matches!(answer, Response::Versions(all) if all.iter().all(|(id, _)| *id != listed[at]));
-        self.ask_each(network, &Request::Versions).filter(is_anothers).map(|(at, _)| at).collect()
+    /// One site for each seat that answers, so that none has two voices.
+    pub fn voices(&self) -> Vec<Site> {
+        let sites = self.newest.seats.iter().filter_map(|seat| self.site_of(seat));
+        BTreeMap::from_iter(sites.map(|site| (place(&site), site))).into_values().collect()
+    }
+
+    /// `versions` are the sites' answers to that request. A witness names itself in its own.
+    fn state(&self, seat: &Signed<Seat>, versions: &[(Site, Result<Response>)]) -> String {
+        let own = self.site_of(seat).map(|site| place(&site));
+        let is_there = |site: &Site| Some(place(site)) == own;
+        let Some((_, held)) = self.shown.iter().find(|(at, _)| is_there(at)) else {
+            return "DOESN'T ANSWER".to_owned();
+        };
+        let seats = self.newest.seats.iter();
+        let sharing = seats.filter(|one| self.newest.sites_of(one).iter().any(is_there));
+        let witness = seat.body.witness;
+        match versions.iter().find(|(at, _)| is_there(at)).map(|(_, answer)| answer) {
+            _ if sharing.count() > 1 => "SHARES THAT ADDRESS with another seat's".to_owned(),
+            _ if !held.is_witness(witness) || held.epoch + 1 < self.newest.epoch => {
+                format!("IS BEHIND, in epoch {}", held.epoch)
+            }
+            Some(Ok(Response::Versions(all))) if all.iter().any(|(id, _)| *id == witness) => {
+                "answers".to_owned()
+            }
+            Some(Ok(Response::Versions(_))) => {
+                "RUNS ANOTHER KEY; start it from the folder of the seat's last `rekey`".to_owned()
+            }
+            _ => "DOESN'T ANSWER, though its gateway does".to_owned(),
+        }
     }
 
     /// What a change waits for. Servers that have only just started get a few rounds to be heard.
@@ -225,19 +234,9 @@ impl Witnesses {
 
     /// The answers of the present witnesses, one for each seat at most.
     fn ask_all(&self, network: &Network, request: &Request) -> Vec<Response> {
-        self.ask_each(network, request).map(|(_, answer)| answer).collect()
-    }
-
-    fn ask_each(
-        &self,
-        network: &Network,
-        request: &Request,
-    ) -> impl Iterator<Item = (Address, Response)> {
-        let seats = self.newest.seats.iter().map(|seat| seat.body.witness_address.public());
-        let seats = BTreeSet::from_iter(seats.filter(|address| self.addresses.contains(address)));
-        let seats = Vec::from_iter(seats);
-        let answers = Canvass::new(network, TIMEOUT).ask(&seats, request, |_, it| Ok(it));
-        answers.into_iter().filter_map(|(at, answer)| Some((at, answer.ok()?)))
+        let mut canvass = Canvass::new(network, TIMEOUT).pinned();
+        let answers = canvass.ask(&self.voices(), request, |_, it| Ok(it));
+        answers.into_iter().filter_map(|(_, answer)| answer.ok()).collect()
     }
 
     /// The newest document. It is enough to judge a change by.
@@ -280,8 +279,7 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
         return Ok(Handed::Applied);
     }
     let request = Request::Change(Box::new(change.clone()));
-    let answers =
-        Canvass::new(network, TIMEOUT).ask(&witnesses.addresses, &request, |_, it| Ok(it));
+    let answers = Canvass::new(network, TIMEOUT).ask(&witnesses.voices(), &request, |_, it| Ok(it));
     let mut answers = answers.iter().flat_map(|(_, answer)| answer);
     let [taken, expired] = [Decline::Taken, Decline::WrongRound].map(|why| {
         answers.clone().any(|one| matches!(one, Response::Declined(given, _) if *given == why))
@@ -321,11 +319,12 @@ pub fn show(network: &Network) -> Result<()> {
     }
     charters::lack_of_fixes(roster).inspect(|lack| println!("WARNING: {lack}."));
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
-    let strangers = witnesses.strangers(network);
+    let mut canvass = Canvass::new(network, TIMEOUT);
+    let versions = canvass.ask(&witnesses.voices(), &Request::Versions, |_, it| Ok(it));
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
-    for seat in roster.seats.iter().map(|seat| &seat.body) {
+    for signed in &roster.seats {
+        let (seat, state) = (&signed.body, witnesses.state(signed, &versions));
         let public = seat.witness_address.public();
-        let state = witnesses.state(seat, &strangers);
         let (key, name, at) =
             (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
         println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
@@ -357,16 +356,30 @@ pub fn show(network: &Network) -> Result<()> {
     Ok(())
 }
 
-/// A server of version 0.1 can't name its release, and only hangs up.
+/// What makes two sites the same to a caller that checks no key.
+fn place(site: &Site) -> (Address, String) {
+    (site.address.clone(), site.path.clone())
+}
+
+/// A site without its key, for people.
+pub fn shown(site: &Site) -> String {
+    Site { key: None, ..site.clone() }.to_string()
+}
+
+/// A server from before 0.7.0 speaks no TLS on its public port, and only hangs up.
 fn why_none_answers(failures: Vec<anyhow::Error>) -> anyhow::Error {
-    let has_hung_up = |why: &anyhow::Error| {
-        why.downcast_ref::<std::io::Error>()
-            .is_some_and(|one| one.kind() == ErrorKind::UnexpectedEof)
-    };
-    let mismatch = failures.iter().find_map(mismatch_in).map(|mismatch| anyhow!(mismatch));
-    match mismatch.or_else(|| failures.into_iter().find(has_hung_up)) {
-        Some(why) => why.context("no witness can be asked"),
-        None => anyhow!("no witness answers; check the network, and that they are running"),
+    let kind = |why: &anyhow::Error| why.downcast_ref::<std::io::Error>().map(|one| one.kind());
+    let has = |wanted| failures.iter().any(|why| kind(why) == Some(wanted));
+    if let Some(mismatch) = failures.iter().find_map(mismatch_in) {
+        anyhow!(mismatch).context("no witness can be asked")
+    } else if has(ErrorKind::UnexpectedEof) || has(ErrorKind::ConnectionReset) {
+        anyhow!("no witness can be asked: they hang up unanswered, as one from before 0.7.0 does")
+    } else {
+        let reached = [ErrorKind::InvalidData, ErrorKind::Other].map(Some);
+        match failures.into_iter().find(|why| reached.contains(&kind(why))) {
+            Some(why) => anyhow!("no witness answers; at one's address, {}", why.root_cause()),
+            None => anyhow!("no witness answers; check the network, and that they are running"),
+        }
     }
 }
 
@@ -400,12 +413,13 @@ mod tests {
 
     #[test]
     fn witnesses_that_only_hang_up_are_not_blamed_on_the_network() {
-        let failure = |kind| anyhow!(std::io::Error::new(kind, "version 0.1"));
+        let failure = |kind| anyhow!(std::io::Error::new(kind, "a wrong certificate"));
         let said = |kind| {
             let failures = vec![failure(ErrorKind::TimedOut), failure(kind)];
             format!("{:#}", why_none_answers(failures))
         };
-        assert!(said(ErrorKind::UnexpectedEof).ends_with("version 0.1"));
+        assert!(said(ErrorKind::UnexpectedEof).contains("before 0.7.0"));
+        assert!(said(ErrorKind::InvalidData).ends_with("a wrong certificate"));
         assert!(said(ErrorKind::ConnectionRefused).contains("check the network"));
     }
 }

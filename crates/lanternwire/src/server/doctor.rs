@@ -7,14 +7,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Error, Result, ensure};
 use lanternwire_node::{Home, Role, Traffic};
-use lanternwire_protocol::Address;
+use lanternwire_protocol::Site;
 use lanternwire_protocol::wire::{Request, Response};
 
-use super::{Process, kernel, ports};
+use super::{Process, families, gateway, kernel, ports};
 use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_fixes, lack_of_noise};
 
-/// A door keeps about 6,700 calls at full size, in three quarters of what its links and files leave.
-const DESCRIPTORS: u64 = 16_384;
+/// Links and files take up to 4,000. A gateway has the rest for phones, of which it serves up to 60,000.
+const LINK_DESCRIPTORS: u64 = 4096;
+const PUBLIC_DESCRIPTORS: u64 = 16_384;
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -62,6 +63,19 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     let newest = found.as_ref().ok().map(|found| &found.newest);
     let params = newest.map_or(home.network.known().params, |roster| roster.params);
     check("ports", ports::check(home, newest, running.is_some(), traffic));
+    let roster = newest.cloned().unwrap_or(home.network.known());
+    if let Some(Err(lack)) = home.settings.address.as_ref().map(|at| families::check(at, &roster)) {
+        check("IPv4", Err(lack));
+    }
+    if let Some(note) = home.settings.note() {
+        check("settings", Ok((Grade::Warn, note.into())));
+    }
+    if home.settings.role == Role::Gateway {
+        check("URLs", gateway::check_sites(home, &roster));
+    }
+    if let Some(found) = gateway::check_tls(home, traffic) {
+        check("certificate", found);
+    }
     if let Some(traffic) = traffic {
         check("line", line(traffic));
     }
@@ -84,9 +98,17 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     }
     check("disk", disk(home));
     check("sync", sync(home));
-    check("descriptors", descriptors(traffic));
-    if let Some(public) = home.settings.listen_public {
-        check("addresses", kernel::addresses(public));
+    check("descriptors", descriptors(home, traffic));
+    if let Some(public) = home.settings.public() {
+        let proxies = home.options().https.proxies;
+        let is_proxied =
+            public.ip().is_loopback() || proxies.iter().any(|it| it.addr().is_loopback());
+        check(
+            "addresses",
+            kernel::addresses(is_proxied && !is_private(&gateway::sites(home, &roster))),
+        );
+    }
+    if home.settings.public().is_some() || home.settings.role == Role::Relay {
         check("slow start", kernel::slow_start());
         check("congestion", kernel::congestion());
     }
@@ -99,6 +121,13 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
     let failed = checks.iter().filter(|check| check.result == Grade::Fail).count();
     ensure!(failed == 0, "{failed} of {} checks failed", checks.len());
     Ok(())
+}
+
+/// Whether only this machine can call these.
+fn is_private(sites: &[Site]) -> bool {
+    let mut found =
+        sites.iter().flat_map(|site| lanternwire_node::resolve(&site.address)).flatten();
+    found.all(|one| one.ip().is_loopback())
 }
 
 fn key(home: &Home) -> Found {
@@ -136,9 +165,8 @@ fn line(traffic: &Traffic) -> Found {
 }
 
 fn witnesses(found: &Witnesses) -> Found {
-    let seats = found.newest.seats.iter().map(|seat| &seat.body);
-    let silent = seats.filter(|seat| !found.addresses.contains(&seat.witness_address.public()));
-    let silent: Vec<_> = silent.map(|seat| &seat.name).collect();
+    let silent = found.newest.seats.iter().filter(|seat| found.site_of(seat).is_none());
+    let silent: Vec<_> = silent.map(|seat| &seat.body.name).collect();
     let all = found.newest.seats.len();
     let fact = format!("{} of {all} answer", all - silent.len());
     ensure!(2 * silent.len() < all, "{fact}; check that this machine's connections can get out");
@@ -152,9 +180,11 @@ fn clock(home: &Home, found: &Witnesses) -> Found {
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i128
     }
     let (before, mut canvass) = (ours(), Canvass::new(&home.network, TIMEOUT));
-    let answers = canvass.ask(&found.addresses, &Request::Status, |_, it| Ok((it, ours())));
-    let ahead_ms = |(_, answer): (Address, Result<(Response, i128)>)| {
-        let Ok((Response::Status(status), after)) = answer else { return None };
+    let answers =
+        canvass.ask(&found.voices(), &Request::Time(rand::random()), |_, it| Ok((it, ours())));
+    let ahead_ms = |(_, answer): (Site, Result<(Response, i128)>)| {
+        let Ok((Response::Time(time), after)) = answer else { return None };
+        let status = time.reading.body.status;
         let theirs = i128::from(home.network.start_ms()) + i128::from(status.time_ms);
         // Until the start, a witness's time stands at zero.
         let is_early = status.time_ms == 0 && before <= theirs;
@@ -205,13 +235,14 @@ fn sync(home: &Home) -> Found {
 }
 
 /// A service's limit is not this shell's, so the running process's is the one that counts.
-fn descriptors(traffic: Option<&Traffic>) -> Found {
+fn descriptors(home: &Home, traffic: Option<&Traffic>) -> Found {
     let limit = match traffic {
         Some(traffic) => traffic.descriptor_limit,
         None => lanternwire_node::raise_descriptor_limit()?,
     };
-    let advice = format!("raise the hard limit to {DESCRIPTORS} or more (LimitNOFILE in systemd)");
-    graded(limit >= DESCRIPTORS, format!("up to {limit} open files"), &advice)
+    let least = home.settings.public().map_or(LINK_DESCRIPTORS, |_| PUBLIC_DESCRIPTORS);
+    let advice = format!("raise the hard limit to {least} or more (LimitNOFILE in systemd)");
+    graded(limit >= least, format!("up to {limit} open files"), &advice)
 }
 
 #[cfg(test)]

@@ -27,8 +27,8 @@ pub struct Init {
     /// Where other servers will reach this relay, such as relay.example.org:7400
     #[arg(long, value_name = "HOST:PORT")]
     address: Address,
-    /// The port for phones [default: the next after the address's]
-    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    /// Ignored: phones no longer call relays
+    #[arg(long, hide = true, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     public_port: Option<u16>,
     /// Once a 31st of this is sent, leave at the next draw until the next day
     #[arg(long, value_name = "GB")]
@@ -57,6 +57,10 @@ impl Init {
                 (ticket.network().context("the invitation is damaged")?, Some(ticket))
             }
         };
+        if self.public_port.is_some() {
+            println!("Relays no longer have a public port, so --public-port is ignored.");
+        }
+        super::families::check(&self.address, &network.known())?;
         let home = self.home(&network)?;
         println!("Network  {}, with the id {}", inert::terminal(network.name()), network.id());
         println!("Relay    {}, in {}", home.identity.id(), home.path.display());
@@ -104,7 +108,7 @@ impl Init {
         ensure!(same, "{} holds another server; choose another --home", path.display());
         let held = &home.settings;
         ensure!(
-            held.endpoint() == settings.endpoint()
+            held.address == settings.address
                 && self.max_gb_per_month.is_none_or(|gb| held.max_gb_per_month == Some(gb))
                 && self.metrics.is_none_or(|at| held.metrics == Some(at)),
             "this relay exists with other settings; change them in {}",
@@ -119,10 +123,8 @@ impl Init {
             !host.parse::<IpAddr>().is_ok_and(|ip| ip.is_unspecified()),
             "others can't reach {host}; give --address this server's public name"
         );
-        let public_port = self.public_port.or(port.checked_add(1)).filter(|_| *port != 0);
-        let public_port = public_port.context("give --address a port from 1 to 65534")?;
+        ensure!(*port != 0, "give --address a port from 1 to 65535");
         Ok(Settings {
-            listen_public: Some((ip, public_port).into()),
             address: Some(self.address.clone()),
             metrics: self.metrics,
             max_gb_per_month: self.max_gb_per_month,

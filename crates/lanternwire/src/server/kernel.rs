@@ -1,7 +1,6 @@
 //! `doctor`'s checks of the kernel's settings, which `packaging/sysctl.conf` gets right.
 
 use std::fmt::Display;
-use std::net::SocketAddr;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
@@ -16,21 +15,24 @@ fn setting(name: &str) -> Result<String> {
     Ok(value.trim().to_owned())
 }
 
+/// A file with the package's name would hide all of that one, and the last by name has the last word.
 fn how_to_set(name: &str, value: impl Display) -> String {
     format!(
-        "put `net.ipv4.{name} = {value}` in /etc/sysctl.d/50-lanternwire.conf, run `sudo sysctl --system`"
+        "put `net.ipv4.{name} = {value}` in /etc/sysctl.d/zz-lanternwire.conf, run `sudo sysctl --system`"
     )
 }
 
-/// Linux notes each caller's address with the time of its last call, and shows them to any user.
-pub fn addresses(public: SocketAddr) -> Found {
+/// Linux notes the address of each caller whose connection ends in the orderly way, and shows them to
+/// any user. A gateway resets its own, but can't speak for a proxy on its machine.
+pub fn addresses(has_local_proxy: bool) -> Found {
     const NAME: &str = "tcp_no_metrics_save";
-    if public.ip().is_loopback() {
-        return Ok((Grade::Ok, "only this machine can call, so tcp_metrics tells nothing".into()));
+    if !has_local_proxy {
+        return Ok((Grade::Ok, "it resets phones' connections, so tcp_metrics notes none".into()));
     }
     ensure!(
         setting(NAME)? == "1",
-        "the kernel's tcp_metrics keeps phones' addresses, for any user to read; {}, then {FLUSH}",
+        "the kernel's tcp_metrics keeps the addresses of the phones that call this machine's proxy, \
+         for any user to read; {}, then {FLUSH}",
         how_to_set(NAME, 1)
     );
     let listed = Command::new("ip").args(["tcp_metrics", "show"]).output();

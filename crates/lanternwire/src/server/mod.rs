@@ -1,6 +1,8 @@
 //! Running a server of any role, and looking after it.
 
 mod doctor;
+mod families;
+mod gateway;
 mod init;
 mod kernel;
 mod ports;
@@ -21,10 +23,10 @@ use crate::coalition;
 pub enum Command {
     /// Make a relay, and redeem its invitation
     Init(init::Init),
-    /// Run a relay, mailbox, authority or witness until it is told to stop
+    /// Run a relay, mailbox, authority, witness or gateway until it is told to stop
     ///
-    /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link. Ctrl-C (SIGINT)
-    /// during the drain stops it at once.
+    /// On SIGTERM or Ctrl-C a relay drains first, so that it costs nobody a link, and a gateway or a
+    /// witness answers the requests that it holds. Ctrl-C (SIGINT) during the drain stops it at once.
     Run(At),
     /// Check a server's files, ports, line, clock, disk, limits and kernel settings
     ///
@@ -34,7 +36,7 @@ pub enum Command {
     ///
     /// It exits 1 if the server is not running.
     Status(Report),
-    /// Stop a running server without costing anyone a link, and wait until it has stopped
+    /// Stop a running server without costing anyone a link or a request, and wait until it has stopped
     Drain(At),
     /// Copy a relay's identity key to a new file
     ///

@@ -19,7 +19,7 @@ pub fn check(
     traffic: Option<&Traffic>,
 ) -> Found {
     let settings = &home.settings;
-    let ours = [settings.listen].into_iter().chain(settings.listen_public);
+    let ours = settings.listen.into_iter().chain(settings.public());
     let all = ours.clone().chain(settings.metrics).chain(settings.page);
     let listening = all.filter(|_| !running).map(lanternwire_node::listen);
     let _listening = match listening.collect::<Result<Vec<_>, _>>() {
@@ -29,9 +29,16 @@ pub fn check(
         }
         listening => listening?,
     };
+    let Some(own) = settings.listen else {
+        let public = settings.public().expect("a gateway's settings were checked");
+        return Ok((
+            Grade::Ok,
+            format!("it {} on {public}", if running { "listens" } else { "can listen" }),
+        ));
+    };
     let addresses = advertised(home, newest.unwrap_or(&Roster::founding(&home.network)));
     if addresses.is_empty() {
-        let fact = format!("no directory that could be had lists {}", settings.listen);
+        let fact = format!("no directory that could be had lists {own}");
         return graded(false, fact, "connect to it from another machine");
     }
     let called = traffic.map_or([false; 2], |it| [it.strain.dialled_in > 0, it.requests > 0]);
@@ -166,7 +173,8 @@ fn advertised(home: &Home, roster: &Roster) -> Vec<Address> {
     let both = |one: lanternwire_protocol::Endpoint| vec![one.peers.clone(), one.public()];
     let replicas = roster.newsrooms.iter().flat_map(|one| &one.replicas);
     let found = match home.settings.role {
-        Role::Relay => home.settings.endpoint().map(both),
+        Role::Relay => home.settings.address.clone().map(|address| vec![address]),
+        Role::Gateway => None,
         Role::Witness => {
             seats.find(|one| one.witness == id).map(|one| both(one.witness_address.clone()))
         }

@@ -140,7 +140,7 @@ pub fn drain(home: &Path) -> Result<()> {
     );
     kill(Pid::from_raw(pid.try_into()?), Signal::SIGTERM)
         .with_context(|| format!("can't signal process {pid}; run this as its user"))?;
-    println!("Draining: waiting for the batches in flight to return.");
+    println!("Draining: waiting for the work in hand to end.");
     while Process::find(home)?.is_some_and(|running| running.pid == pid) {
         std::thread::sleep(Duration::from_millis(100));
     }

@@ -1,5 +1,6 @@
 //! Running the role that a home's settings name.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::{Identity, Secret};
 use lanternwire_directory::{Authority, Ledger};
 use lanternwire_follower::Follower;
+use lanternwire_gateway::Gateway;
 use lanternwire_machine::{Io, Machine};
 use lanternwire_mailbox::{Mailbox, Stay, Whereabouts};
 use lanternwire_node::{Handle, Home, Node, Role, Stopped, files};
@@ -25,6 +27,9 @@ use crate::coalition::{OWN_WITNESS, Witnesses};
 
 /// By then every batch that a relay held has returned or has a verdict.
 const DRAIN_ROUNDS: u64 = 2 * Schedule::DELIVERY_ROUNDS;
+
+/// A gateway holds no request for this long.
+const ANSWER_ROUNDS: u32 = 3;
 
 /// A drain lasts as long as the network's rounds make it, so no fixed limit suits the service. For
 /// as long as its node answers, a draining relay asks for this much more time.
@@ -44,8 +49,8 @@ pub fn run(home: &Home) -> Result<()> {
     match home.settings.role {
         Role::Relay => {
             crate::HEAP.stop_wiping();
-            let endpoint = home.settings.endpoint().expect("a relay's settings were checked");
-            let config = lanternwire_relay::Config { network, identity, endpoint };
+            let address = home.settings.address.clone().expect("a relay's settings were checked");
+            let config = lanternwire_relay::Config { network, identity, address };
             serve(home, |io| Relay::open(config, io), |relay| tend_relay(relay, home))
         }
         Role::Mailbox => {
@@ -71,6 +76,12 @@ pub fn run(home: &Home) -> Result<()> {
         Role::Witness => {
             let config = lanternwire_witness::Config { network, identity };
             serve(home, |io| Witness::open(config, io), |witness| tend_witness(witness, home))
+        }
+        Role::Gateway => {
+            let certificate = super::gateway::certificate(home)?;
+            let config = lanternwire_gateway::Config { network, identity, certificate };
+            let open = |io: &mut Io| Ok::<_, Infallible>(Gateway::open(config, io));
+            serve(home, open, |it| drain_on_signal(it, home, Gateway::drain, Gateway::is_drained))
         }
     }
 }
@@ -112,7 +123,7 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
 ) -> Result<()> {
     let folder = files::claim_folder(&home.path)?;
     let node = Node::open(home.options(), FileDisk::in_home(&folder)?, |io| {
-        if matches!(home.settings.role, Role::Relay | Role::Mailbox) {
+        if matches!(home.settings.role, Role::Relay | Role::Mailbox | Role::Gateway) {
             fetch_first_directory(home, io);
         }
         open(io)
@@ -121,6 +132,7 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
     let _announced = Process::announce(folder, node.handle().listening);
     let (role, id) = (home.settings.role, home.identity.id());
     tracing::info!(%id, version = env!("CARGO_PKG_VERSION"), "the {role} has started");
+    home.settings.note().inspect(|note| tracing::warn!("{note}"));
     tell_systemd(NotifyState::Ready);
     node.run()?;
     tracing::info!("the {role} has stopped");
@@ -128,7 +140,7 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
 }
 
 /// A server with an empty disk knows only the genesis's witness keys, and links are pinned to
-/// those. Public ports aren't, so it finds the witnesses there even if every key was replaced.
+/// those. Calls to gateways needn't be, so it finds the witnesses even if every key was replaced.
 fn fetch_first_directory(home: &Home, io: &mut Io) {
     let io = &mut Io { now: io.now, disk: io.disk, rng: io.rng, actions: &mut Vec::new() };
     let mut open = |network| Follower::open(network, home.identity.id(), io);
@@ -144,7 +156,8 @@ fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
 }
 
 fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
-    let (watched, listen, round) = (replica.clone(), home.settings.listen, home.network.round());
+    let listen = home.settings.listen.expect("a replica's settings were checked");
+    let (watched, round) = (replica.clone(), home.network.round());
     std::thread::spawn(move || watch_whereabouts(&watched, listen, round / 4));
     stop_on_signal(replica)
 }
@@ -221,7 +234,31 @@ fn tend_witness(witness: Handle<Witness>, home: &Home) -> Result<()> {
         })?;
         tracing::info!("the status page is at http://{address}/");
     }
-    stop_on_signal(witness)
+    drain_on_signal(witness, home, Witness::drain, Witness::is_drained)
+}
+
+/// The port closes first, and the machine serves whatever still comes on its connections. So a proxy
+/// finds the port closed and tries another instance, and nobody is declined.
+fn drain_on_signal<M: Machine + 'static>(
+    gateway: Handle<M>,
+    home: &Home,
+    drain: fn(&mut M),
+    is_drained: fn(&M) -> bool,
+) -> Result<()> {
+    let round = home.network.round();
+    Ok(gateway.stop_on_signal(move |gateway| {
+        tracing::info!("answering the requests in hand; press Ctrl-C to stop at once");
+        let patience = round * ANSWER_ROUNDS + Duration::from_secs(2);
+        let deadline = Instant::now() + patience;
+        let asked = (patience + STOP_GRACE).as_micros().try_into().unwrap_or(u32::MAX);
+        tell_systemd(NotifyState::ExtendTimeoutUsec(asked));
+        gateway.drain_public(patience).and_then(|()| gateway.post(move |it, _| drain(it))).ok();
+        while Instant::now() < deadline
+            && !gateway.with(move |it, _| is_drained(it)).unwrap_or(true)
+        {
+            std::thread::sleep(round.min(STOP_GRACE) / 10);
+        }
+    })?)
 }
 
 fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {

@@ -198,7 +198,7 @@ impl Status {
         if self.role == Role::Relay {
             items(&node["cascades"]).for_each(print_cascade);
         }
-        for name in ["epoch", "round", "state", "advice"] {
+        for name in ["seat", "epoch", "round", "state", "advice"] {
             node.get(name).into_iter().for_each(|value| row(name, plain(value)));
         }
         if self.role == Role::Mailbox {
@@ -207,6 +207,10 @@ impl Status {
         items(&node["problems"]).for_each(|problem| row("problem", plain(problem)));
         if let Ok(cap) = serde_json::from_value::<MonthlyCap>(node["cap"].clone()) {
             row("cap", cap);
+        }
+        if let Some(requests) = node["gateway_requests"].as_u64() {
+            let [packets, open] = ["gateway_packets", "gateway_requests_open"].map(|it| &node[it]);
+            row("served", format!("{requests} requests and {packets} packets; {open} are open"));
         }
         self.dashboard.iter().for_each(|url| row("dashboard", url));
         let driver = &node["driver"];
@@ -228,7 +232,10 @@ fn print_cascade(placement: &Value) {
     row("cascade", format!("{cascade} of epoch {epoch}, as hop {hop} of 5; {state}{why}"));
     let end =
         |name, or: &str| placement[name].as_str().map_or(or.into(), |id| format!("relay {id:.8}"));
-    row("links", format!("from {} to {}", end("previous", "phones"), end("next", "the mailboxes")));
+    row(
+        "links",
+        format!("from {} to {}", end("previous", "the gateways"), end("next", "the mailboxes")),
+    );
 }
 
 #[cfg(test)]

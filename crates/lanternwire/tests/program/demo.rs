@@ -41,7 +41,7 @@ fn the_demo_runs_though_another_program_takes_a_port_that_it_drew() {
         }
     };
     // On a very busy machine the server may come first, and then this is a plain run.
-    let _taken = std::net::TcpListener::bind(settings.listen);
+    let _taken = std::net::TcpListener::bind(settings.listen.unwrap());
     assert!(demo.0.wait().unwrap().success());
 }
 

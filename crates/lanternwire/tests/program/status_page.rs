@@ -39,7 +39,7 @@ fn an_expulsion_appears_on_the_page_and_its_proof_verifies_offline() {
 
     let relay =
         Home::open(&Path::new(summary["folder"].as_str().unwrap()).join("relay-3")).unwrap();
-    let witness = relay.network.genesis().seats[1].body.witness_address.public();
+    let witness = relay.network.genesis().seats[1].body.witness_site();
     let response =
         ask(&relay.network, &witness, &Request::Proof(fork(&relay)), Duration::from_secs(30));
     assert_eq!(response.unwrap(), Response::Done);

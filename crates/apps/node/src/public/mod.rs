@@ -22,7 +22,7 @@ use lanternwire_transport::shaper::{Held, Shaper};
 
 use self::ledger::Ledger;
 #[cfg(feature = "server")]
-pub use self::server::certificate::read_chain;
+pub use self::server::certificate::check_certificate;
 use crate::counted::Counts;
 use crate::net::Net;
 

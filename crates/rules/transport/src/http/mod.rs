@@ -25,11 +25,11 @@ const VERSION: u32 = 1;
 
 /// What a connection's TLS handshake and HTTP/2 preface take on the wire, towards a gateway that
 /// shows its own key, and back. These and the next are measured by the driver's tests.
-pub const HANDSHAKE_BYTES: [usize; 2] = [1650, 1750];
+pub const HANDSHAKE_BYTES: [usize; 2] = [1700, 1820];
 /// What TLS and HTTP/2 add to an encoded request on an open connection.
-pub const REQUEST_FRAMING: usize = 70;
+pub const REQUEST_FRAMING: usize = 90;
 /// What they add to a request's first response, and to each later one.
-pub const RESPONSE_FRAMING: [usize; 2] = [70, 35];
+pub const RESPONSE_FRAMING: [usize; 2] = [50, 35];
 
 /// A request as a caller sends it.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -162,6 +162,11 @@ fn self_signed(
     Ok(CertifiedKey::from_der(vec![certificate.into()], key, &provider())?)
 }
 
+/// Reads a certificate's files as a server would, and gives the time until it expires.
+pub fn check_certificate(chain: &Path, key: &Path) -> Result<Duration, FileError> {
+    read_files(chain, key).and(read_chain(chain)).map(|(_, left)| left)
+}
+
 fn read_files(chain: &Path, key: &Path) -> Result<CertifiedKey, FileError> {
     let (certificates, _) = read_chain(chain)?;
     let secret = PrivateKeyDer::from_pem_slice(&zeroize::Zeroizing::new(crate::files::read(key)?));
@@ -176,7 +181,7 @@ fn read_files(chain: &Path, key: &Path) -> Result<CertifiedKey, FileError> {
 }
 
 /// The certificates in a PEM file, and the time until the first expires.
-pub fn read_chain(path: &Path) -> Result<(Vec<CertificateDer<'static>>, Duration), FileError> {
+fn read_chain(path: &Path) -> Result<(Vec<CertificateDer<'static>>, Duration), FileError> {
     let chain =
         Result::<Vec<_>, _>::from_iter(CertificateDer::pem_slice_iter(&crate::files::read(path)?));
     let chain = chain.unwrap_or_default();
