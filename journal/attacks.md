@@ -100,7 +100,7 @@ So **an active and patient mailbox that has the desk's keys finds a source, unle
 
 ## Home doors
 
-A phone calls the same door first throughout a term, and [keeps its call](../docs/spec/doors.md#homes) there. A third of phones have a hostile home in any term.
+A phone calls the same door first throughout a term, and [keeps its call](../docs/spec/gateways.md#homes) there. A third of phones have a hostile home in any term.
 
 | A home learns | It doesn't learn |
 | --- | --- |
@@ -205,7 +205,7 @@ These gains were measured apart, and an enemy can go for several.
 | So do four, with a hostile witness, for a packet that they damage. It costs them a relay, or a suspension if the entry doubles its receipt. It is free if the relays before the honest one keep their lists of answers from honest witnesses | 22% of such packets, with two hostile witnesses (*running*) |
 | An enemy that can knock out a chosen relay, say by flooding its line, for four rounds at a time, can use up its free lapses and have it suspended | Stopping 60 honest relays whenever they come back keeps 57 out, and the hostile share rises from 33% to 41% (model) |
 | In a stalled batch of up to 256 packets, those five can show its trail to one phone alone, and so know whose complaint follows. If they hide the trail from honest witnesses, it costs them at most a suspension | Not measured |
-| A slow or hostile hop can shrink an honest entry's [room](../docs/spec/doors.md#the-entry) to a 16th, which turns most of a cohort away | Not measured |
+| A slow or hostile hop can shrink an honest entry's [room](../docs/spec/gateways.md#the-entry) to a 16th, which turns most of a cohort away | Not measured |
 | An entry can show a packet's token, and then leave it out. It signs nothing, so nobody can be shown this | The phone loses that slot |
 | With a broken mailbox or a hostile witness, an entry that refuses can narrow a cohort | See [linked packets](#linked-packets) |
 | An entry can close its round to its cohort, who move on and notice nothing, and stay open to one phone at a hostile door. With two hostile witnesses and good timing it can do the reverse | As for an entry that lets in a single suspect. Not measured |
@@ -222,7 +222,7 @@ These gains were measured apart, and an enemy can go for several.
 | A seized replica shows which cells came together | By the period for up to two hours, by the hour for up to two days, and then by the day |
 | A broken replica can list pools of junk | Its peers copy them, and the desk reads them. That costs disk and time, and hides no tip |
 | A replica can't tell junk from tips. It takes 512 cells a second, and can save that up for six hours | Past that it refuses at random, and tips compete with the flood. The replica's status, an alert and the desk say so |
-| A flood of valid packets makes an entry cut its next round into more [parts](../docs/spec/doors.md#parts). It takes 5,200 packets to cut a crowd of 2,600 into three, and 13,000 a round for eight rounds to cut it into six | Each phone then hides among a third or a sixth of its lane. With a third, ten linked pieces leave 325 suspects in place of 977. A hostile entry can do that at will |
+| A flood of valid packets makes an entry cut its next round into more [parts](../docs/spec/gateways.md#parts). It takes 5,200 packets to cut a crowd of 2,600 into three, and 13,000 a round for eight rounds to cut it into six | Each phone then hides among a third or a sixth of its lane. With a third, ten linked pieces leave 325 suspects in place of 977. A hostile entry can do that at will |
 | A flood from very many addresses looks like a crowd of phones | It gets a crowd's share of each port and door |
 | A broken mailbox can lose its own newsroom's tips | The phone sends an unread tip again after 5 to 10 days |
 | A relay that feigns a crash is only suspended, and one that refuses batches only loses links | See [isolation](../docs/spec/isolation.md) |

@@ -10,7 +10,7 @@ rule needed another. Any retry after an upload carried only cover, so it deliver
 
 A lane has five doors for a whole term, and a door reaches whichever entry has the lane. So a closed cascade costs the phone no call: the door
 shows the witnesses' bulletins and the next entry's placard on the same one. Only a door's own failure earns another call, and a packet never makes
-more than three. Phones and witnesses share that code. [doors.md](../docs/spec/doors.md) has the rules, and [room.md](room.md) the runs under overload.
+more than three. Phones and witnesses share that code. [Gateways](../docs/spec/gateways.md) have since replaced doors, and [room.md](room.md) the runs under overload.
 
 | On the packet's path | Released | Now |
 | --- | --- | --- |

@@ -221,7 +221,7 @@ def test_a_phone_whose_connections_hang_gives_up_its_slot_and_fills_the_next(dem
             assert await slots.carry(0, encode(cover(), Payload)) is None
             await asyncio.sleep(0)
         assert 1 <= len(hung) <= 4 and not slots.has_left
-        assert all(began < 1.1 and ended < tries.GIVEN_UP_BY + 0.75 for began, ended in hung)
+        assert all(began < 1.1 and ended < 1.75 for began, ended in hung)
         await slots.wait()
         while not await slots.carry(0, encode(cover(), Payload)):
             await slots.wait()

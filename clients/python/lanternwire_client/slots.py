@@ -17,6 +17,8 @@ from .tries import Carried, Plan, Try
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
+# A phone leaves its home for a slot after this many full rounds in a row.
+LONGEST_STAY = 8
 
 
 class Slots:
@@ -29,7 +31,7 @@ class Slots:
         self.strays = False
         self._home, self._kept, self.rides = 0, Session(network.genesis.id), Allowance()
         self._last: int | None = None
-        self._waking = 0
+        self._waking = self._full = 0
 
     async def wait(self) -> None:
         """Sleeps until it is time to call for the next slot. A slow path makes that earlier."""
@@ -69,4 +71,5 @@ class Slots:
         if not one.has_heard:
             self.network.doubt_clock()
         if not one.plan.ride:
-            self.strays = not (one.is_accepted or one.is_full or self.strays)
+            self._full = (self._full + 1) % LONGEST_STAY if one.is_full else 0
+            self.strays = not (one.is_accepted or self._full or self.strays)

@@ -96,14 +96,16 @@ class Try:
         # When it next tries another seat, unless the entry has the packet by then.
         self._due = 0.0
         self.has_heard = self.has_stopped = self.is_full = False
-        self._was_busy = self._taken = self._over = False
+        # The seats that have said that they are busy.
+        self._busy = 0
+        self._taken = self._over = False
         self._acceptance: Acceptance | None = None
         self._carried: Carried | None = None
 
     @property
     def was_crowded(self) -> bool:
         """Whether it got no place, and gateways were full or said nothing at all."""
-        return self.is_full or not self._taken and (self._was_busy or not self.has_heard)
+        return self.is_full or not self._taken and (self._busy > 0 or not self.has_heard)
 
     @property
     def is_accepted(self) -> bool:
@@ -131,7 +133,9 @@ class Try:
             if now >= self._due:
                 # A further request that would come too late is only load.
                 is_in_time = now + self.network.sure_path * bool(self.called) < self.plan.round + 1
-                has_dialled = is_in_time and self._dial(MOST_SEATS - 1)
+                # Once an honest seat is busy, a hostile entry may have left only hostile ones room.
+                may_dial = is_in_time and self._busy <= self.network.liars
+                has_dialled = may_dial and self._dial(MOST_SEATS - 1)
                 self._due = self._patience_ends(now) if has_dialled else inf
             if not self._open:
                 return
@@ -141,7 +145,9 @@ class Try:
         await self._wait(min(due, self._given_up_at()), lambda: self._taken or self._due != due)
 
     def _given_up_at(self) -> float:
-        """A proxy that buffers passes nothing on until its request ends."""
+        if not self.sent:
+            return self.plan.round + 1
+        # A proxy that buffers passes nothing on until its request ends.
         silent = (line.given for line in self._open if True not in line.told_time)
         held = (given + HOLDING + self._least_patience() for given in silent if given is not None)
         return max([self.plan.round + GIVEN_UP_BY, *held])
@@ -227,7 +233,7 @@ class Try:
                         self._acceptance, self._taken = self._acceptance or response, True
                     case wire.Declined(why, status) if why != wire.Why.PENDING:
                         self._tell_time(line, status, asked)
-                        self._was_busy |= why == wire.Why.BUSY
+                        self._busy += why == wire.Why.BUSY
                         raise Invalid("the gateway has declined")
                     case _:
                         return response
