@@ -205,7 +205,7 @@ words! {
         Drain,
         /// Syncs fail and may drop what they held, and the process lives on.
         SyncFails,
-        /// Nothing from outside reaches a relay's public port.
+        /// Nothing from outside reaches a gateway's public port. It does nothing to a relay, which has none.
         BlockPublicPort,
         /// Any disk call fails now and then, and the process lives on.
         FlakyDisk,
@@ -230,6 +230,8 @@ words! {
         Newsroom,
         /// All four roles, in proportion.
         Any,
+        /// A seat's gateway. That is its witness, unless it has others.
+        Gateway,
     }
 }
 
@@ -434,7 +436,7 @@ impl FaultBlock {
         let lacks = match self.kind {
             FaultKind::ClockSkew if self.ms.is_none() => "`ms`, the size of the step",
             FaultKind::ClockDrift if self.ppm.is_none() => "`ppm`, the rate of the drift",
-            FaultKind::Drain | FaultKind::BlockPublicPort if self.role != FaultRole::Relay => {
+            FaultKind::Drain if self.role != FaultRole::Relay => {
                 "role = \"relay\""
             }
             FaultKind::Restore if self.role != FaultRole::Newsroom => "role = \"newsroom\"",

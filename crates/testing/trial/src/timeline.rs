@@ -183,6 +183,7 @@ fn shuffled(plan: &Plan, block: &FaultBlock, rng: &mut Rng) -> Vec<Node> {
         FaultRole::Authority => &[Role::Authority],
         FaultRole::Mailbox => &[Role::Mailbox],
         FaultRole::Newsroom => &[Role::Desk],
+        FaultRole::Gateway => &[Role::Witness],
         FaultRole::Any => &[Role::Relay, Role::Authority, Role::Mailbox, Role::Desk],
     };
     let mut placed = Vec::new();

@@ -272,7 +272,7 @@ fn a_verdict_comes_in_time_though_the_hops_after_a_dribbler_keep_their_receipts_
 
 /// A witness answers a first question only with "pending", so the word comes from the entry.
 #[test]
-fn a_phone_learns_in_ten_rounds_that_its_slice_failed_though_no_door_gives_it_the_answer() {
+fn a_phone_learns_in_ten_rounds_that_its_slice_failed_though_no_gateway_gives_it_the_answer() {
     let mut simulation = Simulation::of(
         r#"
 name = "unanswered"

@@ -101,7 +101,6 @@ fn nor_does_one_whose_mailbox_is_a_tenth_of_a_round_away() {
 /// Every phone of a small batch checks the exit, and calls again each time that it is turned away.
 /// Trails have an eighth of the entry's line, and may be a second ahead of that.
 #[test]
-#[should_panic(expected = "of its line")]
 fn phones_that_check_an_exit_take_no_more_of_a_thin_line_than_trails_may() {
     const SECONDS: u64 = 10;
     let mut simulation = Simulation::of(include_str!("busy-entry.toml"));
@@ -109,15 +108,11 @@ fn phones_that_check_an_exit_take_no_more_of_a_thin_line_than_trails_may() {
     let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
     let entry = simulation.world.node_of(first.directory.cascades[0][0].id).unwrap();
     let (cast, (spent, costs)) = (simulation.stage.cast.clone(), std::sync::mpsc::channel());
-    let connection = u64::from(cast.plan.scenario.limits.unwrap().connection_bytes);
     simulation.watch(move |passing| {
-        let bytes = passing.bytes;
-        let cost = match passing.via {
-            Via::Request(_) if passing.to == entry => {
-                matches!(codec::decode(bytes), Ok(Request::Trail(_))).then_some(connection)
-            }
-            Via::Response(_) if passing.from == entry => {
-                matches!(codec::decode(bytes), Ok(Response::Trail(_))).then_some(bytes.len() as u64)
+        let is_trail = |response: &[u8]| matches!(codec::decode(response), Ok(Response::Trail(_)));
+        let cost = match codec::decode(passing.bytes) {
+            Ok(Message::Forwarded(_, response)) if passing.from == entry && passing.via == Via::Link => {
+                is_trail(&response).then_some(passing.bytes.len() as u64)
             }
             _ => None,
         };
@@ -126,5 +121,5 @@ fn phones_that_check_an_exit_take_no_more_of_a_thin_line_than_trails_may() {
     });
     simulation.run_to(Duration::from_secs(32 + SECONDS));
     let percent = 100 * costs.try_iter().sum::<u64>() / (SECONDS * cast.plan.params.least_line);
-    assert!(percent <= 16, "they took {percent}% of its line");
+    assert!((1..=16).contains(&percent), "they took {percent}% of its line");
 }

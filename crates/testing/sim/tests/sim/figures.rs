@@ -44,7 +44,7 @@ fn cascades_that_no_phone_happens_to_use_still_count_as_carrying() {
 
 #[test]
 fn blocked_public_ports_carry_nothing_and_cost_no_upload_until_they_open() {
-    let fault = r#"fault = [{ at_s = 0, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;
+    let fault = r#"fault = [{ at_s = 0, for_s = 5, kind = "block_public_port", role = "gateway", count = 1 }]"#;
     let report = four_cascades(15, "phones = 20, rate = 20", fault).finish();
     let wait = |at: usize| report.series[at].wait_rounds.p50;
     assert!(wait(0) > 4.0 && wait(14) < 2.0, "{:?}", report.series);
@@ -54,7 +54,7 @@ fn blocked_public_ports_carry_nothing_and_cost_no_upload_until_they_open() {
 
 #[test]
 fn a_slot_is_confirmed_only_if_a_fragment_in_it_would_have_been_stored() {
-    let fault = r#"fault = [{ at_s = 0, for_s = 8, kind = "block_public_port", role = "relay", count = 20 }]"#;
+    let fault = r#"fault = [{ at_s = 0, for_s = 8, kind = "block_public_port", role = "gateway", count = 1 }]"#;
     let report = four_cascades(12, "phones = 240, rate = 20", fault).finish();
     // Nothing sent in the first five rounds can make a batch, and the next slot is 12 rounds on.
     for sample in &report.series[..5] {
@@ -87,7 +87,7 @@ fn each_slow_slot_has_its_cause_and_each_obstructor_its_stalled_rounds() {
         let mut slow = slowness.slow_slots;
         let all: f64 = slow.values().sum();
         assert!(all >= 1.0 - packets.confirmed_share - 1e-9 && all < 0.25, "{slow:?}");
-        slow.retain(|why, _| !why.contains("never accepted") && !why.contains("doors"));
+        slow.retain(|why, _| !why.contains("never accepted") && !why.contains("gateways"));
         assert_eq!(Vec::from_iter(slow.keys()), [cause]);
         // A cascade has a quarter of a round's slots.
         let stalled = if cause == "withhold" { slow[cause] * 20.0 * 4.0 } else { 0.0 };
@@ -109,7 +109,7 @@ fn entries_that_force_rides_cost_uploads_and_no_slot() {
 #[test]
 fn a_spike_has_its_own_rates_and_the_rounds_until_all_is_well_after_it() {
     let more = r#"spike = [{ at_s = 2, for_s = 4, rate = 60 }]
-        fault = [{ at_s = 4, for_s = 5, kind = "block_public_port", role = "relay", count = 20 }]"#;
+        fault = [{ at_s = 4, for_s = 5, kind = "block_public_port", role = "gateway", count = 1 }]"#;
     let spike = four_cascades(20, "phones = 60, rate = 20", more).finish().spike.unwrap();
     assert_eq!(spike.offered_rate, 60.0);
     // Two of its four rounds were open, and the second's answers may have been cut off.
@@ -127,11 +127,11 @@ fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
             assert_eq!((report.packets.first_try_share, &report.broken[..]), (1.0, &[][..]));
             report.carriage.calls_per_slot.mean
         };
-        // Two wakings a slot lose the time before 18% of slots, and a survey is seven calls.
+        // Two wakings a slot lose the time before 18% of slots, and a survey of one seat is one call.
         // They also end 86% of the calls that would have been kept, which is no part of that.
         let awake = calls(1e9);
         let added = calls(6.0) - awake - 0.86 * (1.0 - awake);
-        assert!((0.8..1.8).contains(&added), "{added} with {real_phones} real phones");
+        assert!((0.8 / 7.0..1.8 / 7.0).contains(&added), "{added} with {real_phones} real phones");
     }
 }
 
@@ -165,7 +165,7 @@ fn fetches(awake_s: f64) -> BTreeMap<&'static str, [f64; 2]> {
     simulation.watch(move |passing| {
         if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
             let kind = match codec::decode(passing.bytes).unwrap() {
-                Request::Time => "time",
+                Request::Time(_) => "time",
                 _ => "other",
             };
             seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;

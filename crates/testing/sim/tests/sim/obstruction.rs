@@ -32,7 +32,9 @@ fn sent<const N: usize>(
     let is_brief = ["lie_about_time", "obstruct"].contains(&behaviour);
     simulation.run_to(Duration::from_secs(if is_brief { 0 } else { 5 }));
     let plan = simulation.cast().plan.clone();
-    let hostile = Vec::from_iter(plan.hostile.keys().map(|node| simulation.node(*node).0));
+    let gateways = plan.hostile_gateways.keys().map(|seat| Role::Witness.node(*seat));
+    let hostile = plan.hostile.keys().copied().chain(gateways);
+    let hostile = Vec::from_iter(hostile.map(|node| simulation.node(node).0));
     let receivers =
         roles.map(|role| Vec::from_iter(plan.nodes_of(role).map(|node| simulation.node(node).0)));
     let reached = Rc::new(Cell::new([false; N]));
@@ -61,6 +63,10 @@ fn all(behaviour: &str) -> (&str, &str, u32) {
     ("relay", behaviour, 10)
 }
 
+fn all_seats(behaviour: &str) -> (&str, &str, u32) {
+    ("gateway", behaviour, 4)
+}
+
 fn response(passing: &Passing) -> Option<Response> {
     matches!(passing.via, Via::Response(_)).then(|| codec::decode(passing.bytes).unwrap())
 }
@@ -86,25 +92,25 @@ const CALLERS: [Role; 2] = [Role::Phones, Role::Witness];
 
 #[test]
 fn keepers_accept_phones_packets_and_answer_only_witnesses() {
-    assert_eq!(sent(all("keep_answers"), CALLERS, is_acceptance), [true, true]);
-    assert_eq!(sent(all("keep_answers"), CALLERS, is_answer), [false, true]);
+    assert_eq!(sent(all_seats("keep_answers"), CALLERS, is_acceptance), [true, true]);
+    assert_eq!(sent(all_seats("keep_answers"), CALLERS, is_answer), [false, true]);
 }
 
 #[test]
 fn a_shut_door_refuses_phones_and_a_swallower_leaves_them_waiting() {
     for behaviour in ["shut_door", "swallow"] {
-        assert_eq!(sent(all(behaviour), CALLERS, is_answer), [false, true]);
+        assert_eq!(sent(all_seats(behaviour), CALLERS, is_answer), [false, true]);
     }
     let is_refusal =
         |one: &Passing| matches!(response(one), Some(Response::Declined(Decline::Closed, _)));
-    assert_eq!(sent(all("shut_door"), [Role::Phones], is_refusal), [true]);
-    assert_eq!(sent(all("swallow"), [Role::Phones], is_refusal), [false]);
+    assert_eq!(sent(all_seats("shut_door"), [Role::Phones], is_refusal), [true]);
+    assert_eq!(sent(all_seats("swallow"), [Role::Phones], is_refusal), [false]);
 }
 
 #[test]
 fn only_phones_are_told_the_false_time() {
     let is_false = |one: &Passing| matches!(response(one), Some(Response::Answered(one)) if one.status.time_ms > 86_400_000);
-    assert_eq!(sent(all("lie_about_time"), CALLERS, is_false), [true, false]);
+    assert_eq!(sent(all_seats("lie_about_time"), CALLERS, is_false), [true, false]);
 }
 
 #[test]

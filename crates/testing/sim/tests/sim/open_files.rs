@@ -7,7 +7,7 @@ use lanternwire_sim::Simulation;
 use lanternwire_trial::{Report, Role};
 use lanternwire_world::{Fate, Node};
 
-/// A fortieth of `one-cascade.toml`, at doors that hold a fortieth of so many calls. The thin lines
+/// A fortieth of `one-cascade.toml`, at gateways that hold a fortieth of so many calls. The thin lines
 /// stand for the time that batches of the full size take.
 fn confirmed_share(calls: usize) -> f64 {
     let mut simulation = Simulation::of(
@@ -28,10 +28,10 @@ fn confirmed_share(calls: usize) -> f64 {
 
 /// A limit. Each phone keeps its call until it is answered, and 20,000 files leave room for these.
 #[test]
-#[should_panic(expected = "the doors turned phones away")]
-fn doors_take_every_phone_though_they_have_too_few_open_files() {
+#[should_panic(expected = "the gateways turned phones away")]
+fn gateways_take_every_phone_though_they_have_too_few_open_files() {
     let share = confirmed_share(17_000);
-    assert!(share >= 0.999, "the doors turned phones away: {share} were confirmed");
+    assert!(share >= 0.999, "the gateways turned phones away: {share} were confirmed");
 }
 
 #[test]

@@ -1,14 +1,13 @@
 //! Obstruction costs the obstructors their places, and honest trouble makes no pair rest.
 
-use lanternwire_machine::{Action, Duration, Input, Machine, Origin, RequestId};
-use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
+use lanternwire_protocol::packet::packet_len;
+use lanternwire_protocol::wire::{Message, Request, Response, TryKind, Upload};
 use lanternwire_protocol::{
-    Directory, Doors, Drain, Epoch, Group, Hop, NodeId, Order, Placard, Round, Says, Signed, bulk,
-    codec,
+    Directory, Drain, Epoch, Hop, NodeId, Round, Signed, ToGateway, bulk, codec,
 };
-use lanternwire_relay::signal::{Body, Signal};
 use lanternwire_sim::{Simulation, run_seeds, threads};
-use lanternwire_trial::{Behaviour, HostileRole, Report, Sanctions, Scenario};
+use lanternwire_trial::{Behaviour, HostileRole, Report, Role, Sanctions, Scenario};
 use lanternwire_world::{Fate, Node};
 
 fn scenario(name: &str, rounds: u32, more: &str) -> Scenario {
@@ -149,102 +148,77 @@ fn an_entry_that_takes_no_packets_rests_though_there_is_no_better_one_to_compare
 }
 
 #[test]
-fn a_lane_of_hostile_doors_cannot_get_an_honest_entry_disputed() {
-    let text = network(15) + "traffic = { phones = 144, rate = 3 }\n" + &hostile("smear", 5);
-    let scenario = placed(scenario("smear", 48, &text), |first, is_hostile| {
-        let doors = Doors::deal(first);
-        (0..3).any(|lane| doors.of(lane).filter(|(id, _)| is_hostile(*id)).count() >= 4)
-            && !first.cascades[0][..2].iter().any(|relay| is_hostile(relay.id))
-    });
-    assert_eq!(finish(scenario).sanctions.rested.len(), 0);
+fn hostile_gateways_cannot_get_an_honest_entry_disputed() {
+    let text = network(15).replace("authorities = 4", "authorities = 10")
+        + "traffic = { phones = 144, rate = 3 }\n"
+        + &hostile("smear", 3).replace("relay", "gateway");
+    assert_eq!(run("smear", 48, &text).sanctions.rested.len(), 0);
 }
 
-/// A door can tell witnesses by their addresses, and they call up to three for an answer.
-#[test]
-fn an_entry_that_answers_only_through_a_third_of_the_doors_rests() {
+/// Whether the first cascade's entry has rested within 16 rounds of doing this to what it tells the gateways,
+/// which are given by their seats.
+fn rests_for(tamper: impl Fn(usize, &ToGateway) -> bool + 'static) -> bool {
     let text = network(15) + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3 }";
     let mut simulation = Simulation::new(scenario("choosy", 18, &text)).unwrap();
     simulation.run_to(Duration::from_secs(1));
     let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
-    let relays = first.directory.cascades.iter().flatten();
-    let hostile =
-        Vec::from_iter(relays.step_by(3).map(|one| simulation.world.node_of(one.id).unwrap()));
+    let entry = first.directory.cascades[0][0].id;
+    let from = simulation.world.node_of(entry).unwrap();
+    let seats = Vec::from_iter((0..4).map(|seat| simulation.node(Role::Witness.node(seat)).0));
     simulation.watch(move |passing| {
-        if passing.from == hostile[0]
-            && !hostile.contains(&passing.to)
-            && let Ok(Message::Private(signal)) = bulk::decode(passing.bytes)
-            && let Ok(Signal { body: Body::Responses(all), .. }) = codec::decode(&signal)
-            && all
-                .each(usize::MAX)
-                .any(|(_, one)| matches!(codec::decode(&one), Ok(Response::Answered(_))))
-        {
-            return Fate::Lose;
+        let seat = seats.iter().position(|one| *one == passing.to).filter(|_| passing.from == from);
+        match seat.zip(bulk::decode(passing.bytes).ok()) {
+            Some((seat, Message::ToGateway(said))) if tamper(seat, &said) => Fate::Lose,
+            _ => Fate::Pass,
         }
-        Fate::Pass
     });
     simulation.run_to(Duration::from_secs(64));
-    let rests = simulation.read(|run| run.record.epochs()[&Epoch(2)].resting.clone());
-    assert!(rests.iter().any(|pair| pair.contains(&first.directory.cascades[0][0].id)));
+    simulation.read(|run| run.record.documents.values().any(|one| one.resting.iter().any(|pair| pair.contains(&entry))))
 }
 
-/// They follow it from lane to lane, and keep so many of each lane's five doors out of places.
+/// Witnesses call other seats for an answer, but only once it is very late.
 #[test]
-fn callers_that_take_an_entrys_places_and_upload_nothing_cannot_get_it_disputed() {
-    let rests = |doors: &usize| {
+fn an_entry_that_answers_only_through_one_seat_rests() {
+    assert!(rests_for(|seat, said| {
+        let is_answer = |(_, one): (_, lanternwire_machine::Bytes)| matches!(codec::decode(&one), Ok(Response::Answered(_)));
+        seat > 0 && matches!(said, ToGateway::Responses(_, all) if all.each(usize::MAX).any(is_answer))
+    }));
+}
+
+/// They keep so many of the four seats out of credit at one entry.
+#[test]
+fn callers_that_spend_an_entrys_credit_on_junk_cannot_get_it_disputed() {
+    let rests = |seats: &u32| {
         let text = network(15)
             + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3, max_batch = 200 }";
         let mut simulation = Simulation::new(scenario("hogs", 34, &text)).unwrap();
         simulation.run_to(Duration::from_secs(8));
         let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
         let roster = first.verify(simulation.cast().network()).unwrap();
-        let mut calls = (0..u64::MAX).rev();
+        let mut calls = 1 << 62..;
         for _ in 0..30 * 400 {
             simulation.world.run_for(Duration::from_millis(10));
-            let round = simulation.cast().round_at(simulation.now_ms());
-            let order = Order::new(&roster, round).unwrap();
-            let mut groups = (0..3).map(|lane| Group { lane, index: 0 });
-            let group = groups.find(|group| order.cascade(*group, 0) == 0).unwrap();
-            for (door, _) in roster.doors().of(group.lane).take(*doors) {
-                let door = simulation.node(simulation.cast().node(*door).unwrap());
-                let hello = hello(calls.next().unwrap(), round, group);
-                simulation.world.with(door, |relay, io| relay.handle(hello, io));
+            let batch = roster.batch(0, simulation.cast().round_at(simulation.now_ms()));
+            for (seat, call) in (0..*seats).zip(&mut calls) {
+                let packet = vec![call as u8; packet_len(&roster.params, 0)].into();
+                let bytes = codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet }));
+                let (request, origin) = (RequestId(call), Origin(call));
+                let gateway = simulation.node(Role::Witness.node(seat));
+                simulation.world.with(gateway, |one, io| {
+                    one.handle(Input::Request { request, origin, crowded: false, bytes }, io)
+                });
             }
         }
         simulation.read(|run| run.record.epochs().len() > 1)
     };
-    assert_eq!(Vec::from_iter([1, 2, 5].into_iter().filter(rests)), [0; 0]);
+    assert_eq!(Vec::from_iter([1, 2, 4].into_iter().filter(rests)), [0; 0]);
 }
 
-/// A fair share is 40 here. Late in the round the entry closes a door that has had 12 callers.
+/// Each gateway then has one packet's credit, uses that up, and tells the second hop so.
 #[test]
-fn an_entry_cannot_make_a_quiet_door_say_that_it_ran_out() {
-    let text = network(5)
-        + "traffic = { phones = 12, rate = 1 }\nparams = { witness_loops = 1, max_batch = 200 }";
-    let mut simulation = Simulation::new(scenario("closing", 10, &text)).unwrap();
-    simulation.run_to(Duration::from_secs(11));
-    let cast = simulation.stage.cast.clone();
-    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
-    let (roster, round) =
-        (first.verify(cast.network()).unwrap(), cast.round_at(simulation.now_ms()));
-    let [entry, second, door, ..] = roster.cascades[0].each_ref().map(|one| one.id);
-    let closed = Placard { batch: roster.batch(0, round), says: Says::Closed };
-    let signed = Signed::new(closed, cast.identity(cast.node(entry).unwrap()).unwrap());
-    let bytes = Signal { batch: closed.batch, body: Body::Terms(Box::new(signed), 20) }.encode();
-    let hello = |call| hello(call, round, Group { lane: 0, index: 0 });
-    let is_told = simulation.world.with(simulation.node(cast.node(door).unwrap()), |relay, io| {
-        (1..=12).for_each(|call| relay.handle(hello(!call), io));
-        relay.handle(Input::Peer { from: entry, bytes }, io);
-        relay.handle(hello(!0), io);
-        io.actions.iter().any(|one| matches!(one, Action::Send { to, .. } if *to == second))
-    });
-    assert_eq!(is_told, Some(false));
-}
-
-/// A caller's greeting in the first epoch, from an address of its own.
-fn hello(call: u64, round: Round, group: Group) -> Input {
-    let hello = Request::Hello { epoch: Epoch(1), round, group, is_waking: false, ride: None };
-    let (request, origin, bytes) = (RequestId(call), Origin(call), codec::encode(&hello));
-    Input::Request { request, origin, crowded: false, sealed: false, bytes }
+fn an_entry_cannot_hide_behind_gateways_that_it_has_left_without_credit() {
+    let report = with_entry("strangle", 30, "traffic = { phones = 720, rate = 30 }\n");
+    assert_eq!((report.sanctions.rested.len(), report.sanctions.resting_honest), (1, 1));
 }
 
 /// A full batch is out for over a round at the second hop, and for less at the fourth.

@@ -68,7 +68,7 @@ fn a_spike_goes_in_parts_from_its_second_round_and_none_is_too_small() {
     assert!(batches.p5 >= 200 && batches.p50 < 300, "{batches:?}");
 }
 
-/// The load needs over half of the room, and a short spike has doors turn phones away.
+/// The load needs over half of the room, and a short spike has gateways turn phones away.
 #[test]
 fn false_notices_leave_a_cascade_its_room() {
     let report = lone(

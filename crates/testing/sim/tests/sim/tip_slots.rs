@@ -8,19 +8,27 @@ use lanternwire_trial::{Behaviour, HostileRole};
 
 const SLOWEST: &str = "over 12 slots a piece at the p99:";
 
-/// A third of the relays are shared out among `behaviours`.
+/// A third of the relays are shared out among `behaviours`, or three seats in ten among those of gateways.
 fn misses(behaviours: &[&str]) -> Vec<String> {
     misses_on(12, behaviours)
 }
 
 fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
-    let count = 5 / behaviours.len();
-    let block = |one| format!(r#"{{ role = "relay", behaviour = "{one}", count = {count} }}"#);
+    let of_gateway = |one: &&str| one.strip_prefix("gateway ").map(str::to_owned);
+    let gateways = behaviours.iter().filter_map(of_gateway).count();
+    let seats = if gateways > 0 { 10 } else { 4 };
+    let block = |one| {
+        let (role, one, count) = match of_gateway(one) {
+            Some(one) => ("gateway", one, 3 / gateways),
+            None => ("relay", one.to_string(), 5 / behaviours.len()),
+        };
+        format!(r#"{{ role = "{role}", behaviour = "{one}", count = {count} }}"#)
+    };
     let report = Simulation::of(&format!(
         r#"name = "tip-slots"
         seed = {seed}
         duration_s = 600
-        network = {{ relays = 15, authorities = 4, newsrooms = 1, round_ms = 1000, epoch_rounds = 30 }}
+        network = {{ relays = 15, authorities = {seats}, newsrooms = 1, round_ms = 1000, epoch_rounds = 30 }}
         traffic = {{ phones = 24, real_phones = 24, rate = 2, tip_bytes = [100, 9000] }}
         params = {{ witness_loops = 1, relay_loops = 0 }}
         adversary = [{}]"#,
@@ -79,8 +87,9 @@ fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
 #[test]
 #[ignore = "takes about twelve core-minutes"]
 fn tips_get_past_every_obstructor() {
-    let all = HostileRole::Relay.behaviours().iter().filter(|one| **one >= Behaviour::DrainAndStay);
-    let names = Vec::from_iter(all.map(Behaviour::to_string));
+    let relays = HostileRole::Relay.behaviours().into_iter().filter(|one| *one >= Behaviour::DrainAndStay);
+    let gateways = HostileRole::Gateway.behaviours().into_iter().map(|one| format!("gateway {one}"));
+    let names = Vec::from_iter(relays.map(|one| one.to_string()).chain(gateways));
     let failures = run_seeds(0..names.len() as u64, threads(), |at| misses(&[&names[at as usize]]));
     assert!(failures.is_empty(), "{:#?}", Vec::from_iter(failures.iter().map(|one| &one.broken)));
 }
@@ -96,11 +105,12 @@ macro_rules! tips_get_past {
 
 tips_get_past! {
     tips_get_past_relays_that_keep_answers: ["keep_answers"],
-    tips_get_past_shut_doors: ["shut_door"],
-    tips_get_past_doors_that_swallow: ["swallow"],
+    tips_get_past_gateways_that_keep_answers: ["gateway keep_answers"],
+    tips_get_past_shut_doors: ["gateway shut_door"],
+    tips_get_past_gateways_that_swallow: ["gateway swallow"],
     tips_get_past_exits_that_fail_slices: ["fail_slice"],
-    tips_get_past_lies_about_the_date: ["lie_about_time"],
-    tips_get_past_lies_of_one_round: ["shift_time"],
-    tips_get_past_replayed_bulletins: ["replay_time"],
-    tips_get_past_a_mix: ["keep_answers", "shut_door", "swallow", "fail_slice", "lie_about_time"],
+    tips_get_past_lies_about_the_date: ["gateway lie_about_time"],
+    tips_get_past_lies_of_one_round: ["gateway shift_time"],
+    tips_get_past_replayed_bulletins: ["gateway replay_time"],
+    tips_get_past_a_mix: ["keep_answers", "gateway shut_door", "gateway swallow", "fail_slice", "gateway lie_about_time"],
 }

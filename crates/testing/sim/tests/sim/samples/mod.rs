@@ -1,7 +1,7 @@
 //! Stored messages and folders, which every later version must open.
 
-mod doors;
 mod folders;
+mod lanes;
 mod wire;
 mod write;
 

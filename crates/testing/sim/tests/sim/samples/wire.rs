@@ -28,7 +28,7 @@ pub fn name(kind: &str, bytes: &[u8]) -> Option<String> {
             .filter(|talk| bytes.starts_with(&codec::bare(talk)))
             .map(|talk| format!("{talk:?}")),
     }?;
-    let depth = if shown.starts_with("Evidence") { 2 } else { 1 };
+    let depth = if ["Evidence", "FromGateway", "ToGateway"].iter().any(|one| shown.starts_with(one)) { 2 } else { 1 };
     let words: Vec<_> = shown.split(['(', ' ']).take(depth).collect();
     Some(format!("{kind} {}", words.join(" ")))
 }
@@ -67,7 +67,7 @@ fn every_variant_has_a_sample() {
     let stored = stored();
     let names: Vec<_> = stored["samples"].as_object().unwrap().keys().collect();
     let mut missing = Vec::new();
-    for (kind, variant) in KINDS.into_iter().flat_map(|kind| (0..32).map(move |one| (kind, one))) {
+    for (kind, variant) in KINDS.into_iter().flat_map(|kind| (0..40).map(move |one| (kind, one))) {
         let head = match kind {
             "mailbox" => vec![variant],
             "signal" => codec::encode(&(BatchId::default(), variant)).to_vec(),

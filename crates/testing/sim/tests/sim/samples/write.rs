@@ -9,7 +9,7 @@ use lanternwire_directory::talk::Talk;
 use lanternwire_machine::{Bytes, Disk, Duration};
 use lanternwire_node::{Home, Settings, files};
 use lanternwire_post::talk::Talk as Post;
-use lanternwire_protocol::wire::{Message, Reading, Request, Response};
+use lanternwire_protocol::wire::{Message, Question, Reading, Request, Response, Time};
 use lanternwire_protocol::*;
 use lanternwire_relay::signal::Signal;
 use lanternwire_sim::Simulation;
@@ -103,17 +103,21 @@ impl Samples {
             Message::Seen(account.clone()),
             Message::Waiver(batch, Step::DELIVERED),
             Message::Unrecorded(batch),
+            Message::FromGateway(FromGateway::OutOfCredit(batch, 40)),
+            Message::FromGateway(FromGateway::Forward { number: 7, origin: 9, request: codec::encode(&Request::Versions) }),
+            Message::ToGateway(ToGateway::Moved(batch)),
+            Message::Forwarded(7, codec::encode(&Response::Done)),
         ];
         let requests = [
             Request::Collect { batch, packet: batch.directory },
             Request::Directory(Some(batch.epoch)),
-            Request::Status,
-            Request::SignedTime([7; 16]),
+            Request::Present,
+            Request::Time([7; 16]),
             Request::KeysSince(batch.round),
             Request::KeysWith(Default::default()),
             Request::Verdict(batch),
             Request::Trail(batch),
-            Request::Statements(batch),
+            Request::Ask { batch, hop, question: Question::Statements },
             Request::Proof(proof),
             Request::Change(Box::new(Change::Relay { invitations: Vec::new(), redemption })),
             Request::Show(Box::new(Evidence::Receipt(receipt.clone()))),
@@ -133,7 +137,7 @@ impl Samples {
             Response::Versions(Vec::new()),
             Response::Done,
             Response::Stopped,
-            Response::SignedTime(Box::new(Signed::new(reading, relay)), Vec::new()),
+            Response::Time(Box::new(Time { reading: Signed::new(reading, relay), certificate: Some(Signed::new(GatewayCertificate { network: batch.network, gateway: relay.id() }, relay)), bulletins: Vec::new() })),
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
             Response::Verdict(Verdict::Steps(account)),

@@ -1,12 +1,10 @@
-//! `vectors/doors.json` is what this code makes. After a deliberate change, `UPDATE_VECTORS=1`
+//! `vectors/lanes.json` is what this code makes. After a deliberate change, `UPDATE_VECTORS=1`
 //! writes it anew.
-
-use std::collections::BTreeSet;
 
 use lanternwire_client::Cohort;
 use lanternwire_protocol::{
-    BatchId, Certified, Digest, Doors, Epoch, GROUPS, Group, Health, NodeId, Offer, Order,
-    RelayEntry, Ride, Round, Unplaced, codec,
+    BatchId, Certified, Digest, Epoch, GROUPS, Group, Health, Offer, Order,
+    Ride, Round, codec,
 };
 use serde_json::{Value, json};
 
@@ -63,62 +61,17 @@ fn order(count: usize) -> Value {
     })
 }
 
-fn doors(lanes: u16) -> Value {
-    let sampled = wire::unhex(&wire::stored()["directories"][0]);
-    let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
-    let relay = directory.cascades[0][0].clone();
-    let cascade = |first: u8| {
-        std::array::from_fn(|hop| RelayEntry {
-            id: NodeId([first + hop as u8; 32]),
-            ..relay.clone()
-        })
-    };
-    (directory.cascades, directory.unplaced) = ([0, 5, 10].map(cascade).into(), Vec::new());
-    (directory.term_seed, directory.params.lanes) = (Digest([5; 32]), lanes);
-    let doors = Doors::deal(&directory);
-    let of = |lane| doors.of(lane).map(|(id, _)| id.0[0]).collect::<Value>();
-    json!({
-        "term_seed": directory.term_seed,
-        "relays": "15, each with an id of 32 equal bytes, from 0 up",
-        "by_lane": (0..lanes).map(of).collect::<Value>(),
-    })
-}
-
 #[test]
 fn the_vectors_for_parts_and_groups_hold() {
     let made = json!({
         "batches": ([(0, 0), (59, 1), (8191, 5)].map(batch)),
         "offers": ([0, 1, 2, 3, 6, 7].map(offer)),
-        "doors": ([1, 2, 3, 7].map(doors)),
         "orders": ([1, 2, 4, 5, 12].map(order)),
     });
-    let file = format!("{VECTORS}/doors.json");
+    let file = format!("{VECTORS}/lanes.json");
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(&file, format!("{made:#}\n")).unwrap();
     }
     let stored: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
     assert!(stored == made, "the rules for parts or groups have changed");
-}
-
-#[test]
-fn a_repair_that_drops_a_relay_moves_few_homes_and_doubles_only_one_doors_load() {
-    let sampled = wire::unhex(&wire::stored()["directories"][0]);
-    let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
-    let endpoint = std::mem::take(&mut directory.cascades)[0][0].endpoint.clone();
-    let relay = |n: u16| Unplaced {
-        id: NodeId(Digest::of("", &[&n.to_le_bytes()]).0),
-        endpoint: endpoint.clone(),
-    };
-    directory.params.lanes = 60;
-    let mut homes = |without: u16| {
-        directory.unplaced = (0..300).filter(|n| *n != without).map(relay).collect();
-        let doors = Doors::deal(&directory);
-        Vec::from_iter((0..60).flat_map(|lane| doors.of(lane)).map(|(id, _)| *id))
-    };
-    let (before, mut moved) = (homes(300), 0);
-    for after in (0..100).map(homes) {
-        assert_eq!((after.len(), BTreeSet::from_iter(&after).len()), (300, 299));
-        moved += before.iter().zip(&after).filter(|(one, other)| one != other).count();
-    }
-    assert!(moved < 100 * 300 / 15, "{moved}");
 }
