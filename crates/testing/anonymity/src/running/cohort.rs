@@ -9,7 +9,7 @@ use lanternwire_client::PACE;
 use lanternwire_machine::Rng;
 use lanternwire_message::Payload;
 use lanternwire_message::envelope::Marker;
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Request, Upload};
 use lanternwire_protocol::{Round, codec};
 use lanternwire_world::{Handle, Node, Via};
 use rand::{Rng as _, SeedableRng};
@@ -69,7 +69,7 @@ fn record(effort: Effort) -> Recording {
     let first_phone = phones[0].0;
     net.watch(move |passing| {
         if let (Via::Request(_), true) = (passing.via, passing.from >= first_phone)
-            && let Ok(Request::Submit { batch, .. }) = codec::decode(passing.bytes)
+            && let Ok(Request::Submit(Upload { batch, .. })) = codec::decode(passing.bytes)
         {
             seen.borrow_mut().entry(batch.round).or_default().insert(passing.from);
         }

@@ -1,4 +1,4 @@
-//! A hostile door tries to send one phone's packet into a batch that its cohort is not in.
+//! A hostile gateway tries to send one phone's packet into a batch that its cohort is not in.
 //!
 //! Both cascades' entries and one witness of four are on its side. It needs one honest bulletin that
 //! lists the phone's cascade while the other phones still go there.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_machine::{Input, Machine};
-use lanternwire_protocol::wire::{Message, Pong, Request, Response};
+use lanternwire_protocol::wire::{Message, Pong, Request, Response, Upload};
 use lanternwire_protocol::{
     BatchId, Bulletin, Cascades, Evidence, Group, Hop, Identity, Listing, Order, Placard, Reason,
     Refusal, Roster, Says, Signed, bulk, codec,
@@ -28,7 +28,7 @@ const PHONES: usize = 8;
 enum Trick {
     /// A refusal of a part that doesn't exist.
     Refusal,
-    /// The same, and the witness lists the cascade for it while doors go on.
+    /// The same, and the witness lists the cascade for it while gateways go on.
     BelievedRefusal,
     /// A closed placard, this many percent into the round.
     Closing(u32),
@@ -67,7 +67,7 @@ fn run(effort: Effort, trick: Trick) -> Score {
         (hoard.clone(), uploads.clone(), roster.clone(), hostile.id());
     net.watch(move |passing| match passing.via {
         Via::Request(_) => {
-            if let Ok(Request::Submit { batch, .. }) = codec::decode(passing.bytes) {
+            if let Ok(Request::Submit(Upload { batch, .. })) = codec::decode(passing.bytes) {
                 seen.borrow_mut().push((passing.from, batch));
             }
         }
@@ -81,7 +81,7 @@ fn run(effort: Effort, trick: Trick) -> Score {
         }
         Via::Response(_) => {}
     });
-    net.show_phones(&[suspect], door(hoard.clone(), entries.clone(), hostile));
+    net.show_phones(&[suspect], gateway(hoard.clone(), hostile));
 
     Score::of((0..effort.share(200)).map(|_| {
         let (round, length) = (net.round(), net.params.round());
@@ -130,21 +130,16 @@ fn keep(hoard: &Hoard, bulletin: Signed<Bulletin>, roster: &Roster) {
     }
 }
 
-/// Shows a phone that its cascade is listed whenever it can, with the other's open placard.
-fn door(hoard: Hoard, entries: Vec<Identity>, witness: Identity) -> impl Fn(&mut Response) {
+/// Shows a phone that its cascade is listed whenever it can, also beside the other's placard.
+fn gateway(hoard: Hoard, witness: Identity) -> impl Fn(&mut Response) {
     move |response| {
-        // Word of a coming epoch makes the phone begin its next slot with a hello.
-        if let Response::Answered(answered) = response {
-            answered.status.epoch = answered.status.epoch + 1;
-        }
-        if let Response::Shown(shown) = response
-            && let Placard { batch, says: says @ Says::Open(_) } = shown.placard.body
-            && let Some(honest) = hoard.borrow().get(&batch)
+        if let Response::Present(present) = response
+            && let Some(batch) = present.placard.as_ref().map(|one| one.body.batch)
+            && let other = (BatchId { cascade: 1 - batch.cascade, ..batch })
+            && let Some(honest) =
+                [batch, other].iter().find_map(|it| hoard.borrow().get(it).cloned())
         {
-            shown.bulletins = vec![honest.clone(), Signed::new(honest.body.clone(), &witness)];
-            let batch = BatchId { cascade: 1 - batch.cascade, ..batch };
-            shown.placard =
-                Signed::new(Placard { batch, says }, &entries[usize::from(batch.cascade)]);
+            present.bulletins = vec![Signed::new(honest.body.clone(), &witness), honest];
         }
     }
 }

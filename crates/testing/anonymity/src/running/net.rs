@@ -156,14 +156,16 @@ impl Net {
         });
     }
 
-    /// Has a hostile door change each response to these phones.
+    /// Has a hostile gateway change each response to these phones.
     pub fn show_phones(
         &mut self,
         phones: &[Handle<Phone>],
-        door: impl Fn(&mut Response) + 'static,
+        gateway: impl Fn(&mut Response) + 'static,
     ) {
-        let door = Rc::new(door);
-        phones.iter().for_each(|one| self.with(*one, |phone, _| phone.door = Some(door.clone())));
+        let gateway = Rc::new(gateway);
+        phones
+            .iter()
+            .for_each(|one| self.with(*one, |phone, _| phone.gateway = Some(gateway.clone())));
     }
 
     pub fn with<M: 'static, T>(

@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::Duration;
 use lanternwire_protocol::packet::{mailbox_of, packet_digest};
-use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::wire::{Request, Upload};
 use lanternwire_protocol::{Digest, HOPS, Hop, MailboxId, Params, Round, codec};
 use lanternwire_relay::Load;
 use lanternwire_world::{Node, Passing, Via};
@@ -112,14 +112,14 @@ struct Submitted {
     round: Round,
     digest: Digest,
     glimpse: Glimpse,
-    /// How many packets reached any door earlier in the round.
+    /// How many packets reached any gateway earlier in the round.
     arrival: usize,
 }
 
 #[derive(Default)]
 struct Wiretap {
     phones: BTreeMap<Node, Vec<Sighting>>,
-    /// A packet that is uploaded at a second door keeps its place.
+    /// A packet that is uploaded at a second gateway keeps its place.
     arrivals: BTreeMap<Round, BTreeMap<Digest, usize>>,
 }
 
@@ -132,7 +132,7 @@ impl Wiretap {
             Via::Response(_) => (to, from, false),
         };
         let packet = match outgoing.then(|| codec::decode(bytes)) {
-            Some(Ok(Request::Submit { batch, packet, .. })) => {
+            Some(Ok(Request::Submit(Upload { batch, packet, .. }))) => {
                 let round = batch.round;
                 let (digest, glimpse) = (packet_digest(0, &packet), Glimpse::of(&packet));
                 let places = self.arrivals.entry(round).or_default();

@@ -26,13 +26,13 @@ pub enum Flaw {
     OneMailbox,
 }
 
-type Door = Rc<dyn Fn(&mut Response)>;
+type Gateway = Rc<dyn Fn(&mut Response)>;
 
 pub struct Phone {
     pub phones: Phones,
     flaw: Option<Flaw>,
     /// Changes each response before the phone reads it.
-    pub door: Option<Door>,
+    pub gateway: Option<Gateway>,
     threads: Vec<ThreadId>,
     carrying: BTreeSet<Slot>,
     pieces: BTreeSet<Slot>,
@@ -71,12 +71,12 @@ impl Phone {
                 bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= witnesses);
             }
         };
-        let door = (flaw == Some(Flaw::OneMailbox)).then(|| Rc::new(hide_keys) as Door);
+        let gateway = (flaw == Some(Flaw::OneMailbox)).then(|| Rc::new(hide_keys) as Gateway);
         let phones = Phones::open(Config::new(network), io)?;
         Ok(Self {
             phones,
             flaw,
-            door,
+            gateway,
             threads: Vec::new(),
             carrying: BTreeSet::new(),
             pieces: BTreeSet::new(),
@@ -133,10 +133,10 @@ impl Phone {
 
 impl Machine for Phone {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
-        if let (Some(door), Input::Reply { bytes, .. }) = (&self.door, &mut input)
+        if let (Some(gateway), Input::Reply { bytes, .. }) = (&self.gateway, &mut input)
             && let Ok(mut response) = codec::decode(bytes)
         {
-            door(&mut response);
+            gateway(&mut response);
             *bytes = codec::encode(&response);
         }
         self.phones.handle(input, io);

@@ -419,7 +419,7 @@ mod tests {
         assert!(rank >= 100.0, "sleep gave the source away: it ranks {rank}");
     }
 
-    /// No door can do more than an entry that lets in nobody else.
+    /// No gateway can do more than an entry that lets in nobody else.
     #[test]
     fn so_is_a_short_reply_even_if_its_phone_is_alone_in_every_batch() {
         let alone = Setting { alone: 1.0, ..Setting::of(Share::ALL, 1667.0) };

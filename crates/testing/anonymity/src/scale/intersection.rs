@@ -1,13 +1,11 @@
 //! A broken mailbox that has the desk's keys links a conversation's packets, and the observer sees
 //! who was in each batch.
 
-use std::collections::BTreeSet;
-
-use lanternwire_client::{Cohort, MOST_CALLS};
+use lanternwire_client::{Cohort, MOST_SEATS};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Digest, Directory, Doors, Order, Params, Roster, Round};
+use lanternwire_protocol::{Digest, Directory, Order, Params, Roster, Round};
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
@@ -25,6 +23,10 @@ const SHORT: usize = 10;
 /// Those of a reply of 32 KB.
 const LONG: usize = 69;
 
+const SEATS: usize = 9;
+/// The first so many.
+const HOSTILE_SEATS: usize = 2;
+
 #[derive(Clone, Copy)]
 struct Model {
     /// The share of slots for which a phone is awake.
@@ -37,9 +39,9 @@ struct Model {
     refusing: bool,
     /// Hostile entries make their cohorts ride, and so scatter them over the other cascades.
     riding: bool,
-    /// Hostile doors turn every phone away.
+    /// Hostile seats' gateways turn every phone away.
     shutting: bool,
-    /// They do so by saying that they are busy, after which a phone tries one door in its next slot.
+    /// They do so by feigning a path so slow that no time is left for another seat.
     feigning: bool,
     /// Without cohorts, each phone draws each slot's cascade.
     cohorts: bool,
@@ -89,12 +91,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         },
         limit(longest, 2.0),
     ];
-    let shut = vec![
-        limit(3, 1000.0),
-        limit(SHORT, 450.0),
-        Mark { count: Count::Unlucky, ..limit(SHORT, 150.0) },
-    ];
-    let busy = vec![limit(SHORT, 450.0), Mark { count: Count::Unlucky, ..limit(SHORT, 150.0) }];
+    let shut = vec![limit(SHORT, 900.0), Mark { count: Count::Worst, ..limit(SHORT, 850.0) }];
+    let slow = vec![limit(SHORT, 450.0), Mark { count: Count::Unlucky, ..limit(SHORT, 150.0) }];
     let feigning = Model { shutting: true, feigning: true, ..USUAL };
     let (sleepy, refusing) = (Model { awake: 0.1, ..USUAL }, Model { refusing: true, ..USUAL });
     let spells = Model { spell: Some(12.5), ..sleepy };
@@ -112,8 +110,8 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
             slower,
             vec![Mark { count: Count::Weighted, ..limit(SHORT, 550.0) }],
         ),
-        (OTHERS, "a third of the doors refuse", Model { shutting: true, ..USUAL }, shut),
-        (OTHERS, "a third of the doors feign to be busy", feigning, busy),
+        (OTHERS, "two seats' gateways refuse", Model { shutting: true, ..USUAL }, shut),
+        (OTHERS, "two seats' gateways feign a slow path", feigning, slow),
         (
             OTHERS,
             "a flood cuts rounds in three",
@@ -156,26 +154,15 @@ struct Phone {
     awake: bool,
     /// In the last slot for which it was awake.
     is_shut_out: bool,
+    /// Whether its next slot begins away from its home.
+    strays: bool,
     /// The slots between the conversation's packets for which it was awake.
     passed: u32,
 }
 
-struct Term {
-    directory: Directory,
-    /// For each lane, whether each of its doors is.
-    hostile_doors: Vec<Vec<bool>>,
-}
-
-impl Term {
-    fn draw(founding: &Directory, seed: Digest) -> Self {
-        let cascades = place(candidates(), &[], &seed);
-        let directory = Directory { seed, term_seed: seed, cascades, ..founding.clone() };
-        let hostile = directory.cascades.as_flattened().iter().filter(|relay| is_hostile(relay));
-        let (hostile, doors): (BTreeSet<_>, _) =
-            (hostile.map(|relay| relay.id).collect(), Doors::deal(&directory));
-        let of = |lane| doors.of(lane).map(|(id, _)| hostile.contains(id)).collect();
-        Self { hostile_doors: (0..directory.params.lanes).map(of).collect(), directory }
-    }
+fn draw_term(founding: &Directory, seed: Digest) -> Directory {
+    let cascades = place(candidates(), &[], &seed);
+    Directory { seed, term_seed: seed, cascades, ..founding.clone() }
 }
 
 impl Model {
@@ -190,14 +177,8 @@ impl Model {
         everyone.iter().for_each(|one| phases[phase(one) as usize].push(one.lane));
         let mut after = vec![Vec::new(); packets];
         for _ in 0..trials {
-            let term = Term::draw(&founding, Digest(rng.random()));
-            // A lane whose every door refuses sends nothing until the next draw.
-            let is_served = |one: &&Cohort| {
-                !self.shutting
-                    || term.hostile_doors[usize::from(one.group(&params).lane)].contains(&false)
-            };
-            let source = std::iter::from_fn(|| everyone.choose(rng)).find(is_served);
-            let source = source.expect("there are phones");
+            let term = draw_term(&founding, Digest(rng.random()));
+            let source = everyone.choose(rng).expect("there are phones");
             let mut lanes = phases[phase(source) as usize].clone();
             let own = lanes.iter().position(|lane| *lane == source.lane);
             lanes.swap_remove(own.expect("the source is in its phase"));
@@ -211,27 +192,29 @@ impl Model {
     /// The suspects after each of the source's packets, the source included.
     fn suspects(
         self,
-        term: &Term,
+        term: &Directory,
         lane: u32,
         others: Vec<u32>,
         slots: impl Iterator<Item = Round>,
         rng: &mut Rng,
     ) -> impl Iterator<Item = Suspects> {
-        let mut source = Phone { lane, awake: true, is_shut_out: false, passed: 0 };
+        let mut source = Phone { lane, awake: true, is_shut_out: false, strays: false, passed: 0 };
         let phone = |lane| Phone {
             lane,
             awake: rng.random_bool(self.awake),
             is_shut_out: false,
+            strays: false,
             passed: 0,
         };
         let mut others: Vec<Phone> = others.into_iter().map(phone).collect();
         slots.enumerate().filter_map(move |(slot, round)| {
             for one in others.iter_mut().chain([&mut source]).filter(|one| one.awake) {
                 one.is_shut_out = self.shuts_out(term, one, rng);
+                one.strays = one.is_shut_out && !one.strays;
             }
             let mut sends = source.awake && (slot == 0 || rng.random_bool(self.pace));
             if sends && !others.is_empty() {
-                let order = Order::new(&term.directory, round).expect("it has cascades");
+                let order = Order::new(term, round).expect("it has cascades");
                 let mut way = |one: &Phone| self.way(term, &order, one, rng);
                 let taken = way(&source);
                 sends = taken.is_some();
@@ -248,13 +231,18 @@ impl Model {
     }
 
     /// The cascade that takes a phone's packet, if one does, that of its ride, and its part.
-    fn way(self, term: &Term, order: &Order, phone: &Phone, rng: &mut Rng) -> Option<[u16; 3]> {
-        let (directory, lane) = (&term.directory, phone.lane);
-        let group = Cohort { lane, phase: 0 }.group(&directory.params);
-        let count = directory.cascades.len() as u16;
+    fn way(
+        self,
+        term: &Directory,
+        order: &Order,
+        phone: &Phone,
+        rng: &mut Rng,
+    ) -> Option<[u16; 3]> {
+        let group = Cohort { lane: phone.lane, phase: 0 }.group(&term.params);
+        let count = term.cascades.len() as u16;
         let cascade =
             if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
-        let entry = &directory.cascades[usize::from(cascade)][0];
+        let entry = &term.cascades[usize::from(cascade)][0];
         let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
         let ride = if self.riding && is_hostile(entry) { rng.random_range(1..count) } else { 0 };
         (!is_refused && !phone.is_shut_out).then_some([
@@ -264,20 +252,17 @@ impl Model {
         ])
     }
 
-    /// Whether every door that a phone calls in its next slot turns it away. It begins at its home,
-    /// unless it was shut out of its last. Only a refused connection earns a third call.
-    fn shuts_out(self, term: &Term, phone: &Phone, rng: &mut Rng) -> bool {
+    /// Whether every seat that a phone calls in its next slot turns it away.
+    fn shuts_out(self, term: &Directory, phone: &Phone, rng: &mut Rng) -> bool {
         if !self.shutting {
             return false;
         }
-        let calls = if self.feigning && phone.is_shut_out { 1 } else { MOST_CALLS - 1 };
-        let (lane, lanes) = (phone.lane as usize, term.hostile_doors.len());
         // What its lane leaves of that random number stands for its home.
-        let (doors, home) = (&term.hostile_doors[lane % lanes], lane / lanes);
-        let count = doors.len();
-        let first = if phone.is_shut_out { rng.random_range(0..count) } else { home % count };
-        let mut others = sample(rng, count - 1, calls - 1).into_iter();
-        doors[first] && others.all(|other| doors[(first + 1 + other) % count])
+        let home = phone.lane as usize / usize::from(term.params.lanes) % SEATS;
+        let others = sample(rng, SEATS - 1, MOST_SEATS - 1).into_iter();
+        let seats = [home].into_iter().chain(others.map(|other| (home + 1 + other) % SEATS));
+        let calls = if self.feigning { 1 } else { MOST_SEATS - 1 };
+        seats.skip(phone.strays.into()).take(calls).all(|seat| seat < HOSTILE_SEATS)
     }
 
     fn wakes(self, was_awake: bool, rng: &mut Rng) -> bool {
