@@ -121,6 +121,7 @@ impl Machine for Observer {
             | Input::Underway { .. }
             | Input::Piece { .. }
             | Input::Done(_)
+            | Input::Credential { .. }
             | Input::Request { .. } => return,
         };
         let Some(index) = self.seats.iter().position(|seat| seat.call == Some(call)) else {
