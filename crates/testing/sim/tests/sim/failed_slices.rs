@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{Epoch, bulk, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
@@ -111,7 +111,9 @@ fn phones_that_check_an_exit_take_no_more_of_a_thin_line_than_trails_may() {
     simulation.watch(move |passing| {
         let is_trail = |response: &[u8]| matches!(codec::decode(response), Ok(Response::Trail(_)));
         let cost = match codec::decode(passing.bytes) {
-            Ok(Message::Forwarded(_, response)) if passing.from == entry && passing.via == Via::Link => {
+            Ok(Message::Forwarded(_, response))
+                if passing.from == entry && passing.via == Via::Link =>
+            {
                 is_trail(&response).then_some(passing.bytes.len() as u64)
             }
             _ => None,

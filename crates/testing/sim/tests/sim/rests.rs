@@ -3,9 +3,7 @@
 use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Message, Request, Response, TryKind, Upload};
-use lanternwire_protocol::{
-    Directory, Drain, Epoch, Hop, NodeId, Round, Signed, ToGateway, bulk, codec,
-};
+use lanternwire_protocol::{Directory, Drain, Epoch, Hop, NodeId, Signed, ToGateway, bulk, codec};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Behaviour, HostileRole, Report, Role, Sanctions, Scenario};
 use lanternwire_world::{Fate, Node};
@@ -173,15 +171,23 @@ fn rests_for(tamper: impl Fn(usize, &ToGateway) -> bool + 'static) -> bool {
         }
     });
     simulation.run_to(Duration::from_secs(64));
-    simulation.read(|run| run.record.documents.values().any(|one| one.resting.iter().any(|pair| pair.contains(&entry))))
+    simulation.read(|run| {
+        run.record
+            .documents
+            .values()
+            .any(|one| one.resting.iter().any(|pair| pair.contains(&entry)))
+    })
 }
 
 /// Witnesses call other seats for an answer, but only once it is very late.
 #[test]
 fn an_entry_that_answers_only_through_one_seat_rests() {
     assert!(rests_for(|seat, said| {
-        let is_answer = |(_, one): (_, lanternwire_machine::Bytes)| matches!(codec::decode(&one), Ok(Response::Answered(_)));
-        seat > 0 && matches!(said, ToGateway::Responses(_, all) if all.each(usize::MAX).any(is_answer))
+        let is_answer = |(_, one): (_, lanternwire_machine::Bytes)| {
+            matches!(codec::decode(&one), Ok(Response::Answered(_)))
+        };
+        seat > 0
+            && matches!(said, ToGateway::Responses(_, all) if all.each(usize::MAX).any(is_answer))
     }));
 }
 
@@ -201,7 +207,8 @@ fn callers_that_spend_an_entrys_credit_on_junk_cannot_get_it_disputed() {
             let batch = roster.batch(0, simulation.cast().round_at(simulation.now_ms()));
             for (seat, call) in (0..*seats).zip(&mut calls) {
                 let packet = vec![call as u8; packet_len(&roster.params, 0)].into();
-                let bytes = codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet }));
+                let bytes =
+                    codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet }));
                 let (request, origin) = (RequestId(call), Origin(call));
                 let gateway = simulation.node(Role::Witness.node(seat));
                 simulation.world.with(gateway, |one, io| {
@@ -394,8 +401,9 @@ fn at_full_size(seeded: fn(Scenario) -> Scenario) {
     let is_wanted = |name: &String| {
         std::env::var("BEHAVIOURS").map_or(true, |wanted| wanted.split(' ').any(|one| one == name))
     };
-    let all = HostileRole::Relay.behaviours().iter().filter(|one| **one >= Behaviour::DrainAndStay);
-    let names = Vec::from_iter(all.map(Behaviour::to_string).filter(is_wanted));
+    let all =
+        HostileRole::Relay.behaviours().into_iter().filter(|one| *one >= Behaviour::DrainAndStay);
+    let names = Vec::from_iter(all.map(|one| one.to_string()).filter(is_wanted));
     let check = |at| {
         let name = &names[at as usize];
         let (report, misses) = misses_at_full_size(name, seeded);

@@ -87,8 +87,10 @@ fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
 #[test]
 #[ignore = "takes about twelve core-minutes"]
 fn tips_get_past_every_obstructor() {
-    let relays = HostileRole::Relay.behaviours().into_iter().filter(|one| *one >= Behaviour::DrainAndStay);
-    let gateways = HostileRole::Gateway.behaviours().into_iter().map(|one| format!("gateway {one}"));
+    let relays =
+        HostileRole::Relay.behaviours().into_iter().filter(|one| *one >= Behaviour::DrainAndStay);
+    let gateways =
+        HostileRole::Gateway.behaviours().into_iter().map(|one| format!("gateway {one}"));
     let names = Vec::from_iter(relays.map(|one| one.to_string()).chain(gateways));
     let failures = run_seeds(0..names.len() as u64, threads(), |at| misses(&[&names[at as usize]]));
     assert!(failures.is_empty(), "{:#?}", Vec::from_iter(failures.iter().map(|one| &one.broken)));

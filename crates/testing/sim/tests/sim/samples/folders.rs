@@ -59,8 +59,15 @@ impl Sample {
 fn a_stored_relay_still_shows_a_trail_with_its_receipt() {
     let mut sample = Sample::of("relay");
     let (mut relay, _) = sample.lend(|Home { network, identity, settings, .. }, io| {
-        let endpoint = settings.endpoint().unwrap();
-        Relay::open(lanternwire_relay::Config { network, identity, endpoint }, io).unwrap()
+        Relay::open(
+            lanternwire_relay::Config {
+                network,
+                identity,
+                address: settings.address.clone().unwrap(),
+            },
+            io,
+        )
+        .unwrap()
     });
     let (me, roster) = (sample.0.identity.id(), relay.follower().roster(Epoch(1)).unwrap().clone());
     let batch = roster.batch(roster.place_of(me).unwrap().0, Round(12));

@@ -3,8 +3,7 @@
 
 use lanternwire_client::Cohort;
 use lanternwire_protocol::{
-    BatchId, Certified, Digest, Epoch, GROUPS, Group, Health, Offer, Order,
-    Ride, Round, codec,
+    BatchId, Certified, Digest, Epoch, GROUPS, Group, Health, Offer, Order, Ride, Round, codec,
 };
 use serde_json::{Value, json};
 

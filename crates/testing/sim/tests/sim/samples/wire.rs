@@ -28,7 +28,12 @@ pub fn name(kind: &str, bytes: &[u8]) -> Option<String> {
             .filter(|talk| bytes.starts_with(&codec::bare(talk)))
             .map(|talk| format!("{talk:?}")),
     }?;
-    let depth = if ["Evidence", "FromGateway", "ToGateway"].iter().any(|one| shown.starts_with(one)) { 2 } else { 1 };
+    let depth = if ["Evidence", "FromGateway", "ToGateway"].iter().any(|one| shown.starts_with(one))
+    {
+        2
+    } else {
+        1
+    };
     let words: Vec<_> = shown.split(['(', ' ']).take(depth).collect();
     Some(format!("{kind} {}", words.join(" ")))
 }

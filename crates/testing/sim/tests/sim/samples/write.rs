@@ -104,7 +104,11 @@ impl Samples {
             Message::Waiver(batch, Step::DELIVERED),
             Message::Unrecorded(batch),
             Message::FromGateway(FromGateway::OutOfCredit(batch, 40)),
-            Message::FromGateway(FromGateway::Forward { number: 7, origin: 9, request: codec::encode(&Request::Versions) }),
+            Message::FromGateway(FromGateway::Forward {
+                number: 7,
+                origin: 9,
+                request: codec::encode(&Request::Versions),
+            }),
             Message::ToGateway(ToGateway::Moved(batch)),
             Message::Forwarded(7, codec::encode(&Response::Done)),
         ];
@@ -137,7 +141,14 @@ impl Samples {
             Response::Versions(Vec::new()),
             Response::Done,
             Response::Stopped,
-            Response::Time(Box::new(Time { reading: Signed::new(reading, relay), certificate: Some(Signed::new(GatewayCertificate { network: batch.network, gateway: relay.id() }, relay)), bulletins: Vec::new() })),
+            Response::Time(Box::new(Time {
+                reading: Signed::new(reading, relay),
+                certificate: Some(Signed::new(
+                    GatewayCertificate { network: batch.network, gateway: relay.id() },
+                    relay,
+                )),
+                bulletins: Vec::new(),
+            })),
             Response::Status(Default::default()),
             Response::Directory(Box::new(last.clone())),
             Response::Verdict(Verdict::Steps(account)),
