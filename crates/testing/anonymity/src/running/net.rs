@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, NewsroomKeys, Spec};
+use lanternwire_gateway::Gateway;
 use lanternwire_machine::Io;
 use lanternwire_mailbox::Mailbox;
 use lanternwire_message::{MessageId, Reply};
@@ -15,7 +16,7 @@ use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{HOPS, MailboxId, Params, Round, bulk, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
-    Desk, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found,
+    Desk, Tips, add_authority, add_desk, add_gateway, add_relay, add_replica, add_witness, found,
 };
 use lanternwire_witness::Witness;
 use lanternwire_world::{Fate, Handle, Passing, Place, Via, World};
@@ -204,6 +205,7 @@ fn is_held_back(passing: &Passing, params: &Params) -> bool {
 fn add_seats(world: &mut World, coalition: &Coalition) -> Vec<Handle<Server>> {
     let add = |(seat, keys)| {
         add_authority(world, &coalition.network, keys, Authority::open);
+        add_gateway(world, coalition, (seat, 0), Gateway::open);
         add_witness(world, coalition, seat, |config, io| {
             let honest = Witness::open(config.clone(), io);
             honest.map(|honest| Server::new(honest, &config.network, &config.identity))

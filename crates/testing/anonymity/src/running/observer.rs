@@ -198,6 +198,7 @@ fn sample(seed: u64, scored: usize, damage: Option<Damage>, mut setup: Setup) ->
                 followed,
             });
         }
+        assert!(told.contains(&true), "no phone sent a piece in round {first}");
         compare(&mut window);
         // Damage falls on the first slot, and the enemy is told in whose that carried a piece.
         samples.extend(window.into_iter().zip(told).filter_map(|(one, told)| told.then_some(one)));

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_client::{Config, Ending, Event, PhoneId, Phones, Slot, ThreadId};
-use lanternwire_machine::{Duration, Input, Io, Machine};
+use lanternwire_machine::{Action, Duration, Input, Io, Machine, Site};
 use lanternwire_message::SealedTip;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{Digest, MailboxId, Network, Round, codec};
+use lanternwire_rig::gateway_site;
 
 pub const ME: PhoneId = PhoneId(0);
 
@@ -31,6 +32,7 @@ type Gateway = Rc<dyn Fn(&mut Response)>;
 pub struct Phone {
     pub phones: Phones,
     flaw: Option<Flaw>,
+    witnesses: Vec<Site>,
     /// Changes each response before the phone reads it.
     pub gateway: Option<Gateway>,
     threads: Vec<ThreadId>,
@@ -65,10 +67,12 @@ impl Phone {
         flaw: Option<Flaw>,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
-        let witnesses = network.genesis().seats.len();
+        let witnesses =
+            Vec::from_iter(network.genesis().seats.iter().map(|it| it.body.witness_site()));
+        let seats = witnesses.len();
         let hide_keys = move |response: &mut Response| {
             if let Response::Keys(bundle) = response {
-                bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= witnesses);
+                bundle.keys.retain(|key| usize::from(key.body.mailbox.0) >= seats);
             }
         };
         let gateway = (flaw == Some(Flaw::OneMailbox)).then(|| Rc::new(hide_keys) as Gateway);
@@ -76,6 +80,7 @@ impl Phone {
         Ok(Self {
             phones,
             flaw,
+            witnesses,
             gateway,
             threads: Vec::new(),
             carrying: BTreeSet::new(),
@@ -98,6 +103,18 @@ impl Phone {
     /// Deletes its conversations, so that it sends only cover again.
     pub fn forget(&mut self, io: &mut Io) {
         self.threads.drain(..).for_each(|thread| self.phones.delete_thread(ME, thread, io));
+    }
+
+    /// Sends each call to its seat's gateway, as if that were listed. The one inside a witness would act on
+    /// the listings that experiments lose.
+    fn redirect(&self, io: &mut Io) {
+        for action in io.actions.iter_mut() {
+            if let Action::Call { to, .. } = action
+                && let Some(seat) = self.witnesses.iter().position(|site| site == to)
+            {
+                *to = gateway_site(seat, 0);
+            }
+        }
     }
 
     fn take_events(&mut self) {
@@ -140,11 +157,13 @@ impl Machine for Phone {
             *bytes = codec::encode(&response);
         }
         self.phones.handle(input, io);
+        self.redirect(io);
         self.take_events();
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         let wait = self.phones.poll(io);
+        self.redirect(io);
         self.take_events();
         wait
     }
