@@ -1,15 +1,49 @@
-"""Demo networks."""
+"""Demo networks, and how the tests are shared out among workers."""
 
 import json
+import os
 import signal
 import subprocess
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 from newsroom import Newsroom
 from support import PROGRAM
+
+LONGEST_FIRST = ["coalition/", "acts/", "browser/"]
+RUN = 8
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    """A test with its network and browser takes about a core, and must find another free."""
+    return max(1, len(os.sched_getaffinity(0)) // 2)
+
+
+def shares_a_fixture(test: pytest.Function) -> bool:
+    fixtures = test._fixtureinfo.name2fixturedefs.values()
+    return any(overrides[-1].scope == "module" for overrides in fixtures)
+
+
+def place(test: pytest.Function) -> int:
+    begins = [test.nodeid.startswith(start) for start in LONGEST_FIRST]
+    return [*begins, True].index(True)
+
+
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """Tests go out singly, but those of a file that share a network go to one worker, in order.
+
+    A browser's tests take ten seconds each, so they go in runs of a few. None may need another.
+    """
+    items.sort(key=place)
+    counts = Counter[Path]()
+    for test in filter(shares_a_fixture, items):
+        run = counts[test.path] // RUN if test.path.parent.name == "browser" else 0
+        counts[test.path] += 1
+        test.add_marker(pytest.mark.xdist_group(f"{test.path} {run}"))
 
 
 def run_demo() -> Iterator[dict[str, str]]:
@@ -22,9 +56,9 @@ def run_demo() -> Iterator[dict[str, str]]:
             process.send_signal(signal.SIGINT)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def demo() -> Iterator[dict[str, str]]:
-    """One network that the tests share."""
+    """One network that the tests of one file share."""
     yield from run_demo()
 
 

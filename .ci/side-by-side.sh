@@ -30,16 +30,6 @@ finish() {
   unset "started[$1]"
 }
 
-fail_if_any_did() {
-  ((${#failed[@]} == 0)) || { printf 'Failed: %s\n' "${failed[@]}" >&2 && exit 1; }
-}
-
-# Usage: await PROCESS_ID...    Ends the script if one of them fails.
-await() {
-  for job; do finish "$job"; done
-  fail_if_any_did
-}
-
 await_all() {
   while ((${#started[@]})); do
     sleep 1
@@ -47,5 +37,8 @@ await_all() {
       kill -0 "$job" 2> /dev/null || finish "$job"
     done
   done
-  fail_if_any_did
+}
+
+fail_if_any_did() {
+  ((${#failed[@]} == 0)) || { printf 'Failed: %s\n' "${failed[@]}" >&2 && exit 1; }
 }
