@@ -22,7 +22,7 @@ library() {
 generate() {
   local own
   own=$(library cdylib)
-  cargo run "${options[@]}" --features bindgen --bin uniffi-bindgen -- \
+  cargo run --locked --quiet --package lanternwire-bindgen --features generator --profile generator -- \
     generate "$own" --language "$1" --no-format --out-dir "$2"
   [[ $1 == python ]] || return 0
   # Python loads the library from beside its module.
