@@ -73,12 +73,6 @@ class Coalition:
             with server:
                 server.wait()
 
-    def install(self, home: str) -> None:
-        """Starts a server as the older release, which has only the protocol's first version."""
-        with (self.folder / home / "node.toml").open("a") as settings:
-            settings.write("max_protocol = 1\n")
-        self.start(home)
-
     def await_shown(self, words: str) -> None:
         def is_shown() -> bool:
             with suppress(AssertionError):
@@ -115,8 +109,8 @@ class Coalition:
 
     def newcomer(self, name: str) -> str:
         self.step(f"new-seat {GENESIS} {self.seat_options(name)} --out {name}")
-        self.install(f"{name}/authority")
-        self.install(f"{name}/witness")
+        self.start(f"{name}/authority")
+        self.start(f"{name}/witness")
         self.seats.append(name)
         return f"--add-seat {name}/seat.petition"
 
@@ -153,8 +147,8 @@ class Coalition:
                 self.step(f"{step} ceremony --keys keys-{seat}")
         for seat in self.seats:
             self.step(f"finish ceremony --keys keys-{seat} --out {seat}")
-            self.install(f"{seat}/authority")
-            self.install(f"{seat}/witness")
+            self.start(f"{seat}/authority")
+            self.start(f"{seat}/witness")
         (self.folder / "seat0/genesis.bin").rename(self.folder / "genesis.bin")
         self.await_shown("Epoch 0")
 

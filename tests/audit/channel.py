@@ -11,7 +11,7 @@ from .formats import require
 from .onion import hashed, hybrid_layer
 
 PART, PLAIN, LAST, KEYED, KEPT = range(5)
-RELEASE = b"\x05"
+RELEASE = b"\x07"
 
 
 def masked(key: bytes, number: int, header: bytes) -> bytes:

@@ -31,10 +31,10 @@ def found(it: Coalition) -> None:
     for name in ("Gazette", "Post"):
         it.admit(name, sponsors=3)
         for number in (1, 2, 3):
-            it.install(f"{name}/mailbox-{number}")
+            it.start(f"{name}/mailbox-{number}")
     for number in range(7):
         it.run(it.invite(f"relay{number}"))
-        it.install(f"relay{number}")
+        it.start(f"relay{number}")
     it.await_shown("Cascades: 1")
     for name in ("Gazette", "Post"):
         desk = f"desk --home {name}-desk --name editor"
@@ -72,8 +72,8 @@ def change_seats(it: Coalition) -> None:
     assert "you have replaced since" in it.run(endorse, refused=True)
     it.submit("moved/seat.petition")
     it.stop("tenth")
-    it.install("moved/authority")
-    it.install("moved/witness")
+    it.start("moved/authority")
+    it.start("moved/witness")
     # The inviting server knows that ten seats take four sponsors.
     assert "3 more" in it.step("invite --home seat1/authority --operator late --out late.ticket")
 
@@ -90,17 +90,12 @@ def change_parameters(it: Coalition) -> None:
     it.submit(it.propose("lanes.charter", options, "lanes from 3 to 1", "stored_share from"))
 
 
-def upgrade(it: Coalition) -> None:
-    switch = it.propose("switch.charter", "--protocol 2", "SWITCHES ON version 2")
-    assert 'a relay of "relay1"' in it.run(f"coalition submit {GENESIS} {switch}", refused=True)
-    homes = list(it.servers)
-    for left, home in reversed(list(enumerate(homes))):
+def restart(it: Coalition) -> None:
+    for home in reversed(list(it.servers)):
         it.stop(home)
-        settings = it.folder / home / "node.toml"
-        settings.write_text(settings.read_text().replace("max_protocol = 1\n", ""))
         it.start(home)
-        it.await_shown(f"don't speak version 2 yet: {left}\n")
-    it.submit(switch)
+        it.await_shown("Charter 3")
+    it.submit(it.propose("renewal.charter", "--days 400", "It lasts until"))
 
 
 def test_a_coalition_changes_all_that_it_can_and_loses_no_tip(it: Coalition) -> None:
@@ -122,7 +117,7 @@ def test_a_coalition_changes_all_that_it_can_and_loses_no_tip(it: Coalition) -> 
     with ThreadPoolExecutor() as pool:
         writer = pool.submit(write_tips)
         try:
-            for season in (lose_members, change_seats, change_parameters, upgrade):
+            for season in (lose_members, change_seats, change_parameters, restart):
                 season(it)
                 await_tip(it)
         finally:
@@ -163,4 +158,4 @@ def check_from_outside(it: Coalition) -> None:
         client = open_network(it.folder / genesis)
         asyncio.run(client.refresh())
         assert client.newest.epoch >= audited["epoch"] - 1
-        assert (len(client.newest.seats), client.params.lanes, client.newest.version) == (10, 1, 2)
+        assert (len(client.newest.seats), client.params.lanes, client.newest.version) == (10, 1, 3)

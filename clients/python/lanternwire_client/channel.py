@@ -18,7 +18,7 @@ from .signed import verifies
 HEADER = struct.Struct(">IBB")
 SALT, TAG, MAX_BODY, KEY, CARD = 12, 16, 16 << 10, 1216, 1280
 MAX_MESSAGE = 16 << 20
-RELEASE = 5
+RELEASE = 7
 
 Kind = IntEnum("Kind", "PART PLAIN LAST KEYED KEPT", start=0)
 

@@ -9,7 +9,6 @@ from typing import Annotated
 from .charters import (
     FIRST_VERSION,
     GRACE_MS,
-    LEAN_DELTAS,
     LIFE_MS,
     NEWEST_VERSION,
     Charter,
@@ -387,7 +386,7 @@ class Delta:
             require(len(relays) + len(unplaced) <= MAX_RELAYS, "a delta lists too many relays")
         require(len(relays) % HOPS == 0, "a delta leaves a cascade short")
         rest = replace(self.rest.directory, charters=base.charters + self.rest.directory.charters)
-        if rest.version >= LEAN_DELTAS and not rest.stated_holders:
+        if not rest.stated_holders:
             rest = replace(rest, stated_holders=base.holders)
         has_none = rest.params.rules > FOURTH and Holder.NEWSROOM not in rest.holders
         new = replace(

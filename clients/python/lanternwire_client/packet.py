@@ -14,7 +14,7 @@ from .merkle import Hashing, keyed
 HOPS = 5
 EXIT = HOPS - 1
 GROUPS, CASCADE_BITS = 6, 13
-RULES = FIRST, SECOND, THIRD, FOURTH, CURRENT = 1, 2, 3, 4, 5
+RULES = FIRST, SECOND, THIRD, FOURTH, FIFTH, CURRENT = 1, 2, 3, 4, 5, 6
 
 
 @dataclass(frozen=True)

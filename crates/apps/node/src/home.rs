@@ -182,7 +182,7 @@ impl Home {
         }
         let settings: Settings = files::read_toml(&settings_path)?;
         settings.check().map_err(|problem| FileError::new(&settings_path, problem))?;
-        let speaks = settings.max_protocol.unwrap_or(Version::NEWEST);
+        let speaks = settings.max_protocol.map_or(Version::NEWEST, |it| it.min(Version::NEWEST));
         Ok(Self {
             settings,
             network: files::read_genesis(&path.join(Self::GENESIS))?.speaking(speaks),

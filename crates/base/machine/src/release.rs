@@ -11,7 +11,7 @@ pub const RELEASE: u8 = {
 
 /// The release that last changed how connections are opened and framed. Only ends with the same one
 /// talk, so raising it stops the network. Other changes wait for a version that a charter switches on.
-pub const FRAMING: u8 = 5;
+pub const FRAMING: u8 = 7;
 
 /// The other end of a connection has another framing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

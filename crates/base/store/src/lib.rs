@@ -24,8 +24,7 @@ pub use write_behind::{Contents, Overlay, WriteBehind};
 
 /// Every file names its format, by the release that brought that in. So an earlier one asks for an
 /// upgrade, even if what has changed lies under encryption, or its caller's version was not raised.
-/// A later format must wait for its version to be switched on, or an upgrade could not be undone.
-pub const FORMAT: u16 = 5;
+pub const FORMAT: u16 = 7;
 
 /// Why stored state could not be read or written.
 #[derive(Debug, thiserror::Error)]

@@ -52,8 +52,8 @@ impl Amend {
         let network = self.genesis.read()?;
         ensure!(!self.out.exists(), "{} already exists; choose a new file", self.out.display());
         let ledger = petitions::newest(&network)?;
-        let (roster, last) = (ledger.roster(), ledger.roster().charter());
-        let version = self.protocol.map_or(last.version, Version);
+        let roster = ledger.roster();
+        let version = self.protocol.map_or(roster.version(), |it| Version(it).max(Version::OLDEST));
         ensure!(
             version <= Version::NEWEST,
             "this program speaks the protocol up to version {}",
@@ -164,7 +164,7 @@ pub fn differences(
             "It TURNS OFF the witnesses' test packets, which catch relays that drop tips.".into(),
         );
     }
-    if old.version != new.version {
+    if new.version > last.version() {
         lines.push(format!(
             "It SWITCHES ON version {} of the protocol, for good. Servers and apps that don't speak \
              it stop until they are upgraded.",
@@ -182,19 +182,6 @@ pub fn lack_of_noise(newest: &Roster) -> Option<String> {
             "this network does without {NOISE}; its seats can turn that on with `lanternwire \
              coalition amend --set relay_loops={}`",
             Params::WITH_NOISE
-        )
-    })
-}
-
-pub fn lack_of_fixes(newest: &Roster) -> Option<String> {
-    (newest.version() < Version::NEWEST).then(|| {
-        format!(
-            "this network is on version {} of the protocol, in which an old time can be replayed to \
-             a phone, a link that loses a batch may escape its cut, and a corrected petition can \
-             still take effect; once servers and apps are upgraded, its seats can end that with \
-             `lanternwire coalition amend --protocol {}`",
-            newest.version(),
-            Version::NEWEST
         )
     })
 }

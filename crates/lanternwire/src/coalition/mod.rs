@@ -24,7 +24,7 @@ use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
 pub use asking::Canvass;
-pub use charters::{differences, lack_of_fixes, lack_of_noise};
+pub use charters::{differences, lack_of_noise};
 pub use keys::OWN_WITNESS;
 pub use meeting::{attend, is_awaited};
 pub use witnesses::{Handed, Witnesses, has_switched, in_parallel};

@@ -9,8 +9,7 @@ use lanternwire_directory::{BadChange, Ledger, Past};
 use lanternwire_founding::{Petition, Ticket};
 use lanternwire_node::{Home, Role, Settings, files, listen_address};
 use lanternwire_protocol::{
-    Address, Admission, Change, Network, NodeId, Replica, Round, Signed, Succession, Version,
-    codec, fold,
+    Address, Admission, Change, Network, NodeId, Replica, Round, Signed, Succession, codec, fold,
 };
 
 use super::keys::{self, Keys};
@@ -53,13 +52,7 @@ impl Newsroom {
         let is_again = self.out.join("root.key").exists();
         let asks = is_again || self.replace_root;
         let ledger = if asks { newest(&network)? } else { Ledger::founding(&network) };
-        // A first petition needs no network, but its form goes by the version that is in force.
-        let found = (!asks && network.known().version() < Version::NEWEST)
-            .then(|| Witnesses::find(&network).ok());
-        let roster = match found.flatten() {
-            _ if asks => ledger.roster().clone(),
-            found => found.map_or(network.known(), |found| found.newest),
-        };
+        let roster = if asks { ledger.roster().clone() } else { network.known() };
         let replaces = self.replace_root.then(|| root_of(&ledger, &self.name)).transpose()?;
         let root_key = keys.first_root()?;
         let root = root_key.id();
@@ -86,7 +79,7 @@ impl Newsroom {
         };
         let is_return = as_held.map(admit).is_some_and(|one| {
             ledger.has_applied(&one) && !ledger.roster().newsrooms.contains(&one.newsroom)
-                || past.return_in(&one.newsroom).is_some()
+                || past.returns_in(&one.newsroom)
         });
         if is_return {
             replicas::renew_one(&mut places);
@@ -132,7 +125,7 @@ impl Newsroom {
         let path = self.out.join("newsroom.petition");
         let admission = admit(replicas);
         let petition = match replaces {
-            None => Petition::newsroom(admission, past.listings(), &root_key),
+            None => Petition::newsroom(admission, &root_key),
             Some(replaces) => {
                 let succession = Succession { admission, replaces };
                 let sponsors = vec![Signed::new(succession.clone(), &root_key)];
@@ -274,12 +267,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
                 bail!("this is an invitation; its volunteer runs `lanternwire init`")
             }
             Petition::Newsroom { admission: Admission { newsroom, .. }, sponsors } => {
-                check_move(
-                    network,
-                    (newsroom, petition.listings_before()),
-                    &consent.given_up,
-                    is_first,
-                )?;
+                check_move(network, newsroom, &consent.given_up, is_first)?;
                 Change::Newsroom(sponsors.clone())
             }
             Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
@@ -329,7 +317,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
 /// rounds to tell the witnesses. Once they hold the petition, a refusal here would not stop it.
 fn check_move(
     network: &Network,
-    (new, listings_before): (&lanternwire_protocol::Newsroom, Option<usize>),
+    new: &lanternwire_protocol::Newsroom,
     given_up: &GivenUp,
     is_first: bool,
 ) -> Result<()> {
@@ -341,12 +329,7 @@ fn check_move(
         return Ok(());
     }
     let (past, roster) = (witnesses.past_of(&ledger, new.root)?, ledger.roster());
-    ensure!(past.return_in(new).is_none(), BadChange::Replaced);
-    ensure!(
-        listings_before.is_none_or(|then| then >= past.listings())
-            || roster.newsrooms.contains(new),
-        "a later change has replaced it; run `lanternwire coalition newsroom` again"
-    );
+    ensure!(!past.returns_in(new), BadChange::Replaced);
     let is_closed =
         roster.mailbox_of_newsroom(new.root).and_then(|id| roster.closure(id)).is_some();
     ensure!(!is_closed || !roster.newsrooms.contains(new), BadChange::Closed);
@@ -361,7 +344,7 @@ fn check_move(
         let heard = witnesses.heard_from(network, new.root);
         let checked = replicas::check_move(&listed, leaving, given_up, heard);
         if listed_replicas(&newest(network)?, new.root) != listed {
-            return check_move(network, (new, listings_before), given_up, is_first);
+            return check_move(network, new, given_up, is_first);
         }
         if checked.is_ok() || Instant::now() >= deadline {
             return checked;

@@ -309,7 +309,7 @@ pub fn show(network: &Network) -> Result<()> {
         roster.starts,
         roster.cascades.len()
     );
-    let Charter { serial, version, expires, .. } = *roster.charter();
+    let (&Charter { serial, expires, .. }, version) = (roster.charter(), roster.version());
     let expiry = charters::date(network, expires);
     println!("Charter {serial}, until {expiry}, with version {version} of the protocol");
     if version < Version::NEWEST {
@@ -319,7 +319,6 @@ pub fn show(network: &Network) -> Result<()> {
             println!("Running servers that don't speak version {later} yet: {behind}");
         }
     }
-    charters::lack_of_fixes(roster).inspect(|lack| println!("WARNING: {lack}."));
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     let strangers = witnesses.strangers(network);
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);

@@ -11,7 +11,7 @@ use lanternwire_protocol::Address;
 use lanternwire_protocol::wire::{Request, Response};
 
 use super::{Process, kernel, ports};
-use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_fixes, lack_of_noise};
+use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_noise};
 
 /// A door keeps about 6,700 calls at full size, in three quarters of what its links and files leave.
 const DESCRIPTORS: u64 = 16_384;
@@ -73,9 +73,6 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         Ok(found) => {
             check("witnesses", witnesses(&found));
             check("clock", clock(home, &found));
-            if let Some(lack) = lack_of_fixes(&found.newest) {
-                check("protocol", Ok((Grade::Warn, lack)));
-            }
             if let Some(lack) = lack_of_noise(&found.newest) {
                 check("noise", Ok((Grade::Warn, lack)));
             }

@@ -61,65 +61,32 @@ fn the_last_founder_to_move_finds_the_others_and_its_old_key_signs_nothing() {
     it.refused("coalition export --genesis ada/genesis.bin --out genesis.bin", "already holds");
 }
 
-fn found_on_the_first_version() -> Coalition {
-    found_with(|charter| charter.replace("protocol = 3", "protocol = 1"))
-}
-
 #[test]
-fn a_new_network_has_the_newest_version_and_an_older_one_is_told_to_switch() {
-    let new = found(0);
-    assert!(new.shows("with version 3 of") && !new.shows("WARNING"));
-    drop(new);
-    let mut old = found_on_the_first_version();
-    assert!(old.shows("amend --protocol 3"));
-    assert_eq!(old.doctor("ada/witness", "protocol")["result"], "warn");
-    sign(&old, "--protocol 3");
-    old.step(&format!("submit --wait {GENESIS} charter.petition"));
-    assert!(!old.shows("WARNING"));
-    // A new newsroom may have the genesis from before the switch.
-    let at = [(); 3].map(|()| old.address());
-    passes(old.path(), &petition_for(&old, &at));
-}
-
-#[test]
-fn a_network_without_noise_says_so_and_so_does_a_server_that_it_has_left_behind() {
-    let mut it = found_on_the_first_version();
-    let [first, second, third, relay] = [(); 4].map(|()| it.address());
-    let (replicas, public) =
-        (format!("--replica {first} --replica {second} --replica {third}"), it.port());
-    it.step(&format!("newsroom {GENESIS} --name Post --out post {replicas}"));
-    it.step("invite --home ada/authority --operator Volunteer --out ticket");
-    for seat in ["ada", "ben"] {
-        it.step(&format!("endorse --home {seat}/authority ticket post/newsroom.petition"));
-    }
-    passes(
-        it.path(),
-        &format!("init ticket --address {relay} --public-port {public} --home relay"),
-    );
-    it.step(&format!("submit --wait {GENESIS} post/newsroom.petition"));
+fn a_network_that_was_founded_on_version_1_runs_on_version_3() {
+    let mut it = found_with(|charter| charter.replace("protocol = 3", "protocol = 1"));
     it.stop("dev/witness");
-    let behind = ["dev/witness", "post/mailbox-1", "relay"];
-    for home in behind {
-        let settings = it.path().join(home).join("node.toml");
-        fs::write(
-            &settings,
-            format!("max_protocol = 1\n{}", fs::read_to_string(&settings).unwrap()),
-        )
-        .unwrap();
-        it.start(home);
-    }
-    assert!(!it.shows("noise"));
+    let settings = it.path().join("dev/witness/node.toml");
+    let limited = format!("max_protocol = 1\n{}", fs::read_to_string(&settings).unwrap());
+    fs::write(&settings, limited).unwrap();
+    it.start("dev/witness");
+    assert!(it.shows("with version 3 of") && !it.shows("WARNING"));
+    let at = [(); 3].map(|()| it.address());
+    passes(it.path(), &petition_for(&it, &at));
+    assert!(!sign(&it, "--protocol 3").contains("SWITCHES ON"));
+    it.step(&format!("submit --wait {GENESIS} charter.petition"));
+    assert_eq!(it.doctor("dev/witness", "version")["result"], "ok");
+    it.refused(&format!("coalition amend {GENESIS} --out next --protocol 4"), "up to version 3");
+}
 
-    assert!(sign(&it, "--set relay_loops=4 --protocol 2").contains("TURNS OFF the relays' noise"));
-    it.step(&format!("submit --wait --leave-behind {GENESIS} charter.petition"));
+#[test]
+fn a_network_without_noise_says_so() {
+    let it = found(0);
+    assert!(!it.shows("noise"));
+    assert!(sign(&it, "--set relay_loops=4").contains("TURNS OFF the relays' noise"));
+    it.step(&format!("submit --wait {GENESIS} charter.petition"));
     assert!(it.shows("--set relay_loops=256"));
     assert!(passes(it.path(), &format!("audit {GENESIS}")).contains("--set relay_loops=256"));
     assert_eq!(it.doctor("ada/witness", "noise")["result"], "warn");
-
-    for home in behind {
-        eventually(home, || it.own_status(home).to_string().contains("upgrade this program"));
-        assert_eq!(it.doctor(home, "version")["result"], "fail");
-    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use lanternwire_machine::{Address, Awake, CallId, Duration, Io, Now, Rng, Steady
 use lanternwire_protocol::wire::{Request, Response, Status};
 use lanternwire_protocol::{
     Bulletin, Bundle, Consensus, Epoch, KeyRing, MailboxId, Network, NewsroomCard, NodeId, Params,
-    Roster, Round, Schedule, Signed, Version,
+    Roster, Round, Schedule, Signed,
 };
 use lanternwire_store::snapshot;
 use rand::Rng as _;
@@ -100,8 +100,8 @@ pub struct View {
 /// A server of the last survey, and what its bulletins showed.
 struct Surveyed {
     server: Address,
-    /// Who must sign its reading, and with which nonce, if the network's version has that.
-    challenge: Option<(NodeId, [u8; 16])>,
+    /// Who must sign its reading, and with which nonce.
+    challenge: (NodeId, [u8; 16]),
     signers: Vec<NodeId>,
     /// They name an earlier epoch than the phone's directories have running then.
     is_set_back: bool,
@@ -447,9 +447,8 @@ impl View {
     ) -> Option<(Status, Vec<Signed<Bulletin>>, bool)> {
         let challenge = self.surveyed.get(index)?.challenge;
         match response {
-            Response::Time(status, shown) => Some((status, shown, challenge.is_none())),
             Response::SignedTime(reading, shown) => {
-                let is_fresh = challenge == Some((reading.signer, reading.body.nonce))
+                let is_fresh = challenge == (reading.signer, reading.body.nonce)
                     && reading.check().is_ok_and(|it| it.network == self.network.id());
                 Some((reading.body.status, shown, is_fresh))
             }
@@ -569,11 +568,10 @@ impl View {
         self.first_survey =
             (self.clock.is_none() && self.time.path.is_zero()).then_some(io.now.steady);
         let patience = self.patience() * self.first_survey.map_or(1, |_| FIRST_PATIENCE);
-        let is_signed = self.newest().version() >= Version::SIGNED_TIME;
         for (index, (id, server)) in servers.into_iter().enumerate() {
             // Each has a nonce of its own, or two servers could match a phone's calls through Tor.
-            let challenge = is_signed.then(|| (id, io.rng.random()));
-            let request = challenge.map_or(Request::Time, |(_, nonce)| Request::SignedTime(nonce));
+            let challenge = (id, io.rng.random());
+            let request = Request::SignedTime(challenge.1);
             self.errands.start(Need::Time(index), &request, vec![server.clone()], patience);
             self.surveyed.push(Surveyed {
                 server,

@@ -85,7 +85,7 @@ pub(crate) fn due<'a>(
         let bits = checked.report_of(seat)?;
         let mut held = basis.items.iter().enumerate().filter(|(at, _)| bits.get(*at));
         let holds = held.any(|(_, item)| item.charter() == Some(charter));
-        Some(if holds { charter.version } else { ledger.roster().version() })
+        Some(if holds { charter.version } else { ledger.rulebook.version(ledger.roster()) })
     };
     ledger.charters_obstacle(charter, speaks).is_none().then_some(amendment)
 }

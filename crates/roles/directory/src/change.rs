@@ -58,8 +58,7 @@ pub enum BadChange {
     Taken,
     #[error(
         "another change to it is waiting for the next document, or one that takes its name, its \
-         address or the last free place; hand this one in after that. If a switch to version 3 is \
-         waiting, make a newsroom's petition again once that is in"
+         address or the last free place; hand this one in after that"
     )]
     Waiting,
     #[error(
@@ -79,7 +78,7 @@ pub enum BadChange {
     #[error("a later change has replaced it; make a new one, with new keys")]
     Replaced,
     #[error(
-        "the newsroom's listing or the protocol's version has changed since it was made; run \
+        "the newsroom's listing has changed since it was made, or an earlier release made it; run \
          `lanternwire coalition newsroom` again"
     )]
     Outdated,
@@ -266,7 +265,9 @@ impl Ledger {
                 Some(mailbox) if self.roster().closure(mailbox).is_none() => Ok(()),
                 None if !record.withdrawn.contains(&root) => Err(BadChange::NoNewsroom),
                 // It may have been replaced, and its newsroom be open.
-                None if self.roster().listing_of(root).is_some() => Err(BadChange::NoNewsroom),
+                None if self.rulebook.listing(self.roster(), root).is_some() => {
+                    Err(BadChange::NoNewsroom)
+                }
                 _ => Err(BadChange::Applied),
             },
         }
@@ -298,7 +299,7 @@ impl Ledger {
     ) -> Result<Subject, BadChange> {
         self.is_ours(admission.network)?;
         let Newsroom { name, root, replicas } = &admission.newsroom;
-        // That names the key which it replaces, so one that was made before a switch still holds.
+        // That names the key which it replaces, so it need name no listing.
         let is_succession = admission.follows.is_none() && listed != self.roster().newsrooms;
         if !self.is_name(name)
             || !(1..=MAX_REPLICAS).contains(&replicas.len())
@@ -311,7 +312,8 @@ impl Ledger {
             Err(BadChange::Closed)
         } else if self.has_applied(admission) {
             Err(BadChange::Replaced)
-        } else if admission.follows != self.roster().listing_of(*root) && !is_succession {
+        } else if admission.follows != self.rulebook.listing(self.roster(), *root) && !is_succession
+        {
             Err(BadChange::Outdated)
         } else if self.takes_a_name(&admission.newsroom, listed) {
             Err(BadChange::Malformed("another newsroom has that name"))

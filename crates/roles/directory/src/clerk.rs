@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lanternwire_machine::{Io, Now, Steady};
 use lanternwire_protocol::{
-    BadDirectory, Change, Digest, Directory, Epoch, Network, NodeId, Params, Roster, Seat, Version,
+    BadDirectory, Change, Directory, Epoch, Network, NodeId, Params, Roster, Seat, Version,
 };
 use lanternwire_store::{self as store, snapshot};
 use rand::Rng as _;
@@ -19,7 +19,7 @@ use crate::pool::{Pool, Unwanted, WaitingCharter};
 use crate::search::Search;
 use crate::seconding::Seconding;
 use crate::talk::{Hello, Talk};
-use crate::{Archive, BadChange, BadDocument, Comeback, Document, Item, Ledger, Obstacle};
+use crate::{Archive, BadChange, BadDocument, Document, Item, Ledger, Obstacle};
 
 const POOL_FILE: &str = "pool";
 const VERSION: u16 = 1;
@@ -46,8 +46,6 @@ pub(crate) struct Clerk {
     pub search: Search,
     /// A version that the next document switches on, and that this program lacks.
     pub lacks: Option<Version>,
-    /// What each endorsed admission would bring back, so that the archive is read once for it.
-    pub comebacks: BTreeMap<Digest, Option<Comeback>>,
     pub seconding: Seconding,
 }
 
@@ -84,7 +82,7 @@ impl Clerk {
         };
         saved.into_iter().flatten().for_each(|item| _ = pool.offer(&ledger, me, item));
         pool.unsaved = false;
-        let mut clerk = Self {
+        Ok(Self {
             me,
             archive: Archive::up_to(ledger.epoch()),
             ledger,
@@ -99,11 +97,8 @@ impl Clerk {
             source: None,
             search: Search::new(network, me, io.now),
             lacks: None,
-            comebacks: BTreeMap::new(),
             seconding: Seconding::default(),
-        };
-        clerk.drop_overtaken(io);
-        Ok(clerk)
+        })
     }
 
     pub fn params(&self) -> &Params {
@@ -148,7 +143,7 @@ impl Clerk {
             Some(_) => greeted(seat.witness)?,
             None => own(seat.witness)
                 .or(self.fellows.get(&seat.witness).copied())
-                .unwrap_or(Version::NEWEST),
+                .unwrap_or(self.ledger.network().speaks()),
         };
         Some(greeted(seat.authority)?.min(witness))
     }
@@ -313,7 +308,6 @@ impl Clerk {
         if !is_worth_checking || exported.is_some_and(is_rival) {
             return false;
         }
-        let relists = document.directory().newsrooms != self.ledger.roster().newsrooms;
         if let Err(refused) = self.ledger.append(document.clone()) {
             if let BadDocument::Directory(BadDirectory::Version(version)) = refused {
                 self.lacks = Some(version);
@@ -325,9 +319,6 @@ impl Clerk {
         self.archive.push(document);
         self.pool.review(&self.ledger);
         self.seconding.follow(self.ledger.roster());
-        if relists {
-            self.drop_overtaken(io);
-        }
         let record = self.ledger.record();
         if !record.term.is_repair(self.ledger.epoch())
             && let Some(tried @ Item::Change(change)) =

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_protocol::{Address, Change, Directory, Seat, Signed, Version, Withdrawn};
+use lanternwire_protocol::{Address, Change, Directory, Seat, Signed, Withdrawn};
 
 use crate::build::changes;
 use crate::item::Subject;
@@ -21,7 +21,7 @@ impl Ledger {
         let is_at = |seats: &[&Signed<Seat>], at: &Address| {
             seats.iter().any(|seat| addresses(&seat.body).contains(at))
         };
-        if self.obstacle(change, |_| Some(Version::NEWEST)).is_some() {
+        if self.obstacle(change, |_| Some(self.network().speaks())).is_some() {
             Err(BadChange::TooFewSeats)
         } else if addresses(&new.body).iter().any(|at| is_at(&others, at) && !is_at(&own, at)) {
             Err(BadChange::Malformed("another seat has one of its new addresses"))
@@ -40,10 +40,7 @@ impl Ledger {
         let is_in_the_way = |(other, item): &(Subject, &Item)| {
             // A lying seat can get its move past the witnesses, and must block nothing by that.
             let clashes = |held| seats_clash(change, held) && self.check_new(held).is_ok();
-            // A draw that is under way may switch without it, and so void it.
-            let would_void = matches!(change, Change::Newsroom(all) if all[0].body.follows.is_none())
-                && matches!(item, Item::Change(Change::Charter(next)) if next.signed.charter.version >= Version::ORDERED_ADMISSIONS);
-            *other == subject || would_void || matches!(item, Item::Change(held) if clashes(held))
+            *other == subject || matches!(item, Item::Change(held) if clashes(held))
         };
         let drops_one = || {
             let related =

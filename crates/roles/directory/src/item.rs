@@ -7,13 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_evidence::{accused, batch_of, check_evidence, check_reports, judge};
 use lanternwire_protocol::{
     BatchId, ByRelay, Change, Charter, Descriptor, Digest, Dispute, Epoch, Evidence, Hop, NodeId,
-    Seat, Seen, Setback, Signed, Silence, Version, Withdrawn, codec,
+    Seat, Seen, Setback, Signed, Silence, Withdrawn, codec,
 };
 
 use crate::{Cut, Lapse, Late, Ledger, Snub};
-
-/// The first version in which a link that the draw made is cut for a loss in any repair.
-const LASTING_CUTS: Version = Version::SIGNED_TIME;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -214,8 +211,7 @@ impl Ledger {
     /// Whether evidence against a link counts until the draw, however many repairs come first.
     fn lasts_the_term(&self, ends: [NodeId; 2], epoch: Epoch) -> bool {
         let mut drawn = self.record().term.drawn.iter().flat_map(|five| five.windows(2));
-        self.roster().version() >= LASTING_CUTS
-            && self.rulebook.is_of_last_draw(self, epoch)
+        self.rulebook.lasts_the_term(self, epoch)
             && drawn.any(|two| Cut::ends(two[0], two[1]) == ends)
     }
 

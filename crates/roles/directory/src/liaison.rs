@@ -338,13 +338,7 @@ impl Liaison {
             Change::Relay { invitations, .. } if invitations[0].body.expires < round => {
                 return Err(BadChange::Expired);
             }
-            _ => {
-                // A peer's may bring back a name, since a witness of 0.5.0 may have confirmed that.
-                if self.clerk.comeback(&change, io)?.is_some() {
-                    return Err(BadChange::Replaced);
-                }
-                self.clerk.vet(&change, io)?;
-            }
+            _ => self.clerk.vet(&change, io)?,
         }
         self.offer(Item::Change(change));
         Ok(())

@@ -46,7 +46,7 @@ pub use ledger::Ledger;
 pub use liaison::Liaison;
 pub use obstacle::Obstacle;
 pub use old_formats::Late;
-pub use past::{Comeback, Past};
+pub use past::Past;
 pub use rest::{Rest, Rests, Settled};
 pub use term::Term;
 

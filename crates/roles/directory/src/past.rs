@@ -1,7 +1,7 @@
 //! A newsroom's earlier listings, which no petition may bring back.
 //!
-//! An admission names no listing that it follows, so only the archive can show that one which is
-//! handed in late would undo a later change.
+//! A key may have been replaced because it was stolen. And if a listing came back exactly, so would
+//! the petitions that follow it.
 
 use lanternwire_protocol::{Directory, Epoch, Newsroom, NodeId, Replica, Roster};
 
@@ -11,15 +11,6 @@ use crate::Ledger;
 pub struct Past {
     present: Option<Newsroom>,
     earlier: Vec<Newsroom>,
-}
-
-/// What a petition would list again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Comeback {
-    /// A root's or a replica's, which may have been replaced because it was stolen.
-    Key,
-    /// With no new key to show that this is meant. The tools of 0.5.0 don't always give one.
-    AddressOrName,
 }
 
 impl Ledger {
@@ -64,26 +55,19 @@ impl Ledger {
 }
 
 impl Past {
-    /// How many listings its root key has had, if it has one now.
-    pub fn listings(&self) -> usize {
-        let Some(present) = &self.present else { return 0 };
-        1 + self.earlier.iter().filter(|old| old.root == present.root && *old != present).count()
-    }
-
-    /// The worst that this would bring back.
-    pub fn return_in(&self, new: &Newsroom) -> Option<Comeback> {
+    /// Whether this would list a replaced key, or an earlier address or name with no new key.
+    pub fn returns_in(&self, new: &Newsroom) -> bool {
         let Some(present) = &self.present else {
-            return self.earlier.iter().any(|old| old.root == new.root).then_some(Comeback::Key);
+            return self.earlier.iter().any(|old| old.root == new.root);
         };
         let earlier = || self.earlier.iter().flat_map(|old| &old.replicas);
         let is_listed = |one: &Replica| present.replicas.iter().any(|other| other.id == one.id);
         if new.replicas.iter().any(|one| !is_listed(one) && earlier().any(|old| old.id == one.id)) {
-            return Some(Comeback::Key);
+            return true;
         }
         let is_back = |one| !present.replicas.contains(one) && earlier().any(|old| old == one);
         let had_name =
             new.name != present.name && self.earlier.iter().any(|old| old.name == new.name);
-        (new.replicas.iter().any(is_back) || had_name && new.replicas.iter().all(is_listed))
-            .then_some(Comeback::AddressOrName)
+        new.replicas.iter().any(is_back) || had_name && new.replicas.iter().all(is_listed)
     }
 }

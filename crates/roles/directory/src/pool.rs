@@ -190,10 +190,6 @@ impl Pool {
         matches!(held, Some(Item::Change(held)) if asks_the_same(held, change))
     }
 
-    pub fn remove(&mut self, subject: &Subject) {
-        self.unsaved |= self.items.remove(subject).is_some();
-    }
-
     /// Those of [`Self::changes`].
     pub fn change_digests(&self) -> impl Iterator<Item = Digest> {
         self.items.values().filter(|entry| entry.item.is_change()).map(|entry| entry.digest)

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 
 use lanternwire_evidence::BadClaim;
 use lanternwire_protocol::{
-    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Owed, Round, Rules, Seat, Signed,
-    Silence, fold,
+    Cascade, Descriptor, Digest, Epoch, Evidence, NodeId, Owed, Roster, Round, Rules, Seat,
+    Setback, Signed, Silence, Version, fold,
 };
 
 use crate::build::{Grounds, Judge, charge, draw, ids, notice_rounds, repair};
@@ -23,6 +23,31 @@ const SETTLE_ROUNDS: u64 = 2;
 
 pub trait Rulebook: std::fmt::Debug + Sync {
     fn rules(&self) -> Rules;
+
+    /// The version that every seat which reports is taken to speak.
+    fn version(&self, last: &Roster) -> Version {
+        last.version()
+    }
+
+    /// What an admission must name as the listing that it follows.
+    fn listing(&self, last: &Roster, root: NodeId) -> Option<Digest> {
+        Some(last.listing_of(root))
+    }
+
+    /// Bars a root key that has been replaced, or a petition from before its first listing would hold again.
+    fn bar_replaced(&self, _last: &Roster, root: NodeId, record: &mut Record) {
+        record.withdrawn.insert(root);
+    }
+
+    /// Whether a setback answers no longer for its own signer's dispute of a batch of this round.
+    fn is_over(&self, _last: &Roster, setback: &Setback, round: Round) -> bool {
+        setback.is_over_by(round)
+    }
+
+    /// Whether evidence from this epoch against a drawn link counts until the draw.
+    fn lasts_the_term(&self, ledger: &Ledger, epoch: Epoch) -> bool {
+        self.is_of_last_draw(ledger, epoch)
+    }
 
     /// Two operators, or two newsrooms, are one if this is the same for their names.
     fn name(&self, name: &str) -> String {

@@ -9,27 +9,17 @@ use std::collections::HashSet;
 use lanternwire_machine::{Io, Now};
 use lanternwire_protocol::{Change, NodeId};
 
-use crate::change::admission_digest;
 use crate::clerk::Clerk;
 use crate::item::Subject;
 use crate::pool::{Unwanted, WaitingCharter};
-use crate::{BadChange, Basis, Checked, Comeback, Item};
-
-/// Why an authority would rather do without a report.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Objection {
-    /// Its change could take the place of one that waits. Honest seats may differ on that.
-    Rival,
-    /// Its change may bring back a replaced key, by the archive that all seats share.
-    Stale,
-}
+use crate::{BadChange, Basis, Checked, Item};
 
 impl Clerk {
     /// Whether the next document could apply a sound change beside those that wait.
     /// A charter that is held up stands in no other's way.
     pub fn vet(&mut self, change: &Change, io: &mut Io) -> Result<(), BadChange> {
         self.ledger.check_new(change)?;
-        if self.comeback(change, io)? == Some(Comeback::Key) {
+        if self.is_comeback(change, io)? {
             return Err(BadChange::Replaced);
         }
         let is_expected = |one: &WaitingCharter| {
@@ -60,65 +50,30 @@ impl Clerk {
         }
     }
 
-    /// Drops the admissions that a change of the newsrooms has overtaken, or that an earlier release took.
-    pub fn drop_overtaken(&mut self, io: &mut Io) {
-        self.comebacks.clear();
-        let pooled = Vec::from_iter(self.pool.changes().map(|(subject, it)| (subject, it.clone())));
-        for (subject, item) in pooled {
-            if let Item::Change(change) = item
-                && self.comeback(&change, io) == Ok(Some(Comeback::Key))
-            {
-                self.pool.remove(&subject);
-            }
-        }
+    /// Whether an admission would list a replaced key, or an earlier address or name with no new key.
+    fn is_comeback(&mut self, change: &Change, io: &mut Io) -> Result<bool, BadChange> {
+        let Change::Newsroom(sponsors) = change else { return Ok(false) };
+        let new = &sponsors[0].body.newsroom;
+        let past = self.ledger.clone().past_of(new.root, |epoch| self.recall(epoch, io))?;
+        Ok(past.returns_in(new))
     }
 
-    pub fn comeback(
-        &mut self,
-        change: &Change,
-        io: &mut Io,
-    ) -> Result<Option<Comeback>, BadChange> {
-        let Change::Newsroom(sponsors) = change else { return Ok(None) };
-        let (digest, new) = (admission_digest(&sponsors[0].body), &sponsors[0].body.newsroom);
-        if !self.comebacks.contains_key(&digest) {
-            let past = self.ledger.clone().past_of(new.root, |epoch| self.recall(epoch, io))?;
-            self.comebacks.insert(digest, past.return_in(new));
-        }
-        Ok(self.comebacks[&digest])
-    }
-
-    /// The items of a vetted report or proposal that it objects to, by their places.
-    pub fn objections(&self, checked: &Checked, now: Now) -> Vec<(usize, Objection)> {
+    /// The places of the items of a vetted report or proposal that it would rather do without.
+    pub fn objections(&self, checked: &Checked, now: Now) -> Vec<usize> {
         let pooled = HashSet::<_>::from_iter(self.pool.change_digests());
         let items = checked.basis().items.iter().enumerate();
         let foreign =
             items.filter(|(at, it)| it.is_change() && !pooled.contains(&checked.digest(*at)));
-        foreign.filter_map(|(at, item)| Some((at, self.objection(item, now)?))).collect()
+        foreign.filter(|(_, item)| self.objects_to(item, now)).map(|(at, _)| at).collect()
     }
 
-    fn objection(&self, item: &Item, now: Now) -> Option<Objection> {
-        let Item::Change(change) = item else { return None };
-        match change {
-            // The builder tries only the first charter, and doesn't look at its date.
-            Change::Charter(next) => {
-                let charter = &next.signed.charter;
-                let hides = |own: WaitingCharter| {
-                    own.charter != charter && item.digest() < own.item.digest()
-                };
-                let has_expired = self.pool.round.is_some_and(|now| now >= charter.expires);
-                (has_expired || self.next_charter(now).is_some_and(hides))
-                    .then_some(Objection::Rival)
-            }
-            _ if self.pool.holds(&self.ledger, change) => None,
-            Change::Newsroom(all)
-                if matches!(
-                    self.comebacks.get(&admission_digest(&all[0].body)),
-                    None | Some(Some(Comeback::Key))
-                ) =>
-            {
-                Some(Objection::Stale)
-            }
-            _ => Some(Objection::Rival),
-        }
+    fn objects_to(&self, item: &Item, now: Now) -> bool {
+        let Item::Change(change) = item else { return false };
+        let Some(charter) = item.charter() else { return !self.pool.holds(&self.ledger, change) };
+        // The builder tries only the first charter, and doesn't look at its date.
+        let hides =
+            |own: WaitingCharter| own.charter != charter && item.digest() < own.item.digest();
+        self.pool.round.is_some_and(|now| now >= charter.expires)
+            || self.next_charter(now).is_some_and(hides)
     }
 }

@@ -95,12 +95,10 @@ pub enum BadMotion {
 impl Proposal {
     /// One that changes nothing.
     pub fn unchanged(roster: &Roster) -> Self {
-        let (Charter { version, expires, .. }, params) =
-            (roster.charter().clone(), roster.next_settings());
         Self {
-            params,
-            version,
-            expires,
+            params: roster.next_settings(),
+            version: roster.version(),
+            expires: roster.charter().expires,
             joining: None,
             leaving: None,
             renews_beacon: false,

@@ -45,19 +45,8 @@ pub struct Ticket {
 }
 
 impl Petition {
-    /// For a newsroom that has had so many `listings`. Its root signs twice more than that, since
-    /// seats that run 0.5.0 must read this file too, and would refuse a new field.
-    pub fn newsroom(admission: Admission, listings: usize, root: &Identity) -> Self {
-        Self::Newsroom {
-            sponsors: vec![Signed::new(admission.clone(), root); listings + 2],
-            admission,
-        }
-    }
-
-    /// How many listings its newsroom had had when it was made. Earlier releases' petitions don't say.
-    pub fn listings_before(&self) -> Option<usize> {
-        let Self::Newsroom { admission, sponsors } = self else { return None };
-        sponsors.iter().filter(|one| one.signer == admission.newsroom.root).count().checked_sub(2)
+    pub fn newsroom(admission: Admission, root: &Identity) -> Self {
+        Self::Newsroom { sponsors: vec![Signed::new(admission.clone(), root)], admission }
     }
 
     pub fn withdrawal(network: Digest, of: Withdrawn, by: &Identity) -> Self {

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::MixKey;
 
-use crate::{Certified, Directory, Epoch, HOPS, Holder, MAX_RELAYS, RelayEntry, Unplaced, Version};
+use crate::{Certified, Directory, Epoch, HOPS, Holder, MAX_RELAYS, RelayEntry, Unplaced};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delta {
     pub base: Epoch,
-    /// The new directory without its relays. Its seats and newsrooms are left out too, if they
-    /// are the base's, and so are the base's charters.
+    /// The new directory without its relays. Its seats, newsrooms and holders are left out too, if
+    /// they are the base's, and so are the base's charters.
     pub rest: Certified,
     /// Its cascades, place by place, and then its unplaced relays.
     #[borsh(deserialize_with = "crate::codec::at_most::<MAX_RELAYS, _, _>")]
@@ -42,7 +42,7 @@ impl Delta {
         if *newsrooms == base.newsrooms {
             newsrooms.clear();
         }
-        if new.directory.amended_version() >= Version::LEAN_DELTAS && *holders == base.holders {
+        if *holders == base.holders {
             holders.clear();
         }
         let numbered = base.relays().zip(0..=u16::MAX);
@@ -102,9 +102,7 @@ impl Delta {
             new.directory.seats.clone_from(&base.seats);
         }
         new.directory.charters.splice(..0, base.charters.iter().cloned());
-        if new.directory.amended_version() >= Version::LEAN_DELTAS
-            && new.directory.holders.is_empty()
-        {
+        if new.directory.holders.is_empty() {
             new.directory.holders.clone_from(&base.holders);
         }
         let Directory { params, holders, .. } = &new.directory;

@@ -9,7 +9,7 @@ use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 use crate::{
     Closure, Endpoint, Epoch, HOPS, Holder, Hop, MAX_AUTHORITIES, MAX_CHARTERS, MAX_MAILBOXES,
     MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, Site, Thresholds,
-    Version, codec,
+    codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -119,11 +119,6 @@ impl Directory {
     /// The digest of the charter in force, unless that is the genesis's.
     pub fn last_charter(&self) -> Option<Digest> {
         self.charters.last().map(|one| one.charter.digest())
-    }
-
-    /// The version that its own charters name. Until it has one, the genesis's is in force.
-    pub fn amended_version(&self) -> Version {
-        self.charters.last().map_or(Version::FIRST, |one| one.charter.version)
     }
 
     pub fn key_serials(&self) -> Vec<SeatKeys> {

@@ -246,9 +246,9 @@ impl Network {
         self.speaks
     }
 
-    /// As a program would see it that has no later version.
+    /// As a program would see it whose newest version is this one.
     pub fn speaking(self, newest: Version) -> Self {
-        Self { speaks: newest.clamp(Version::FIRST, Version::NEWEST), ..self }
+        Self { speaks: newest.max(Version::OLDEST), ..self }
     }
 
     pub fn id(&self) -> Digest {

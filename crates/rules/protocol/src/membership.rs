@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId};
 
 use crate::codec::{self, Prefixed};
-use crate::{Address, Amendment, Endpoint, Epoch, Roster, Round, Seat, Signed, Version};
+use crate::{Address, Amendment, Endpoint, Epoch, Roster, Round, Seat, Signed};
 
 crate::statements! {
     Descriptor => "descriptor",
@@ -70,6 +70,7 @@ pub struct Redemption {
 pub struct Admission {
     pub network: Digest,
     /// Its root's [listing](Roster::listing_of) when it was made, so that it can undo no later change.
+    /// Those that archives hold from versions 1 and 2 name none.
     pub follows: Option<Digest>,
     pub newsroom: Newsroom,
 }
@@ -77,14 +78,13 @@ pub struct Admission {
 impl Roster {
     /// An admission that follows this directory.
     pub fn admission(&self, newsroom: Newsroom) -> Admission {
-        Admission { network: self.network, follows: self.listing_of(newsroom.root), newsroom }
+        Admission { network: self.network, follows: Some(self.listing_of(newsroom.root)), newsroom }
     }
 
-    /// Names how a root key is listed, or that it isn't. Earlier versions' admissions name nothing.
-    pub fn listing_of(&self, root: NodeId) -> Option<Digest> {
+    /// Names how a root key is listed, or that it isn't.
+    pub fn listing_of(&self, root: NodeId) -> Digest {
         let listed = self.newsrooms.iter().find(|one| one.root == root);
-        (self.version() >= Version::ORDERED_ADMISSIONS)
-            .then(|| Digest::of("lanternwire/1/listed", &[&codec::bare(&listed)]))
+        Digest::of("lanternwire/1/listed", &[&codec::bare(&listed)])
     }
 }
 

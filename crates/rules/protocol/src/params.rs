@@ -155,7 +155,7 @@ impl Params {
     pub fn stated(self) -> Self {
         let needed = [
             (self.least_line != Self::USUAL_LINE, Rules::THIRD),
-            (self.stored_share != Share::ALL, Rules::CURRENT),
+            (self.stored_share != Share::ALL, Rules::FIFTH),
         ];
         let needed = needed.into_iter().filter_map(|(is_needed, rules)| is_needed.then_some(rules));
         Self { rules: needed.fold(self.rules, Rules::max), ..self }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, ByRelay, Hop, Round, Signed, Version};
+use crate::{BatchId, ByRelay, Hop, Round, Signed};
 
 crate::statements! {
     Dispute => "dispute",
@@ -43,9 +43,8 @@ impl Setback {
 
     /// Whether its signer can dispute a batch of this round, and not answer for that itself. One that
     /// has stopped [owns to a lapse](crate::Drain) for any dispute.
-    pub fn is_over_by(&self, round: Round, version: Version) -> bool {
-        version >= Version::LATER_DISPUTES
-            && round > self.batch.round + Self::AFTERMATH_ROUNDS
+    pub fn is_over_by(&self, round: Round) -> bool {
+        round > self.batch.round + Self::AFTERMATH_ROUNDS
             && !matches!(self.cause, Mishap::Restarted | Mishap::Disk)
     }
 

@@ -170,7 +170,7 @@ impl Roster {
 
     /// The protocol's version that is in force.
     pub fn version(&self) -> Version {
-        self.charter.version
+        self.charter.version.max(Version::OLDEST)
     }
 
     /// Whether its charter and the grace after that are over, at this time since 1970. Retired keys can

@@ -28,8 +28,10 @@ impl Rules {
     pub const THIRD: Self = Self(3);
     /// Those of version 0.4.0, the last in which a mailbox's id followed from its place in a list.
     pub const FOURTH: Self = Self(4);
+    /// Those of versions 0.5.0 and 0.6.0, the last that differ by the version which a charter names.
+    pub const FIFTH: Self = Self(5);
     /// This program's. They may change under this number until they are released.
-    pub const CURRENT: Self = Self(5);
+    pub const CURRENT: Self = Self(6);
 
     /// Whether parameters have a least line, a directory its unplaced relays, and a record its rests.
     pub fn has_third_layout(self) -> bool {

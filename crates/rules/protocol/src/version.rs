@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::codec::Prefixed;
 
-/// A program speaks every version up to its newest, and goes by the one that is in force. So servers
-/// can be upgraded one at a time, and put back until the switch.
+/// A program speaks every version from its oldest to its newest, and goes by the one that is in force.
+/// So servers can be upgraded one at a time, and put back until the switch.
 #[derive(
     Clone,
     Copy,
@@ -26,15 +26,9 @@ pub struct Version(pub u8);
 impl Version {
     /// That of a genesis which names none.
     pub const FIRST: Self = Self(1);
-    /// From this one on, a [delta](crate::Delta) leaves out the mailboxes' holders if they are unchanged.
-    pub const LEAN_DELTAS: Self = Self(2);
-    /// From this one on, a phone believes only a [`Reading`](crate::wire::Reading) of the time.
-    pub const SIGNED_TIME: Self = Self(3);
-    /// From this one on, an [admission](crate::Admission) names the listing that it follows.
-    pub const ORDERED_ADMISSIONS: Self = Self(3);
-    /// From this one on, a [setback](crate::Setback) answers for no later dispute of its own signer.
-    pub const LATER_DISPUTES: Self = Self(3);
-    pub const NEWEST: Self = Self::SIGNED_TIME;
+    /// The oldest that this program speaks. It is in force wherever a charter names an earlier one.
+    pub const OLDEST: Self = Self(3);
+    pub const NEWEST: Self = Self(3);
 
     /// Writes it before a value that begins with a string. The first version is left out.
     pub fn write_before(self, rest: impl BorshSerialize, to: &mut impl Write) -> io::Result<()> {

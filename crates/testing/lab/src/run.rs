@@ -64,10 +64,6 @@ impl Args {
             plan.faults.iter().all(|fault| fault.kind != FaultKind::Rekey),
             "only the simulator can change a seat's keys; use `lanternwire-lab simulate`"
         );
-        ensure!(
-            plan.scenario.switch_s.is_none(),
-            "only the simulator can switch the protocol's version; use `lanternwire-lab simulate`"
-        );
         let phone_nodes = self.phone_processes.unwrap_or(plan.phone_nodes);
         plan.phone_nodes = phone_nodes.min(plan.scenario.traffic.phones);
         let least = u64::from(plan.awake_for(plan.scenario.peak_rate())).div_ceil(descriptors);

@@ -15,8 +15,6 @@ const REKEYING_ROUNDS: u64 = 80;
 const SITE_ROUNDS: u64 = 60;
 /// The seeds before this one keep the scenarios that they have always drawn.
 pub const FIRST_WITH_SITES: u64 = 200_000_000;
-/// Likewise.
-pub const FIRST_WITH_SWITCHES: u64 = 300_000_000;
 const PACKETS_A_ROUND: f64 = 12.0;
 /// One seed in so many has obstructors, and one in so many a heavy load too. Each with its remainder.
 const OBSTRUCTED: (u64, u64) = (8, 2);
@@ -40,10 +38,6 @@ pub fn draw(seed: u64) -> Scenario {
     add_comebacks(&mut scenario, rng);
     if seed >= FIRST_WITH_SITES && !is_heavy {
         add_site(&mut scenario, rng);
-    }
-    if seed >= FIRST_WITH_SWITCHES {
-        let midway = scenario.duration_s * rng.random_range(0.01..0.5);
-        scenario.switch_s = pick(rng, &[None, Some(0.0), Some(midway)]);
     }
     scenario
 }
@@ -133,7 +127,6 @@ fn small(seed: u64, rng: &mut Rng) -> Scenario {
         duration_s: ROUNDS as f64 * round_s,
         part_packets: None,
         delay_ms: None,
-        switch_s: None,
         traffic: Traffic {
             phones: 24,
             real_phones: 0,

@@ -7,7 +7,6 @@ mod kept_out;
 mod rekey;
 mod seeds;
 mod stragglers;
-mod switch;
 mod tap;
 
 use std::cell::RefCell;
@@ -24,12 +23,11 @@ use lanternwire_trial::{
 use lanternwire_world::{Fate, Handle, Limits, Line, Passing, Place, World};
 use rand::Rng as _;
 
-pub use draw::{FIRST_WITH_SITES, FIRST_WITH_SWITCHES, draw};
+pub use draw::{FIRST_WITH_SITES, draw};
 pub use seeds::{Failure, run_seeds, threads};
 
 use faults::Faults;
 use kept_out::Seats;
-use switch::Switch;
 use tap::Tap;
 
 /// When every simulated network is founded, in milliseconds since 1970.
@@ -58,7 +56,6 @@ pub struct Simulation {
     conductor: Conductor,
     phase: Phase,
     faults: Faults,
-    switch: Option<Switch>,
     /// The round from which the nodes' use is not yet on record.
     metered: Round,
     tap: Rc<RefCell<Tap>>,
@@ -85,7 +82,6 @@ impl Simulation {
             conductor: Conductor::default(),
             phase: Phase::Starting,
             faults: Faults::new(&cast.plan),
-            switch: Switch::planned(&cast),
             tap: Rc::new(RefCell::new(Tap::new(cast.clone()))),
             broken: Vec::new(),
             allows_untimely: false,
@@ -172,7 +168,6 @@ impl Simulation {
         let look = params.round() / LOOKS_A_ROUND;
         let next_fault =
             self.faults.next().zip(self.time()).map(|(at, now)| at.saturating_sub(now));
-        self.switch_version();
         self.world.run_for(next_fault.unwrap_or(look).clamp(Duration::from_millis(1), look));
         self.meter();
         self.apply_faults();

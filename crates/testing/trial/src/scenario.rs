@@ -28,9 +28,6 @@ pub struct Scenario {
     /// The least and the most that a message takes in the simulator, in place of what the seed draws.
     #[serde(default)]
     pub delay_ms: Option<[u32; 2]>,
-    /// When, in the simulator, the seats hand in a charter for the protocol's newest version.
-    #[serde(default)]
-    pub switch_s: Option<f64>,
     pub network: Sizes,
     #[serde(default)]
     pub limits: Option<Limits>,
@@ -348,7 +345,6 @@ impl Scenario {
         let Self { network, traffic, .. } = self;
         let [shortest, longest] = traffic.tip_bytes;
         within("duration_s", self.duration_s, 0.1, MAX_SECONDS)?;
-        within("switch_s", self.switch_s.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
         within("network.relays", network.relays, HOPS as f64, MAX_RELAYS as f64)?;
         within("network.authorities", network.authorities, 1.0, MAX_AUTHORITIES as f64)?;
         let mailboxes_left = MAX_MAILBOXES as f64 - f64::from(network.authorities);

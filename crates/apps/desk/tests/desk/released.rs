@@ -143,8 +143,8 @@ fn others(office: &mut Office) -> Vec<(usize, Vec<State>)> {
 }
 
 #[test]
-fn so_do_the_desks_of_formats_2_to_4() {
-    for format in 2..=4 {
+fn so_do_the_desks_of_later_formats() {
+    for format in [2, 3, 4, 6] {
         let (mut office, mut source) = later(format, sample(&format!("{format}/newsroom/desk")));
         assert_eq!(office.list(Folder::All, "").total, 4, "format {format}");
         assert_eq!(others(&mut office), [(38, vec![State::Unread]), (2718, vec![State::Unread])]);
@@ -162,7 +162,7 @@ fn so_do_the_desks_of_formats_2_to_4() {
 
 #[test]
 fn their_backups_open_old_and_new_tips_and_know_which_were_shown() {
-    for format in 2..=4 {
+    for format in [2, 3, 4, 6] {
         let mut restored = MemoryDisk::new();
         Desk::unpack(&read(format, "desk.backup"), &mut restored).unwrap();
         let (mut office, mut source) = later(format, restored);

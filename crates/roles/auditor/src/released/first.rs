@@ -21,6 +21,8 @@ impl Rulebook for First {
         Rules::FIRST
     }
 
+    super::fifth::by_stated_version!();
+
     fn name(&self, name: &str) -> String {
         name.to_owned()
     }

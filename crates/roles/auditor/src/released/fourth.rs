@@ -13,6 +13,8 @@ impl Rulebook for Fourth {
         Rules::FOURTH
     }
 
+    super::fifth::by_stated_version!();
+
     fn admits(&self, item: &Item) -> bool {
         Current.admits(item) && !matches!(item, Item::Loss(_))
     }

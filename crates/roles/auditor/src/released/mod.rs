@@ -3,6 +3,7 @@
 //! Only the audit comes here, to rebuild the documents that were made under them. What these
 //! functions return is frozen.
 
+mod fifth;
 mod first;
 mod fourth;
 mod refill;
@@ -15,6 +16,7 @@ use lanternwire_directory::Ledger;
 use lanternwire_directory::steps::{Current, Rulebook};
 use lanternwire_protocol::{Round, Rules};
 
+pub(crate) use fifth::Fifth;
 pub(crate) use first::First;
 pub(crate) use fourth::Fourth;
 pub use refill::Refill;
@@ -34,6 +36,7 @@ pub(crate) fn rulebook(rules: Rules) -> &'static dyn Rulebook {
         Rules::SECOND => &Second,
         Rules::THIRD => &Third,
         Rules::FOURTH => &Fourth,
+        Rules::FIFTH => &Fifth,
         _ => &Current,
     }
 }

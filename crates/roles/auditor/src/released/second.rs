@@ -22,6 +22,8 @@ impl Rulebook for Second {
         Rules::SECOND
     }
 
+    super::fifth::by_stated_version!();
+
     fn admits(&self, item: &Item) -> bool {
         !matches!(item, Item::Dispute(_) | Item::Setback(_) | Item::Loss(_))
     }

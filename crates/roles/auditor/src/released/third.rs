@@ -16,6 +16,8 @@ impl Rulebook for Third {
         Rules::THIRD
     }
 
+    super::fifth::by_stated_version!();
+
     fn admits(&self, item: &Item) -> bool {
         Fourth.admits(item)
     }

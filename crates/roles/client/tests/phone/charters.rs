@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_client::Unusable;
 use lanternwire_directory::Authority;
-use lanternwire_founding::Proposal;
+use lanternwire_founding::{Proposal, Spec};
 use lanternwire_machine::CallId;
 use lanternwire_protocol::wire::{Request, Response};
 use lanternwire_protocol::*;
@@ -15,8 +15,12 @@ use lanternwire_world::{Handle, Place};
 
 use crate::rig::{Phone, Rig, params};
 
+fn spec() -> Spec {
+    Spec::named(Params { epoch_rounds: 20, lead_rounds: 5, lanes: 3, ..params() }, 4, 10, 1)
+}
+
 fn rig() -> Rig {
-    Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, lanes: 3, ..params() }, 10)
+    Rig::of(spec(), Default::default())
 }
 
 /// Has every seat sign a charter, and waits until `phone` holds it.
@@ -113,19 +117,17 @@ fn a_phone_that_slept_while_every_seat_was_replaced_catches_up() {
 }
 
 #[test]
-fn a_phone_that_lacks_the_new_version_knows_it_and_the_rest_get_shorter_deltas() {
-    let mut rig = rig();
+fn a_phone_that_lacks_the_new_version_knows_it() {
+    let next = Version(Version::NEWEST.0 + 1);
+    let mut rig = Rig::speaking(next, spec(), Default::default());
     let new = rig.phones(1);
-    rig.coalition.network = rig.coalition.network.clone().speaking(Version::FIRST);
+    rig.coalition.network = rig.coalition.network.clone().speaking(Version::NEWEST);
     let old = rig.phones(1);
     deliver(&mut rig, old, "before the switch");
-    let delta = |one: Roster| Delta::between(&one, one.certified()).rest.directory;
-    assert_eq!(delta(rig.roster(new)).holders.len(), 5);
 
-    amend(&mut rig, new, |one| one.version = Version::LEAN_DELTAS);
+    amend(&mut rig, new, |one| one.version = next);
     rig.run(60);
     deliver(&mut rig, new, "after the switch");
-    assert!(delta(rig.roster(new)).holders.is_empty());
     let refusals = [new, old].map(|phone| rig.phone(phone).phones.refuses());
     assert_eq!(refusals, [None, Some(Unusable::Version)]);
 

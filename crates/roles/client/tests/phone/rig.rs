@@ -10,8 +10,8 @@ use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine};
 use lanternwire_mailbox::Mailbox;
-use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{MailboxId, NodeId, Params, Roster, codec};
+use lanternwire_protocol::wire::{Reading, Request, Response, Status};
+use lanternwire_protocol::{Bulletin, MailboxId, NodeId, Params, Roster, Signed, Version, codec};
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
     Desk, Lies, Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
@@ -66,8 +66,14 @@ impl Rig {
         Self::of(Spec::named(params, 4, relays, 1), BTreeMap::new())
     }
 
-    pub fn of(spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
-        let (mut world, coalition) = found(Spec { start_ms: START_MS, ..spec }, 1);
+    pub fn of(spec: Spec, hostile: BTreeMap<usize, Plan>) -> Self {
+        Self::speaking(Version::NEWEST, spec, hostile)
+    }
+
+    /// With programs whose newest version is this one.
+    pub fn speaking(newest: Version, spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
+        let (mut world, mut coalition) = found(Spec { start_ms: START_MS, ..spec }, 1);
+        coalition.network = coalition.network.speaking(newest);
         let (network, lies, shown) = (&coalition.network, Lies::default(), Tips::default());
         let relays: Vec<_> = coalition.relays.iter().map(|one| one.id()).collect();
         for (n, id) in relays.iter().enumerate() {
@@ -111,6 +117,22 @@ impl Rig {
 
     pub fn lie(&mut self, lie: impl FnMut(NodeId, &Request) -> Option<Response> + 'static) {
         self.lies.tell(lie);
+    }
+
+    /// Has servers sign the status that `lie` gives for them, and show those bulletins with it.
+    pub fn lie_about_time(
+        &mut self,
+        mut lie: impl FnMut(NodeId) -> Option<(Status, Vec<Signed<Bulletin>>)> + 'static,
+    ) {
+        let Coalition { network, relays, authorities, .. } = &self.coalition;
+        let keys = relays.iter().chain(authorities.iter().map(|seat| &seat.witness));
+        let (keys, network) = (Vec::from_iter(keys.cloned()), network.id());
+        self.lie(move |node, request| {
+            let Request::SignedTime(nonce) = *request else { return None };
+            let ((status, shown), key) = (lie(node)?, keys.iter().find(|key| key.id() == node)?);
+            let reading = Signed::new(Reading { network, nonce, status }, key);
+            Some(Response::SignedTime(reading.into(), shown))
+        });
     }
 
     pub fn newsroom(&self) -> MailboxId {

@@ -7,15 +7,14 @@ use std::rc::Rc;
 use lanternwire_client::Event;
 use lanternwire_machine::{CallId, Duration, Machine as _, NodeId};
 use lanternwire_protocol::wire::{Decline, Reading, Request, Response, Status};
-use lanternwire_protocol::{Bulletin, Epoch, Identity, Params, Signed, Version, codec};
+use lanternwire_protocol::{Bulletin, Epoch, Identity, Params, Signed, codec};
 use lanternwire_world::{Fate, Handle, Via};
 
-use crate::charters::amend;
 use crate::rig::{Phone, Rig, params};
 
 const TEN_DAYS_MS: i64 = 10 * 86_400_000;
 
-/// The bulletins in the last answer to `Time`, and the requests that relays and witnesses have had for one.
+/// The bulletins in the last answer about the time, and the requests that relays and witnesses have had for one.
 #[derive(Default)]
 struct Seen {
     now: Cell<Duration>,
@@ -30,10 +29,10 @@ fn watch(rig: &mut Rig, delay: Duration) -> Rc<Seen> {
     rig.world.watch(move |passing| {
         log.now.set(passing.at);
         match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
-            (Via::Request(_), Ok(Request::Time), _) => {
+            (Via::Request(_), Ok(Request::SignedTime(_)), _) => {
                 log.asked[usize::from(witnesses.contains(&passing.to))].update(|count| count + 1);
             }
-            (Via::Response(_), _, Ok(Response::Time(_, shown))) => log.bulletins.set(shown),
+            (Via::Response(_), _, Ok(Response::SignedTime(_, shown))) => log.bulletins.set(shown),
             _ => {}
         }
         let is_public = matches!(passing.via, Via::Request(_)) && !delay.is_zero();
@@ -45,10 +44,9 @@ fn watch(rig: &mut Rig, delay: Duration) -> Rc<Seen> {
 /// Has `liars` give a time that is `ms` out, with the bulletins that were last seen.
 fn lie(rig: &mut Rig, seen: &Rc<Seen>, liars: Vec<NodeId>, ms: i64) {
     let (seen, shown) = (seen.clone(), seen.bulletins.take());
-    rig.lie(move |node, request| {
+    rig.lie_about_time(move |node| {
         let time_ms = (seen.now.get().as_millis() as u64).saturating_add_signed(ms);
-        let lies = liars.contains(&node) && *request == Request::Time;
-        lies.then(|| Response::Time(Status { time_ms, ..Status::default() }, shown.clone()))
+        liars.contains(&node).then(|| (Status { time_ms, ..Status::default() }, shown.clone()))
     });
 }
 
@@ -116,7 +114,6 @@ type Forgery = fn(Signed<Reading>, [&Identity; 2], [u8; 16], Vec<Signed<Bulletin
 fn believes_an_old_time(forge: Forgery) -> bool {
     let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
     let phone = rig.phones(1);
-    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
     let (record, recorded) = std::sync::mpsc::channel();
     rig.world.watch(move |passing| {
         if let (Via::Response(_), Ok(Response::SignedTime(reading, shown))) =
@@ -131,11 +128,7 @@ fn believes_an_old_time(forge: Forgery) -> bool {
     let (old, keys) = (BTreeMap::from_iter(recorded.try_iter()), rig.coalition.relays.clone());
     assert_eq!(old.len(), 5);
     rig.lie(move |node, request| {
-        let nonce = match request {
-            Request::SignedTime(nonce) => *nonce,
-            Request::Time => [0; 16],
-            _ => return None,
-        };
+        let Request::SignedTime(nonce) = *request else { return None };
         let own = keys.iter().position(|key| key.id() == node).unwrap_or(0);
         let (reading, shown) = old[&keys[own].id()].clone();
         Some(forge(reading, [&keys[own], &keys[(own + 1) % 5]], nonce, shown))
@@ -174,25 +167,9 @@ fn nor_can_one_who_has_relays_keys_too() {
 }
 
 #[test]
-#[should_panic(expected = "a replayed time was believed")]
-fn no_replayed_time_is_believed_before_the_network_signs_its_time() {
-    let (mut rig, phone, seen) = started(5);
-    rig.run(20);
-    let (all, old) = ([&rig.relays[..], &rig.witnesses[..]].concat(), seen.bulletins.take());
-    let ms = old[0].body.time_ms as i64 - rig.world.elapsed().as_millis() as i64 + 100;
-    seen.bulletins.set(old);
-    lie(&mut rig, &seen, all, ms);
-    restart(&mut rig, phone);
-    rig.run(2);
-    let has_clock = rig.phone(phone).phones.round(Default::default()).is_some();
-    assert!(!has_clock || has_the_round(&rig, phone), "a replayed time was believed");
-}
-
-#[test]
 fn witnesses_sign_the_time_for_a_phone_that_no_relay_answers() {
     let mut rig = Rig::new(Params { epoch_rounds: 20, lead_rounds: 5, ..params() }, 5);
     let phone = rig.phones(1);
-    amend(&mut rig, phone, |one| one.version = Version::SIGNED_TIME);
     rig.relays.clone().iter().for_each(|id| rig.world.kill(rig.node(*id)));
     restart(&mut rig, phone);
     rig.until(15, "the phone has the time", |rig| has_the_round(rig, phone));
@@ -277,7 +254,7 @@ fn a_relay_that_trickles_its_answer_does_not_hold_a_survey() {
     let (mut rig, phone, _) = started(5);
     let slow = rig.node(rig.relays[0]);
     rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
-        (Via::Request(_), Ok(Request::Time)) if passing.to == slow => Fate::Lose,
+        (Via::Request(_), Ok(Request::SignedTime(_))) if passing.to == slow => Fate::Lose,
         _ => Fate::Pass,
     });
     restart(&mut rig, phone);
@@ -298,15 +275,15 @@ fn a_witness_that_names_a_false_directory_and_trickles_it_does_not_hold_a_waking
     let (mut rig, phone, _) = started(5);
     let (liar, relays) =
         (rig.witnesses[0], Vec::from_iter(rig.relays.iter().map(|id| rig.node(*id))));
-    rig.lie(move |node, request| {
+    rig.lie_about_time(move |node| {
         let status = Status { epoch: Epoch(999), ..Status::default() };
-        (node == liar && *request == Request::Time).then_some(Response::Time(status, Vec::new()))
+        (node == liar).then_some((status, Vec::new()))
     });
     rig.world.kill(rig.node(rig.relays[4]));
     let trickled = Rc::new(Cell::new(false));
     let seen = trickled.clone();
     rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
-        (Via::Request(_), Ok(Request::Time)) if relays.contains(&passing.to) => Fate::Lose,
+        (Via::Request(_), Ok(Request::SignedTime(_))) if relays.contains(&passing.to) => Fate::Lose,
         (Via::Request(_), Ok(Request::DirectoryAfter(_)))
             if passing.from == phone.into() && !seen.replace(true) =>
         {

@@ -21,10 +21,9 @@ fn short_epochs() -> Params {
 fn a_wrong_clock_and_a_lying_server_cost_no_packet() {
     let mut rig = Rig::new(params(), 5);
     let liars = [rig.witnesses[0], rig.relays[0]];
-    rig.lie(move |node, request| {
+    rig.lie_about_time(move |node| {
         let lie = Status { time_ms: u64::MAX, epoch: Epoch(u64::MAX), keys: [9; 8] };
-        (liars.contains(&node) && *request == Request::Time)
-            .then_some(Response::Time(lie, Vec::new()))
+        liars.contains(&node).then_some((lie, Vec::new()))
     });
     let phone = rig.add_phones(1);
     rig.world.skew(phone, YEAR_MS);
@@ -187,10 +186,10 @@ fn a_clock_that_every_server_sets_back_stops_nothing() {
     let (losing, told) = (lost.clone(), Rc::new(Cell::new(None)));
     let telling = told.clone();
     rig.world.watch(move |passing| {
-        if let (Via::Response(_), Ok(Response::Time(status, shown))) =
+        if let (Via::Response(_), Ok(Response::SignedTime(reading, shown))) =
             (passing.via, codec::decode(passing.bytes))
         {
-            telling.set(Some((status, shown)));
+            telling.set(Some((reading.body.status, shown)));
         }
         let answer = matches!(codec::decode(passing.bytes), Ok(Response::Answered(_)));
         if losing.get() && passing.to == phone.0 && answer { Fate::Lose } else { Fate::Pass }
@@ -199,8 +198,8 @@ fn a_clock_that_every_server_sets_back_stops_nothing() {
     rig.world.skew(phone, YEAR_MS);
     rig.run(4);
     let (status, shown) = told.take().unwrap();
-    let (time_ms, replayed) = (status.time_ms, Response::Time(status, shown));
-    rig.lie(move |_, request| (*request == Request::Time).then(|| replayed.clone()));
+    let time_ms = status.time_ms;
+    rig.lie_about_time(move |_| Some((status, shown.clone())));
     rig.world.skew(phone, -YEAR_MS);
     rig.run(1);
     assert!(rig.phone(phone).phones.status()["round"].as_u64() < Some(time_ms / 400 + 2));

@@ -33,7 +33,7 @@ impl Machine for Misled {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
         if let Input::Reply { bytes, .. } = &mut input {
             match (codec::decode(bytes), &self.lie) {
-                (Ok(Response::Time(_, shown)), None) => self.bulletins = shown,
+                (Ok(Response::SignedTime(_, shown)), None) => self.bulletins = shown,
                 (Ok(Response::Delta(_) | Response::Directory(_)), Some(_)) => return,
                 (Ok(Response::Shown(mut shown)), Some(beside)) => {
                     let (old, real) = (self.phones.roster().unwrap(), shown.placard.body);

@@ -1,12 +1,11 @@
 //! Which reports a new proposal may rest on. A proposer takes no others, and a voter backs no others.
 //! See "Vetting changes" in `docs/spec/documents.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use lanternwire_protocol::{Change, Digest, Seat};
+use lanternwire_protocol::{Change, Seat};
 
 use super::{Agreement, Scene};
-use crate::vetting::Objection;
 use crate::{Checked, Item};
 
 impl Agreement {
@@ -16,17 +15,9 @@ impl Agreement {
             (scene.ledger.roster().seats.len(), scene.ledger.roster().thresholds());
         let mut fit = BTreeSet::from_iter(among.iter().flat_map(|one| one.seats()).copied());
         let objected = objected(among.iter().copied(), scene);
-        // More holders include an honest seat of an earlier release, and the quorum may need them all.
-        while let Some((_, holders)) = objected.iter().find(|(why, holders)| {
-            let count = holders.intersection(&fit).count();
-            *why == Objection::Stale && (1..=thresholds.liars).contains(&count)
-        }) {
-            fit = &fit - holders;
-        }
         // These views include an honest proposer's. After them, no quarrel holds a document up.
         if !objected.is_empty() && view as usize <= seats - thresholds.quorum {
-            let all = [objected, self::objected(self.reports.values(), scene)].concat();
-            let holders = BTreeSet::from_iter(all.into_iter().flat_map(|(_, holders)| holders));
+            let holders = &objected | &self::objected(self.reports.values(), scene);
             if are_enough(&(scene.in_touch - &holders), scene) {
                 fit = &fit - &holders;
             }
@@ -35,19 +26,12 @@ impl Agreement {
     }
 }
 
-/// Each objection to these reports, with the seats that it is against.
-fn objected<'a>(
-    among: impl Iterator<Item = &'a Checked>,
-    scene: &Scene,
-) -> Vec<(Objection, BTreeSet<u8>)> {
-    let mut all = BTreeMap::<Digest, (Objection, BTreeSet<u8>)>::new();
-    for checked in among {
-        for (at, why) in scene.clerk.objections(checked, scene.now) {
-            let (_, holders) = all.entry(checked.digest(at)).or_insert((why, BTreeSet::new()));
-            holders.extend(checked.holders(at));
-        }
-    }
-    all.into_values().collect()
+/// The seats whose reports hold a change that it objects to.
+fn objected<'a>(among: impl Iterator<Item = &'a Checked>, scene: &Scene) -> BTreeSet<u8> {
+    let holders = |checked: &'a Checked| {
+        scene.clerk.objections(checked, scene.now).into_iter().flat_map(|at| checked.holders(at))
+    };
+    among.flat_map(holders).collect()
 }
 
 /// Whether these seats' reports would make a quorum, and bring in whatever all the seats' could.

@@ -2,17 +2,14 @@
 //! An authority's part leaves only after it has decided, so the reports are fixed before the seed.
 //! Its signature leaves only once the draft is on its disk, so whatever is certified is on the disks
 //! of a quorum, and a restart can lead to no other document.
-//!
-//! An authority signs one draft for an epoch and no more. An upgrade in mid-agreement could leave some seats
-//! with an earlier release's draft and have the rest build another. So until a document has today's rules,
-//! the rest sign theirs only once a quorum can, and take over the old one if none can.
+//! An authority signs one draft for an epoch and no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::Signature;
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Disk;
-use lanternwire_protocol::{Certified, Digest, NodeId, Rules};
+use lanternwire_protocol::{Certified, Digest};
 use lanternwire_store::{self as store, snapshot};
 
 use crate::authority::Keys;
@@ -33,12 +30,6 @@ pub struct Seal {
     pub signatures: BTreeMap<u8, Signature>,
     draft: Option<(Document, Digest)>,
     is_saved: bool,
-    /// Whether the draft waits to hear that a quorum could sign it.
-    is_tentative: bool,
-    /// The seats that have sent a part with no signature, and so had no earlier release's draft.
-    free: BTreeSet<u8>,
-    /// Whether it has signed a draft for which an earlier release's leaves no quorum.
-    pub is_stranded: bool,
 }
 
 impl Seal {
@@ -58,7 +49,7 @@ impl Seal {
     }
 
     pub fn has_unsynced(&self) -> bool {
-        self.has_draft() && !self.is_saved && !self.is_tentative
+        self.has_draft() && !self.is_saved
     }
 
     /// The last draft must be in the archive by now. It goes first, to leave room on a full disk.
@@ -77,42 +68,7 @@ impl Seal {
         {
             self.parts.insert(seat, part);
         }
-        if ballot.seed_part.is_some() && ballot.signature.is_none() {
-            self.free.insert(seat);
-        }
         self.unchecked.extend(ballot.signature.map(|signature| (seat, signature)));
-    }
-
-    /// Its draft from an earlier release, with the signatures that leave no quorum for another.
-    pub fn old_draft(&self, ledger: &Ledger) -> Option<Document> {
-        let (draft, _) = self.draft.as_ref()?;
-        (is_old(draft) && leave_no_quorum(ledger, self.signatures.len()))
-            .then(|| self.signed(draft, ledger))
-    }
-
-    /// Takes a peer's [`Self::old_draft`]. So many signers include an honest one, which has built it.
-    pub fn take_old_draft(&mut self, ledger: &Ledger, old: &Document) {
-        let (directory, digest) = (old.directory(), old.directory().digest());
-        if !is_old(old)
-            || self.draft.as_ref().is_some_and(|(own, _)| is_old(own))
-            || directory.previous != ledger.roster().digest()
-            || directory.record != old.record.digest(directory.params.rules)
-        {
-            return;
-        }
-        let given = BTreeMap::from_iter(old.certified.signatures.iter().copied());
-        let checked = |(seat, key): (u8, NodeId)| {
-            Some((seat, *given.get(&seat).filter(|signature| key.signed(&digest, signature))?))
-        };
-        let signatures = BTreeMap::from_iter((0..).zip(ledger.authorities()).filter_map(checked));
-        if !leave_no_quorum(ledger, signatures.len()) {
-            return;
-        }
-        self.is_stranded = self.is_saved;
-        if !self.is_stranded {
-            (self.draft, self.signatures) = (Some((old.clone(), digest)), signatures);
-            self.is_tentative = false;
-        }
     }
 
     /// A liar may publish a certificate and keep its document back. Peers that see it sign no more,
@@ -145,11 +101,7 @@ impl Seal {
             && let Some(seed) = keys.beacon.combine(epoch, &mut self.parts)
         {
             self.draft = Some(with_digest(build(ledger, decided, seed)));
-            self.is_tentative = is_old(ledger.latest());
-            self.free.insert(keys.seat());
         }
-        let willing = BTreeSet::from_iter(self.free.iter().chain(self.signatures.keys()));
-        self.is_tentative &= willing.len() < ledger.roster().thresholds().quorum;
     }
 
     /// The document, once a quorum has signed it.
@@ -162,23 +114,12 @@ impl Seal {
             }
         }
         let quorum = ledger.roster().thresholds().quorum;
-        (self.signatures.len() >= quorum).then(|| self.signed(draft, ledger))
+        (self.signatures.len() >= quorum).then(|| {
+            let (mut document, signatures) = (draft.clone(), self.signatures.iter().take(quorum));
+            document.certified.signatures = signatures.map(|(seat, one)| (*seat, *one)).collect();
+            document
+        })
     }
-
-    fn signed(&self, draft: &Document, ledger: &Ledger) -> Document {
-        let mut document = draft.clone();
-        let signatures = self.signatures.iter().take(ledger.roster().thresholds().quorum);
-        document.certified.signatures = signatures.map(|(seat, one)| (*seat, *one)).collect();
-        document
-    }
-}
-
-fn leave_no_quorum(ledger: &Ledger, signers: usize) -> bool {
-    ledger.roster().seats.len() - signers < ledger.roster().thresholds().quorum
-}
-
-fn is_old(draft: &Document) -> bool {
-    draft.directory().params.rules < Rules::CURRENT
 }
 
 fn with_digest(draft: Document) -> (Document, Digest) {

@@ -321,9 +321,6 @@ impl Machine for Authority {
             self.clerk.tend_archive(io);
             self.asked.clear();
             self.greet_all();
-            if let Some(draft) = self.agreement.seal.old_draft(self.ledger()) {
-                self.tell_all(&Talk::Document(Arc::new(draft)), io);
-            }
         }
         self.set_clock(io.now);
         self.clerk.pool.round = self.offset_ms.map(|_| self.round(io.now));

@@ -139,7 +139,6 @@ impl Authority {
                     self.clerk.vet_all(basis, io);
                 }
             }
-            Talk::Document(draft) => self.agreement.seal.take_old_draft(ledger, &draft),
             Talk::WantBasis(digest) => {
                 if let Some(basis) = self.agreement.basis(&digest) {
                     self.clerk.serve(from, &Talk::Basis(basis.clone()), io);

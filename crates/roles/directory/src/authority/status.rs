@@ -7,7 +7,6 @@ use super::Authority;
 use super::reporting::{Holdup, report_round};
 use crate::Item;
 use crate::agreement::Stage;
-use crate::vetting::Objection;
 
 /// A clock this far from the network's time is named. Greetings take time to arrive, so less can't be told.
 const SKEW_MS: u64 = 1000;
@@ -147,17 +146,6 @@ fn debts(authority: &Authority) -> impl Iterator<Item = String> {
     })
 }
 
-/// The peers whose reports it won't use.
-fn stale_reports(Authority { clerk, agreement, now, .. }: &Authority) -> Vec<String> {
-    let is_stale =
-        |report| clerk.objections(report, *now).iter().any(|(_, why)| *why == Objection::Stale);
-    let seats = agreement.reports.iter().filter(|(_, report)| is_stale(report));
-    let names = seats.map(|(seat, _)| &clerk.ledger.roster().seats[usize::from(*seat)].body.name);
-    let told =
-        |name| format!("{name} reports a petition that may bring back an old key; upgrade it");
-    names.map(told).collect()
-}
-
 /// The changes that can't come in as things stand.
 fn held_up(Authority { clerk, now, .. }: &Authority) -> impl Iterator<Item = String> {
     let seats = clerk.pool.lasting().filter_map(|item| match item {
@@ -199,13 +187,7 @@ fn problems(authority: &Authority) -> Vec<String> {
         let advice = "if every founder has moved, give it the genesis.bin of `coalition export`";
         problems.push(format!("it has been given no document; {advice}"));
     }
-    if authority.agreement.seal.is_stranded {
-        let advice =
-            "if that lasts with every seat up, stop it, delete its data/draft and start it";
-        problems.push(format!("an upgrade in mid-agreement left its draft no quorum; {advice}"));
-    }
     problems.extend(debts(authority));
-    problems.extend(stale_reports(authority));
     problems.extend(held_up(authority));
     let days = charter_days_left(authority);
     if days < RENEWAL_DAYS {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternwire_protocol::{
     Admission, Change, Closure, Directory, Epoch, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat,
-    Signed, Standing, Succession, Version, Withdrawn,
+    Signed, Standing, Succession, Withdrawn,
 };
 
 use crate::change::admission_digest;
@@ -130,10 +130,7 @@ fn succeed(ledger: &Ledger, directory: &mut Directory, record: &mut Record, chan
     listed.iter_mut().filter(|one| one.root == change.replaces).for_each(|one| one.root = new.root);
     if is_new && !ledger.takes_a_name(new, &listed) {
         directory.newsrooms = listed;
-        // Or a petition from before its first listing would hold again.
-        if ledger.roster().version() >= Version::ORDERED_ADMISSIONS {
-            record.withdrawn.insert(change.replaces);
-        }
+        ledger.rulebook.bar_replaced(ledger.roster(), change.replaces, record);
         let mailbox = directory.mailbox_of_newsroom(new.root);
         directory.closures.retain(|one| Some(one.mailbox) != mailbox);
         mailbox.into_iter().for_each(|mailbox| directory.mark_successor(mailbox));

@@ -30,7 +30,7 @@ pub(super) fn apply(ledger: &Ledger, grounds: &Grounds, starts: Round, record: &
         // counted, one obstructor could go from one such relay to the next, and rest them all.
         let began = ledger.roster_of(quarrel.epoch).map(|roster| roster.starts);
         let counts = |end: NodeId, setback @ Setback { batch, .. }: &Setback| {
-            let is_over = setback.is_over_by(round, ledger.roster().version())
+            let is_over = ledger.rulebook.is_over(ledger.roster(), setback, round)
                 && grounds.has_signed(ledger, end, quarrel);
             !is_over
                 && (!judge.is_strict()

@@ -15,7 +15,7 @@ use rand::Rng as _;
 use rand::seq::IteratorRandom;
 
 use crate::repairs::is_repair;
-use crate::rig::{EPOCH, ROUND, Rig, spec};
+use crate::rig::{EPOCH, NEXT, ROUND, Rig, spec};
 
 /// A change, and the words in which it is refused.
 type Edit<T> = (fn(&mut T), &'static str);
@@ -352,25 +352,26 @@ fn an_expired_charter_certifies_nothing_but_its_renewal() {
 
 #[test]
 fn a_version_is_switched_on_only_once_a_quorum_speaks_it() {
-    let mut rig = started(4);
+    let mut rig = Rig::upgraded(1, spec(4, 5));
+    rig.next();
     let restart = |rig: &mut Rig, running: usize, seat: usize, speaks| {
         rig.crash([running]);
         rig.coalition.network = rig.coalition.network.clone().speaking(speaks);
         rig.add_seat(rig.coalition.authorities[seat].clone(), None);
         rig.next();
     };
-    (2..4).for_each(|seat| restart(&mut rig, seat, seat, Version::FIRST));
-    let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
+    (2..4).for_each(|seat| restart(&mut rig, seat, seat, Version::NEWEST));
+    let proposal = Proposal { version: NEXT, ..unchanged(&rig) };
     let change = signed(&mut rig, proposal, 0..4);
     rig.hand_in(0, change).unwrap();
     for _ in 0..3 {
-        assert_eq!(rig.next().directory().amended_version(), Version::FIRST);
+        assert!(rig.next().directory().charters.is_empty());
     }
-    restart(&mut rig, 4, 2, Version::NEWEST);
-    assert_eq!(rig.next().directory().amended_version(), Version::NEWEST);
+    restart(&mut rig, 4, 2, NEXT);
+    assert_eq!(rig.next().directory().charters[0].charter.version, NEXT);
     assert!(rig.status(5)["state"].as_str().unwrap().contains("upgrade this program"));
 
-    restart(&mut rig, 5, 3, Version::NEWEST);
+    restart(&mut rig, 5, 3, NEXT);
     rig.crash([0]);
     rig.next();
     audited(&rig);

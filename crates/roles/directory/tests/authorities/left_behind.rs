@@ -7,15 +7,15 @@ use lanternwire_protocol::*;
 
 use crate::charters::{enact, signed, unchanged};
 use crate::repairs::is_repair;
-use crate::rig::{Rig, spec};
+use crate::rig::{NEXT, Rig, spec};
 
 #[test]
 fn no_directory_lists_a_relay_that_can_not_read_it() {
-    let mut rig = Rig::new(1, spec(4, 8), &[]);
+    let mut rig = Rig::upgraded(1, spec(4, 8));
     let first = rig.next();
     let behind = BTreeSet::from_iter(first.directory().cascades[0][..3].iter().map(|one| one.id));
     rig.relays.borrow_mut().behind = behind.clone();
-    let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
+    let proposal = Proposal { version: NEXT, ..unchanged(&rig) };
     let change = signed(&mut rig, proposal, 0..3);
     for document in [enact(&mut rig, 0, change), rig.next()] {
         assert!(document.directory().relays().all(|(id, _)| !behind.contains(&id)));
@@ -29,7 +29,7 @@ fn no_directory_lists_a_relay_that_can_not_read_it() {
 #[test]
 fn a_switch_waits_for_a_quorum_of_witnesses_too_and_blocks_no_renewal() {
     for behind in [2..4, 0..4] {
-        let mut rig = Rig::new(1, spec(4, 5), &[]);
+        let mut rig = Rig::upgraded(1, spec(4, 5));
         let witnesses =
             rig.coalition.authorities[behind.clone()].iter().map(|keys| keys.witness.id());
         rig.relays.borrow_mut().behind.extend(witnesses);
@@ -37,12 +37,12 @@ fn a_switch_waits_for_a_quorum_of_witnesses_too_and_blocks_no_renewal() {
         rig.start(behind.clone());
         rig.next();
         behind.for_each(|seat| rig.ping(0, rig.coalition.authorities[seat].witness.id()));
-        let [switch, renewal] = [Version::NEWEST, Version::FIRST].map(|version| {
+        let [switch, renewal] = [NEXT, Version::NEWEST].map(|version| {
             let proposal = Proposal { version, ..unchanged(&rig) };
             signed(&mut rig, proposal, 0..3)
         });
         rig.hand_in(0, switch).unwrap();
-        assert_eq!(rig.next().directory().amended_version(), Version::FIRST);
+        assert!(rig.next().directory().charters.is_empty());
         enact(&mut rig, 0, renewal);
     }
 }

@@ -8,10 +8,9 @@ use lanternwire_crypto::MixKey;
 use lanternwire_directory::{
     BadBasis, Basis, Checked, Cut, Item, Lapse, Ledger, Loss, Report, Term, build,
 };
-use lanternwire_founding::{Coalition, Proposal, SeedSignature, Spec};
+use lanternwire_founding::{Coalition, SeedSignature, Spec};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::*;
-use lanternwire_rig::ratify;
 use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
 
@@ -265,22 +264,7 @@ fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_ep
 
 #[test]
 fn a_drawn_link_that_failed_in_an_early_repair_is_cut_however_many_follow() {
-    assert_early_loss_cuts(Version::NEWEST);
-}
-
-/// Authorities of 0.5.0 would take such a report for invalid.
-#[test]
-#[should_panic(expected = "the draw takes no evidence of the loss")]
-fn so_is_one_in_a_network_that_is_still_on_the_first_version() {
-    assert_early_loss_cuts(Version::FIRST);
-}
-
-fn assert_early_loss_cuts(version: Version) {
     let mut chain = Chain::new(0);
-    let (Coalition { network, authorities, .. }, first) = (&chain.coalition, chain.ledger.roster());
-    let (switch, due) = (Proposal { version, ..Proposal::unchanged(first) }, first.due());
-    let switch = ratify(network, first, switch, authorities, &mut chain.rng);
-    chain.agree(due, vec![Item::Change(switch)], &BTreeSet::new());
     let repair = |chain: &mut Chain| {
         chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &BTreeSet::new());
         chain.ledger.roster().clone()

@@ -1,20 +1,19 @@
 //! What each release published is audited under its rules, and its networks go on under today's.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use lanternwire_auditor::audit;
-use lanternwire_directory::talk::Talk;
-use lanternwire_directory::{Archive, Document, Ledger};
+use lanternwire_directory::{Archive, BadChange, Document, Ledger};
 use lanternwire_founding::{Coalition, Proposal};
-use lanternwire_machine::{Disk, Input, Machine, Rng};
+use lanternwire_machine::{Disk, Rng};
 use lanternwire_protocol::*;
 use lanternwire_rig::{found, ratify};
 use lanternwire_store::{MemoryDisk, snapshot};
-use lanternwire_world::Fate;
 use rand::SeedableRng;
 
 use crate::changes::admission;
-use crate::rig::{EPOCH, Rig, ballot_in, spec};
+use crate::charters::roster;
+use crate::rig::{EPOCH, Rig, spec};
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors");
 
@@ -132,135 +131,66 @@ fn a_renewal_that_is_proposed_before_the_first_document_with_noise_keeps_the_noi
     assert_eq!(renewed.directory().params.relay_loops, Params::WITH_NOISE);
 }
 
-/// The fourth release's seats, started after `last` with these drafts.
-fn upgraded_with(last: &Ledger, drafts: [Option<&Document>; 4]) -> Rig {
-    let ((network, mut archive), mut disk) =
-        (stored("archives/4/genesis.bin", "archives/4"), MemoryDisk::new());
-    for epoch in (1..=last.epoch().0).map(Epoch) {
-        Archive::save(&mut disk, &Archive::load(&mut archive, epoch).unwrap().unwrap()).unwrap();
+/// The keys of `archives/5`, which starts on version 1 and switches to 2 in epoch 5 and to 3 in epoch 9.
+/// Under each, a newsroom joins, a root key is replaced, and a relay disputes after its own setback.
+fn fifth() -> (Coalition, Vec<(Ledger, Arc<Document>)>) {
+    let (network, mut archive) = stored("archives/5/genesis.bin", "archives/5");
+    let steps = audit_all(&network, &mut archive);
+    (Coalition { network, ..found(spec(4, 27), 1).1 }, steps)
+}
+
+/// Its seats, upgraded after so many documents.
+fn upgraded_after(documents: usize) -> Rig {
+    let ((keys, steps), mut disk) = (fifth(), MemoryDisk::new());
+    steps[..documents].iter().for_each(|(_, one)| Archive::save(&mut disk, one).unwrap());
+    Rig::resume(keys, &disk, steps[documents - 1].1.directory().due() - 10)
+}
+
+#[test]
+fn an_archive_of_the_fifth_rules_is_audited_under_the_version_that_its_charter_names() {
+    let differs = |(ledger, document): &(Ledger, Arc<Document>)| {
+        let checked = document.record.basis.clone().check(ledger, 3, &mut Default::default());
+        let today =
+            |checked| lanternwire_directory::build(ledger, &checked, document.record.beacon);
+        (checked.map(today).ok().map(|one| one.record) != Some(document.record.clone()))
+            .then_some(document.epoch().0)
+    };
+    assert_eq!(Vec::from_iter(fifth().1.iter().filter_map(differs)), [2, 3, 4, 6, 7, 8]);
+}
+
+#[test]
+fn an_upgraded_network_is_on_version_3_whatever_its_charter_names() {
+    for (documents, stated) in [(4, 1), (8, 2), (12, 3)] {
+        let mut rig = upgraded_after(documents);
+        assert_eq!(rig.next_within(14).directory().params.rules, Rules::CURRENT);
+        rig.run(crate::rig::ROUND * 2);
+        assert_eq!(roster(&rig).charter().version, Version(stated));
+        let root = Identity::generate(rig.world.rng()).id();
+        let [mistyped, corrected] = ["Mial", "Mail"].map(|name| admission(&rig, name, root, 9));
+        rig.hand_in(0, corrected).unwrap();
+        rig.next_within(14);
+        rig.run(crate::rig::ROUND * 2);
+        assert_eq!(rig.hand_in(0, mistyped), Err(BadChange::Outdated));
+        let network = rig.coalition.network.clone();
+        assert_eq!(audit_all(&network, rig.world.disk(rig.witnesses[0])).len(), documents + 2);
     }
-    let keys = Coalition { network, ..found(spec(4, 27), 14).1 };
-    let mut rig = Rig::resume(keys, &disk, last.roster().due());
+}
+
+/// No seat can sign a second draft safely, so that takes the operators' word.
+#[test]
+fn seats_that_an_upgrade_has_split_between_two_drafts_go_on_once_those_are_removed() {
+    let (mut rig, old) = (upgraded_after(4), fifth().1.swap_remove(4).1);
     rig.crash(0..4);
-    for (authority, draft) in rig.authorities.iter().zip(drafts) {
-        draft.inspect(|draft| {
-            snapshot::save(rig.world.disk(*authority), "draft", 1, *draft).unwrap()
-        });
+    for authority in &rig.authorities[..2] {
+        snapshot::save(rig.world.disk(*authority), "draft", 1, &*old).unwrap();
     }
     rig.start(0..4);
-    rig
-}
-
-fn agreed_from(last: &Ledger, drafts: [Option<&Document>; 4]) -> Directory {
-    upgraded_with(last, drafts).next_within(7).directory().clone()
-}
-
-/// What today's rules make of an old document's decision.
-fn rebuilt((ledger, old): &(Ledger, Arc<Document>)) -> Option<Document> {
-    let checked = old.record.basis.clone().check(ledger, 3, &mut Default::default()).ok()?;
-    Some(lanternwire_directory::build(ledger, &checked, old.record.beacon))
-}
-
-#[test]
-fn seats_that_were_upgraded_between_a_decision_and_its_drafts_agree_on_one_document() {
-    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
-    let steps = audit_all(&network, &mut archive);
-    let refused_today = steps.iter().find(|step| rebuilt(step).is_none()).unwrap();
-    for (last, old) in [&steps[0], refused_today] {
-        for holders in 1..=3 {
-            let agreed = agreed_from(last, [0, 1, 2, 3].map(|at| (at < holders).then_some(&**old)));
-            match holders {
-                1 => assert_eq!(agreed.params.rules, Rules::CURRENT),
-                _ => assert!(agreed == *old.directory(), "{holders} have signed the old draft"),
-            }
-        }
-    }
-    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
-    assert_eq!(agreed_from(last, [old, old, old, new].map(Some)), *old.directory());
-    assert_eq!(agreed_from(last, [old, new, new, new].map(Some)), *new.directory());
-}
-
-#[test]
-fn a_seat_that_signs_both_drafts_of_an_upgrade_completes_no_second_certificate() {
-    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
-    let steps = audit_all(&network, &mut archive);
-    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
-    assert!(old.directory() != new.directory());
-    for others in [Some(new), None] {
-        let mut rig = upgraded_with(last, [Some(old), Some(old), others, others]);
-        let (liar, (note, heard)) = (rig.authorities[3].0, mpsc::channel());
-        rig.world.watch(move |one| {
-            if let Some(ballot) = ballot_in(one.bytes).filter(|_| one.to == liar) {
-                note.send(ballot.signature).unwrap();
-            }
-            Fate::Pass
-        });
-        rig.run(EPOCH * 7);
-
-        // The liar has only its own key, and the signatures that were sent to it.
-        let (heard, seats) =
-            (Vec::from_iter(heard.try_iter().flatten()), &rig.coalition.authorities);
-        let can_certify = |draft: &Document| {
-            let (mut draft, digest) = (draft.clone(), draft.directory().digest());
-            let held = [&heard[..], &[seats[3].authority.sign(&digest)]].concat();
-            let signatures = (0..).zip(seats).filter_map(|(seat, keys)| {
-                Some((seat, *held.iter().find(|one| keys.authority.id().signed(&digest, one))?))
-            });
-            draft.certified.signatures = signatures.collect();
-            draft.verify(&network).is_ok()
-        };
-        let agreed = rig.documents.get(&old.epoch());
-        assert!(can_certify(old));
-        assert!(
-            !can_certify(new) && agreed.is_none_or(|one| one.directory() == old.directory()),
-            "the epoch has two certificates"
-        );
-    }
-}
-
-/// Gives the old draft, which the first two seats hold.
-fn with_split_drafts() -> (Rig, Arc<Document>) {
-    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
-    let steps = audit_all(&network, &mut archive);
-    let ((last, old), new) = (&steps[0], &rebuilt(&steps[0]).unwrap());
-    let mut rig = upgraded_with(last, [old, old, new, new].map(Some));
-    rig.run(EPOCH * 3);
-    (rig, old.clone())
-}
-
-#[test]
-#[should_panic(expected = "neither draft has a quorum")]
-fn seats_whose_drafts_are_split_go_on_unaided() {
-    let (rig, old) = with_split_drafts();
-    assert!(rig.documents.contains_key(&old.epoch()), "neither draft has a quorum");
-}
-
-/// No seat can sign a second draft safely, so that takes its operator's word.
-#[test]
-fn seats_whose_drafts_are_split_already_say_so_and_go_on_once_one_draft_is_removed() {
-    let (mut rig, old) = with_split_drafts();
-    let advises = |seat| rig.status(seat)["problems"].to_string().contains("data/draft");
-    assert_eq!([0, 1, 2, 3].map(advises), [false, false, true, true]);
-    rig.crash([2]);
-    rig.world.disk(rig.authorities[2]).remove("draft").unwrap();
-    rig.start([2]);
-    assert_eq!(rig.next_within(7).directory(), old.directory());
-}
-
-#[test]
-fn an_old_draft_that_too_few_seats_have_signed_is_not_taken_over() {
-    let (network, mut archive) = stored("archives/4/genesis.bin", "archives/4");
-    let (last, old) = &audit_all(&network, &mut archive)[0];
-    let mut rig = upgraded_with(last, [None; 4]);
-    let (mut forged, liar) = (Document::clone(old), rig.coalition.authorities[3].authority.clone());
-    let signature = liar.sign(&old.directory().digest());
-    forged.certified.signatures = [2, 3, 3].map(|seat| (seat, signature)).into();
-    let talk = Talk::Document(Arc::new(forged));
-    for to in rig.authorities.clone() {
-        let input = Input::Peer { from: liar.id(), bytes: talk.to_message() };
-        rig.world.with(to, |one, io| one.handle(input, io));
-    }
-    assert_eq!(rig.next_within(7).directory().params.rules, Rules::CURRENT);
+    rig.run(EPOCH * 7);
+    assert!(!rig.documents.contains_key(&old.epoch()));
+    rig.crash(0..4);
+    rig.authorities.iter().for_each(|one| snapshot::remove(rig.world.disk(*one), "draft").unwrap());
+    rig.start(0..4);
+    assert_eq!(rig.next_within(14).directory().params.rules, Rules::CURRENT);
 }
 
 #[test]

@@ -19,6 +19,8 @@ use lanternwire_world::{Handle, Node, Place, World};
 pub const ROUND: Duration = Duration::from_millis(300);
 pub const EPOCH_ROUNDS: u32 = 15;
 pub const EPOCH: Duration = ROUND.saturating_mul(EPOCH_ROUNDS);
+/// A version that no release has yet.
+pub const NEXT: Version = Version(Version::NEWEST.0 + 1);
 const STEP: Duration = Duration::from_millis(20);
 
 pub struct Rig {
@@ -35,7 +37,7 @@ pub struct Rig {
 pub struct Relays {
     pub keys: BTreeMap<NodeId, Identity>,
     pub down: BTreeSet<NodeId>,
-    /// Those that speak only the first version, and any witnesses that do from their next start.
+    /// Those that lack [`NEXT`], and any witnesses that do from their next start.
     pub behind: BTreeSet<NodeId>,
     pub pleas: BTreeMap<NodeId, Pleas>,
     /// The round that they date their offers with.
@@ -90,6 +92,13 @@ impl Rig {
         Self::of(world, coalition, liars)
     }
 
+    /// With programs that speak [`NEXT`] too.
+    pub fn upgraded(seed: u64, spec: Spec) -> Self {
+        let (world, mut coalition) = found(spec, seed);
+        coalition.network = coalition.network.speaking(NEXT);
+        Self::of(world, coalition, &[])
+    }
+
     /// Every authority and witness starts in `round`, on a copy of `disk`.
     pub fn resume(coalition: Coalition, disk: &MemoryDisk, round: Round) -> Self {
         let mut rig = Self::of(World::new(1, round.0 * ROUND.as_millis() as u64), coalition, &[]);
@@ -131,7 +140,7 @@ impl Rig {
         let (id, relays) = (keys.witness.id(), self.relays.clone());
         self.witnesses.push(self.world.add(Place::server(id), move |io| {
             let is_behind = relays.borrow().behind.contains(&id);
-            let speaks = if is_behind { Version::FIRST } else { network.speaks() };
+            let speaks = if is_behind { Version::NEWEST } else { network.speaks() };
             let liaison = Liaison::open(&network.clone().speaking(speaks), id, io)?;
             io.actions.push(Action::Admit(liaison.peers()));
             let (deaf_to, next_round) = (BTreeSet::new(), io.now.steady);
@@ -341,7 +350,7 @@ impl Watcher {
             .then(|| relays.offer(ledger.network().id(), ledger.next_epoch(), relay));
         let epoch = ledger.epoch();
         let pleas = relays.pleas.get(&relay).cloned().unwrap_or_default();
-        let speaks = if relays.behind.contains(&relay) { Version::FIRST } else { Version::NEWEST };
+        let speaks = if relays.behind.contains(&relay) { Version::NEWEST } else { NEXT };
         self.liaison.heard(
             relay,
             Ping {

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use crate::agreement::seeds;
 use crate::changes::{new_relay, ticket};
 use crate::charters::{applicant, audited, roster, signed, unchanged};
-use crate::rig::{ROUND, Rig, spec};
+use crate::rig::{NEXT, ROUND, Rig, spec};
 use crate::withdrawals::by_key;
 
 const TURNS: usize = 5;
@@ -58,7 +58,7 @@ impl Run {
 
     fn is_held_up(&self, change: &Change) -> bool {
         let is_up = |seat: &Seat| !self.down.contains(&self.index_of(seat));
-        self.ledger().obstacle(change, |seat| is_up(seat).then_some(Version::NEWEST)).is_some()
+        self.ledger().obstacle(change, |seat| is_up(seat).then_some(NEXT)).is_some()
     }
 
     /// Returns whether the witnesses took it. A charter that is held up gives way to a later one, and
@@ -188,9 +188,7 @@ impl Run {
                 Some(Change::Newsroom(self.sponsored(last.admission(newsroom))))
             }
             13 => self.charter(false, false, |it| it.params.lanes += 1),
-            14 => self.charter(false, false, |it| {
-                it.version = Version::NEWEST.min(Version(it.version.0 + 1))
-            }),
+            14 => self.charter(false, false, |it| it.version = NEXT),
             _ => self.charter(false, false, |it| it.renews_beacon = true),
         }
     }
@@ -263,7 +261,7 @@ impl Run {
 }
 
 fn run(seed: u64, seats: usize, (kinds, version): (i32, Version)) {
-    let mut rig = Rig::new(seed, Spec { version, ..spec(seats, 8) }, &[]);
+    let mut rig = Rig::upgraded(seed, Spec { version, ..spec(seats, 8) });
     rig.next();
     let roots = rig.coalition.newsrooms.iter().map(|one| (one.root.id(), one.clone()));
     let (newsrooms, (down, owed, passed_over)) = (roots.collect(), Default::default());

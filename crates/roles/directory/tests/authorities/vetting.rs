@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use lanternwire_directory::talk::{self, Ballot, Talk};
 use lanternwire_directory::{Archive, Basis, Checked, Document, Item, Report, proposer};
-use lanternwire_founding::{Proposal, Spec};
+use lanternwire_founding::Proposal;
 use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_protocol::*;
 use lanternwire_world::Fate;
 
 use crate::changes::{admission, succession};
 use crate::charters::{applicant, audited, enact, signed, started, unchanged};
-use crate::rig::{ROUND, Rig, spec};
+use crate::rig::{NEXT, ROUND, Rig};
 
 #[derive(Clone, Copy, Debug)]
 enum Way {
@@ -110,54 +110,30 @@ fn a_liar_can_not_bring_back_a_root_key_that_has_been_replaced() {
     assert_eq!(listed, [1; 3]);
 }
 
-#[test]
-fn nor_can_it_if_the_quorum_needs_its_report() {
-    let (mut rig, stale) = with_a_stale_petition();
-    let (last, [down, liar]) = (rig.latest().epoch(), [2, 3].map(|view| proposer_in(&rig, view)));
-    rig.crash([down]);
-    rig.run_to_reports(ROUND);
-    report_only(&mut rig, &[liar], &stale);
-    rig.run(ROUND * 2);
-    assert_eq!(rig.latest().epoch(), last);
-    let problems = rig.status(proposer_in(&rig, 0))["problems"].to_string();
-    assert!(problems.contains(&format!("Authority {liar} reports")), "{problems}");
-    rig.start([down]);
-    assert_eq!(rig.next().directory().newsrooms.len(), 1);
+/// Gives a fresh petition that would list a newsroom under its first name, with no new key.
+fn with_a_former_name() -> (Rig, Change) {
+    let mut rig = started(4);
+    let root = Identity::generate(rig.world.rng()).id();
+    for (name, port) in [("Post", 1), ("Gazette", 2)] {
+        let change = admission(&rig, name, root, port);
+        enact(&mut rig, 0, change);
+    }
+    rig.next();
+    let back = admission(&rig, "Post", root, 2);
+    (rig, back)
 }
 
-/// Two of four include an honest one, whose release doesn't know that the petition is stale.
 #[test]
-fn seats_that_are_yet_to_be_upgraded_stop_no_document_with_a_stale_petition() {
-    let (mut rig, stale) = with_a_stale_petition();
-    rig.run_to_reports(ROUND);
-    let old = [2, 3].map(|view| proposer_in(&rig, view));
-    report_only(&mut rig, &old, &stale);
-    assert_eq!(rig.next().record.basis.reports.len(), 4);
-}
-
-/// The tools of 0.5.0 make such a petition afresh, and its witness confirms it.
-#[test]
-fn one_such_seat_brings_back_an_earlier_name_that_it_has_confirmed_even_with_a_seat_down() {
-    for is_one_down in [false, true] {
-        let mut rig = started(4);
-        let root = Identity::generate(rig.world.rng()).id();
-        for (name, port) in [("Post", 1), ("Gazette", 2)] {
-            let change = admission(&rig, name, root, port);
-            enact(&mut rig, 0, change);
-        }
-        let back = admission(&rig, "Post", root, 2);
-        assert!(rig.hand_in(0, back.clone()).is_err());
-        rig.crash(is_one_down.then(|| proposer_in(&rig, 2)));
-        assert_eq!(
-            pushed(&mut rig, Way::Report, &back, None).directory().newsrooms[1].name,
-            "Post"
-        );
+fn nor_a_former_name() {
+    for way in WAYS {
+        let (mut rig, back) = with_a_former_name();
+        assert_eq!(pushed(&mut rig, way, &back, None).directory().newsrooms[1].name, "Gazette");
     }
 }
 
 #[test]
 fn a_witness_that_can_not_read_its_archive_takes_no_stale_petition() {
-    let (mut rig, stale) = with_a_stale_petition();
+    let (mut rig, stale) = with_a_former_name();
     rig.world.disk(rig.witnesses[0]).write(&Archive::file_name(Epoch(2)), 20, b"rot").unwrap();
     assert!(rig.hand_in(0, stale.clone()).is_err());
     rig.run(ROUND * 4);
@@ -186,7 +162,7 @@ fn renew_beside_a_stuck_charter(way: Way, down: Option<u32>) {
     let proposal = unchanged(&rig);
     let renewal = signed(&mut rig, proposal.clone(), 0..3);
     let stuck = lower_than(&renewal, |more| {
-        let (version, expires) = (Version::NEWEST, Round(10_000 + more));
+        let (version, expires) = (NEXT, Round(10_000 + more));
         signed(&mut rig, Proposal { version, expires, ..proposal.clone() }, 0..3)
     });
     let charters = pushed(&mut rig, way, &stuck, Some(&renewal)).directory().charters.len();
@@ -223,15 +199,9 @@ fn a_report_with_a_rival_change_stays_in_if_a_charter_needs_every_report() {
     assert_eq!(document.directory().seats.len(), 5);
 }
 
-fn founded_on(version: Version) -> Rig {
-    let mut rig = Rig::new(1, Spec { version, ..spec(4, 5) }, &[]);
-    rig.next();
-    rig
-}
-
 /// Gives the first of two petitions, once the second has taken effect.
-fn with_a_corrected_petition(version: Version) -> (Rig, Change) {
-    let mut rig = founded_on(version);
+fn with_a_corrected_petition() -> (Rig, Change) {
+    let mut rig = started(4);
     let root = Identity::generate(rig.world.rng()).id();
     let [mistyped, corrected] = ["Psot", "Post"].map(|name| admission(&rig, name, root, 9));
     enact(&mut rig, 0, corrected);
@@ -241,34 +211,16 @@ fn with_a_corrected_petition(version: Version) -> (Rig, Change) {
 #[test]
 fn a_witness_refuses_a_petition_whose_correction_has_taken_effect() {
     for way in [Way::Gossip, Way::Report] {
-        let (mut rig, mistyped) = with_a_corrected_petition(Version::NEWEST);
+        let (mut rig, mistyped) = with_a_corrected_petition();
         assert!(rig.hand_in(0, mistyped.clone()).is_err(), "it is taken");
         assert_eq!(pushed(&mut rig, way, &mistyped, None).directory().newsrooms[1].name, "Post");
         audited(&rig);
     }
 }
 
-/// What its sponsors signed doesn't say when, so only `submit` can tell.
 #[test]
-#[should_panic(expected = "it is taken")]
-fn a_corrected_petition_is_refused_before_version_3_too() {
-    let (mut rig, mistyped) = with_a_corrected_petition(Version::FIRST);
-    assert!(rig.hand_in(0, mistyped).is_err(), "it is taken");
-}
-
-/// So a seat that refused the late one would refuse the same newsroom's honest change of name.
-#[test]
-fn before_version_3_a_late_petition_is_the_same_as_a_fresh_one() {
-    for (version, is_same) in [(Version::FIRST, true), (Version::NEWEST, false)] {
-        let (rig, late) = with_a_corrected_petition(version);
-        let fresh = admission(&rig, "Psot", rig.latest().directory().newsrooms[1].root, 9);
-        assert_eq!(codec::encode(&late) == codec::encode(&fresh), is_same);
-    }
-}
-
-#[test]
-fn the_builder_itself_brings_back_no_replaced_root_key_from_version_3_on() {
-    let mut rig = founded_on(Version::NEWEST);
+fn the_builder_itself_brings_back_no_replaced_root_key() {
+    let mut rig = started(4);
     let (stolen, new) = (rig.coalition.newsrooms[0].root.id(), Identity::generate(rig.world.rng()));
     let change = succession(&rig, new.id(), 3);
     enact(&mut rig, 0, change);
@@ -276,24 +228,6 @@ fn the_builder_itself_brings_back_no_replaced_root_key_from_version_3_on() {
 }
 
 #[test]
-fn no_petition_is_confirmed_that_a_waiting_switch_could_void() {
-    let mut rig = started(4);
-    let proposal = Proposal { version: Version::NEWEST, ..unchanged(&rig) };
-    let switch = signed(&mut rig, proposal, 0..3);
-    let [first, second] = [(); 2].map(|()| Identity::generate(rig.world.rng()).id());
-    let [early, late] =
-        [("Post", first), ("Mail", second)].map(|it| admission(&rig, it.0, it.1, 9));
-    rig.hand_in(0, early).unwrap();
-    rig.hand_in(0, switch).unwrap();
-    assert!(rig.hand_in(0, late).unwrap_err().to_string().contains("a switch to version 3"));
-    assert!(rig.next().directory().mailbox_of_newsroom(first).is_some());
-    let again = admission(&rig, "Mail", second, 9);
-    enact(&mut rig, 0, again);
-}
-
-/// That is two faults among four seats. The liar could as well say nothing.
-#[test]
-#[should_panic(expected = "documents wait")]
 fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
     let (mut rig, stale) = with_a_stale_petition();
     let (last, [down, liar]) = (rig.latest().epoch(), [2, 3].map(|view| proposer_in(&rig, view)));
@@ -308,6 +242,7 @@ fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
     });
     rig.run(ROUND * 30);
     assert!(rig.latest().epoch() > last, "documents wait");
+    assert_eq!(rig.latest().directory().newsrooms.len(), 1);
 }
 
 #[test]

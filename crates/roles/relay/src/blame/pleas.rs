@@ -42,9 +42,7 @@ impl Pleading {
             Failure::Batch(round) => Some(round),
             Failure::Rounds(_) => standing.map(|one| one.body.batch.round),
         };
-        let is_over = |own: &Setback| {
-            failed.is_some_and(|round| own.is_over_by(round, place.roster.version()))
-        };
+        let is_over = |own: &Setback| failed.is_some_and(|round| own.is_over_by(round));
         let answering =
             setback.as_ref().filter(|own| answers_for(&own.body, place, cx) && !is_over(&own.body));
         let free = answering.map(|own| own.body.batch.round + Schedule::RECENT_ROUNDS + 1);

@@ -9,7 +9,7 @@ use lanternwire_adversary::relay::Plan;
 use lanternwire_directory::Cut;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{HOPS, Mishap, Params, Step, Version, codec};
+use lanternwire_protocol::{HOPS, Mishap, Params, Step, codec};
 use lanternwire_world::{Fate, Node};
 
 use crate::grants::grant_in;
@@ -247,7 +247,7 @@ fn a_relay_whose_setback_is_spent_disputes_at_once() {
 
 /// Hop 3 has just pleaded a cut of two rounds, which no repair has spent.
 fn after_a_setback(seed: u64) -> Rig {
-    let mut rig = Rig::on(Version::NEWEST, seed, Params { epoch_rounds: 400, ..params() }, 11, 4);
+    let mut rig = Rig::with(seed, Params { epoch_rounds: 400, ..params() }, 11, 4);
     rig.run_into_round(ROUND * seed as u32 / 5);
     rig.world.partition([Node::from(rig.at(2))]);
     rig.run(2);
@@ -261,7 +261,7 @@ fn after_a_setback(seed: u64) -> Rig {
 }
 
 #[test]
-fn from_version_3_a_relay_that_was_just_cut_off_does_not_rest_for_its_neighbours_outage() {
+fn a_relay_that_was_just_cut_off_does_not_rest_for_its_neighbours_outage() {
     on_each(1..5, |seed| {
         let mut rig = after_a_setback(seed);
         rig.authorities.clone().into_iter().for_each(|one| rig.world.pause(one, ROUND * 17));
@@ -287,7 +287,7 @@ fn and_a_neighbour_that_ignores_its_batches_then_rests_with_it() {
 #[test]
 fn but_hops_that_paused_together_dispute_nobody_for_the_aftermath() {
     at_each(1..HOPS, |hop| {
-        let mut rig = Rig::on(Version::NEWEST, 1, Params { epoch_rounds: 400, ..params() }, 5, 4);
+        let mut rig = Rig::with(1, Params { epoch_rounds: 400, ..params() }, 5, 4);
         rig.authorities.clone().into_iter().for_each(|one| rig.world.kill(one));
         let (to, soon_after) = (Node::from(rig.at(hop)), rig.round() + 7..=rig.round() + 8);
         rig.meddle(move |passing, message| {

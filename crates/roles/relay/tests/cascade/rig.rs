@@ -13,9 +13,7 @@ use lanternwire_machine::{Duration, Io};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{
-    HOPS, Identity, Network, NodeId, Params, Roster, Round, Verdict, Version,
-};
+use lanternwire_protocol::{HOPS, Identity, Network, NodeId, Params, Roster, Round, Verdict};
 use lanternwire_rig::{
     Tips, add_authority, add_desk, add_relay, add_replica, add_witness, found, until,
 };
@@ -81,12 +79,7 @@ impl Rig {
     }
 
     pub fn with(seed: u64, params: Params, relays: usize, phones: u32) -> Self {
-        Self::on(Version::FIRST, seed, params, relays, phones)
-    }
-
-    pub fn on(version: Version, seed: u64, params: Params, relays: usize, phones: u32) -> Self {
-        let (mut world, coalition) =
-            found(Spec { version, ..Spec::named(params, 4, relays, 1) }, seed);
+        let (mut world, coalition) = found(Spec::named(params, 4, relays, 1), seed);
         let network = coalition.network.clone();
         let tap = Rc::new(RefCell::new(Tap::default()));
         let watcher = tap.clone();

@@ -33,7 +33,7 @@ lanternwire_protocol::statements! {
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FoundingCharter {
-    /// A ceremony that an earlier release began names none, and stays on the first.
+    /// A ceremony that an earlier release began may name none.
     #[serde(default)]
     pub protocol: Version,
     pub name: String,

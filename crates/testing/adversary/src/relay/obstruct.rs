@@ -245,7 +245,7 @@ impl HostileRelay {
             _ => return response,
         };
         let (status, shown) = match &mut response {
-            Response::Time(status, shown) => (status, Some(shown)),
+            Response::SignedTime(reading, shown) => (&mut reading.body.status, Some(shown)),
             Response::Status(status) | Response::Declined(_, status) => (status, None),
             Response::Answered(one) => (&mut one.status, None),
             Response::Shown(one) => (&mut one.status, None),
@@ -255,6 +255,9 @@ impl HostileRelay {
             status.time_ms = status.time_ms.saturating_add_signed(error_ms);
             if let Some((shown, (_, old))) = shown.zip(self.bulletins.front()) {
                 shown.clone_from(old);
+            }
+            if let Response::SignedTime(reading, _) = &mut response {
+                **reading = Signed::new(reading.body.clone(), &self.identity);
             }
         }
         response

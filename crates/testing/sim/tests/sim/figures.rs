@@ -165,7 +165,7 @@ fn fetches(awake_s: f64) -> BTreeMap<&'static str, [f64; 2]> {
     simulation.watch(move |passing| {
         if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
             let kind = match codec::decode(passing.bytes).unwrap() {
-                Request::Time => "time",
+                Request::SignedTime(_) => "time",
                 _ => "other",
             };
             seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;

@@ -211,7 +211,6 @@ fn a_relay_that_has_just_paused_does_not_rest_for_a_neighbour_that_no_repair_tak
 }
 
 #[test]
-#[should_panic(expected = "the relay rests for its neighbour")]
 fn nor_does_one_that_has_just_been_cut_off() {
     let rests = rests_for_a_later_outage(|network, relay| {
         network.simulation.world.partition([relay]);

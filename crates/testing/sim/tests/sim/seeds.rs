@@ -1,9 +1,6 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
-use lanternwire_protocol::Version;
-use lanternwire_sim::{
-    FIRST_WITH_SITES, FIRST_WITH_SWITCHES, Simulation, draw, run_seeds, threads,
-};
+use lanternwire_sim::{FIRST_WITH_SITES, Simulation, draw, run_seeds, threads};
 use lanternwire_trial::Scenario;
 
 use crate::waivers::broken_but_for;
@@ -16,28 +13,6 @@ fn drawn_scenarios_keep_every_promise() {
 #[test]
 fn so_do_those_in_which_a_whole_site_fails() {
     run_drawn(FIRST_WITH_SITES..FIRST_WITH_SITES + 24);
-}
-
-#[test]
-fn so_do_those_that_may_run_the_newest_version() {
-    run_drawn(FIRST_WITH_SWITCHES..FIRST_WITH_SWITCHES + 24);
-}
-
-#[test]
-fn a_run_starts_on_the_newest_version_or_switches_to_it_as_its_scenario_says() {
-    let (old, new) = (Version::FIRST, Version::NEWEST);
-    for (switch_s, ends) in [(None, [old, old]), (Some(0.0), [new, new]), (Some(1.0), [old, new])] {
-        let (faults, adversaries) = Default::default();
-        let scenario = Scenario { switch_s, faults, adversaries, ..draw(3) };
-        let mut simulation = Simulation::new(scenario).unwrap();
-        simulation.finish().assert_passed();
-        let versions = simulation.read(|run| {
-            let epochs = run.record.epochs();
-            [epochs.first_key_value(), epochs.last_key_value()]
-                .map(|one| one.unwrap().1.certified.directory.amended_version())
-        });
-        assert_eq!(versions, ends, "{switch_s:?}");
-    }
 }
 
 fn run_drawn(seeds: std::ops::Range<u64>) {

@@ -55,8 +55,10 @@ impl Fetches {
         if std::mem::replace(held, keys) != keys {
             *changed = round;
         }
-        let wanted =
-            [(last < *changed, Request::KeysSince(last), 1), (lost_time, Request::Time, SURVEYED)];
+        let wanted = [
+            (last < *changed, Request::KeysSince(last), 1),
+            (lost_time, Request::SignedTime([0; 16]), SURVEYED),
+        ];
         let before = self.calls;
         for (_, request, servers) in wanted.into_iter().filter(|one| one.0) {
             for relay in roster.cascades.as_flattened().choose_multiple(io.rng, servers) {

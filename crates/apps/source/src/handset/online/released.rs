@@ -38,7 +38,7 @@ fn sample(release: u8) -> (World, Handle<Handset>, impl Fn(&mut Handset, &mut Io
 
 #[test]
 fn every_releases_vault_opens_whole_and_again_once_it_has_been_rewritten() {
-    for release in 1..=5 {
+    for release in 1..=6 {
         let (mut world, phone, unlock) = sample(release);
         let mut expected = vec![
             ("Answered", Progress::Read),
