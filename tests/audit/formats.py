@@ -203,15 +203,21 @@ SIGNED_CHARTER = record(
     ),
     signatures=many(record(root=KEY, signature=fixed(64))),
 )
+FIFTH_DIRECTORY = extended(
+    FOURTH_DIRECTORY,
+    lambda one: one.params.rules,
+    5,
+    holders=many(U8),
+    closures=many(record(mailbox=U16, name=blob, ends=U64)),
+    charters=many(SIGNED_CHARTER),
+    former=many(SEAT),
+)
+SITE_LIST = record(
+    signer=KEY, serial=U32, sites=many(record(address=ADDRESS, path=blob, key=maybe(KEY)))
+)
 CERTIFIED = record(
     directory=extended(
-        FOURTH_DIRECTORY,
-        lambda one: one.params.rules,
-        5,
-        holders=many(U8),
-        closures=many(record(mailbox=U16, name=blob, ends=U64)),
-        charters=many(SIGNED_CHARTER),
-        former=many(SEAT),
+        FIFTH_DIRECTORY, lambda one: one.params.rules, 6, gateways=many(maybe(SITE_LIST))
     ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )

@@ -65,6 +65,8 @@ def change_seats(it: Coalition) -> None:
     usurp = f"coalition submit {GENESIS} usurper/seat.petition"
     assert "holds no seat" in it.run(usurp, refused=True)
 
+    it.step(f"gateways https://127.0.0.1:{it.port()}/tips --home seat8/authority --out seat8.gateways")
+    it.submit("seat8.gateways")
     it.submit(it.propose("tenth.charter", it.newcomer("tenth"), "from 6 of 9 to 7 of 10"))
     it.step("rekey --keys keys-tenth --out moved")
     it.step(f"amend {GENESIS} --out stale.charter --renew-seed-key")
@@ -153,9 +155,12 @@ def check_from_outside(it: Coalition) -> None:
     for file in sorted((it.folder / "archive").glob("document-*")):
         directory = network.check(formats.CERTIFIED(formats.Reader(file.read_bytes()[8:])))
     assert len(directory.seats) == 10
+    assert [site.path for one in directory.gateways if one for site in one.sites] == [b"/tips"]
 
     for genesis in ("genesis.bin", "shipped.bin"):
         client = open_network(it.folder / genesis)
         asyncio.run(client.refresh())
         assert client.newest.epoch >= audited["epoch"] - 1
         assert (len(client.newest.seats), client.params.lanes, client.newest.version) == (10, 1, 3)
+        paths = {one.body.name: client.newest.sites_of(one)[0].path for one in client.newest.seats}
+        assert (paths["seat8"], paths["seat7"]) == ("/tips", "")

@@ -29,7 +29,7 @@ from .codec import (
     encode,
     require,
 )
-from .packet import FOURTH, HOPS, RULES, SECOND, THIRD, BatchId, Layer
+from .packet import FIFTH, FOURTH, HOPS, RULES, SECOND, THIRD, BatchId, Layer
 from .signed import Signed, verifies
 
 MAX_RELAYS = 5000
@@ -144,6 +144,21 @@ class Closure:
 
 
 @dataclass(frozen=True)
+class Site:
+    address: Address
+    path: str
+    # Without one, the Web PKI vouches for the host.
+    key: Bytes32 | None
+
+
+@dataclass(frozen=True)
+class SiteList:
+    signer: Bytes32
+    serial: U32
+    sites: list[Site]
+
+
+@dataclass(frozen=True)
 class Directory:
     network: Bytes32
     epoch: U64
@@ -176,6 +191,17 @@ class Directory:
     former: list[Signed[Seat]] = field(
         default_factory=list, metadata={"present": lambda one: one.params.rules > FOURTH}
     )
+    gateways: list[SiteList | None] = field(
+        default_factory=list, metadata={"present": lambda one: one.params.rules > FIFTH}
+    )
+
+    def sites_of(self, seat: Signed[Seat]) -> list[Site]:
+        """Where a seat's gateways are. There is always one."""
+        for one, listed in zip(self.seats, self.gateways, strict=False):
+            if one.signer == seat.signer and listed and listed.sites:
+                return listed.sites
+        own = seat.body.witness_address
+        return [Site(Address(own.peers.host, own.public_port), "", seat.body.witness)]
 
     def is_closed(self, mailbox: int) -> bool:
         return any(one.mailbox == mailbox for one in self.closures)
@@ -388,6 +414,8 @@ class Delta:
         rest = replace(self.rest.directory, charters=base.charters + self.rest.directory.charters)
         if not rest.stated_holders:
             rest = replace(rest, stated_holders=base.holders)
+        if rest.params.rules > FIFTH and not rest.gateways:
+            rest = replace(rest, gateways=base.gateways)
         has_none = rest.params.rules > FOURTH and Holder.NEWSROOM not in rest.holders
         new = replace(
             rest,

@@ -4,6 +4,7 @@
 mod asking;
 mod charters;
 mod founding;
+mod gateways;
 mod keys;
 mod meeting;
 mod petitions;
@@ -123,6 +124,8 @@ pub enum Command {
     },
     /// Replace an authority's and its witness's keys or addresses, with its offline root key
     Rekey(keys::Rekey),
+    /// As an authority: make a petition that lists the URLs of its seat's gateways
+    Gateways(gateways::List),
     /// Make a folder that answers for a lost authority, so that peers which restart can vote on its `rekey`
     StandIn(keys::StandIn),
     /// Make a petition that ends an invitation, before anybody uses it
@@ -204,6 +207,7 @@ impl Command {
             Self::NewSeat(seat) => seat.run(),
             Self::Export { genesis, out } => charters::export(&genesis.read()?, &out),
             Self::Rekey(rekey) => rekey.run(),
+            Self::Gateways(list) => list.run(),
             Self::StandIn(stand_in) => stand_in.run(),
             Self::Withdraw(withdraw) => withdraw.run(),
             Self::Retire(retire) => retire.run(),

@@ -16,8 +16,8 @@ use super::keys::{self, Keys};
 use super::replicas::{self, GivenUp, Place};
 use super::witnesses::{TELLING_ROUNDS, Witnesses};
 use super::{
-    Genesis, Handed, Sponsor, charters, make_folder, name, now_ms, quoted, read_value, rng,
-    withdrawals, witnesses,
+    Genesis, Handed, Sponsor, charters, gateways, make_folder, name, now_ms, quoted, read_value,
+    rng, withdrawals, witnesses,
 };
 
 const DAY_MS: u64 = 86_400_000;
@@ -273,6 +273,7 @@ pub fn submit(network: &Network, path: &Path, wait: bool, consent: &Consent) -> 
             Petition::Succession { sponsors, .. } => Change::Succession(sponsors.clone()),
             Petition::Charter(motion) => Change::Charter(Box::new(motion.amendment()?)),
             Petition::Seat(seat) => Change::Seat(seat.clone()),
+            Petition::Gateways(list) => Change::Gateways(list.clone()),
             Petition::Withdrawal { signed, invitations, .. } => {
                 Change::Withdrawal { signed: signed.clone(), invitations: invitations.clone() }
             }
@@ -423,6 +424,10 @@ pub(super) fn describe(network: &Network, petition: &Petition) -> Result<String>
             let next = next(signed.len(), "`lanternwire coalition submit`");
             let text = format!("{}\n{next}", withdrawals::words(network, withdrawal));
             (withdrawal.network == network.id(), text)
+        }
+        Petition::Gateways(list) => {
+            let text = gateways::words(network, list) + "\nNext: `lanternwire coalition submit`.";
+            (list.body.network == network.id(), text)
         }
         Petition::Charter(motion) => return charters::describe(network, motion),
         Petition::Seat(seat) => {

@@ -122,7 +122,7 @@ fn listed(network: &Network, key: &str) -> Result<NodeId> {
     }
 }
 
-fn write(network: &Network, petition: &Petition, out: &Path) -> Result<()> {
+pub(super) fn write(network: &Network, petition: &Petition, out: &Path) -> Result<()> {
     files::write_secret(out, &codec::encode(petition))?;
     println!("{}: {}", out.display(), describe(network, petition)?);
     Ok(())

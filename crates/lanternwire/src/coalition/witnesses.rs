@@ -13,13 +13,13 @@ use lanternwire_directory::{BadChange, Document, Ledger, Obstacle, Past};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
-    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Standing,
+    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Signed, Standing,
     Version, codec,
 };
 
 use super::asking::{self, Canvass};
 use super::replicas::Heard;
-use super::{charters, quoted};
+use super::{charters, gateways, quoted};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -322,12 +322,14 @@ pub fn show(network: &Network) -> Result<()> {
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     let strangers = witnesses.strangers(network);
     println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
-    for seat in roster.seats.iter().map(|seat| &seat.body) {
+    for signed @ Signed { body: seat, .. } in &roster.seats {
         let public = seat.witness_address.public();
         let state = witnesses.state(seat, &strangers);
         let (key, name, at) =
             (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
-        println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
+        let listed = roster.site_list(signed).map_or(&[][..], |list| &list.sites);
+        let (serial, sites) = (seat.serial, gateways::lines(listed, "            gateway "));
+        println!("  {key}  {name}, keys number {serial}; its witness at {at} {state}{sites}");
     }
     println!("\nNewsrooms:");
     for (mailbox, newsroom) in roster.newsroom_mailboxes() {

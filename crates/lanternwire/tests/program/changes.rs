@@ -79,6 +79,23 @@ fn a_network_that_was_founded_on_version_1_runs_on_version_3() {
 }
 
 #[test]
+fn a_seat_lists_its_gateways_and_then_none() {
+    let mut it = found(0);
+    let (url, home) = (format!("https://{}/tips", it.address()), "--home ben/authority");
+    assert!(it.step(&format!("gateways {url}/ {url} {home} --out first")).contains("\"ben\""));
+    it.step(&format!("submit --wait {GENESIS} first"));
+    assert_eq!(it.step(&format!("show {GENESIS}")).matches(&format!("gateway {url}\n")).count(), 1);
+    it.step(&format!("gateways --none {home} --out second"));
+    it.step(&format!("submit --wait {GENESIS} second"));
+    assert!(!it.shows(&url));
+    it.refused(&format!("coalition submit {GENESIS} first"), "has listed other gateways since");
+    let five = String::from_iter((0..5).map(|number| format!("{url}/{number} ")));
+    it.refused(&format!("coalition gateways {five} {home} --out third"), "may list 4 URLs");
+    it.refused(&format!("coalition gateways {url} --home ben/witness --out third"), "authority's");
+    passes(it.path(), &format!("audit {GENESIS}"));
+}
+
+#[test]
 fn a_network_without_noise_says_so() {
     let it = found(0);
     assert!(!it.shows("noise"));

@@ -104,6 +104,7 @@ fn difference(built: &Document, given: &Document) -> Option<&'static str> {
             (&ours.newsrooms, &ours.closures) == (&theirs.newsrooms, &theirs.closures),
             "the newsrooms differ",
         ),
+        (ours.gateways == theirs.gateways, "the gateways differ"),
         (ours.params == theirs.params, "the parameters differ"),
         (built.record == given.record, "the record differs"),
         (ours == theirs, "the directory differs"),

@@ -1,15 +1,17 @@
 //! Who may change the coalition: new relays, new newsrooms, and new keys for a newsroom or a seat.
 //!
 //! A relay or a newsroom needs enough sponsors to include an honest authority, so liars alone
-//! can't fill the network with their own. A seat answers only to its offline root key.
+//! can't fill the network with their own. A seat answers only to its offline root key,
+//! but lists its gateways with its online one.
 //! To take a newsroom's mailbox from its root key needs a quorum, and so does withdrawing an
 //! invitation, a relay or a newsroom without its own key.
 
 use std::collections::BTreeSet;
 
 use lanternwire_protocol::{
-    Admission, BadCharter, Change, Digest, Invitation, MAX_MAILBOXES, MAX_RELAYS, Newsroom, NodeId,
-    Seat, Signed, Standing, Statement, Succession, Withdrawal, Withdrawn, codec, fold,
+    Admission, BadCharter, Change, Digest, Gateways, Invitation, MAX_MAILBOXES, MAX_RELAYS,
+    MAX_SITES, Newsroom, NodeId, Seat, Signed, Site, SiteList, Standing, Statement, Succession,
+    Withdrawal, Withdrawn, codec, fold,
 };
 
 use crate::Ledger;
@@ -82,6 +84,15 @@ pub enum BadChange {
          `lanternwire coalition newsroom` again"
     )]
     Outdated,
+    #[error(
+        "the key that signed it holds no seat; make it again with the seated authority's folder"
+    )]
+    Unseated,
+    #[error(
+        "the seat has listed other gateways since it was made; run `lanternwire coalition gateways` \
+         again"
+    )]
+    Relisted,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
     #[error("another charter has taken effect since it was proposed; propose it again")]
@@ -155,7 +166,7 @@ impl Ledger {
                 let has_quorum = self.sponsored(signed, self.roster().thresholds().quorum).is_ok();
                 own.into_iter().filter(|_| !has_quorum).for_each(|own| *signed = vec![own]);
             }
-            Change::Seat(_) | Change::Charter(_) => {}
+            Change::Seat(_) | Change::Charter(_) | Change::Gateways(_) => {}
         }
         change
     }
@@ -196,6 +207,7 @@ impl Ledger {
             }
             Change::Succession(all) => self.succession_subject(self.common(all)?),
             Change::Seat(seat) => self.seat_subject(seat),
+            Change::Gateways(list) => self.gateways_subject(list),
             Change::Charter(amendment) => self.amendment_subject(amendment),
             Change::Withdrawal { signed, invitations } => {
                 self.withdrawal_subject(self.common(signed)?, invitations)
@@ -216,6 +228,7 @@ impl Ledger {
             Change::Newsroom(admissions) => self.sponsored(admissions, some_honest),
             Change::Succession(all) => self.sponsored(all, self.roster().thresholds().quorum),
             Change::Seat(seat) => seat.check().map(drop).map_err(forged),
+            Change::Gateways(list) => list.check().map(drop).map_err(forged),
             Change::Charter(amendment) => self.check_ratified(amendment),
             Change::Withdrawal { signed, invitations } => match &signed[..] {
                 [own] if own.signer == own.body.of.own_key() => {
@@ -337,6 +350,24 @@ impl Ledger {
             Err(BadChange::Replaced)
         } else {
             self.check_seat(new).map(|()| Subject::Seat(at as u8))
+        }
+    }
+
+    fn gateways_subject(&self, new: &Signed<Gateways>) -> Result<Subject, BadChange> {
+        let (Gateways { network, serial, sites }, roster) = (&new.body, self.roster());
+        self.is_ours(*network)?;
+        let at = self.seat_of(new.signer).ok_or(BadChange::Unseated)?;
+        let seat = &roster.seats[usize::from(at)];
+        if !self.rulebook.rules().has_sixth_layout() {
+            Err(BadChange::Malformed("these rules have no gateways"))
+        } else if sites.len() > MAX_SITES || !sites.iter().all(Site::is_well_formed) {
+            Err(BadChange::Malformed("its gateways are too many, or a URL is out of range"))
+        } else if roster.site_list(seat) == Some(&SiteList::of(new)) {
+            Err(BadChange::Applied)
+        } else if *serial <= roster.gateways_serial(new.signer) {
+            Err(BadChange::Relisted)
+        } else {
+            Ok(Subject::Gateways(seat.signer))
         }
     }
 

@@ -74,6 +74,8 @@ pub enum Subject {
     Setback(NodeId),
     Withdrawal(Withdrawn),
     Charter,
+    /// By the seat's root.
+    Gateways(NodeId),
 }
 
 impl Item {

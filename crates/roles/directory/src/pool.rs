@@ -328,5 +328,6 @@ fn is_lasting(subject: &Subject) -> bool {
             | Subject::Newsroom(_)
             | Subject::Seat(_)
             | Subject::Withdrawal(_)
+            | Subject::Gateways(_)
     )
 }

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_protocol::{
-    Admission, BadGenesis, Certified, Change, Digest, GenesisFile, Identity, Invitation, Network,
-    NodeId, Redemption, Round, Seat, Signed, SignedGenesis, Statement, Succession, Withdrawal,
-    Withdrawn, codec,
+    Admission, BadGenesis, Certified, Change, Digest, Gateways, GenesisFile, Identity, Invitation,
+    Network, NodeId, Redemption, Round, Seat, Signed, SignedGenesis, Statement, Succession,
+    Withdrawal, Withdrawn, codec,
 };
 
 use crate::Motion;
@@ -31,6 +31,7 @@ pub enum Petition {
         invitations: Vec<Signed<Invitation>>,
     },
     Charter(Box<Motion>),
+    Gateways(Signed<Gateways>),
 }
 
 /// All that a volunteer needs to enrol one relay. Whoever holds it can use it, once.
@@ -71,12 +72,13 @@ impl Petition {
             Self::Succession { succession, sponsors } => hold(succession, sponsors),
             Self::Withdrawal { withdrawal, signed, .. } => hold(withdrawal, signed),
             Self::Seat(seat) => seat.check().is_ok(),
+            Self::Gateways(list) => list.check().is_ok(),
             // It takes the genesis to tell, in `Motion::check`.
             Self::Charter(_) => true,
         }
     }
 
-    /// Adds an authority's signature, unless it is there already. A seat and a charter take none.
+    /// Adds an authority's signature, unless it is there already. Not every kind takes one.
     pub fn endorse(&mut self, authority: &Identity) {
         fn add<T: Statement + Clone>(body: &T, sponsors: &mut Vec<Signed<T>>, key: &Identity) {
             sponsors.retain(|sponsor| sponsor.signer != key.id());
@@ -87,7 +89,7 @@ impl Petition {
             Self::Newsroom { admission, sponsors } => add(admission, sponsors, authority),
             Self::Succession { succession, sponsors } => add(succession, sponsors, authority),
             Self::Withdrawal { withdrawal, signed, .. } => add(withdrawal, signed, authority),
-            Self::Seat(_) | Self::Charter(_) => {}
+            Self::Seat(_) | Self::Charter(_) | Self::Gateways(_) => {}
         }
     }
 }

@@ -12,8 +12,8 @@ use crate::{Certified, Directory, Epoch, HOPS, Holder, MAX_RELAYS, RelayEntry, U
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Delta {
     pub base: Epoch,
-    /// The new directory without its relays. Its seats, newsrooms and holders are left out too, if
-    /// they are the base's, and so are the base's charters.
+    /// The new directory without its relays. Its seats, newsrooms, holders and gateways are left out
+    /// too, if they are the base's, and so are the base's charters.
     pub rest: Certified,
     /// Its cascades, place by place, and then its unplaced relays.
     #[borsh(deserialize_with = "crate::codec::at_most::<MAX_RELAYS, _, _>")]
@@ -33,7 +33,7 @@ pub enum Places {
 impl Delta {
     pub fn between(base: &Directory, new: &Certified) -> Self {
         let mut rest = new.clone();
-        let Directory { seats, newsrooms, cascades, unplaced, charters, holders, .. } =
+        let Directory { seats, newsrooms, cascades, unplaced, charters, holders, gateways, .. } =
             &mut rest.directory;
         charters.drain(..base.charters.len().min(charters.len()));
         if *seats == base.seats {
@@ -44,6 +44,9 @@ impl Delta {
         }
         if *holders == base.holders {
             holders.clear();
+        }
+        if *gateways == base.gateways {
+            gateways.clear();
         }
         let numbered = base.relays().zip(0..=u16::MAX);
         let known: BTreeMap<_, _> = numbered.map(|((id, at), place)| (id, (at, place))).collect();
@@ -104,6 +107,10 @@ impl Delta {
         new.directory.charters.splice(..0, base.charters.iter().cloned());
         if new.directory.holders.is_empty() {
             new.directory.holders.clone_from(&base.holders);
+        }
+        // No signature covers them under earlier rules.
+        if new.directory.gateways.is_empty() && new.directory.params.rules.has_sixth_layout() {
+            new.directory.gateways.clone_from(&base.gateways);
         }
         let Directory { params, holders, .. } = &new.directory;
         let has_none = params.rules.has_fifth_layout()

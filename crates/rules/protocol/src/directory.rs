@@ -8,8 +8,8 @@ use lanternwire_crypto::{Digest, MixKey, NodeId, Signature};
 
 use crate::{
     Closure, Endpoint, Epoch, HOPS, Holder, Hop, MAX_AUTHORITIES, MAX_CHARTERS, MAX_MAILBOXES,
-    MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, Site, Thresholds,
-    codec,
+    MAX_RELAYS, Newsroom, Params, Round, Seat, SeatKeys, Signed, SignedCharter, SiteList,
+    Thresholds, codec,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,6 +43,8 @@ pub struct Directory {
     pub charters: Vec<SignedCharter>,
     /// If this directory brings its last charter in: the seats before that, which agreed on it.
     pub former: Vec<Signed<Seat>>,
+    /// In order of seat. Epoch 0 and rules 1 to 5 have none. See [`Directory::sites_of`].
+    pub gateways: Vec<Option<SiteList>>,
 }
 
 pub type Cascade = [RelayEntry; HOPS];
@@ -154,11 +156,6 @@ impl Directory {
         self.seats.iter().find(|seat| seat.body.witness == id)
     }
 
-    /// Where a seat's gateways are. There is always one.
-    pub fn sites_of(&self, seat: &Signed<Seat>) -> Vec<Site> {
-        vec![seat.body.witness_site()]
-    }
-
     /// Every relay that phones may call: the placed ones, cascade by cascade, and then the rest.
     pub fn relays(&self) -> impl Iterator<Item = (NodeId, &Endpoint)> + Clone {
         let placed = self.cascades.as_flattened().iter().map(|one| (one.id, &one.endpoint));
@@ -186,6 +183,9 @@ impl BorshSerialize for Directory {
         }
         if params.rules.has_fifth_layout() {
             (&self.holders, &self.closures, &self.charters, &self.former).serialize(writer)?;
+        }
+        if params.rules.has_sixth_layout() {
+            self.gateways.serialize(writer)?;
         }
         Ok(())
     }
@@ -215,6 +215,10 @@ impl BorshDeserialize for Directory {
             ),
             false => (Holder::in_order(seats.len(), newsrooms.len()), vec![], vec![], vec![]),
         };
+        let gateways = match params.rules.has_sixth_layout() {
+            true => codec::at_most::<MAX_AUTHORITIES, _, _>(reader)?,
+            false => Vec::new(),
+        };
         Ok(Self {
             network,
             epoch,
@@ -233,6 +237,7 @@ impl BorshDeserialize for Directory {
             closures,
             charters,
             former,
+            gateways,
         })
     }
 }

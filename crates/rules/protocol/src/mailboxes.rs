@@ -141,6 +141,9 @@ impl Directory {
         for id in Vec::from_iter(leaving.map(|(id, _)| id)) {
             self.holders[usize::from(id.0)] = Holder::Withdrawn;
         }
+        let lists = self.seats.iter().zip(std::mem::take(&mut self.gateways));
+        let staying = lists.filter(|(seat, _)| charter.has_root(seat.signer));
+        self.gateways = staying.map(|(_, list)| list).collect();
         self.seats.retain(|seat| charter.has_root(seat.signer));
         self.holders.extend(joining.as_ref().map(|_| Holder::Seat));
         self.seats.extend(joining);

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, MixKey, NodeId};
 
 use crate::codec::{self, Prefixed};
-use crate::{Address, Amendment, Endpoint, Epoch, Roster, Round, Seat, Signed};
+use crate::{Address, Amendment, Endpoint, Epoch, Gateways, Roster, Round, Seat, Signed};
 
 crate::statements! {
     Descriptor => "descriptor",
@@ -147,6 +147,7 @@ pub enum Change {
         invitations: Vec<Signed<Invitation>>,
     },
     Charter(Box<Amendment>),
+    Gateways(Signed<Gateways>),
 }
 
 impl Change {
@@ -161,6 +162,9 @@ impl Change {
             Self::Succession(all) => all.iter().all(|one| is_sound(&one.body.admission)),
             Self::Seat(seat) => seat.body.has_sound_ids(),
             Self::Withdrawal { .. } => true,
+            Self::Gateways(list) => {
+                list.body.sites.iter().filter_map(|site| site.key).all(|key| key.is_sound())
+            }
             Self::Charter(new) => new.joining.iter().all(|seat| seat.body.has_sound_ids()),
         }
     }

@@ -153,6 +153,7 @@ impl Roster {
             closures: Vec::new(),
             charters: Vec::new(),
             former: Vec::new(),
+            gateways: Vec::new(),
         };
         let digest = directory.digest();
         Self {

@@ -48,6 +48,11 @@ impl Rules {
         self > Self::FOURTH
     }
 
+    /// Whether a directory lists the seats' gateways.
+    pub fn has_sixth_layout(self) -> bool {
+        self > Self::FIFTH
+    }
+
     pub fn check(self) -> Result<Self, UnknownRules> {
         (Self::FIRST..=Self::CURRENT).contains(&self).then_some(self).ok_or(UnknownRules(self.0))
     }

@@ -1,4 +1,4 @@
-//! New relays, newsrooms, keys and charters, and withdrawals. Of two changes that collide, the lower digest wins.
+//! New relays, newsrooms, keys, gateways and charters, and withdrawals. Of two changes that collide, the lower digest wins.
 
 use std::collections::BTreeMap;
 
@@ -23,12 +23,16 @@ pub(super) fn apply(
     charter.inspect(|charter| amendment::enact(charter, directory, record));
     let seats = list(ledger, items, directory, record);
     unlist_closed(directory, record);
+    // So the list is never empty, which in a delta means that it is unchanged.
+    if directory.params.rules.has_sixth_layout() {
+        directory.gateways.resize(directory.seats.len(), None);
+    }
     if charter.is_none() {
         reseat(ledger, checked, seats, directory);
     }
 }
 
-/// Applies the changes to relays and newsrooms. Gives those to seats.
+/// Applies the changes to relays, newsrooms and gateways. Gives those to seats' keys.
 pub(crate) fn list<'a>(
     ledger: &Ledger,
     items: &[(Subject, &'a Item)],
@@ -54,6 +58,7 @@ pub(crate) fn list<'a>(
             (Change::Succession(all), _) => succeed(ledger, directory, record, &all[0].body),
             (Change::Seat(seat), Subject::Seat(at)) => seats.push((at, seat)),
             (_, Subject::Withdrawal(Withdrawn::Newsroom(root))) => close(directory, root),
+            (Change::Gateways(list), _) => directory.list_gateways(list),
             (Change::Withdrawal { .. } | Change::Charter(_), _) => {}
             _ => unreachable!("a change fills a slot of its own kind"),
         }

@@ -9,6 +9,7 @@ mod charges;
 mod charters;
 mod disks;
 mod exported;
+mod gateways;
 mod left_behind;
 mod obstruction;
 mod placement;
