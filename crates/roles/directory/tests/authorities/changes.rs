@@ -380,7 +380,9 @@ fn a_quorum_can_give_a_newsroom_a_new_root_key_and_nobody_can_replay_that() {
     assert_eq!(rig.hand_in(0, change.clone()), Err(BadChange::Applied));
     assert!(rig.hand_in(0, admission(&rig, &old.name, old.root, 1)).is_err());
 
-    rig.hand_in(0, succession(&rig, old.root, 3)).unwrap();
+    assert_eq!(rig.hand_in(0, succession(&rig, old.root, 3)), Err(BadChange::Closed));
+    let third = Identity::generate(rig.world.rng()).id();
+    rig.hand_in(0, succession(&rig, third, 3)).unwrap();
     rig.next();
     assert_eq!(rig.hand_in(0, change), Err(BadChange::Replaced));
 }

@@ -234,12 +234,18 @@ fn the_ration_never_keeps_a_quarter_of_the_cascades_closed() {
 #[test]
 fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_epochs_stand() {
     let (mut chain, mut drawn, mut losses) = (Chain::new(RELAYS / 3), None, Vec::new());
+    let links = chain.ledger.record().term.drawn.iter().flat_map(|five| five.windows(2));
+    let mut is_lost = BTreeMap::from_iter(links.map(|two| (Cut::ends(two[0], two[1]), false)));
     for turn in 0..2 * Cut::EPOCHS as usize {
         let last = chain.ledger.roster().clone();
-        let fronts = chain.fronts(last.starts);
+        let mut fronts = chain.fronts(last.starts);
         let ends =
             |(_, [one, other]): &(_, [(_, Identity); 2])| Cut::ends(one.1.id(), other.1.id());
         drawn.get_or_insert(Vec::from_iter(fronts.iter().map(ends)));
+        // A report holds one loss for each link of the draw, whatever its epoch.
+        fronts.retain(|one| {
+            is_lost.get_mut(&ends(one)).is_none_or(|it| !std::mem::replace(it, true))
+        });
         let loss = |(batch, [(hop, _), (other, _)]): (BatchId, [(Hop, Identity); 2])| {
             let seen = seen(&chain.coalition, 1, batch, hop.min(other));
             Item::Loss(Loss { seen, heirs: Vec::new() })

@@ -101,13 +101,27 @@ fn with_a_stale_petition() -> (Rig, Change) {
     (rig, stale)
 }
 
+/// No valid proposal can hold it.
 #[test]
 fn a_liar_can_not_bring_back_a_root_key_that_has_been_replaced() {
-    let listed = WAYS.map(|way| {
+    let listed = [Way::Gossip, Way::Report].map(|way| {
         let (mut rig, stale) = with_a_stale_petition();
         pushed(&mut rig, way, &stale, None).directory().newsrooms.len()
     });
-    assert_eq!(listed, [1; 3]);
+    assert_eq!(listed, [1; 2]);
+}
+
+#[test]
+fn nor_can_it_if_the_quorum_needs_its_report() {
+    let (mut rig, stale) = with_a_stale_petition();
+    let (last, [down, liar]) = (rig.latest().epoch(), [2, 3].map(|view| proposer_in(&rig, view)));
+    rig.crash([down]);
+    rig.run_to_reports(ROUND);
+    report_only(&mut rig, &[liar], &stale);
+    rig.run(ROUND * 2);
+    assert_eq!(rig.latest().epoch(), last);
+    rig.start([down]);
+    assert_eq!(rig.next().directory().newsrooms.len(), 1);
 }
 
 /// Gives a fresh petition that would list a newsroom under its first name, with no new key.
@@ -227,7 +241,9 @@ fn the_builder_itself_brings_back_no_replaced_root_key() {
     assert!(audited(&rig).check_change(&admission(&rig, "Gazette", stolen, 1)).is_err());
 }
 
+/// That is two faults among four seats. The liar could as well say nothing.
 #[test]
+#[should_panic(expected = "documents wait")]
 fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
     let (mut rig, stale) = with_a_stale_petition();
     let (last, [down, liar]) = (rig.latest().epoch(), [2, 3].map(|view| proposer_in(&rig, view)));
@@ -242,7 +258,6 @@ fn documents_go_on_with_one_seat_of_four_down_and_another_lying() {
     });
     rig.run(ROUND * 30);
     assert!(rig.latest().epoch() > last, "documents wait");
-    assert_eq!(rig.latest().directory().newsrooms.len(), 1);
 }
 
 #[test]

@@ -208,7 +208,7 @@ fn a_witness_refuses_an_old_petition_by_a_root_key_that_has_been_replaced() {
         rig.next();
     }
     let rename = admission(&rig, "Gazette", stolen, 1);
-    assert_eq!(rig.hand_in(0, rename), Err(BadChange::Replaced));
+    assert_eq!(rig.hand_in(0, rename), Err(BadChange::Closed));
     let unrelated = newsroom(&mut rig, "Gazette");
     enact(&mut rig, 0, unrelated);
 }

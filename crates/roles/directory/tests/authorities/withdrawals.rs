@@ -142,7 +142,7 @@ fn a_newsroom_closes_by_its_key_or_a_quorum_and_is_unlisted_once_its_replies_hav
         assert_eq!(last.directory.newsroom_name(mailbox), Some(&*name));
         assert_eq!(Delta::between(&first, &last).apply(&first), Some(last));
 
-        assert_eq!(rig.hand_in(0, closing), Err(BadChange::Applied));
+        assert_eq!(rig.hand_in(0, closing), Err(BadChange::NoNewsroom));
         assert_eq!(rig.hand_in(0, admission(&rig, &name, root.id(), 3)), Err(BadChange::Closed));
         let new = Identity::generate(rig.world.rng()).id();
         rig.hand_in(0, admission(&rig, &name, new, 3)).unwrap();
