@@ -65,7 +65,9 @@ def change_seats(it: Coalition) -> None:
     usurp = f"coalition submit {GENESIS} usurper/seat.petition"
     assert "holds no seat" in it.run(usurp, refused=True)
 
-    it.step(f"gateways https://127.0.0.1:{it.port()}/tips --home seat8/authority --out seat8.gateways")
+    it.step(
+        f"gateways https://127.0.0.1:{it.port()}/tips --home seat8/authority --out seat8.gateways"
+    )
     it.submit("seat8.gateways")
     it.submit(it.propose("tenth.charter", it.newcomer("tenth"), "from 6 of 9 to 7 of 10"))
     it.step("rekey --keys keys-tenth --out moved")

@@ -90,7 +90,7 @@ fn a_seat_lists_its_gateways_and_then_none() {
     assert!(!it.shows(&url));
     it.refused(&format!("coalition submit {GENESIS} first"), "has listed other gateways since");
     let five = String::from_iter((0..5).map(|number| format!("{url}/{number} ")));
-    it.refused(&format!("coalition gateways {five} {home} --out third"), "may list 4 URLs");
+    it.refused(&format!("coalition gateways {five}{home} --out third"), "may list 4 URLs");
     it.refused(&format!("coalition gateways {url} --home ben/witness --out third"), "authority's");
     passes(it.path(), &format!("audit {GENESIS}"));
 }

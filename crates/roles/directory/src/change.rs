@@ -80,7 +80,7 @@ pub enum BadChange {
     #[error("a later change has replaced it; make a new one, with new keys")]
     Replaced,
     #[error(
-        "the newsroom's listing has changed since it was made, or an earlier release made it; run \
+        "a later change has replaced it, or an earlier release made it; run \
          `lanternwire coalition newsroom` again"
     )]
     Outdated,
