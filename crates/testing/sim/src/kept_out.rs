@@ -139,7 +139,7 @@ fn kept_out(
     let is_afresh = since.start <= authority.end && since.start <= witness.end + greeting_ms;
     let could_have_voted = authority.end >= cast.start_of(starts(epoch)? - 1);
     // An agreement that was interrupted may end in an epoch whose start has long passed.
-    let has_waited = starts(epoch + 1)? >= cast.round_at(silence.end) || newest == epoch;
+    let has_waited = newest == epoch || starts(epoch + 1)? >= cast.round_at(silence.end);
     (is_afresh && could_have_voted && has_waited)
         .then(|| authority.start.max(silence.start)..silence.end)
 }
