@@ -5,6 +5,7 @@ mod asking;
 mod charters;
 mod founding;
 mod instance;
+mod gateways;
 mod keys;
 mod meeting;
 mod petitions;
@@ -25,7 +26,7 @@ use lanternwire_protocol::Address;
 use rand::SeedableRng;
 
 pub use asking::Canvass;
-pub use charters::{differences, lack_of_fixes, lack_of_noise};
+pub use charters::{differences, lack_of_noise};
 pub use keys::OWN_WITNESS;
 pub use meeting::{attend, is_awaited};
 pub use witnesses::{Handed, Witnesses, has_switched, in_parallel, shown};
@@ -126,6 +127,8 @@ pub enum Command {
     },
     /// Replace an authority's and its witness's keys or addresses, with its offline root key
     Rekey(keys::Rekey),
+    /// As an authority: make a petition that lists the URLs of its seat's gateways
+    Gateways(gateways::List),
     /// Make a folder that answers for a lost authority, so that peers which restart can vote on its `rekey`
     StandIn(keys::StandIn),
     /// Make a petition that ends an invitation, before anybody uses it
@@ -208,6 +211,7 @@ impl Command {
             Self::NewGateway(gateway) => gateway.run(),
             Self::Export { genesis, out } => charters::export(&genesis.read()?, &out),
             Self::Rekey(rekey) => rekey.run(),
+            Self::Gateways(list) => list.run(),
             Self::StandIn(stand_in) => stand_in.run(),
             Self::Withdraw(withdraw) => withdraw.run(),
             Self::Retire(retire) => retire.run(),

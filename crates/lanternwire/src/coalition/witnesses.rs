@@ -19,7 +19,7 @@ use lanternwire_protocol::{
 
 use super::asking::{self, Canvass};
 use super::replicas::Heard;
-use super::{charters, quoted};
+use super::{charters, gateways, quoted};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -307,7 +307,7 @@ pub fn show(network: &Network) -> Result<()> {
         roster.starts,
         roster.cascades.len()
     );
-    let Charter { serial, version, expires, .. } = *roster.charter();
+    let (&Charter { serial, expires, .. }, version) = (roster.charter(), roster.version());
     let expiry = charters::date(network, expires);
     println!("Charter {serial}, until {expiry}, with version {version} of the protocol");
     if version < Version::NEWEST {
@@ -317,7 +317,6 @@ pub fn show(network: &Network) -> Result<()> {
             println!("Running servers that don't speak version {later} yet: {behind}");
         }
     }
-    charters::lack_of_fixes(roster).inspect(|lack| println!("WARNING: {lack}."));
     charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
     let mut canvass = Canvass::new(network, TIMEOUT);
     let versions = canvass.ask(&witnesses.voices(), &Request::Versions, |_, it| Ok(it));
@@ -327,7 +326,9 @@ pub fn show(network: &Network) -> Result<()> {
         let public = seat.witness_address.public();
         let (key, name, at) =
             (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
-        println!("  {key}  {name}, keys number {}; its witness at {at} {state}", seat.serial);
+        let listed = roster.site_list(signed).map_or(&[][..], |list| &list.sites);
+        let (serial, sites) = (seat.serial, gateways::lines(listed, "            gateway "));
+        println!("  {key}  {name}, keys number {serial}; its witness at {at} {state}{sites}");
     }
     println!("\nNewsrooms:");
     for (mailbox, newsroom) in roster.newsroom_mailboxes() {

@@ -11,7 +11,7 @@ use lanternwire_protocol::Site;
 use lanternwire_protocol::wire::{Request, Response};
 
 use super::{Process, families, gateway, kernel, ports};
-use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_fixes, lack_of_noise};
+use crate::coalition::{Canvass, Witnesses, has_switched, lack_of_noise};
 
 /// Links and files take up to 4,000. A gateway has the rest for phones, of which it serves up to 60,000.
 const LINK_DESCRIPTORS: u64 = 4096;
@@ -87,9 +87,6 @@ pub fn run(home: &Home, json: bool) -> Result<()> {
         Ok(found) => {
             check("witnesses", witnesses(&found));
             check("clock", clock(home, &found));
-            if let Some(lack) = lack_of_fixes(&found.newest) {
-                check("protocol", Ok((Grade::Warn, lack)));
-            }
             if let Some(lack) = lack_of_noise(&found.newest) {
                 check("noise", Ok((Grade::Warn, lack)));
             }

@@ -152,6 +152,7 @@ impl Roster {
             closures: Vec::new(),
             charters: Vec::new(),
             former: Vec::new(),
+            gateways: Vec::new(),
         };
         let digest = directory.digest();
         Self {
@@ -168,7 +169,7 @@ impl Roster {
 
     /// The protocol's version that is in force.
     pub fn version(&self) -> Version {
-        self.charter.version
+        self.charter.version.max(Version::OLDEST)
     }
 
     /// Whether its charter and the grace after that are over, at this time since 1970. Retired keys can

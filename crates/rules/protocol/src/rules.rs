@@ -28,8 +28,10 @@ impl Rules {
     pub const THIRD: Self = Self(3);
     /// Those of version 0.4.0, the last in which a mailbox's id followed from its place in a list.
     pub const FOURTH: Self = Self(4);
+    /// Those of versions 0.5.0 and 0.6.0, the last that differ by the version which a charter names.
+    pub const FIFTH: Self = Self(5);
     /// This program's. They may change under this number until they are released.
-    pub const CURRENT: Self = Self(5);
+    pub const CURRENT: Self = Self(6);
 
     /// Whether parameters have a least line, a directory its unplaced relays, and a record its rests.
     pub fn has_third_layout(self) -> bool {
@@ -44,6 +46,11 @@ impl Rules {
     /// Whether a directory says who holds each mailbox.
     pub fn has_fifth_layout(self) -> bool {
         self > Self::FOURTH
+    }
+
+    /// Whether a directory lists the seats' gateways.
+    pub fn has_sixth_layout(self) -> bool {
+        self > Self::FIFTH
     }
 
     pub fn check(self) -> Result<Self, UnknownRules> {

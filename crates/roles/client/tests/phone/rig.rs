@@ -12,7 +12,7 @@ use lanternwire_machine::{Action, Bytes, CallId, Connection, Duration, Input, Io
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::wire::{Reading, Request, Response, Status, Time};
 use lanternwire_protocol::{
-    Bulletin, Identity, MailboxId, NodeId, Params, Roster, Round, Signed, codec,
+    Bulletin, Identity, MailboxId, NodeId, Params, Roster, Round, Signed, Version, codec,
 };
 use lanternwire_relay::Relay;
 use lanternwire_rig::{
@@ -93,8 +93,14 @@ impl Rig {
         Self::of(Spec::named(params, seats, relays, 1), BTreeMap::new())
     }
 
-    pub fn of(spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
-        let (mut world, coalition) = found(Spec { start_ms: START_MS, ..spec }, 1);
+    pub fn of(spec: Spec, hostile: BTreeMap<usize, Plan>) -> Self {
+        Self::speaking(Version::NEWEST, spec, hostile)
+    }
+
+    /// With programs whose newest version is this one.
+    pub fn speaking(newest: Version, spec: Spec, mut hostile: BTreeMap<usize, Plan>) -> Self {
+        let (mut world, mut coalition) = found(Spec { start_ms: START_MS, ..spec }, 1);
+        coalition.network = coalition.network.speaking(newest);
         let (network, lies, shown) = (&coalition.network, Lies::default(), Tips::default());
         let relays: Vec<_> = coalition.relays.iter().map(|one| one.id()).collect();
         for (n, id) in relays.iter().enumerate() {

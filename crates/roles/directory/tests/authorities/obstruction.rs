@@ -8,10 +8,9 @@ use lanternwire_crypto::MixKey;
 use lanternwire_directory::{
     BadBasis, Basis, Checked, Cut, Item, Lapse, Ledger, Loss, Report, Term, build,
 };
-use lanternwire_founding::{Coalition, Proposal, SeedSignature, Spec};
+use lanternwire_founding::{Coalition, SeedSignature, Spec};
 use lanternwire_machine::Rng;
 use lanternwire_protocol::*;
-use lanternwire_rig::ratify;
 use rand::seq::IteratorRandom;
 use rand::{Rng as _, SeedableRng};
 
@@ -235,12 +234,18 @@ fn the_ration_never_keeps_a_quarter_of_the_cascades_closed() {
 #[test]
 fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_epochs_stand() {
     let (mut chain, mut drawn, mut losses) = (Chain::new(RELAYS / 3), None, Vec::new());
+    let links = chain.ledger.record().term.drawn.iter().flat_map(|five| five.windows(2));
+    let mut is_lost = BTreeMap::from_iter(links.map(|two| (Cut::ends(two[0], two[1]), false)));
     for turn in 0..2 * Cut::EPOCHS as usize {
         let last = chain.ledger.roster().clone();
-        let fronts = chain.fronts(last.starts);
+        let mut fronts = chain.fronts(last.starts);
         let ends =
             |(_, [one, other]): &(_, [(_, Identity); 2])| Cut::ends(one.1.id(), other.1.id());
         drawn.get_or_insert(Vec::from_iter(fronts.iter().map(ends)));
+        // A report holds one loss for each link of the draw, whatever its epoch.
+        fronts.retain(|one| {
+            is_lost.get_mut(&ends(one)).is_none_or(|it| !std::mem::replace(it, true))
+        });
         let loss = |(batch, [(hop, _), (other, _)]): (BatchId, [(Hop, Identity); 2])| {
             let seen = seen(&chain.coalition, 1, batch, hop.min(other));
             Item::Loss(Loss { seen, heirs: Vec::new() })
@@ -265,22 +270,7 @@ fn however_many_repairs_a_term_holds_only_the_cuts_of_its_draw_and_its_latest_ep
 
 #[test]
 fn a_drawn_link_that_failed_in_an_early_repair_is_cut_however_many_follow() {
-    assert_early_loss_cuts(Version::NEWEST);
-}
-
-/// Authorities of 0.5.0 would take such a report for invalid.
-#[test]
-#[should_panic(expected = "the draw takes no evidence of the loss")]
-fn so_is_one_in_a_network_that_is_still_on_the_first_version() {
-    assert_early_loss_cuts(Version::FIRST);
-}
-
-fn assert_early_loss_cuts(version: Version) {
     let mut chain = Chain::new(0);
-    let (Coalition { network, authorities, .. }, first) = (&chain.coalition, chain.ledger.roster());
-    let (switch, due) = (Proposal { version, ..Proposal::unchanged(first) }, first.due());
-    let switch = ratify(network, first, switch, authorities, &mut chain.rng);
-    chain.agree(due, vec![Item::Change(switch)], &BTreeSet::new());
     let repair = |chain: &mut Chain| {
         chain.agree(chain.ledger.roster().starts + 1, Vec::new(), &BTreeSet::new());
         chain.ledger.roster().clone()

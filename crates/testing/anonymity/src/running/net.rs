@@ -3,6 +3,7 @@
 //! Its first epoch never ends and all evidence and listings are lost, so a hostile relay may cheat for as
 //! long as an experiment needs. On a real network it would be expelled.
 
+use std::convert::Infallible;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -205,7 +206,9 @@ fn is_held_back(passing: &Passing, params: &Params) -> bool {
 fn add_seats(world: &mut World, coalition: &Coalition) -> Vec<Handle<Server>> {
     let add = |(seat, keys)| {
         add_authority(world, &coalition.network, keys, Authority::open);
-        add_gateway(world, coalition, (seat, 0), Gateway::open);
+        add_gateway(world, coalition, (seat, 0), |config, io| {
+            Ok::<_, Infallible>(Gateway::open(config, io))
+        });
         add_witness(world, coalition, seat, |config, io| {
             let honest = Witness::open(config.clone(), io);
             honest.map(|honest| Server::new(honest, &config.network, &config.identity))
