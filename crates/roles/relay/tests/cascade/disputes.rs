@@ -142,6 +142,7 @@ fn two_colluders_that_fail_their_own_link_are_disputed_from_outside() {
 fn an_entry_that_promises_no_batch_and_sends_none_is_disputed_by_the_second_hop() {
     let mut rig = lone();
     let entry = Node::from(rig.at(0));
+    rig.corrupt_one(0, Idle);
     rig.meddle(move |passing, message| match message {
         Message::Ping(_) => Fate::Pass,
         _ if passing.from == entry => Fate::Lose,

@@ -27,7 +27,7 @@ pub fn grant_in(message: &Message) -> Option<Signed<Grant>> {
 }
 
 /// The refusals that follow if the entry sends a batch of so many packets for a round that the exit
-/// has not granted, or has. The batch brings second grants of 250 packets from the `wider` hops.
+/// has not granted, or has. The batch brings second grants of 300 packets from the `wider` hops.
 fn refusals(packets: u32, is_granted: bool, wider: &[usize]) -> Vec<Reason> {
     let mut rig = lone(Params { least_line: 125_000, ..params() });
     rig.world.kill(rig.at(0));
@@ -51,7 +51,7 @@ fn refusals(packets: u32, is_granted: bool, wider: &[usize]) -> Vec<Reason> {
     };
     let (receipts, lists) = (vec![Signed::new(body, &rig.identities[&from])], vec![list]);
     let grant = |hop: &usize| {
-        let grant = Grant { batch, hop: Hop::new(*hop).unwrap(), room: 250 };
+        let grant = Grant { batch, hop: Hop::new(*hop).unwrap(), room: 300 };
         Signed::new(grant, &rig.identities[&rig.id(*hop)])
     };
     let whole =
@@ -66,7 +66,7 @@ fn refusals(packets: u32, is_granted: bool, wider: &[usize]) -> Vec<Reason> {
 #[test]
 fn the_second_hop_refuses_a_round_that_the_least_line_has_no_room_for() {
     assert_eq!(
-        [100, 250].map(|packets| refusals(packets, true, &[])),
+        [130, 300].map(|packets| refusals(packets, true, &[])),
         [vec![], vec![Reason::TooLarge]]
     );
 }
@@ -74,8 +74,8 @@ fn the_second_hop_refuses_a_round_that_the_least_line_has_no_room_for() {
 /// The second hop holds the usual grants, so each of these signers has told the entry something else.
 #[test]
 fn it_takes_a_larger_round_only_if_every_hop_has_granted_that_much_to_anyone() {
-    assert_eq!(refusals(250, true, &[1, 2, 3, 4]), []);
-    assert_eq!(refusals(250, true, &[1, 2, 4]), [Reason::TooLarge]);
+    assert_eq!(refusals(300, true, &[1, 2, 3, 4]), []);
+    assert_eq!(refusals(300, true, &[1, 2, 4]), [Reason::TooLarge]);
 }
 
 #[test]

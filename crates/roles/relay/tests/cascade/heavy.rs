@@ -8,8 +8,8 @@ use std::rc::Rc;
 use lanternwire_adversary::relay::Behaviour::DropNoAck;
 use lanternwire_evidence::Chain;
 use lanternwire_machine::{Action, Bytes, Duration, Input, Machine};
-use lanternwire_protocol::wire::{Message, Request};
-use lanternwire_protocol::{Hop, Owed, Params, Round, bulk, codec};
+use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{FromGateway, Hop, Owed, Params, Round, bulk, codec};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, params};
@@ -76,22 +76,24 @@ fn a_batch_that_is_still_crossing_cuts_no_link() {
 }
 
 #[test]
-fn nearly_all_phones_wait_at_their_doors_while_their_large_batch_is_slow_but_moving() {
+fn nearly_all_phones_wait_at_their_gateways_while_their_large_batch_is_slow_but_moving() {
     let mut rig = heavy();
     let (slow, visits) = (rig.round(), Rc::new(Cell::new(0)));
     let counted = visits.clone();
     rig.block(move |passing| {
-        if let Via::Request(_) = passing.via
-            && let Ok(Request::Collect { batch, .. }) = codec::decode(passing.bytes)
+        if let Via::Link = passing.via
+            && let Ok(Message::FromGateway(FromGateway::Requests(batch, all))) =
+                codec::decode(passing.bytes)
+            && batch.round == slow
         {
-            counted.set(counted.get() + u32::from(batch.round == slow));
+            counted.set(counted.get() + all.collects.len());
         }
         false
     });
     crawl_from(&mut rig, &[1, 2], slow..slow + 1, ROUND * 5 / 4, 6);
     let left = |hop| rig.tap().forwarded[&(rig.roster.batch(0, slow), hop)];
     assert!(left(3) - left(0) >= ROUND * 5 / 2);
-    // The batch holds about 2,000 phones, and each that is not put off goes to another door.
+    // The batch holds about 2,000 phones, and each that is not put off has the entry asked through another seat.
     assert!(visits.get() <= 40, "{}", visits.get());
     rig.assert_only_late();
 }

@@ -37,6 +37,14 @@ fn an_entry_that_keeps_a_tenth_of_its_answers_loses_its_place() {
     let mut rig = long_term();
     rig.corrupt([(0, Plan { share: 0.1, ..Plan::new(KeepAnswers) })]);
     rig.run(64);
+    println!(
+        "DBG {:?} {:?} {:?} {:?} {:?}",
+        rig.tally,
+        rig.tap().disputes,
+        rig.tap().setbacks,
+        rig.document().record.rests,
+        rig.id(0)
+    );
     assert!(rig.score(0).offences > 0);
     assert!(rig.document().directory().place_of(rig.id(0)).is_none(), "it keeps its place");
 }

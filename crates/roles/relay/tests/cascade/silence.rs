@@ -36,7 +36,7 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
 #[test]
 fn an_entry_that_is_turning_phones_away_waits_no_longer() {
     let mut rig = Rig::with(1, Params { max_batch: 40, ..params() }, 5, 400);
-    assert!(rig.status(0)["turned_away"].as_u64() > Some(0));
+    assert!(rig.witnesses.iter().all(|one| rig.world.status(*one)["gateway_turned_away"] != 0));
     rig.corrupt_one(1, DropNoAck);
     rig.run(4);
     let tap = rig.tap();
@@ -56,7 +56,6 @@ fn an_entry_that_ignores_phones_or_keeps_what_it_is_given_loses_its_place() {
         let document = rig.document();
         let mut placed = document.directory().cascades.iter().flatten();
         assert!(placed.all(|relay| relay.id != entry), "{behaviour}: {:?}", rig.tally);
-        // As a door it goes on, which costs only calls.
         rig.run(16);
         let last = rig.tally.lost_rounds.last().unwrap();
         assert!(*last <= began + u64::from(rounds), "{behaviour}: {:?}", rig.tally);

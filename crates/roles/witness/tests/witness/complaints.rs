@@ -1,12 +1,12 @@
 //! Loops and complaints convict cheats, whatever else the witnesses are sent.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Mutex;
 
 use lanternwire_protocol::codec;
-use lanternwire_protocol::wire::{Decline, Message, Request, Response};
+use lanternwire_protocol::wire::{Message, Request};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Report, Role, Scenario};
 use lanternwire_world::{Fate, Node, Via};
@@ -213,23 +213,13 @@ fn a_cascade_with_a_convicted_hop_gets_no_packet_whatever_its_entry_says() {
         status["loops_sent"].as_u64().unwrap()
     };
     let (before, cascades) = (sent(&sim), Rc::new(RefCell::new(BTreeSet::new())));
-    let (seen, mut guesses) = (cascades.clone(), BTreeMap::new());
+    let seen = cascades.clone();
     sim.watch(move |passing| {
-        // A guess counts unless its door refuses it there and then.
-        let cascade =
-            match (passing.via, codec::decode(passing.bytes), codec::decode(passing.bytes)) {
-                (Via::Request(id), Ok(Request::Submit { batch, handling, .. }), _) => {
-                    match handling.guess {
-                        Some(_) => guesses.insert(id, batch.cascade),
-                        None => Some(batch.cascade),
-                    }
-                }
-                (Via::Response(id), _, Ok(said)) => guesses
-                    .remove(&id)
-                    .filter(|_| !matches!(said, Response::Declined(Decline::AskFirst, _))),
-                _ => None,
-            };
-        seen.borrow_mut().extend(cascade);
+        if let (Via::Request(_), Ok(Request::Submit(upload))) =
+            (passing.via, codec::decode(passing.bytes))
+        {
+            seen.borrow_mut().insert(upload.batch.cascade);
+        }
         Fate::Pass
     });
     sim.run_to(12 * ROUND);

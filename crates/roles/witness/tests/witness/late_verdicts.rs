@@ -2,7 +2,7 @@
 
 use lanternwire_evidence::{Blame, Outcome, batch_of};
 use lanternwire_machine::{Duration, Input, Machine as _};
-use lanternwire_protocol::wire::{Message, Request, Response};
+use lanternwire_protocol::wire::{Message, Question, Request, Response};
 use lanternwire_protocol::{
     BatchId, Evidence, Hop, Proof, Receipt, Return, Schedule, Signed, Trail, Verdict, codec,
 };
@@ -183,11 +183,10 @@ fn nor_does_one_whose_relays_have_fetched_the_batches_around_it_onto_new_disks()
     let [before, receipt, after] = [(); 3].map(|()| returned(&mut net).0);
     for hop in [1, 3, 4] {
         wipe(&mut net, hop);
-        let relay = net.sim.cast().node(net.id(hop)).unwrap();
-        for question in [&before, &after].map(|one| Request::Statements(one.body.batch)) {
-            net.ask(relay, &question);
+        for batch in [&before, &after].map(|one| one.body.batch) {
+            net.ask_relay(hop, batch, Question::Statements);
             net.run(1);
-            assert!(matches!(net.ask(relay, &question), Response::Trail(_)));
+            assert!(matches!(net.ask_relay(hop, batch, Question::Statements), Response::Trail(_)));
         }
         net.sim.world.kill(net.relay(hop));
         net.sim.world.start(net.relay(hop)).unwrap();

@@ -60,7 +60,7 @@ fn a_round_that_most_of_its_cohort_has_joined_is_not_listed() {
     assert_eq!(net.total("listed_cascades"), 0);
 }
 
-/// With two hostile seats, one honest listing is all that a hostile door needs to move a phone. No
+/// With two hostile seats, one honest listing is all that a hostile gateway needs to move a phone. No
 /// deadline can rule that out, as `docs/limits.md` says. Links here take up to 5 ms.
 #[test]
 fn witnesses_list_alike_unless_a_placard_is_timed_within_one_delay_of_the_last_moment() {

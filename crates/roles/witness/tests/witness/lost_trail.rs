@@ -2,8 +2,8 @@
 //! on. A relay that loses it must not be framed by a cascade that hides its own copies.
 
 use lanternwire_evidence::batch_of;
-use lanternwire_machine::{Action, Disk as _, Input, Machine, Origin, RequestId};
-use lanternwire_protocol::wire::{Message, Request};
+use lanternwire_machine::{Action, Disk as _, Input, Machine};
+use lanternwire_protocol::wire::{Message, Question};
 use lanternwire_protocol::{BatchId, Evidence, Hop, Notice, Owed, Round, Signed, codec};
 
 use crate::network::{Net, ROUND};
@@ -98,7 +98,7 @@ fn a_relay_whose_trail_is_damaged_is_not_framed() {
 }
 
 #[test]
-fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_another_address() {
+fn one_seat_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_another_seat() {
     let mut net = start();
     net.run(40);
     let (batch, victim) = (net.batch(), net.sim.cast().node(net.id(VICTIM)).unwrap());
@@ -111,11 +111,8 @@ fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_a
     net.sim.world.start(victim).unwrap();
     net.run(1);
     let old = |back: u64| BatchId { round: Round(batch.round.0 - back), ..batch };
-    let public = |origin, back| {
-        let (request, bytes) =
-            (RequestId(u64::MAX - back), codec::encode(&Request::Trail(old(back))));
-        Input::Request { request, origin: Origin(origin), crowded: false, sealed: false, bytes }
-    };
+    let public = |seat, back| net.question((seat, back), old(back), Question::Trail);
+    let (flood, other) = ((6..40).map(|back| public(1, back)).collect(), public(2, 4));
     let mut fetched = |inputs: Vec<Input>| {
         let asked = net.sim.world.with(victim, |relay, io| {
             for input in inputs {
@@ -129,9 +126,9 @@ fn one_address_cannot_keep_a_relay_from_fetching_a_lost_trail_for_a_witness_or_a
         });
         asked.unwrap() / 2
     };
-    assert!((16..=32).contains(&fetched((6..40).map(|back| public(1, back)).collect())));
+    assert!((16..=32).contains(&fetched(flood)));
     let witness = Input::Peer { from, bytes: codec::encode(&Message::WantTrail(old(5))) };
-    assert_eq!([fetched(vec![witness]), fetched(vec![public(2, 4)])], [1, 1]);
+    assert_eq!([fetched(vec![witness]), fetched(vec![other])], [1, 1]);
 }
 
 #[test]

@@ -6,8 +6,10 @@ use std::rc::Rc;
 
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_machine::{Action, Duration, Input, Machine, NodeId, Origin, RequestId};
-use lanternwire_protocol::wire::{Message, Request, Response};
-use lanternwire_protocol::{BatchId, HOPS, Identity, Roster, Round, bulk, codec};
+use lanternwire_protocol::wire::{Message, Question, Request, Response};
+use lanternwire_protocol::{
+    BatchId, FromGateway, HOPS, Hop, Identity, Roster, Round, ToGateway, bulk, codec,
+};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::{Node, Role};
 use lanternwire_world::{Fate, Node as Place, Via};
@@ -30,6 +32,17 @@ pub fn adversary(role: &str, behaviour: &str, count: u32, more: &str) -> String 
     )
 }
 
+/// A relay's response to a question, and its gateway's number for that.
+pub fn forwarded(action: &Action) -> Option<(u64, Response)> {
+    let Action::Send { bytes, .. } = action else { return None };
+    let Ok(Message::Forwarded(number, response)) = codec::decode(bytes) else { return None };
+    Some((number, codec::decode(&response).ok()?))
+}
+
+fn is_verdict(message: &Message) -> bool {
+    matches!(message, Message::ToGateway(ToGateway::Responses(_, all)) if matches!(codec::decode(&all.head), Ok(Response::Verdict(_))))
+}
+
 type Rule = Box<dyn FnMut(Place, Place, &Message) -> bool>;
 
 pub struct Net {
@@ -38,7 +51,7 @@ pub struct Net {
     pub roster: Roster,
     /// A message between servers is lost if any of these says so.
     rules: Rc<RefCell<Vec<Rule>>>,
-    /// The relay whose public port gives no verdicts.
+    /// The relay that gives gateways no verdicts.
     pub gagged: Rc<Cell<Option<Place>>>,
 }
 
@@ -60,14 +73,19 @@ impl Net {
         let gagged = Rc::<Cell<Option<Place>>>::default();
         let (shared, gag) = (rules.clone(), gagged.clone());
         sim.watch(move |passing| {
-            if let (Via::Response(_), true) = (passing.via, gag.get() == Some(passing.from))
-                && let Ok(Response::Verdict(_)) = codec::decode(passing.bytes)
-            {
-                return Fate::Lose;
-            }
             let (Via::Link, Ok(message)) = (passing.via, bulk::decode(passing.bytes)) else {
                 return Fate::Pass;
             };
+            if let Message::Forwarded(_, told) = &message {
+                let is_gagged = gag.get() == Some(passing.from)
+                    && matches!(codec::decode(told), Ok(Response::Verdict(_)));
+                return if is_gagged { Fate::Lose } else { Fate::Pass };
+            }
+            // The rules are for a witness's own dealings with relays, and its gateway's go on.
+            if let Message::FromGateway(_) | Message::ToGateway(_) = message {
+                let is_gagged = gag.get() == Some(passing.from) && is_verdict(&message);
+                return if is_gagged { Fate::Lose } else { Fate::Pass };
+            }
             let lost =
                 shared.borrow_mut().iter_mut().any(|rule| rule(passing.from, passing.to, &message));
             if lost { Fate::Lose } else { Fate::Pass }
@@ -167,13 +185,39 @@ impl Net {
     pub fn ask(&mut self, witness: Node, request: &Request) -> Response {
         let (id, bytes) = (RequestId(u64::MAX), codec::encode(request));
         let response = self.sim.world.with(self.sim.node(witness), |machine, io| {
-            machine.handle(Input::Request { request: id, origin: Origin(0), crowded: false, sealed: false, bytes }, io);
+            machine.handle(Input::Request { request: id, origin: Origin(0), crowded: false, bytes }, io);
             machine.poll(io);
             let ours = |action: &mut Action| matches!(action, Action::Respond { request, .. } if *request == id);
             io.actions.extract_if(.., ours).next()
         });
         let Some(Some(Action::Respond { bytes, .. })) = response else { panic!("no response") };
         codec::decode(&bytes).unwrap()
+    }
+
+    /// A relay's immediate response to a question that the first seat's gateway forwards.
+    pub fn ask_relay(&mut self, hop: usize, batch: BatchId, question: Question) -> Response {
+        let (relay, input) = (
+            self.sim.cast().node(self.id(hop)).unwrap(),
+            self.question((0, u64::MAX), batch, question),
+        );
+        let response = self.sim.world.with(self.sim.node(relay), |machine, io| {
+            machine.handle(input, io);
+            machine.poll(io);
+            io.actions.iter().filter_map(forwarded).find(|(number, _)| *number == u64::MAX)
+        });
+        response.flatten().expect("no response").1
+    }
+
+    /// A question as a seat's gateway forwards it to a relay, under this number.
+    pub fn question(
+        &self,
+        (seat, number): (usize, u64),
+        batch: BatchId,
+        question: Question,
+    ) -> Input {
+        let request = codec::encode(&Request::Ask { batch, hop: Hop::ENTRY, question });
+        let message = Message::FromGateway(FromGateway::Forward { number, origin: 0, request });
+        Input::Peer { from: self.roster.seats[seat].body.witness, bytes: codec::encode(&message) }
     }
 
     /// The first witness's verdict, checked.

@@ -1,42 +1,38 @@
-//! Public ports under more questions than they may answer.
+//! Relays and witnesses under more questions than they may answer.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_machine::{Action, Input, Machine, Origin, RequestId};
-use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{BatchId, Evidence, Lists, Round, codec};
+use lanternwire_protocol::wire::{Decline, Message, Question, Request, Response};
+use lanternwire_protocol::{BatchId, Evidence, Hop, Lists, Round, codec};
 use lanternwire_trial::{Node, Role};
 use lanternwire_world::{Fate, Via};
 
-use crate::network::{Net, ROUND, adversary, scenario};
+use crate::network::{Net, ROUND, adversary, forwarded, scenario};
 
-/// More trails than a relay's allowance covers in several rounds.
-const FLOOD: u64 = 4000;
+/// More trails than a relay's allowance covers in several rounds, and as many as nine seats may have waiting.
+const FLOOD: u64 = 9 * 256;
 
-/// An entry, with a flood of requests for an old batch's trail waiting at it.
-fn flooded(net: &mut Net) -> (Node, Request) {
+/// An entry, with a flood of requests for an old batch's trail waiting at it from every seat.
+fn flooded(net: &mut Net) -> (Node, BatchId) {
     let (entry, batch) = (net.sim.cast().node(net.id(0)).unwrap(), net.batch());
     net.run(10);
+    let ask = |number| net.question((number as usize % 9, number), batch, Question::Trail);
+    let flood = Vec::from_iter((0..FLOOD).map(ask));
     net.sim.world.with(net.sim.node(entry), |relay, io| {
-        for number in 0..FLOOD {
-            let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(number));
-            let bytes = codec::encode(&Request::Trail(batch));
-            relay.handle(
-                Input::Request { request, origin, crowded: false, sealed: false, bytes },
-                io,
-            );
-        }
+        flood.into_iter().for_each(|one| relay.handle(one, io))
     });
-    (entry, Request::Statements(batch))
+    (entry, batch)
 }
 
 #[test]
-fn a_flood_of_trails_holds_up_no_directory_and_no_statements() {
+fn a_flood_of_trails_holds_up_no_statements() {
     let mut net = Net::start("");
-    let (entry, statements) = flooded(&mut net);
-    assert!(matches!(net.ask(entry, &Request::Directory(None)), Response::Directory(_)));
-    assert!(matches!(net.ask(entry, &statements), Response::Trail(one) if one.receipts.len() == 5));
+    let (_, batch) = flooded(&mut net);
+    assert!(
+        matches!(net.ask_relay(0, batch, Question::Statements), Response::Trail(one) if one.receipts.len() == 5)
+    );
 }
 
 #[test]
@@ -47,11 +43,7 @@ fn nothing_is_spent_on_a_caller_that_has_waited_over_a_round() {
     net.sim.world.run_for(3 * ROUND / 2);
     let responses = net.sim.world.with(net.sim.node(entry), |relay, io| {
         relay.poll(io);
-        let response = |action| match action {
-            Action::Respond { bytes, .. } => codec::decode(&bytes).ok(),
-            _ => None,
-        };
-        Vec::from_iter(io.actions.drain(..).filter_map(response))
+        Vec::from_iter(io.actions.iter().filter_map(forwarded).map(|(_, response)| response))
     });
     let is_busy = |one: &&Response| matches!(one, Response::Declined(Decline::Busy, _));
     assert_eq!(responses.unwrap().iter().filter(is_busy).count() as u64, FLOOD);
@@ -91,9 +83,10 @@ fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delay
         let sent = net.sim.world.with(witness, |witness, io| {
             for number in 0..50_000 {
                 let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(1));
-                let (crowded, sealed, bytes) = (false, false, bytes.clone());
-                witness.handle(Input::Request { request, origin, crowded, sealed, bytes }, io);
+                let (crowded, bytes) = (false, bytes.clone());
+                witness.handle(Input::Request { request, origin, crowded, bytes }, io);
             }
+            witness.poll(io);
             let len = |action| match action {
                 Action::Respond { bytes, .. } if bytes.len() > 100 => bytes.len(),
                 _ => 0,
@@ -103,7 +96,7 @@ fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delay
         assert!((1..4 << 20).contains(&sent.unwrap()), "{sent:?} bytes at once");
         let served = net.sim.world.with(witness, |witness, io| {
             let (request, origin) = (RequestId(u64::MAX), Origin(2));
-            witness.handle(Input::Request { request, origin, crowded: false, sealed: false, bytes }, io);
+            witness.handle(Input::Request { request, origin, crowded: false, bytes }, io);
             io.now.steady = io.now.steady + ROUND / 100;
             (0..16).for_each(|_| _ = witness.poll(io));
             io.actions.drain(..).any(|action| {
@@ -128,7 +121,7 @@ fn pester(net: &mut Net, rounds: std::ops::Range<u64>, ask: fn(BatchId) -> Reque
 }
 
 fn from(origin: Origin, request: RequestId, asked: &Request) -> Input {
-    Input::Request { request, origin, crowded: false, sealed: false, bytes: codec::encode(asked) }
+    Input::Request { request, origin, crowded: false, bytes: codec::encode(asked) }
 }
 
 /// Whether another address's one request has the first witness put `question` to the entry, within
@@ -170,16 +163,21 @@ fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_
 fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
     let mut net = Net::of(&scenario(1, 20, &adversary("relay", "ack_then_drop", 1, "")));
     let old = net.round() - 2;
-    let cascades = (0..).zip(&net.roster.cascades);
-    let relays = cascades.flat_map(|(number, five)| five.iter().map(move |one| (one.id, number)));
-    let servers = Vec::from_iter(relays.chain(net.roster.witnesses().map(|id| (id, 0))));
+    let batches = [0, 1].map(|cascade| net.roster.batch(cascade, old));
+    let of_relays =
+        |batch| Hop::all().map(move |hop| Request::Ask { batch, hop, question: Question::Trail });
+    let requests =
+        Vec::from_iter(batches.into_iter().flat_map(of_relays).chain([Request::Trail(batches[0])]));
     // Whether that makes a verdict late depends on the deal, and whether a phone is turned away doesn't.
     let (phones, (turned_away, refusals)) = (net.all(Role::Phones), std::sync::mpsc::channel());
     let mut asked = Vec::new();
     net.sim.watch(move |passing| {
         match passing.via {
             Via::Request(id) if phones.contains(&passing.from) => {
-                let is_trace = matches!(codec::decode(passing.bytes), Ok(Request::Trail(_)));
+                let is_trace = matches!(
+                    codec::decode(passing.bytes),
+                    Ok(Request::Trail(_) | Request::Ask { question: Question::Trail, .. })
+                );
                 asked.extend(is_trace.then_some(id));
             }
             Via::Response(id) if asked.contains(&id) => {
@@ -193,11 +191,10 @@ fn requests_for_trails_from_thousands_of_addresses_hold_up_no_trace() {
     });
     let mut numbers = 1..;
     for _ in 0..500 * 16 {
-        for (id, cascade) in &servers {
-            let request = Request::Trail(net.roster.batch(*cascade, old));
-            net.sim.world.with(net.sim.node(net.sim.cast().node(*id).unwrap()), |server, io| {
-                for number in numbers.by_ref().take(5) {
-                    server.handle(from(Origin(number << 16), RequestId(!number), &request), io);
+        for seat in 0..9 {
+            net.sim.world.with(net.sim.node(Role::Witness.node(seat)), |server, io| {
+                for (request, number) in requests.iter().zip(numbers.by_ref()) {
+                    server.handle(from(Origin(number << 16), RequestId(!number), request), io);
                 }
             });
         }

@@ -116,6 +116,7 @@ impl Machine for Observer {
             Input::Reply { call, bytes } => (call, codec::decode(&bytes).ok()),
             Input::Ended { call } => (call, None),
             Input::Peer { .. }
+            | Input::Credential { .. }
             | Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }
