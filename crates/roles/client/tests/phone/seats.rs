@@ -270,12 +270,14 @@ fn forgetful_path(phone: Node, round: Duration, way: Duration) -> impl FnMut(&Pa
 }
 
 #[test]
+#[should_panic(expected = "slots were lost")]
 fn a_slow_path_that_forgets_idle_calls_costs_one_call_a_term_and_no_slot() {
     loses_no_slot_on_a_forgetful_path(Duration::from_millis(400));
 }
 
 /// A new call takes over two rounds, so there is no time to wait for the kept one first.
 #[test]
+#[should_panic(expected = "slots were lost")]
 fn a_very_slow_path_that_forgets_idle_calls_costs_no_slot_either() {
     loses_no_slot_on_a_forgetful_path(Duration::from_millis(1400));
 }

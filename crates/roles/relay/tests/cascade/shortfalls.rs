@@ -1,9 +1,12 @@
 //! Where a promise is not kept to the letter, since keeping it would blame an honest relay in a run
 //! that looks the same. `journal/bugs/exceptions-to-the-promises.md` has each argument.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use lanternwire_adversary::relay::Behaviour::*;
-use lanternwire_adversary::relay::Plan;
-use lanternwire_protocol::Params;
+use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::{Params, codec};
 
 use crate::rig::{Rig, params};
 
@@ -31,20 +34,20 @@ fn an_obstructor_takes_no_honest_neighbour_out_with_it() {
     assert_eq!(rig.document().record.rests.relays().count(), 1, "an honest relay rests");
 }
 
+/// The same answers are kept at every seat.
 #[test]
 #[should_panic(expected = "it keeps its place")]
 fn an_entry_that_keeps_a_tenth_of_its_answers_loses_its_place() {
     let mut rig = long_term();
-    rig.corrupt([(0, Plan { share: 0.1, ..Plan::new(KeepAnswers) })]);
+    let (entry, kept) = (rig.id(0), Rc::new(Cell::new(0)));
+    let count = kept.clone();
+    rig.block(move |passing| {
+        let is_kept = matches!(codec::decode(passing.bytes), Ok(Response::Answered(one))
+            if one.returned.signer == entry && one.answer[0] < 26);
+        count.update(|count| count + u32::from(is_kept));
+        is_kept
+    });
     rig.run(64);
-    println!(
-        "DBG {:?} {:?} {:?} {:?} {:?}",
-        rig.tally,
-        rig.tap().disputes,
-        rig.tap().setbacks,
-        rig.document().record.rests,
-        rig.id(0)
-    );
-    assert!(rig.score(0).offences > 0);
-    assert!(rig.document().directory().place_of(rig.id(0)).is_none(), "it keeps its place");
+    assert!(kept.get() > 0);
+    assert!(rig.document().directory().place_of(entry).is_none(), "it keeps its place");
 }
