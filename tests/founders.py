@@ -95,7 +95,7 @@ class Coalition:
     def invite(self, operator: str) -> str:
         self.step(f"invite --home seat1/authority --operator {operator} --out {operator}.ticket")
         self.endorse(f"{operator}.ticket", 3)
-        at = f"--address {self.address()} --public-port {self.port()}"
+        at = f"--address {self.address()}"
         return f"init {operator}.ticket {at} --home {operator}"
 
     def propose(self, file: str, options: str, *words: str) -> str:

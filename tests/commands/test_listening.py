@@ -1,10 +1,11 @@
-"""Where a relay listens, and what it and `doctor` say of its machine.
+"""Where a server listens, and what it and `doctor` say of its machine.
 
 Each runs in a network namespace that holds nothing else.
 """
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -17,10 +18,17 @@ from support import PROGRAM, ROOT, until
 ALONE = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
 
 
-def make_relay(demo: dict[str, str], home: Path, address: str, *options: str) -> None:
+def make_relay(demo: dict[str, str], home: Path, address: str) -> None:
     key = Path(demo["genesis"]).parent / "relay-0/identity.key"
-    init = ["init", demo["genesis"], "--restore", str(key), "--address", address, *options]
+    init = ["init", demo["genesis"], "--restore", str(key), "--address", address]
     subprocess.run([PROGRAM, *init, "--home", home], check=True)
+
+
+def make_witness(demo: dict[str, str], home: Path, public: str) -> None:
+    for name in ("genesis.bin", "identity.key"):
+        shutil.copy(Path(demo["folder"], "witness-0", name), home)
+    settings = f'role = "witness"\nlisten = "127.0.0.1:7400"\nlisten_public = "{public}"\n'
+    (home / "node.toml").write_text(settings)
 
 
 def as_the_service() -> list[str]:
@@ -40,13 +48,13 @@ def as_the_service() -> list[str]:
 
 @contextmanager
 def running(home: Path) -> Iterator[int]:
-    with subprocess.Popen([*ALONE, *as_the_service(), PROGRAM, "run", "--home", home]) as relay:
+    with subprocess.Popen([*ALONE, *as_the_service(), PROGRAM, "run", "--home", home]) as server:
         try:
-            until(lambda: (home / "run.json").exists() or relay.poll() is not None)
-            assert relay.poll() is None, "the relay didn't start"
-            yield relay.pid
+            until(lambda: (home / "run.json").exists() or server.poll() is not None)
+            assert server.poll() is None, "the server didn't start"
+            yield server.pid
         finally:
-            relay.kill()
+            server.kill()
 
 
 def beside(pid: int) -> list[str]:
@@ -65,17 +73,17 @@ def connects(pid: int, host: str, port: int) -> bool:
     return subprocess.run([*beside(pid), *call], check=False).returncode == 0
 
 
-def test_a_relay_with_a_name_is_reached_in_both_families(
+def test_a_relay_with_a_name_is_reached_in_both_families_at_one_port(
     demo: dict[str, str], tmp_path: Path
 ) -> None:
     make_relay(demo, tmp_path, "localhost:7400")
     with running(tmp_path) as pid:
         for host in ("::1", "127.0.0.1"):
-            assert connects(pid, host, 7400) and connects(pid, host, 7401), host
+            assert connects(pid, host, 7400) and not connects(pid, host, 7401), host
 
 
 def test_the_packaged_service_may_take_port_443(demo: dict[str, str], tmp_path: Path) -> None:
-    make_relay(demo, tmp_path, "127.0.0.1:7400", "--public-port", "443")
+    make_witness(demo, tmp_path, "127.0.0.1:443")
     with running(tmp_path) as pid:
         assert connects(pid, "127.0.0.1", 443)
 
@@ -102,7 +110,7 @@ def test_with_the_packaged_settings_the_kernel_keeps_no_callers_address_and_doct
     def take_the_settings() -> None:
         subprocess.run([*beside(pid), "sysctl", "-qp", ROOT / "packaging/sysctl.conf"], check=True)
 
-    make_relay(demo, tmp_path, "192.0.2.1:7400")
+    make_witness(demo, tmp_path, "0.0.0.0:7401")
     with running(tmp_path) as pid:
         assert kept_after_a_call()
         result, detail = doctor(pid, tmp_path, "addresses")

@@ -2,15 +2,25 @@
 
 import select
 import socket
+import struct
+from collections.abc import Iterator
 
 import pytest
 
 from proxies import proxy
 from terminal import Phone
 
-# A call's first upload takes about 2,900 bytes with its seal, and a later one 1,900. Any other
-# request is far shorter.
-UPLOAD, PACKET = 2000, 2000
+# A TLS record's header: its kind, its version and its length.
+RECORD, HANDSHAKE, SEALED = struct.Struct(">BHH"), 22, 23
+# Any other request is far shorter.
+PACKET = 1500
+
+
+def records(sent: bytes) -> Iterator[tuple[int, int]]:
+    while len(sent) >= RECORD.size:
+        kind, _, length = RECORD.unpack_from(sent)
+        yield kind, length
+        sent = sent[RECORD.size + length :]
 
 
 @pytest.fixture
@@ -21,7 +31,7 @@ def phone(demo, tmp_path):
 @pytest.mark.parametrize(
     ("variable", "scheme"), [("ALL_PROXY", "socks5h"), ("https_proxy", "http")]
 )
-def test_a_tip_is_stored_through_a_proxy_that_sees_no_constant_bytes(
+def test_a_tip_is_stored_through_a_proxy_that_sees_only_tls(
     demo, phone, monkeypatch, variable, scheme
 ):
     with proxy() as server:
@@ -29,8 +39,9 @@ def test_a_tip_is_stored_through_a_proxy_that_sees_no_constant_bytes(
         monkeypatch.setenv("NO_PROXY", "*")
         assert phone.json("send", "--to", demo["newsroom"], "Hi")["state"] == "stored"
     calls = [bytes(sent) for sent in server.recordings if sent]
-    assert sum(len(range(UPLOAD, len(sent), PACKET)) for sent in calls) >= 2
-    assert all(len({sent[at] for sent in calls}) > 1 for at in range(36))
+    uploads = [n for sent in calls for kind, n in records(sent) if kind == SEALED and n > PACKET]
+    assert len(uploads) >= 2
+    assert all(sent[0] == HANDSHAKE and b"lanternwire" not in sent for sent in calls)
 
 
 @pytest.mark.parametrize(
