@@ -111,17 +111,17 @@ def test_the_token_matches():
     assert SENT.token == JOURNEY["token"]
 
 
-DOORS, SAMPLES = load("doors"), load("wire")["samples"]
+LANES, SAMPLES = load("lanes"), load("wire")["samples"]
 
 
-@pytest.mark.parametrize("case", DOORS["batches"])
+@pytest.mark.parametrize("case", LANES["batches"])
 def test_a_batchs_part_shares_its_cascades_number(case):
     batch, audits = BatchId(**case["batch"]), formats.BATCH(formats.Reader(case["bytes"]))
     assert encode(batch) == case["bytes"] and decode(case["bytes"], BatchId) == batch
     assert (audits.cascade, audits.part) == (batch.cascade, batch.part)
 
 
-@pytest.mark.parametrize("case", DOORS["orders"])
+@pytest.mark.parametrize("case", LANES["orders"])
 def test_each_group_has_its_order_of_cascades(case):
     params = SimpleNamespace(lanes=case["lanes"], slot_rounds=case["slot_rounds"])
     directory: Any = SimpleNamespace(seed=case["seed"], params=params)
@@ -156,7 +156,7 @@ def test_each_request_has_the_path_of_its_vector():
     assert {root + one.path for one in gets} <= paths.keys()
 
 
-@pytest.mark.parametrize("case", DOORS["offers"])
+@pytest.mark.parametrize("case", LANES["offers"])
 def test_an_offer_fixes_each_groups_part(case):
     offer = decode(case["bytes"], Offer)
     assert [offer.part(group) for group in range(6)] == case["part_by_group"]

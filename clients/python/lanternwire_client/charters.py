@@ -7,7 +7,7 @@ from .codec import U8, U16, U32, U64, Bytes32, Signature, digest, encode, requir
 from .packet import FOURTH, SECOND
 from .signed import verifies
 
-FIRST_VERSION, SIGNED_TIME, NEWEST_VERSION = 1, 3, 3
+FIRST_VERSION, NEWEST_VERSION = 1, 3
 DAY_MS = 86_400_000
 LIFE_MS, GRACE_MS = 730 * DAY_MS, 90 * DAY_MS
 FIXED = "round_ms room_in room_out max_batch max_in_flight key_rounds list_rounds keep_rounds"
