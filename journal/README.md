@@ -139,3 +139,4 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [The audit](audit.md)
 - [A review of the code against what it relies on](review.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
+- [Making CI quick](quick-ci.md)

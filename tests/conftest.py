@@ -14,8 +14,9 @@ import pytest
 from newsroom import Newsroom
 from support import PROGRAM
 
-LONGEST_FIRST = ["coalition/", "acts/", "browser/"]
-RUN = 8
+LONGEST_FIRST = ["coalition/", "acts/", "browser/", "bindings/", "commands/"]
+# The most tests of one file that go to a worker together, in the folders whose tests are slow.
+RUNS = {"acts": 5, "browser": 12}
 
 
 def pytest_xdist_auto_num_workers() -> int:
@@ -36,12 +37,12 @@ def place(test: pytest.Function) -> int:
 def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
     """Tests go out singly, but those of a file that share a network go to one worker, in order.
 
-    A browser's tests take ten seconds each, so they go in runs of a few. None may need another.
+    A slow file is cut into runs, each with a network of its own. So no test may need another.
     """
     items.sort(key=place)
     counts = Counter[Path]()
     for test in filter(shares_a_fixture, items):
-        run = counts[test.path] // RUN if test.path.parent.name == "browser" else 0
+        run = counts[test.path] // RUNS.get(test.path.parent.name, len(items))
         counts[test.path] += 1
         test.add_marker(pytest.mark.xdist_group(f"{test.path} {run}"))
 
