@@ -11,7 +11,7 @@ use lanternwire_protocol::{Address, Endpoint};
 use lanternwire_trial::{Node, Plan, Role};
 use rand::Rng as _;
 
-use crate::wires;
+use crate::wires::{self, Wiring};
 
 /// Ports stay below this, and so clear of the ones that the kernel gives to outgoing connections:
 /// a node that was killed always finds its own still free.
@@ -45,6 +45,12 @@ pub struct Args {
     /// The hosts that take authorities, mailboxes and desks [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     other_hosts: Option<Indexes>,
+    /// The hosts in one of the scenario's regions, such as europe=0-30. Give it for each region
+    #[arg(long, requires = "hosts", value_name = "NAME=INDEXES")]
+    region_hosts: Vec<Named>,
+    /// The hosts of one of the scenario's providers. They take its nodes, and no others
+    #[arg(long, requires = "hosts", value_name = "NAME=INDEXES")]
+    provider_hosts: Vec<Named>,
     /// The run takes this port and two more for each server
     #[arg(long, requires = "hosts", default_value_t = FIRST_PORT, value_name = "PORT")]
     first_port: u16,
@@ -63,6 +69,12 @@ struct Host {
 
 #[derive(Clone)]
 pub struct Indexes(pub Vec<usize>);
+
+#[derive(Clone)]
+struct Named {
+    name: String,
+    hosts: Indexes,
+}
 
 #[derive(Clone)]
 pub struct OutsideFault {
@@ -93,14 +105,19 @@ impl Args {
         if self.hosts.is_empty() {
             return self.on_loopback(plan).map(|(layout, hub)| (layout, Some(hub)));
         }
-        ensure!(
-            plan.scenario.limits.is_none(),
-            "[limits] makes lines within one machine, and across machines the real ones count; \
-             take [limits] out of the scenario, or leave out --hosts"
-        );
+        let regions = Vec::from_iter(plan.scenario.regions.iter().map(|one| &one.name));
+        let providers = Vec::from_iter(plan.scenario.providers.iter().map(|one| &one.name));
+        for (what, known, given) in
+            [("region", regions, &self.region_hosts), ("provider", providers, &self.provider_hosts)]
+        {
+            if let Some(Named { name, .. }) = given.iter().find(|one| !known.contains(&&one.name)) {
+                bail!("--{what}-hosts names {name}, and the scenario has no such {what}");
+            }
+        }
         let lists = [&self.relay_hosts, &self.phone_hosts, &self.witness_hosts, &self.other_hosts];
         let faulted = self.outside_faults.iter().map(|fault| &fault.hosts);
-        let lists = lists.into_iter().flatten().chain(faulted);
+        let named = self.region_hosts.iter().chain(&self.provider_hosts).map(|one| &one.hosts);
+        let lists = lists.into_iter().flatten().chain(faulted).chain(named);
         let highest = lists.flat_map(|list| &list.0).fold(self.index(), |most, one| most.max(*one));
         let count = self.hosts.len();
         ensure!(highest < count, "there is no host {highest}: --hosts lists {count}, from 0 on");
@@ -125,6 +142,17 @@ impl Args {
             }
         }
         Err(last.expect("it tried")).context("found no free run of loopback ports")
+    }
+
+    /// Whether a host is in a region and of a provider. The lab brings on a provider's faults itself,
+    /// so one with no hosts of its own shares the others'.
+    fn suits(&self, host: usize, region: Option<&String>, provider: Option<&String>) -> bool {
+        let has_host = |one: &&Named| one.hosts.0.contains(&host);
+        let is_in =
+            |name: &String| self.region_hosts.iter().filter(has_host).any(|one| one.name == *name);
+        let provider = provider.filter(|it| self.provider_hosts.iter().any(|one| one.name == **it));
+        (self.hosts.is_empty() || region.is_none_or(is_in))
+            && self.provider_hosts.iter().find(has_host).map(|one| &one.name) == provider
     }
 
     /// Gives each node to the least loaded host that may take it.
@@ -152,10 +180,21 @@ impl Args {
                 let share = (loads[**host] + 1) * 1_000_000 / u64::from(hosts[**host].cores);
                 (previous.contains(*host), share)
             };
+            let region = plan.region(node).map(|place| &plan.scenario.regions[place].name);
+            let provider = plan.provider(node).map(|provider| &provider.name);
+            let suiting = allowed.as_ref().unwrap_or(&all).0.iter();
+            let suiting = suiting.filter(|host| self.suits(**host, region, provider));
             let host = match node.role {
                 Role::Observer => 0,
                 Role::Witness if allowed.is_none() => places[&Role::Authority.node(node.index)].0,
-                _ => *allowed.as_ref().unwrap_or(&all).0.iter().min_by_key(load).unwrap_or(&0),
+                _ => *suiting.min_by_key(load).with_context(|| {
+                    let [region, provider] =
+                        [region, provider].map(|it| it.map_or("none", |it| it));
+                    format!(
+                        "no host may take {node}, whose region is {region} and whose provider is \
+                         {provider}; see --region-hosts and --provider-hosts"
+                    )
+                })?,
             };
             previous.push(host);
             loads[host] += 1;
@@ -233,6 +272,18 @@ impl Layout {
         blocks.into_iter().map(range).collect()
     }
 
+    /// The tunnel between the hosts' wires has the hub's port, in UDP.
+    pub fn wiring(&self, own_host: usize) -> Result<Wiring> {
+        let find = |name: &String| {
+            let found = (name.as_str(), self.first_port).to_socket_addrs().ok();
+            let found = found.and_then(|mut all| all.find(SocketAddr::is_ipv4));
+            found.with_context(|| format!("can't find an IPv4 address for {name}"))
+        };
+        let hosts = self.hosts.iter().filter(|_| self.hosts.len() > 1).map(find);
+        let nodes = self.places.iter().map(|(node, (host, _))| (*node, *host)).collect();
+        Ok(Wiring { nodes, own_host, hosts: hosts.collect::<Result<_>>()? })
+    }
+
     pub fn nodes_on(&self, host: usize) -> impl Iterator<Item = Node> {
         self.places.iter().filter(move |(_, place)| place.0 == host).map(|(node, _)| *node)
     }
@@ -288,6 +339,15 @@ impl FromStr for Indexes {
     }
 }
 
+impl FromStr for Named {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (name, hosts) = text.rsplit_once('=').ok_or("write NAME=INDEXES, such as asia=4-6")?;
+        Ok(Self { name: name.to_owned(), hosts: hosts.parse()? })
+    }
+}
+
 impl FromStr for OutsideFault {
     type Err = String;
 
@@ -314,6 +374,27 @@ mod tests {
     struct Command {
         #[command(flatten)]
         hosts: Args,
+    }
+
+    #[test]
+    fn each_node_is_on_a_host_of_its_region_and_provider() {
+        let plan = Scenario::parse(include_str!("../../../../scenarios/siege-world.toml"));
+        let plan = plan.and_then(Plan::new).unwrap();
+        let lay_out = |more: &str| {
+            let line = format!(
+                "lab --hosts a,b,c,d,e,f --host-index 1 --region-hosts europe=0-1 \
+                 --region-hosts america=2-3 {more}"
+            );
+            Command::parse_from(line.split(' ')).hosts.lay_out(&plan).map(|(layout, _)| layout)
+        };
+        let layout = lay_out("--region-hosts asia=4-5 --provider-hosts largest=1,3,5").unwrap();
+        for node in plan.nodes().filter(|node| node.role != Role::Observer) {
+            let host = 2 * plan.region(node).unwrap() + usize::from(plan.provider(node).is_some());
+            assert_eq!(layout.places[&node].0, host, "{node}");
+        }
+        let refusal = |more| lay_out(more).err().unwrap().to_string();
+        assert!(refusal("--relay-hosts 0-5").contains("whose region is asia"));
+        assert!(refusal("--region-hosts mars=4").contains("no such region"));
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Args {
         let descriptors = lanternwire_node::raise_descriptor_limit()?;
         let scenario = lanternwire_node::files::read_text(&self.scenario)?;
         let mut plan = Scenario::parse(&scenario)
-            .and_then(Plan::new)
+            .and_then(|scenario| scenario.refuse_gateways().and_then(|()| Plan::new(scenario)))
             .with_context(|| format!("can't run {}", self.scenario.display()))?;
         ensure!(
             plan.faults.iter().all(|fault| fault.kind != FaultKind::Rekey),
@@ -74,7 +74,7 @@ impl Args {
         );
         let (layout, listener) = self.hosts.lay_out(&plan)?;
         if plan.scenario.limits.is_some() {
-            wires::take_rights()?;
+            wires::take_rights(layout.hosts.len())?;
         }
         let setup = Setup { scenario, phone_nodes: plan.phone_nodes, layout };
         make_folder(&self.out)?;
@@ -120,8 +120,8 @@ impl Args {
             signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
             signal_hook::flag::register(signal, interrupted.clone())?;
         }
-        let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
-        let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
+        let (host, logs) = ((&setup.layout, index), self.out.join("logs"));
+        let mut supervisor = Supervisor::new(cast.clone(), host, folder.clone(), logs)?;
         let mut supervise = || {
             while roundup.phase != Phase::Over && !interrupted.load(Ordering::Relaxed) {
                 supervisor.step(&roundup)?;

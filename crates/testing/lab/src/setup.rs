@@ -39,8 +39,8 @@ impl Setup {
     }
 
     pub fn cast(&self, start_ms: u64) -> Result<Arc<Cast>> {
-        let plan = Plan::new(Scenario::parse(&self.scenario)?)?;
-        let plan = Plan { phone_nodes: self.phone_nodes, ..plan };
+        let mut plan = Plan::new(Scenario::parse(&self.scenario)?)?;
+        plan.phone_nodes = self.phone_nodes;
         Ok(Arc::new(Cast::new(plan, start_ms, |node| self.layout.endpoint(node))?))
     }
 }

@@ -12,6 +12,7 @@ use lanternwire_trial::{Cast, FaultKind, Node, Recorder, Role, Step};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+use crate::hosts::Layout;
 use crate::now_ms;
 use crate::setup::{Folder, Roundup, make_folder, remove_folder};
 use crate::wires::Wires;
@@ -49,17 +50,17 @@ struct Process {
 impl Supervisor {
     pub fn new(
         cast: Arc<Cast>,
-        nodes: impl Iterator<Item = Node>,
+        (layout, host): (&Layout, usize),
         folder: Folder,
         logs: PathBuf,
     ) -> Result<Self> {
         make_folder(&logs)?;
-        let processes: BTreeMap<_, _> = nodes.map(|node| (node, Process::default())).collect();
+        let processes: BTreeMap<_, _> =
+            layout.nodes_on(host).map(|node| (node, Process::default())).collect();
         let mut steps = cast.plan.steps();
         steps.retain(|(.., node)| processes.contains_key(node));
         let recorder = crate::tape::recorder(&folder.tapes(), "supervisor", false)?;
-        let lay =
-            |limits| Wires::lay(processes.keys().copied().collect(), limits, recorder.clone());
+        let lay = |_| Wires::lay(&cast.plan, layout.wiring(host)?, recorder.clone());
         Ok(Self {
             wires: cast.plan.scenario.limits.map(lay).transpose()?,
             cast,

@@ -85,9 +85,32 @@ fn a_network_behind_lines_pays_their_round_trips_and_comes_back_from_a_kill() {
     assert!(report["wait_rounds"]["p50"].as_f64() > Some(0.75), "{}", report["wait_rounds"]);
     assert!(report["counts"]["lines: packets carried"].as_u64() > Some(1000));
     assert!(report["tip_slots"]["p50"].as_f64() >= Some(1.0));
+}
 
-    let across = ["--hosts", "127.0.0.1,127.0.0.2", "--host-index", "0"];
-    assert!(Lab::start(folder.path(), "out", &across).ends_with(2).contains("take [limits] out"));
+#[test]
+fn lines_reach_across_hosts_for_root_and_are_refused_to_others() {
+    let folder = folder_with(&format!(
+        r#"{QUIET}
+        limits = {{ relay_mbit_s = 20, phone_rtt_ms = 60 }}
+        region = [{{ name = "one", servers = 1, phones = 1, rtt_ms = {{ one = 10 }} }}]
+        provider = [{{ name = "large", relays = 4 }}]"#
+    ));
+    let port = rand::rng().random_range(2000..3300).to_string();
+    let host = |index: &str| {
+        let hosts = ["--hosts", "127.0.0.1,127.0.0.2", "--host-index", index];
+        let sites = ["--region-hosts", "one=0-1", "--provider-hosts", "large=1"];
+        let options = [&hosts[..], &sites, &["--first-port", &port]].concat();
+        Lab::start(folder.path(), &format!("host-{index}"), &options)
+    };
+    if !nix::unistd::geteuid().is_root() {
+        return assert!(host("0").ends_with(2).contains("need root"));
+    }
+    for lab in ["1", "0"].map(host) {
+        lab.ends_with(0);
+    }
+    assert_eq!(fs::read_dir(folder.path().join("host-1/logs")).unwrap().count(), 4);
+    let report = json(folder.path().join("host-0/report.json")).remove(0);
+    assert!(report["confirmed_share"].as_f64() > Some(0.5), "{}", report["confirmed_share"]);
 }
 
 #[test]

@@ -98,9 +98,8 @@ fn load(scenario: &mut Scenario, rng: &mut Rng) {
     scenario.traffic.tip_share = 0.01;
     scenario.limits = Some(Limits {
         relay_mbit_s: Some(pick(rng, &[60.0, 200.0]) / round_s),
-        connection_bytes: 1000,
         rtt_ms: pick(rng, &[5.0, 20.0]) * round_s,
-        phone_rtt_ms: 0.0,
+        ..Limits::default()
     });
 }
 
@@ -108,6 +107,7 @@ fn small(seed: u64, rng: &mut Rng) -> Scenario {
     let mut network = Sizes {
         relays: pick(rng, &[15, 17, 21]),
         authorities: pick(rng, &[4, 4, 4, 9]),
+        gateways: 0,
         newsrooms: pick(rng, &[1, 2]),
         round_ms: pick(rng, &[300, 500, 4000]),
         epoch_rounds: pick(rng, &[15, 15, 20, 30]),
@@ -128,17 +128,18 @@ fn small(seed: u64, rng: &mut Rng) -> Scenario {
         part_packets: None,
         delay_ms: None,
         traffic: Traffic {
-            phones: 24,
-            real_phones: 0,
-            awake_s: Traffic::USUAL_AWAKE_S,
             rate: PACKETS_A_ROUND / round_s,
             tip_share: 0.15,
             reply_share: 0.4,
             newsroom_zipf: 1.0,
             source_zipf: 0.5,
             tip_bytes: [30, 1500],
+            ..Traffic::of(24)
         },
         limits: None,
+        regions: Vec::new(),
+        lines: Vec::new(),
+        providers: Vec::new(),
         spikes: Vec::new(),
         faults,
         params: toml::toml! { relay_loops = 1
@@ -197,7 +198,7 @@ fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -
         let kind = pick(rng, KINDS);
         // What is stored on two disks survives the loss of one, and so do an authority's votes.
         let loses_only_copy = kind.loses_disk() && role != Relay;
-        let second_loss = blocks.iter().any(|one| one.role == role && one.kind.loses_disk());
+        let second_loss = blocks.iter().any(|one| one.role == Some(role) && one.kind.loses_disk());
         if kind == FaultKind::Drain && role != Relay || loses_only_copy && second_loss {
             continue;
         }
@@ -208,8 +209,9 @@ fn faults(network: &Sizes, hostile: &[Adversary], round_s: f64, rng: &mut Rng) -
         blocks.push(FaultBlock {
             at_s: rng.random_range(0..ROUNDS * 80) as f64 * round_s / 100.0,
             kind,
-            role,
-            count: rng.random_range(1..=most),
+            role: Some(role),
+            count: Some(rng.random_range(1..=most)),
+            provider: None,
             for_s: Some(rounds * round_s),
             every_s: repeats.then_some((rounds + pick(rng, &[2.0, 7.0])) * round_s),
             ms: (kind == FaultKind::ClockSkew).then_some(sign * pick(rng, &[200.0, 5e3, 3.6e6])),
@@ -234,8 +236,9 @@ fn failing_disks(
         FaultBlock {
             at_s: rng.random_range(0..ROUNDS * 80) as f64 * round_s / 100.0,
             kind: pick(rng, &[FaultKind::SyncFails, FaultKind::FlakyDisk]),
-            role,
-            count: rng.random_range(1..=most_at_once(role, network, hostile)),
+            role: Some(role),
+            count: Some(rng.random_range(1..=most_at_once(role, network, hostile))),
+            provider: None,
             for_s: Some(pick(rng, &[0.45, 2.5, 6.0, 15.0, 30.0]) * round_s),
             every_s: None,
             ms: None,
@@ -263,14 +266,7 @@ fn wrong_date(
         (rng.random_range(0..ROUNDS * 70) as f64 * round_s / 100.0, pick(rng, &[1.0, 2.5, 6.0]));
     let block = |kind, role, count, rounds: f64| FaultBlock {
         at_s,
-        kind,
-        role,
-        count,
-        for_s: Some(rounds * round_s),
-        every_s: None,
-        ms: None,
-        ppm: None,
-        in_turn: false,
+        ..once(kind, role, count, [0.0, rounds], round_s)
     };
     let most =
         if role == Mailbox { 3 * network.newsrooms } else { most_at_once(role, network, hostile) };
@@ -303,11 +299,12 @@ fn once(
 ) -> FaultBlock {
     let [at_s, for_s] = rounds.map(|rounds| rounds * round_s);
     let (for_s, every_s, ms, ppm) = (Some(for_s), None, None, None);
-    FaultBlock { at_s, kind, role, count, for_s, every_s, ms, ppm, in_turn: false }
+    let (role, count, provider) = (Some(role), Some(count), None);
+    FaultBlock { at_s, kind, role, count, provider, for_s, every_s, ms, ppm, in_turn: false }
 }
 
 fn loses_disk(faults: &[FaultBlock], role: FaultRole) -> bool {
-    faults.iter().any(|one| one.role == role && one.kind.loses_disk())
+    faults.iter().any(|one| one.role == Some(role) && one.kind.loses_disk())
 }
 
 /// In one seed of four, nodes run on empty disks for a while and then get their own back.
@@ -330,9 +327,9 @@ fn disks_that_return(faults: &[FaultBlock], round_s: f64, rng: &mut Rng) -> Opti
 /// again and again. A copy of its disk is no backup, so none is put back in such a seed.
 fn restores(faults: &[FaultBlock], round_s: f64, rng: &mut Rng) -> Option<FaultBlock> {
     let puts_back = |one: &FaultBlock| match one.kind {
-        FaultKind::OldDisk => one.role == FaultRole::Newsroom,
+        FaultKind::OldDisk => one.role == Some(FaultRole::Newsroom),
         FaultKind::OldDiskAfterEmpty => {
-            matches!(one.role, FaultRole::Newsroom | FaultRole::Mailbox)
+            matches!(one.role, Some(FaultRole::Newsroom | FaultRole::Mailbox))
         }
         _ => false,
     };

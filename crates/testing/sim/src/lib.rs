@@ -20,7 +20,7 @@ use lanternwire_trial::{
     BadScenario, CUT_SHORT, Cast, Conductor, Cue, Node, Phase, Plan, Recorder, Report, Role, Run,
     Scenario, Stage,
 };
-use lanternwire_world::{Fate, Handle, Limits, Line, Passing, Place, World};
+use lanternwire_world::{Fate, Handle, Limits, Passing, Place, World};
 use rand::Rng as _;
 
 pub use draw::{FIRST_WITH_SITES, draw};
@@ -68,6 +68,7 @@ pub struct Simulation {
 impl Simulation {
     /// Founds the network and starts every node.
     pub fn new(scenario: Scenario) -> Result<Self, BadScenario> {
+        scenario.refuse_gateways()?;
         let plan = Plan::new(scenario)?;
         let cast = Cast::named(plan, START_MS).expect("a plan's genesis is valid");
         let (cast, cue, recorder) = (Arc::new(cast), Cue::default(), Recorder::default());
@@ -123,9 +124,9 @@ impl Simulation {
         let place = Place { id: stage.cast.id(node), public: stage.cast.public(node) };
         let handle = self.world.add(place, move |io| stage.open_afflicted(node, io));
         let plan = &self.stage.cast.plan;
-        if let Some(limits) = plan.scenario.limits {
-            self.world.set_line(handle, Line::new(limits.mbit_s(node)));
-            self.world.set_round_trip(handle, limits.round_trip(node));
+        if plan.scenario.limits.is_some() {
+            self.world.set_line(handle, plan.line(node));
+            self.world.set_site(handle, plan.site(node));
         }
         if plan.is_crowd(node) {
             self.world.set_crowd(handle);
@@ -276,7 +277,7 @@ impl Simulation {
 fn world(plan: &Plan) -> World {
     let (seed, params) = (plan.scenario.seed, plan.params);
     if let Some(limits) = plan.scenario.limits {
-        let round_trip = Duration::from_secs_f64(limits.rtt_ms / 1000.0);
+        let round_trip = plan.least_round_trip();
         let connection_bytes = limits.connection_bytes as usize;
         return World::with_limits(seed, START_MS, Limits { params, round_trip, connection_bytes });
     }

@@ -18,6 +18,7 @@ mod node;
 mod plan;
 mod record;
 mod scenario;
+mod sites;
 mod stage;
 mod timeline;
 
@@ -32,5 +33,6 @@ pub use node::{Node, REPLICAS, Role};
 pub use plan::Plan;
 pub use record::*;
 pub use scenario::*;
+pub use sites::{LineBlock, Provider, Region};
 pub use stage::{DRAINED, OpenError, Stage};
 pub use timeline::{Fault, Step};

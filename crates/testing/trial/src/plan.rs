@@ -9,6 +9,7 @@ use lanternwire_protocol::{HOPS, Params, Schedule, Share};
 use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
 
+use crate::sites::Sites;
 use crate::{
     Adversary, BadScenario, Fault, FaultKind, HostileRole, Node, REPLICAS, Role, Scenario, timeline,
 };
@@ -20,6 +21,16 @@ const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
 const PROCESS_PACKETS_A_SECOND: f64 = 1000.0;
 /// Each awake phone keeps one of those descriptors.
 const PROCESS_PHONES: f64 = 16_000.0;
+
+/// What one process of waking phones starts, and holds at once.
+const PROCESS_WAKES_A_SECOND: f64 = 150.0;
+const PROCESS_WAKES: f64 = 4000.0;
+/// All of a process's phones are in one region, so it takes this many to come near their shares.
+const PROCESSES_FOR_REGIONS: u32 = 11;
+
+/// Batches are given room for a packet in every so many seconds of a wake. The client decides how
+/// many it sends.
+const WAKE_SECONDS_A_PACKET: f64 = 4.0;
 
 /// What one process of hostile clients sends, and the most processes for one block of them.
 const MOB_REQUESTS_A_SECOND: f64 = 8000.0;
@@ -38,20 +49,28 @@ pub struct Plan {
     pub hostile: BTreeMap<Node, Adversary>,
     /// In the order of their starts.
     pub faults: Vec<Fault>,
+    pub(crate) sites: Sites,
 }
 
 impl Plan {
-    pub fn new(scenario: Scenario) -> Result<Self, BadScenario> {
+    pub fn new(mut scenario: Scenario) -> Result<Self, BadScenario> {
         scenario.check()?;
+        if scenario.has_wires() {
+            scenario.limits.get_or_insert_default();
+        }
         let params = params(&scenario)?;
         let peak = scenario.peak_rate();
         let by_round = peak * params.round().as_secs_f64() / PROCESS_PACKETS_A_ROUND;
         let by_phones = peak * params.rounds(params.slot_rounds).as_secs_f64() / PROCESS_PHONES;
-        let needed = by_round.max(by_phones).max(peak / PROCESS_PACKETS_A_SECOND).ceil() as u32;
-        let phone_nodes = needed.clamp(1, scenario.traffic.phones);
-        let mut plan =
-            Self { scenario, params, phone_nodes, hostile: BTreeMap::new(), faults: Vec::new() };
+        let for_crowd = by_round.max(by_phones).max(peak / PROCESS_PACKETS_A_SECOND);
+        let a_wake = (scenario.traffic.wake_s / PROCESS_WAKES).max(1.0 / PROCESS_WAKES_A_SECOND);
+        let needed = (for_crowd + scenario.peak_wakes() * a_wake).ceil() as u32;
+        let least = if scenario.regions.len() > 1 { PROCESSES_FOR_REGIONS } else { 1 };
+        let phone_nodes = needed.max(least).min(scenario.traffic.phones);
+        let (hostile, faults, sites) = Default::default();
+        let mut plan = Self { scenario, params, phone_nodes, hostile, faults, sites };
         plan.hostile = plan.draw_hostile();
+        plan.sites = Sites::draw(&plan)?;
         plan.faults = timeline::draw(&plan)?;
         Ok(plan)
     }
@@ -150,6 +169,7 @@ impl Plan {
                     .flat_map(|seat| [seat, Role::Witness.node(seat.index)])
                     .collect(),
                 HostileRole::Mailbox => mailboxes.by_ref().take(count).collect(),
+                HostileRole::Gateway => Vec::new(),
                 HostileRole::Client => {
                     hostile.extend(
                         self.share_out(block).zip(&mut mobs).map(|(part, mob)| (mob, part)),
@@ -178,12 +198,15 @@ impl Plan {
 fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let (sizes, usual) = (&scenario.network, Params::default());
     let lanes = sizes.relays / HOPS as u32;
-    let peak_round = scenario.peak_rate() * sizes.round_ms as f64 / 1000.0;
-    let longest_period = (f64::from(scenario.traffic.phones) / peak_round) as u64;
+    let (traffic, in_round) = (&scenario.traffic, |rate| rate * sizes.round_ms as f64 / 1000.0);
+    let longest_period = (f64::from(traffic.phones) / in_round(scenario.peak_rate())) as u64;
+    let of_wakes = |wakes_per_s| wakes_per_s * traffic.wake_s / WAKE_SECONDS_A_PACKET;
+    let peak_round = in_round(scenario.peak_rate() + of_wakes(scenario.peak_wakes()));
     let loops = sizes.authorities * u32::from(usual.witness_loops);
     let batch = (LANES_IN_A_BATCH * peak_round / f64::from(lanes)).clamp(2000.0, 190_000.0);
-    let healthy_batch = scenario.traffic.rate * sizes.round_ms as f64 / 1000.0 / f64::from(lanes);
-    let line = scenario.limits.and_then(|limits| limits.relay_mbit_s);
+    let healthy_batch = in_round(traffic.rate + of_wakes(traffic.wakes_per_s)) / f64::from(lanes);
+    let lines = scenario.lines.iter().map(|line| line.mbit_s);
+    let line = scenario.limits.and_then(|limits| limits.relay_mbit_s).or(lines.reduce(f64::min));
     let chosen = Params {
         round_ms: sizes.round_ms,
         epoch_rounds: sizes.epoch_rounds,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_protocol::{HOPS, MAX_AUTHORITIES, MAX_MAILBOXES, MAX_RELAYS};
 use serde::{Deserialize, Serialize};
+
+use crate::{LineBlock, Provider, Region};
 
 /// The longest time that a scenario may name, in seconds.
 const MAX_SECONDS: f64 = 604_800.0;
@@ -15,6 +16,9 @@ const MAX_PHONES: f64 = 100_000_000.0;
 /// Each is a machine of its own, and in the lab a process.
 const MAX_REAL_PHONES: u32 = 10_000;
 const MAX_TIP_BYTES: f64 = 65_536.0;
+const MAX_GATEWAYS: f64 = 100.0;
+pub(crate) const MAX_MBIT_S: f64 = 100_000.0;
+pub(crate) const MAX_RTT_MS: f64 = 10_000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +35,12 @@ pub struct Scenario {
     pub network: Sizes,
     #[serde(default)]
     pub limits: Option<Limits>,
+    #[serde(default, rename = "region")]
+    pub regions: Vec<Region>,
+    #[serde(default, rename = "line")]
+    pub lines: Vec<LineBlock>,
+    #[serde(default, rename = "provider")]
+    pub providers: Vec<Provider>,
     pub traffic: Traffic,
     #[serde(default, rename = "spike")]
     pub spikes: Vec<Spike>,
@@ -53,6 +63,9 @@ pub struct Scenario {
 pub struct Sizes {
     pub relays: u32,
     pub authorities: u32,
+    /// Separate instances for each seat.
+    #[serde(default)]
+    pub gateways: u32,
     pub newsrooms: u32,
     pub round_ms: u64,
     pub epoch_rounds: u64,
@@ -60,18 +73,19 @@ pub struct Sizes {
 
 /// What the wires between the nodes allow, whatever the nodes do.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// What each relay's line carries each way. Without it, lines only delay.
     pub relay_mbit_s: Option<f64>,
-    /// Charged to that line, each way, for each new connection.
-    #[serde(default = "usual_connection_bytes")]
+    /// The same for each of a seat's servers.
+    pub seat_mbit_s: f64,
+    /// Charged to a line, each way, for each new connection.
     pub connection_bytes: u32,
-    #[serde(default)]
     pub rtt_ms: f64,
     /// The round trip between an honest phone and any server, if that is longer.
-    #[serde(default)]
     pub phone_rtt_ms: f64,
+    /// The share of an honest phone's IP packets that are lost, each way.
+    pub phone_loss: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,7 +98,20 @@ pub struct Traffic {
     /// How often, on average, each phone is put to sleep and woken.
     #[serde(default = "usual_awake_s")]
     pub awake_s: f64,
+    /// Packets a second from the phones that stay awake.
+    #[serde(default)]
     pub rate: f64,
+    /// Cold starts a second, each of which lasts `wake_s`.
+    #[serde(default)]
+    pub wakes_per_s: f64,
+    #[serde(default = "usual_wake_s")]
+    pub wake_s: f64,
+    /// The least and the most that a waking phone has slept.
+    #[serde(default = "usual_asleep_s")]
+    pub asleep_s: [f64; 2],
+    /// The share of waking phones that have only the genesis.
+    #[serde(default)]
+    pub new_share: f64,
     #[serde(default)]
     pub tip_share: f64,
     #[serde(default)]
@@ -102,7 +129,11 @@ pub struct Traffic {
 pub struct Spike {
     pub at_s: f64,
     pub for_s: f64,
-    pub rate: f64,
+    /// The first part of `for_s`, over which it rises evenly.
+    #[serde(default)]
+    pub ramp_s: f64,
+    pub rate: Option<f64>,
+    pub wakes_per_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,8 +141,10 @@ pub struct Spike {
 pub struct FaultBlock {
     pub at_s: f64,
     pub kind: FaultKind,
-    pub role: FaultRole,
-    pub count: u32,
+    pub role: Option<FaultRole>,
+    pub count: Option<u32>,
+    /// In place of `role` and `count`, it falls on all that this provider hosts.
+    pub provider: Option<String>,
     pub for_s: Option<f64>,
     pub every_s: Option<f64>,
     pub ms: Option<f64>,
@@ -139,20 +172,40 @@ pub struct Adversary {
     pub once: bool,
 }
 
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            relay_mbit_s: None,
+            seat_mbit_s: 1000.0,
+            connection_bytes: 1000,
+            rtt_ms: 0.0,
+            phone_rtt_ms: 0.0,
+            phone_loss: 0.0,
+        }
+    }
+}
+
 impl Traffic {
-    pub const USUAL_AWAKE_S: f64 = 300.0;
+    /// So many phones, with every other key as in a file that leaves it out.
+    pub fn of(phones: u32) -> Self {
+        toml::toml! { phones = phones }.try_into().expect("the other keys have defaults")
+    }
 }
 
 fn usual_awake_s() -> f64 {
-    Traffic::USUAL_AWAKE_S
+    300.0
+}
+
+fn usual_wake_s() -> f64 {
+    25.0
+}
+
+fn usual_asleep_s() -> [f64; 2] {
+    [900.0, 28_800.0]
 }
 
 fn usual_per_epoch() -> u32 {
     10
-}
-
-fn usual_connection_bytes() -> u32 {
-    1000
 }
 
 fn whole() -> f64 {
@@ -225,13 +278,14 @@ words! {
         Authority,
         Mailbox,
         Newsroom,
+        Gateway,
         /// All four roles, in proportion.
         Any,
     }
 }
 
 words! {
-    HostileRole { Relay, Authority, Mailbox, Client }
+    HostileRole { Relay, Authority, Mailbox, Client, Gateway }
 }
 
 words! {
@@ -306,6 +360,7 @@ impl HostileRole {
             Self::Authority => &[Silent, Equivocate, Censor, Frame, RotateKeys],
             Self::Mailbox => &[RefuseExits],
             Self::Client => &[FalseIsolation, Malformed, Replay],
+            Self::Gateway => &[ShutDoor, Swallow, KeepAnswers, LieAboutTime, ShiftTime, ReplayTime],
         }
     }
 }
@@ -332,13 +387,48 @@ impl Scenario {
 
     /// The highest rate that any part of the run asks for.
     pub fn peak_rate(&self) -> f64 {
-        self.spikes.iter().map(|spike| spike.rate).fold(self.traffic.rate, f64::max)
+        self.spikes.iter().filter_map(|spike| spike.rate).fold(self.traffic.rate, f64::max)
     }
 
-    /// The rate at a time. Of spikes that overlap, the last in the file counts.
+    pub fn peak_wakes(&self) -> f64 {
+        let spikes = self.spikes.iter().filter_map(|spike| spike.wakes_per_s);
+        spikes.fold(self.traffic.wakes_per_s, f64::max)
+    }
+
+    pub fn has_wakes(&self) -> bool {
+        self.peak_wakes() > 0.0
+    }
+
     pub fn rate_at(&self, seconds: f64) -> f64 {
-        let covers = |spike: &&Spike| (spike.at_s..spike.at_s + spike.for_s).contains(&seconds);
-        self.spikes.iter().rfind(covers).map_or(self.traffic.rate, |spike| spike.rate)
+        self.level_at(seconds, self.traffic.rate, |spike| spike.rate)
+    }
+
+    pub fn wakes_at(&self, seconds: f64) -> f64 {
+        self.level_at(seconds, self.traffic.wakes_per_s, |spike| spike.wakes_per_s)
+    }
+
+    /// Of spikes that overlap, the last in the file counts.
+    fn level_at(&self, seconds: f64, base: f64, peak: fn(&Spike) -> Option<f64>) -> f64 {
+        let level = |spike: &Spike| {
+            let (peak, since) = (peak(spike)?, seconds - spike.at_s);
+            Some(if since < spike.ramp_s {
+                base + (peak - base) * since / spike.ramp_s
+            } else {
+                peak
+            })
+        };
+        let covering = self.spikes.iter().rev().filter(|spike| spike.span().contains(&seconds));
+        covering.filter_map(level).next().unwrap_or(base)
+    }
+
+    /// Refuses what parses and can't be run.
+    pub fn refuse_gateways(&self) -> Result<(), BadScenario> {
+        let has_any = self.network.gateways > 0
+            || self.faults.iter().any(|fault| fault.role == Some(FaultRole::Gateway))
+            || self.adversaries.iter().any(|block| block.role == HostileRole::Gateway);
+        let why = "this version has no gateways; take out `gateways`, and each block whose role is \
+                   \"gateway\"";
+        if has_any { Err(BadScenario::Conflict(why.to_owned())) } else { Ok(()) }
     }
 
     pub(crate) fn check(&self) -> Result<(), BadScenario> {
@@ -349,11 +439,18 @@ impl Scenario {
         within("network.authorities", network.authorities, 1.0, MAX_AUTHORITIES as f64)?;
         let mailboxes_left = MAX_MAILBOXES as f64 - f64::from(network.authorities);
         within("network.newsrooms", network.newsrooms, 1.0, mailboxes_left)?;
+        within("network.gateways", network.gateways, 0.0, MAX_GATEWAYS)?;
         within("traffic.phones", traffic.phones, 1.0, MAX_PHONES)?;
         let most_real = traffic.phones.min(MAX_REAL_PHONES);
         within("traffic.real_phones", traffic.real_phones, 0.0, most_real.into())?;
         within("traffic.awake_s", traffic.awake_s, 0.1, 1e9)?;
         within("traffic.rate", traffic.rate, 0.0, MAX_RATE)?;
+        within("traffic.wakes_per_s", traffic.wakes_per_s, 0.0, MAX_RATE)?;
+        within("traffic.wake_s", traffic.wake_s, 0.1, 3600.0)?;
+        let [least_sleep, most_sleep] = traffic.asleep_s;
+        within("the first of traffic.asleep_s", least_sleep, 0.1, 1e9)?;
+        within("the second of traffic.asleep_s", most_sleep, least_sleep, 1e9)?;
+        within("traffic.new_share", traffic.new_share, 0.0, 1.0)?;
         within("traffic.tip_share", traffic.tip_share, 0.0, 1.0)?;
         within("traffic.reply_share", traffic.reply_share, 0.0, 1.0)?;
         within("traffic.newsroom_zipf", traffic.newsroom_zipf, 0.0, 20.0)?;
@@ -363,21 +460,35 @@ impl Scenario {
         self.limits.as_ref().map_or(Ok(()), Limits::check)?;
         if let Some([least, most]) = self.delay_ms {
             within("the second of delay_ms", most, least.into(), 10_000.0)?;
-            if self.limits.is_some() {
-                let why = "delay_ms can't go with [limits], whose rtt_ms sets the delay";
+            if self.has_wires() {
+                let why = "delay_ms can't go with [limits], regions or lines; use their rtt_ms";
                 return Err(BadScenario::Conflict(why.to_owned()));
             }
         }
         for (number, spike) in (1..).zip(&self.spikes) {
             within(&format!("at_s of spike {number}"), spike.at_s, 0.0, MAX_SECONDS)?;
             within(&format!("for_s of spike {number}"), spike.for_s, 0.0, MAX_SECONDS)?;
-            within(&format!("rate of spike {number}"), spike.rate, 0.0, MAX_RATE)?;
+            within(&format!("ramp_s of spike {number}"), spike.ramp_s, 0.0, spike.for_s)?;
+            if spike.rate.or(spike.wakes_per_s).is_none() {
+                let why = format!("spike {number} needs `rate` or `wakes_per_s`");
+                return Err(BadScenario::Conflict(why));
+            }
+            for (key, level) in [("rate", spike.rate), ("wakes_per_s", spike.wakes_per_s)] {
+                within(&format!("{key} of spike {number}"), level.unwrap_or(0.0), 0.0, MAX_RATE)?;
+            }
         }
+        self.check_sites()?;
         (1..).zip(&self.faults).try_for_each(|(number, fault)| fault.check(number))?;
         (1..).zip(&self.adversaries).try_for_each(|(number, block)| block.check(number))?;
         self.check_hostile_count(HostileRole::Relay, network.relays)?;
         self.check_hostile_count(HostileRole::Mailbox, network.newsrooms * crate::REPLICAS)?;
+        self.check_hostile_count(HostileRole::Gateway, network.authorities)?;
         self.check_hostile_count(HostileRole::Authority, network.authorities)
+    }
+
+    /// Whether bytes cross lines and distances.
+    pub(crate) fn has_wires(&self) -> bool {
+        self.limits.is_some() || !self.regions.is_empty() || !self.lines.is_empty()
     }
 
     fn check_hostile_count(&self, role: HostileRole, nodes: u32) -> Result<(), BadScenario> {
@@ -388,23 +499,21 @@ impl Scenario {
 }
 
 impl Limits {
-    /// The rate of a node's line, if it has one.
-    pub fn mbit_s(&self, node: crate::Node) -> Option<f64> {
-        self.relay_mbit_s.filter(|_| node.role == crate::Role::Relay)
-    }
-
-    /// The least round trip between a node and any other.
-    pub fn round_trip(&self, node: crate::Node) -> Duration {
-        let own = if node.role == crate::Role::Phones { self.phone_rtt_ms } else { 0.0 };
-        Duration::from_secs_f64(self.rtt_ms.max(own) / 1000.0)
-    }
-
     fn check(&self) -> Result<(), BadScenario> {
-        within("limits.phone_rtt_ms", self.phone_rtt_ms, 0.0, 10_000.0)?;
-        let mbit_s = |rate| within("limits.relay_mbit_s", rate, 0.1, 100_000.0);
+        within("limits.phone_rtt_ms", self.phone_rtt_ms, 0.0, MAX_RTT_MS)?;
+        within("limits.phone_loss", self.phone_loss, 0.0, 1.0)?;
+        let mbit_s = |rate| within("limits.relay_mbit_s", rate, 0.1, MAX_MBIT_S);
         self.relay_mbit_s.map_or(Ok(()), mbit_s)?;
+        within("limits.seat_mbit_s", self.seat_mbit_s, 0.1, MAX_MBIT_S)?;
         within("limits.connection_bytes", self.connection_bytes, 0.0, 65_536.0)?;
-        within("limits.rtt_ms", self.rtt_ms, 0.0, 10_000.0)
+        within("limits.rtt_ms", self.rtt_ms, 0.0, MAX_RTT_MS)
+    }
+}
+
+impl Spike {
+    /// In seconds from time 0.
+    pub fn span(&self) -> std::ops::Range<f64> {
+        self.at_s..self.at_s + self.for_s
     }
 }
 
@@ -422,13 +531,18 @@ impl FaultBlock {
             value.map_or(Ok(()), |value| within(&key, value, least, most))?;
         }
         let lacks = match self.kind {
+            _ if [self.role.is_some(), self.count.is_some()] != [self.provider.is_none(); 2] => {
+                "either `role` and `count`, or `provider`"
+            }
             FaultKind::ClockSkew if self.ms.is_none() => "`ms`, the size of the step",
             FaultKind::ClockDrift if self.ppm.is_none() => "`ppm`, the rate of the drift",
-            FaultKind::Drain | FaultKind::BlockPublicPort if self.role != FaultRole::Relay => {
+            FaultKind::Drain | FaultKind::BlockPublicPort
+                if self.role != Some(FaultRole::Relay) =>
+            {
                 "role = \"relay\""
             }
-            FaultKind::Restore if self.role != FaultRole::Newsroom => "role = \"newsroom\"",
-            FaultKind::Rekey if self.role != FaultRole::Authority => "role = \"authority\"",
+            FaultKind::Restore if self.role != Some(FaultRole::Newsroom) => "role = \"newsroom\"",
+            FaultKind::Rekey if self.role != Some(FaultRole::Authority) => "role = \"authority\"",
             _ => return Ok(()),
         };
         Err(BadScenario::Conflict(format!("fault {number} is a {} and needs {lacks}", self.kind)))
@@ -454,7 +568,12 @@ impl Adversary {
     }
 }
 
-fn within(key: &str, value: impl Into<f64>, least: f64, most: f64) -> Result<(), BadScenario> {
+pub(crate) fn within(
+    key: &str,
+    value: impl Into<f64>,
+    least: f64,
+    most: f64,
+) -> Result<(), BadScenario> {
     let value = value.into();
     if (least..=most).contains(&value) {
         return Ok(());

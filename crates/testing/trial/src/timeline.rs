@@ -22,6 +22,8 @@ pub struct Fault {
     pub end: Option<Duration>,
     /// For an old disk, when its copy is taken.
     pub copied: Option<Duration>,
+    /// Whether it falls on all that a provider hosts.
+    pub is_of_provider: bool,
     pub ms: f64,
     pub ppm: f64,
 }
@@ -112,6 +114,7 @@ pub(crate) fn draw(plan: &Plan) -> Result<Vec<Fault>, BadScenario> {
             start,
             end: end(block, start, plan.duration()),
             copied: (block.kind == FaultKind::OldDisk).then_some(copied),
+            is_of_provider: block.provider.is_some(),
             ms: block.ms.unwrap_or(0.0),
             ppm: block.ppm.unwrap_or(0.0),
         });
@@ -163,6 +166,10 @@ fn victims(
     turns: &mut BTreeMap<Node, u32>,
     rng: &mut Rng,
 ) -> BTreeSet<Node> {
+    if let Some(name) = &block.provider {
+        let is_hosted = |node: &Node| plan.provider(*node).is_some_and(|one| one.name == *name);
+        return plan.nodes().filter(is_hosted).collect();
+    }
     let masks = |fault: &&Fault| {
         let both_real = !fault.kind.is_of_clock() && !block.kind.is_of_clock();
         fault.covers(start) && (both_real || fault.kind == block.kind)
@@ -170,7 +177,7 @@ fn victims(
     let taken: BTreeSet<_> = earlier.iter().filter(masks).flat_map(|fault| &fault.nodes).collect();
     let mut order = shuffled(plan, block, rng);
     order.sort_by_key(|node| (taken.contains(node), turns.get(node).filter(|_| block.in_turn)));
-    order.truncate(block.count as usize);
+    order.truncate(block.count.unwrap_or(0) as usize);
     order.iter().for_each(|node| *turns.entry(*node).or_default() += 1);
     let seats = order.iter().filter(|node| node.role == Role::Authority);
     seats.map(|seat| Role::Witness.node(seat.index)).chain(order.iter().copied()).collect()
@@ -179,11 +186,12 @@ fn victims(
 /// The honest nodes that a block may hit, with its roles evenly spread through the order.
 fn shuffled(plan: &Plan, block: &FaultBlock, rng: &mut Rng) -> Vec<Node> {
     let roles: &[Role] = match block.role {
-        FaultRole::Relay => &[Role::Relay],
-        FaultRole::Authority => &[Role::Authority],
-        FaultRole::Mailbox => &[Role::Mailbox],
-        FaultRole::Newsroom => &[Role::Desk],
-        FaultRole::Any => &[Role::Relay, Role::Authority, Role::Mailbox, Role::Desk],
+        Some(FaultRole::Relay) => &[Role::Relay],
+        Some(FaultRole::Authority) => &[Role::Authority],
+        Some(FaultRole::Mailbox) => &[Role::Mailbox],
+        Some(FaultRole::Newsroom) => &[Role::Desk],
+        Some(FaultRole::Any) => &[Role::Relay, Role::Authority, Role::Mailbox, Role::Desk],
+        Some(FaultRole::Gateway) | None => &[],
     };
     let mut placed = Vec::new();
     for role in roles {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use lanternwire_trial::{BadScenario, FaultKind, Histogram, Plan, REPLICAS, Role, Scenario};
+use lanternwire_trial::{BadScenario, FaultKind, Histogram, Node, Plan, REPLICAS, Role, Scenario};
 
 const SMALL: &str = include_str!("../../../../scenarios/small.toml");
+const WORLD: &str = include_str!("../../../../scenarios/push.toml");
 
 fn plan(text: &str) -> Result<Plan, BadScenario> {
     Scenario::parse(text).and_then(Plan::new)
@@ -28,7 +29,7 @@ fn every_shipped_scenario_plans_its_rate_and_plans_it_the_same_twice() {
         assert_eq!((&one.faults, &one.hostile), (&other.faults, &other.hostile));
         for rate in [one.scenario.traffic.rate, one.scenario.peak_rate()] {
             let given = f64::from(one.awake_for(rate)) / one.slot_period().as_secs_f64();
-            assert!((given / rate - 1.0).abs() < 0.001, "{}: {given}", one.scenario.name);
+            assert!((given - rate).abs() <= 0.001 * rate, "{}: {given}", one.scenario.name);
         }
     }
 }
@@ -46,6 +47,15 @@ fn a_mistake_in_a_scenario_is_named() {
         (format!("{SMALL}{}", fault("clock_skew", "relay", 1, "")), "needs `ms`"),
         (format!("{SMALL}{relay}behaviour = \"censor\"\ncount = 1"), "use one of ack_then_drop"),
         (format!("{SMALL}{relay}behaviour = \"corrupt\"\ncount = 31"), "counts is 31"),
+        (WORLD.replace("asia = 170", "mars = 170"), "names no region: mars"),
+        (WORLD.replace(", asia = 170", ""), "rtt_ms of region america lacks asia"),
+        (WORLD.replace("{ asia = 70", "{ asia = 70, europe = 9"), "differ on their rtt_ms"),
+        (WORLD.replace("servers = 0.25", "servers = 0.5"), "the sum of the regions' servers"),
+        (WORLD.replace("relays = 84", "relays = 241"), "which are honest ones, is 241"),
+        (WORLD.replace("provider = \"largest", "provider = \"least"), "falls on least"),
+        (WORLD.replace("for_s = 240", "count = 3"), "either `role` and `count`, or `provider`"),
+        (WORLD.replace("wakes_per_s = 18700", ""), "needs `rate` or `wakes_per_s`"),
+        (WORLD.replace("ramp_s = 20", "ramp_s = 200"), "ramp_s of spike 1 is 200"),
         (format!("{SMALL}[params]\nroom_in = 5"), "room_in is 5"),
     ];
     for (text, cause) in cases {
@@ -58,6 +68,44 @@ fn a_mistake_in_a_scenario_is_named() {
 fn the_least_line_is_the_relays_own_unless_the_scenario_states_one() {
     let line = |more| small_with(&format!("[limits]\nrelay_mbit_s = 8\n{more}")).params.least_line;
     assert_eq!((line(""), line("[params]\nleast_line = 50000")), (1_000_000, 50_000));
+}
+
+#[test]
+fn regions_lines_and_providers_have_their_shares() {
+    let plan = plan(&format!("{WORLD}[[line]]\nshare = 0.1\nmbit_s = 20")).unwrap();
+    let count =
+        |role, test: &dyn Fn(Node) -> bool| plan.nodes_of(role).filter(|n| test(*n)).count();
+    let by_region = |role| [0, 1, 2].map(|at| count(role, &|node| plan.region(node) == Some(at)));
+    assert_eq!([Role::Relay, Role::Witness].map(by_region), [[201, 75, 24], [6, 2, 1]]);
+    assert_eq!(by_region(Role::Phones), [56, 46, 23]);
+    let on_line = |role, rate| count(role, &|node| plan.mbit_s(node) == Some(rate));
+    let lines = [(Role::Relay, 20.0), (Role::Relay, 50.0), (Role::Witness, 1000.0)];
+    assert_eq!(lines.map(|(role, rate)| on_line(role, rate)), [30, 270, 9]);
+
+    let outage = plan.faults.iter().find(|fault| fault.is_of_provider).unwrap();
+    let out = |role| count(role, &|node| outage.nodes.contains(&node));
+    assert_eq!([Role::Relay, Role::Authority, Role::Witness].map(out), [84, 2, 2]);
+    assert!(outage.nodes.len() == 88 && outage.nodes.iter().all(|node| plan.is_honest(*node)));
+}
+
+#[test]
+fn a_round_trip_is_the_regions_either_way_or_the_phones_own_if_that_is_longer() {
+    let plan = plan(WORLD).unwrap();
+    let site =
+        |role, at| plan.site(plan.nodes_of(role).find(|n| plan.region(*n) == Some(at)).unwrap());
+    let trips = |role, from| {
+        [0, 1, 2].map(|to| site(role, from).round_trip(&site(Role::Relay, to)).as_millis())
+    };
+    assert_eq!([trips(Role::Relay, 0), trips(Role::Relay, 2)], [[20, 90, 200], [200, 170, 70]]);
+    assert_eq!(trips(Role::Phones, 0), [150, 150, 200]);
+}
+
+#[test]
+fn a_spike_rises_evenly_over_its_ramp_and_leaves_the_other_kind_of_load_alone() {
+    let scenario = Scenario::parse(WORLD).unwrap();
+    let wakes = [119.0, 120.0, 130.0, 140.0, 239.0, 240.0].map(|at| scenario.wakes_at(at));
+    assert_eq!(wakes, [2000.0, 2000.0, 10_350.0, 18_700.0, 18_700.0, 2000.0]);
+    assert_eq!(scenario.rate_at(150.0), 0.0);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod faults;
 mod flaky;
 mod host;
 mod line;
+mod site;
 mod traffic;
 mod wires;
 mod work;
@@ -26,6 +27,7 @@ use rand::SeedableRng;
 pub use flaky::{Cache, Flaky, Odds};
 use host::{Hosted, Server};
 pub use line::Line;
+pub use site::Site;
 use traffic::{Arrival, Traffic};
 pub use traffic::{Fate, Passing, Via};
 pub use wires::Limits;
@@ -106,9 +108,9 @@ impl World {
         self.wires.as_mut().expect("the world has limits").set_line(node.into(), line);
     }
 
-    /// Puts a node at least this far from every other, in a world with limits.
-    pub fn set_round_trip(&mut self, node: impl Into<Node>, trip: Duration) {
-        self.wires.as_mut().expect("the world has limits").set_round_trip(node.into(), trip);
+    /// Says how far a node is from the others, in a world with limits.
+    pub fn set_site(&mut self, node: impl Into<Node>, site: Site) {
+        self.wires.as_mut().expect("the world has limits").set_site(node.into(), site);
     }
 
     /// Sets every server's limit on open files, which bounds its public port.

@@ -3,17 +3,19 @@
 //! Each node has a network namespace of its own, whose one way out is a TUN device that the lab
 //! holds. The `switch` moves IP packets between them, with the scenario's delay and through each
 //! relay's line. So the kernel's own TCP, or anything on UDP, meets a real queue and real loss.
+//! Across machines each host has a switch, and a `tunnel` joins them.
 //! All of it ends with the lab's descriptors: nothing is named, and the host's network is untouched.
 
 mod packet;
 mod switch;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 
-use anyhow::{Context as _, Result};
-use lanternwire_trial::{Limits, Node, Record, Recorder};
+use anyhow::{Context as _, Result, ensure};
+use lanternwire_trial::{Node, Plan, Record, Recorder};
 use netconfig_rs::Interface;
 use netconfig_rs::ipnet::Ipv4Net;
 use netconfig_rs::sys::InterfaceExt as _;
@@ -22,6 +24,7 @@ use nix::unistd::{getegid, geteuid};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use self::switch::{LATE, LATE_PACKETS, PACKETS, Port, Switch};
+use self::tunnel::Tunnel;
 
 const FIRST: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 0);
 
@@ -40,6 +43,15 @@ pub struct Wires {
     _switch: Switch,
 }
 
+/// Where a run's nodes are, as one host sees it.
+pub struct Wiring {
+    /// In the run's order, each with its host.
+    pub nodes: Vec<(Node, usize)>,
+    pub own_host: usize,
+    /// Each host's end of the tunnel. Empty if there is one host.
+    pub hosts: Vec<SocketAddr>,
+}
+
 /// The address of the node at a place in the run's order.
 pub fn address(place: usize) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST.to_bits() + ((place as u32) << BLOCK_BITS) + 1)
@@ -54,8 +66,9 @@ fn place_of(address: Ipv4Addr) -> usize {
 
 /// Gives an ordinary user the right to make namespaces, and no other. The kernel allows that only
 /// while the process has one thread.
-pub fn take_rights() -> Result<()> {
+pub fn take_rights(hosts: usize) -> Result<()> {
     let (user, group) = (geteuid(), getegid());
+    ensure!(hosts == 1 || user.is_root(), "lines across machines need root on each host");
     let take = || {
         unshare(CloneFlags::CLONE_NEWUSER)?;
         fs::write("/proc/self/setgroups", "deny")?;
@@ -76,17 +89,22 @@ pub fn lateness(record: &Record) -> Option<String> {
 }
 
 impl Wires {
-    /// `nodes` are in the run's order. The switch's totals go to `recorder`.
-    pub fn lay(nodes: Vec<Node>, limits: Limits, recorder: Recorder) -> Result<Self> {
+    /// The switch's totals go to `recorder`.
+    pub fn lay(plan: &Plan, wiring: Wiring, recorder: Recorder) -> Result<Self> {
+        let open = || Tunnel::open(wiring.hosts.clone(), wiring.own_host);
+        let tunnel = (!wiring.hosts.is_empty()).then(open).transpose();
+        let tunnel = tunnel.context("can't open the UDP port that joins the hosts' lines")?;
+        let own = wiring.nodes.iter().enumerate().filter(|(_, (_, host))| *host == wiring.own_host);
+        let (places, nodes): (Vec<_>, Vec<_>) =
+            own.map(|(place, (node, _))| (place, *node)).unzip();
         // Making a namespace moves the thread into it, with no way back for an ordinary user.
-        let count = nodes.len();
-        let made = std::thread::spawn(move || (0..count).map(plug).collect::<Result<Vec<_>>>());
+        let made = std::thread::spawn(|| places.into_iter().map(plug).collect::<Result<Vec<_>>>());
         let made = made.join().expect("making namespaces doesn't panic").context(REFUSED)?;
         let (namespaces, devices): (Vec<_>, Vec<_>) = made.into_iter().unzip();
-        let port = |(node, device): (&Node, _)| Port::new(device, *node, &limits);
+        let port = |(node, device): (&Node, _)| Port::new(device, *node, plan);
         let ports = nodes.iter().zip(devices).map(port).collect();
         Ok(Self {
-            _switch: Switch::start(ports, limits, recorder)?,
+            _switch: Switch::start(ports, plan, &wiring, tunnel, recorder)?,
             namespaces: nodes.into_iter().zip(namespaces).collect(),
         })
     }

@@ -31,6 +31,11 @@ impl Flows {
 }
 
 impl Header {
+    /// Where a frame is going, if it is IPv4.
+    pub fn destination(frame: &[u8]) -> Option<Ipv4Addr> {
+        Some(Ipv4HeaderSlice::from_slice(frame.get(VIRTIO_NET_HDR_LEN..)?).ok()?.destination_addr())
+    }
+
     /// Reads a frame as a device with offload gives it. `None` unless it is IPv4.
     pub fn of(frame: &[u8], flows: &mut Flows) -> Option<Self> {
         let (offload, packet) = frame.split_at_checked(VIRTIO_NET_HDR_LEN)?;

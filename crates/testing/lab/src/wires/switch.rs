@@ -3,6 +3,8 @@
 //! A packet passes its sender's line, half the round trip, and its receiver's line. Those times are
 //! worked out exactly, and a thread looks once a tick at what has come due.
 //!
+//! Between hosts the real network gives the delay, and the switch adds only what a phone's has beyond it.
+//!
 //! A write to a device does the receiver's half of TCP, and a round's calls come in bursts. So there
 //! is a thread for every core, and each goes ahead of the nodes. See `journal/lines.md`.
 
@@ -13,14 +15,16 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use lanternwire_trial::{Limits, Node, Recorder};
-use lanternwire_world::Line;
+use lanternwire_trial::{Node, Plan, Recorder, Role};
+use lanternwire_world::{Line, Site};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike as _;
 use tun_rs::SyncDevice;
 
+use super::Wiring;
 use super::packet::{Flows, Header};
+use super::tunnel::{Carried, Tunnel};
 
 /// A tick is this fraction of the round trip, within these bounds. Each waking costs as much as a packet.
 const TICKS_A_TRIP: u32 = 32;
@@ -38,6 +42,9 @@ pub const LATE_PACKETS: &str = "lines: packets late";
 /// A UDP flow is new again after one to two of these in silence.
 const FLOW_SECONDS: u64 = 30;
 
+/// What a thread's poll calls the tunnel.
+const TUNNEL: u64 = u64::MAX;
+
 pub struct Switch {
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -49,7 +56,27 @@ pub struct Port {
     up: Line,
     down: Line,
     flows: Flows,
-    trip: Duration,
+    site: Site,
+}
+
+/// How a node is reached.
+struct Route {
+    site: Site,
+    /// Its host, unless that is this one.
+    far: Option<usize>,
+    /// Among this host's ports.
+    port: usize,
+}
+
+/// What all the threads go by.
+struct Shared {
+    /// By each node's place.
+    routes: Vec<Route>,
+    tunnel: Option<Tunnel>,
+    connection_bytes: usize,
+    shortest_trip: Duration,
+    /// The least round trip between two servers, where their regions give no more.
+    server_trip: Duration,
 }
 
 struct Packet {
@@ -69,9 +96,7 @@ struct Worker {
     due: BTreeMap<(Duration, u64), Packet>,
     serial: u64,
     began: Instant,
-    limits: Limits,
-    /// Each node's round trip, by its place. A packet takes half the longer of its two ends'.
-    trips: Vec<Duration>,
+    shared: Arc<Shared>,
     totals: Totals,
 }
 
@@ -83,17 +108,48 @@ struct Totals {
 }
 
 impl Port {
-    pub fn new(device: SyncDevice, node: Node, limits: &Limits) -> Self {
-        let (line, trip) = (Line::new(limits.mbit_s(node)), limits.round_trip(node));
-        Self { node, device, up: line, down: line, flows: Flows::default(), trip }
+    pub fn new(device: SyncDevice, node: Node, plan: &Plan) -> Self {
+        let (up, site) = (plan.line(node), plan.site(node));
+        Self { node, device, up, down: up.reversed(), flows: Flows::default(), site }
+    }
+}
+
+impl Route {
+    /// Has a packet reach the line of a node on this host.
+    fn pass(
+        &self,
+        workers: &[mpsc::Sender<(Duration, Packet)>],
+        at: Duration,
+        cost: usize,
+        frame: &[u8],
+    ) {
+        let (port, worker) = (self.port / workers.len(), &workers[self.port % workers.len()]);
+        worker.send((at, Packet { port, unpaid: Some(cost), frame: frame.into() })).ok();
     }
 }
 
 impl Switch {
-    pub fn start(ports: Vec<Port>, limits: Limits, recorder: Recorder) -> Result<Self> {
+    pub fn start(
+        ports: Vec<Port>,
+        plan: &Plan,
+        wiring: &Wiring,
+        tunnel: Option<Tunnel>,
+        recorder: Recorder,
+    ) -> Result<Self> {
         let count = lanternwire_sim::threads().min(ports.len());
         let (workers, inboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
-        let trips = Vec::from_iter(ports.iter().map(|port| port.trip));
+        let route = |&(node, host): &(Node, usize)| Route {
+            site: plan.site(node),
+            far: Some(host).filter(|host| *host != wiring.own_host),
+            port: ports.iter().position(|port| port.node == node).unwrap_or(0),
+        };
+        let shared = Arc::new(Shared {
+            routes: wiring.nodes.iter().map(route).collect(),
+            tunnel,
+            connection_bytes: plan.scenario.limits.unwrap_or_default().connection_bytes as usize,
+            shortest_trip: plan.least_round_trip(),
+            server_trip: plan.site(Role::Relay.node(0)).least_trip,
+        });
         let mut shares = Vec::from_iter((0..count).map(|_| Vec::new()));
         (0..).zip(ports).for_each(|(place, port)| shares[place % count].push(port));
         let (began, mut switch) =
@@ -102,6 +158,10 @@ impl Switch {
             let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
             for (index, port) in (0..).zip(&ports) {
                 readable.add(&*port.device, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
+            }
+            // One reader keeps the tunnel's packets in order.
+            if let Some(tunnel) = shared.tunnel.as_ref().filter(|_| switch.threads.is_empty()) {
+                readable.add(&tunnel.socket, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
             }
             let (workers, (due, serial, totals)) = (workers.clone(), Default::default());
             let worker = Worker {
@@ -112,8 +172,7 @@ impl Switch {
                 due,
                 serial,
                 began,
-                limits,
-                trips: trips.clone(),
+                shared: shared.clone(),
                 totals,
             };
             let (stop, recorder) = (switch.stop.clone(), recorder.clone());
@@ -134,16 +193,18 @@ impl Drop for Switch {
 impl Worker {
     fn run(mut self, stop: &AtomicBool, recorder: &Recorder) {
         crate::child::schedule(nix::libc::SCHED_RR, 1);
-        let mut events = vec![EpollEvent::empty(); self.ports.len()];
+        let mut events = vec![EpollEvent::empty(); self.ports.len() + 1];
         let (mut scratch, mut second, mut cpu_ms) = (vec![0; 1 << 17], 0, 0);
-        let shortest = self.trips.iter().min().copied().unwrap_or_default();
-        let tick = (shortest / TICKS_A_TRIP).clamp(TICKS[0], TICKS[1]);
+        let tick = (self.shared.shortest_trip / TICKS_A_TRIP).clamp(TICKS[0], TICKS[1]);
         while !stop.load(Ordering::Relaxed) {
             let turn = self.began.elapsed();
             let ready = self.readable.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
             let mut is_behind = false;
             for event in &events[..ready] {
-                is_behind |= self.read(event.data() as usize, &mut scratch);
+                is_behind |= match event.data() {
+                    TUNNEL => self.read_tunnel(&mut scratch),
+                    index => self.read(index as usize, &mut scratch),
+                };
             }
             self.deliver();
             if std::mem::replace(&mut second, turn.as_secs()) != second {
@@ -164,17 +225,39 @@ impl Worker {
         for _ in 0..TURN_PACKETS {
             let Ok(len) = port.device.recv(scratch) else { return false };
             let Some(header) = Header::of(&scratch[..len], &mut port.flows) else { continue };
-            let bytes =
-                header.bytes + usize::from(header.opens) * self.limits.connection_bytes as usize;
+            let bytes = header.bytes + usize::from(header.opens) * self.shared.connection_bytes;
             let Some(left) = port.up.carry(now, bytes) else {
                 self.totals.dropped += 1;
                 continue;
             };
-            let (place, count) = (super::place_of(header.to), self.workers.len());
-            let packet =
-                Packet { port: place / count, unpaid: Some(bytes), frame: scratch[..len].into() };
-            let trip = self.trips.get(place).map_or(port.trip, |far| port.trip.max(*far));
-            self.workers[place % count].send((left + trip / 2, packet)).ok();
+            let Shared { routes, tunnel, server_trip, .. } = &*self.shared;
+            let Some(route) = routes.get(super::place_of(header.to)) else { continue };
+            let (trip, frame) = (port.site.round_trip(&route.site), &scratch[..len]);
+            let Some((host, tunnel)) = route.far.zip(tunnel.as_ref()) else {
+                route.pass(&self.workers, left + trip / 2, bytes, frame);
+                continue;
+            };
+            let by_region = port.site.region_trips.get(route.site.region).copied();
+            let of_hosts = by_region.unwrap_or_default().max(*server_trip);
+            let delay_us = (left - now + (trip - of_hosts) / 2).as_micros() as u32;
+            let sent = tunnel.send(host, Carried { cost: bytes as u32, delay_us, frame });
+            self.totals.dropped += u64::from(sent.is_err());
+        }
+        true
+    }
+
+    /// Takes a turn's packets from other hosts. Returns whether there may be more.
+    fn read_tunnel(&mut self, scratch: &mut [u8]) -> bool {
+        let Shared { routes, tunnel: Some(tunnel), .. } = &*self.shared else { return false };
+        let now = self.began.elapsed();
+        for _ in 0..TURN_PACKETS {
+            let Ok(carried) = tunnel.receive(scratch) else { return false };
+            let Some(Carried { cost, delay_us, frame }) = carried else { continue };
+            let route = Header::destination(frame).and_then(|to| routes.get(super::place_of(to)));
+            if let Some(route) = route.filter(|route| route.far.is_none()) {
+                let at = now + Duration::from_micros(delay_us.into());
+                route.pass(&self.workers, at, cost as usize, frame);
+            }
         }
         true
     }

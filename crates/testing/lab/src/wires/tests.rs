@@ -4,19 +4,27 @@ use std::io::{Read as _, Write as _};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, Instant};
 
-use lanternwire_trial::Role;
+use lanternwire_trial::{Role, Scenario};
 
 use super::*;
 
 const RELAY: Node = Node { role: Role::Relay, index: 0 };
 const PHONES: Node = Node { role: Role::Phones, index: 0 };
 
+/// With `hosts`, the relay is on the first and the phones are on the last.
+fn lay(limits: &str, own_host: usize, hosts: &[SocketAddr]) -> Wires {
+    let small = include_str!("../../../../../scenarios/small.toml");
+    let plan =
+        Scenario::parse(&format!("{small}\n[limits]\n{limits}")).and_then(Plan::new).unwrap();
+    let nodes = vec![(RELAY, 0), (PHONES, hosts.len().saturating_sub(1))];
+    Wires::lay(&plan, Wiring { nodes, own_host, hosts: hosts.into() }, Recorder::default()).unwrap()
+}
+
 /// Runs a test in a process that has the right to make namespaces. The test harness has threads,
 /// so an ordinary user gets that from util-linux.
 fn on_wires(limits: &str, test: impl FnOnce(Wires)) {
     if geteuid().is_root() {
-        let limits = toml::from_str(limits).unwrap();
-        return test(Wires::lay(vec![RELAY, PHONES], limits, Recorder::default()).unwrap());
+        return test(lay(limits, 0, &[]));
     }
     let mut again = std::process::Command::new("unshare");
     again.arg("--map-root-user").arg(std::env::current_exe().unwrap());
@@ -37,15 +45,57 @@ fn a_stream_waits_for_the_round_trip_and_the_line_in_each_direction() {
         assert!(began.elapsed() >= Duration::from_millis(100));
         let (relay, caller) = listener.accept().unwrap();
         assert_eq!(caller.ip(), address(1));
-        let sent = Vec::from_iter((0..1_000_000).map(|n| (n % 251) as u8));
-        for (mut from, mut to) in [(&phone, &relay), (&relay, &phone)] {
-            let (began, mut got) = (Instant::now(), vec![0; sent.len()]);
-            std::thread::scope(|scope| {
-                scope.spawn(|| from.write_all(&sent).unwrap());
-                to.read_exact(&mut got).unwrap();
-            });
-            assert!(got == sent && began.elapsed() >= Duration::from_millis(1080));
-        }
+        each_way_a_megabyte_takes(Duration::from_millis(1080), &phone, &relay);
+    });
+}
+
+fn each_way_a_megabyte_takes(least: Duration, phone: &TcpStream, relay: &TcpStream) {
+    let sent = Vec::from_iter((0..1_000_000).map(|n| (n % 251) as u8));
+    for (mut from, mut to) in [(phone, relay), (relay, phone)] {
+        let (began, mut got) = (Instant::now(), vec![0; sent.len()]);
+        std::thread::scope(|scope| {
+            scope.spawn(|| from.write_all(&sent).unwrap());
+            to.read_exact(&mut got).unwrap();
+        });
+        assert!(got == sent && began.elapsed() >= least);
+    }
+}
+
+#[test]
+fn a_relay_keeps_its_line_and_a_phone_its_further_delay_from_one_host_to_another() {
+    if !geteuid().is_root() {
+        return assert!(take_rights(2).unwrap_err().to_string().contains("need root"));
+    }
+    let limits = "relay_mbit_s = 8\nrtt_ms = 50\nphone_rtt_ms = 150";
+    let hosts = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let hosts = hosts.map(|free| free.local_addr().unwrap());
+    let [near, far] = [0, 1].map(|host| lay(limits, host, &hosts));
+    let listener = within(&near, RELAY, || TcpListener::bind("0.0.0.0:1000"));
+    let began = Instant::now();
+    let phone = within(&far, PHONES, || TcpStream::connect((address(0), 1000)));
+    assert!(began.elapsed() >= Duration::from_millis(100));
+    each_way_a_megabyte_takes(Duration::from_millis(1080), &phone, &listener.accept().unwrap().0);
+}
+
+#[test]
+fn regions_are_as_far_apart_as_their_table_says() {
+    let regions = r#"
+        [[region]]
+        name = "here"
+        servers = 1
+        phones = 0
+        rtt_ms = { here = 1, there = 300 }
+        [[region]]
+        name = "there"
+        servers = 0
+        phones = 1
+        rtt_ms = { there = 1 }
+    "#;
+    on_wires(regions, |wires| {
+        let _listener = within(&wires, RELAY, || TcpListener::bind("0.0.0.0:1000"));
+        let began = Instant::now();
+        within(&wires, PHONES, || TcpStream::connect((address(0), 1000)));
+        assert!(began.elapsed() >= Duration::from_millis(300));
     });
 }
 

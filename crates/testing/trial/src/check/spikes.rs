@@ -18,7 +18,7 @@ impl Run<'_> {
     /// `None` if no round began in a spike.
     pub(super) fn spiked(&self, series: &[Sample]) -> Option<Spiked> {
         let (plan, scenario) = (&self.cast.plan, &self.cast.plan.scenario);
-        let spans = || scenario.spikes.iter().map(|spike| spike.at_s..spike.at_s + spike.for_s);
+        let spans = || scenario.spikes.iter().map(crate::Spike::span);
         let is_in = |at_s: f64| at_s < scenario.duration_s && spans().any(|s| s.contains(&at_s));
         let rounds = self.cast.round_at(self.zero_ms).0..self.last_round().0;
         let rounds = rounds.filter(|round| is_in(self.seconds(super::Round(*round)))).count();

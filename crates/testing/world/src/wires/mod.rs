@@ -17,7 +17,7 @@ use self::calls::{Connection, Port};
 pub use self::calls::{Request, Then};
 use self::links::Links;
 use self::stream::{Next, Patience, Segment, State, Stream};
-use crate::{Line, Node};
+use crate::{Line, Node, Site};
 
 /// What a driver puts before each message.
 pub const FRAME_HEADER: usize = 8;
@@ -55,8 +55,7 @@ pub struct Wires {
 struct End {
     up: Line,
     down: Line,
-    /// The least round trip to any other.
-    trip: Duration,
+    site: Site,
     port: Port,
     links: Links,
     held: Held<RequestId>,
@@ -119,8 +118,8 @@ enum Way {
 
 impl End {
     fn new(bounds: &lanternwire_transport::Limits) -> Self {
-        let (up, down, sent, port, held) = Default::default();
-        Self { up, down, sent, port, held, trip: Duration::ZERO, links: Links::new(bounds) }
+        let (up, down, site, sent, port, held) = Default::default();
+        Self { up, down, site, sent, port, held, links: Links::new(bounds) }
     }
 }
 
@@ -142,15 +141,16 @@ impl Wires {
 
     pub fn set_line(&mut self, node: Node, line: Line) {
         let end = self.end(node);
-        (end.up, end.down) = (line, line);
+        (end.up, end.down) = (line, line.reversed());
     }
 
-    pub fn set_round_trip(&mut self, node: Node, trip: Duration) {
-        self.end(node).trip = trip;
+    pub fn set_site(&mut self, node: Node, site: Site) {
+        self.end(node).site = site;
     }
 
     fn trip(&mut self, one: Node, other: Node) -> Duration {
-        self.limits.round_trip.max(self.end(one).trip).max(self.end(other).trip)
+        self.end(one.max(other));
+        self.limits.round_trip.max(self.ends[one.0].site.round_trip(&self.ends[other.0].site))
     }
 
     /// Every door follows one directory, so they share one limit.
@@ -199,7 +199,8 @@ impl Wires {
     /// Closes every connection of a node that has stopped.
     pub fn unplug(&mut self, node: Node) {
         let End { up, down, sent, .. } = *self.end(node);
-        self.ends[node.0] = End { up, down, sent, ..End::new(&self.bounds) };
+        let site = std::mem::take(&mut self.end(node).site);
+        self.ends[node.0] = End { up, down, site, sent, ..End::new(&self.bounds) };
         self.flows.retain(|_, flow| flow.from != node && flow.to != node);
         self.ends.iter_mut().for_each(|end| end.links.forget(node));
         self.drop_connections(node);
