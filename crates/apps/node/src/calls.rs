@@ -36,6 +36,8 @@ pub struct Calls {
     contact: Contact,
     /// Calls whose response has grown in this turn and is not whole, with how much has come.
     pub arriving: Vec<(CallId, usize)>,
+    /// What calls have sent and received in this turn.
+    pub carried: Vec<(CallId, u64)>,
 }
 
 /// A call, and its connection.
@@ -73,6 +75,7 @@ impl Calls {
             sealer: Sealer::new(options.network),
             contact: Contact::default(),
             arriving: Vec::new(),
+            carried: Vec::new(),
         }
     }
 
@@ -173,8 +176,11 @@ impl Calls {
             if !self.lines.get_mut(slot).is_some_and(|line| std::mem::take(&mut line.listed)) {
                 continue;
             }
-            let served = self.serve(slot, net);
+            let both =
+                |net: &Net| net.traffic.public_bytes_sent + net.traffic.public_bytes_received;
+            let (before, served) = (both(net), self.serve(slot, net));
             let line = &mut self.lines[slot];
+            self.carried.push((line.call, both(net) - before));
             match served {
                 Ok(Served::Wholly) => self.end(slot, net),
                 Ok(Served::Partly) if line.readable && line.stream.is_some() => self.list(slot),

@@ -267,6 +267,7 @@ impl<M: Machine + 'static> Node<M> {
         self.workers.collect(&mut self.net.inputs);
         self.links.iter_mut().for_each(|links| links.turn(&mut self.net));
         self.calls.turn(&mut self.net);
+        self.calls.carried.drain(..).for_each(|(call, bytes)| self.machine.carried(call, bytes));
         for (call, bytes) in self.calls.arriving.drain(..) {
             self.machine.arriving(call, bytes, &mut self.lent.io());
         }

@@ -3,6 +3,8 @@
 //! The X25519 half of each operation is an argument, so that callers can batch it. A key's
 //! ML-KEM half is unpacked once and shared by its clones.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
@@ -17,6 +19,14 @@ const MLKEM_ENC_LEN: usize = 1088;
 
 /// The length of an encapsulation: ML-KEM's ciphertext, then the ephemeral X25519 value.
 pub const HYBRID_ENC_LEN: usize = MLKEM_ENC_LEN + 32;
+
+/// The most keys that a thread shares, in about 8 KB each.
+const MOST_SHARED: usize = 4096;
+
+thread_local! {
+    /// By their X25519 halves, on a thread that has called [`HybridKey::share_decoded`].
+    static DECODED: RefCell<Option<BTreeMap<[u8; 32], HybridKey>>> = const { RefCell::new(None) };
+}
 
 /// A decapsulation key.
 #[derive(Clone)]
@@ -67,6 +77,12 @@ impl HybridSecret {
 impl HybridKey {
     fn new(mlkem: [u8; MLKEM_KEY_LEN], curve: MixKey) -> Self {
         Self { mlkem: Arc::new((mlkem, OnceLock::new())), curve }
+    }
+
+    /// From now on, equal keys that this thread decodes are checked and held once. That is for a
+    /// thread that runs thousands of phones, whose rings would take a megabyte each.
+    pub fn share_decoded() {
+        DECODED.with_borrow_mut(|shared| _ = shared.get_or_insert_default());
     }
 
     /// The X25519 half.
@@ -122,9 +138,19 @@ impl BorshSerialize for HybridKey {
 impl BorshDeserialize for HybridKey {
     fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
         let (mlkem, curve) = <([u8; MLKEM_KEY_LEN], MixKey)>::deserialize_reader(from)?;
-        if !mlkem768::validate_public_key(&mlkem.into()) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "not an ML-KEM-768 key"));
-        }
-        Ok(Self::new(mlkem, curve))
+        DECODED.with_borrow_mut(|shared| {
+            let known = shared.as_ref().and_then(|shared| shared.get(&curve.0));
+            if let Some(known) = known.filter(|known| known.mlkem.0 == mlkem) {
+                return Ok(known.clone());
+            }
+            if !mlkem768::validate_public_key(&mlkem.into()) {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "not an ML-KEM-768 key"));
+            }
+            let key = Self::new(mlkem, curve);
+            if let Some(shared) = shared.as_mut().filter(|shared| shared.len() < MOST_SHARED) {
+                shared.insert(curve.0, key.clone());
+            }
+            Ok(key)
+        })
     }
 }

@@ -42,6 +42,10 @@ pub trait Machine {
     /// can follow its progress. The whole comes as an [`Input::Reply`], if it does.
     fn arriving(&mut self, _call: CallId, _bytes: usize, _io: &mut Io) {}
 
+    /// Takes the news that a call's connection has carried so many more bytes, both ways and with
+    /// its encryption. All are told by the turn after the call is over.
+    fn carried(&mut self, _call: CallId, _bytes: u64) {}
+
     /// Runs timers and deferred work, such as one sync for many writes. The driver calls this
     /// after each burst of inputs, and again within the returned time.
     fn poll(&mut self, io: &mut Io) -> Duration;
@@ -58,6 +62,10 @@ impl<M: Machine + ?Sized> Machine for Box<M> {
 
     fn arriving(&mut self, call: CallId, bytes: usize, io: &mut Io) {
         (**self).arriving(call, bytes, io);
+    }
+
+    fn carried(&mut self, call: CallId, bytes: u64) {
+        (**self).carried(call, bytes);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {

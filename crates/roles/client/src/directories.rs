@@ -15,7 +15,7 @@ use lanternwire_store::snapshot;
 
 use crate::PhoneId;
 
-const FILE: &str = "directory";
+pub const FILE: &str = "directory";
 const VERSION: u16 = 1;
 
 /// One phone holds the running directory and the next.

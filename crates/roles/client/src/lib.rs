@@ -32,7 +32,7 @@ mod timekeeper;
 mod view;
 
 pub use cohort::Cohort;
-pub use directories::{Unusable, voids};
+pub use directories::{FILE as DIRECTORY_FILE, Unusable, voids};
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
 pub use lanternwire_caller::MOST_CALLS;
@@ -46,4 +46,4 @@ pub use phones::{Config, Lull, Phones};
 pub use post::PACE;
 pub use rides::Allowance;
 pub use saved_flight::FILE as FLIGHT_FILE;
-pub use view::SURVEYED;
+pub use view::{KEYS_FILE, SURVEYED, VERSION as KEYS_VERSION};

@@ -26,8 +26,8 @@ use crate::errand::Errands;
 use crate::timekeeper::{Asked, Timekeeper};
 use crate::{PhoneId, Refused};
 
-const KEYS_FILE: &str = "keys";
-const VERSION: u16 = 1;
+pub const KEYS_FILE: &str = "keys";
+pub const VERSION: u16 = 1;
 
 /// Relays asked for the time at once, and for a directory or keys in turn.
 pub const SURVEYED: usize = 7;

@@ -33,6 +33,7 @@ pub use confirmed::Confirmed;
 use keys::Keys;
 use records::Records;
 pub use seeker::Seeker;
+pub use shelf::HELD as DIRECTORIES_HELD;
 use shelf::Shelf;
 use wall::{Asker, WallClock};
 

@@ -9,7 +9,7 @@ use lanternwire_store::snapshot;
 
 /// The newest directories that are always held. Older ones stay while their batches can be asked
 /// about, for up to this many terms, so that repairs don't push them out early.
-const HELD: u64 = 16;
+pub const HELD: u64 = 16;
 /// Rounds for which a witness may go on asking about a batch whose lists have just expired.
 const ASKING_ROUNDS: u64 = 64;
 const FILE: &str = "directory-";

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use lanternwire_crypto::GoodSignatures;
 use lanternwire_machine::{Machine, SharedDisk, Wall};
 use lanternwire_node::{Handle, Options, Origins};
 use lanternwire_store::FileDisk;
@@ -17,6 +18,7 @@ use nix::sys::signal::Signal;
 use nix::sys::time::TimeValLike as _;
 
 use crate::setup::{Folder, Roundup, Setup};
+use crate::timed_disk::{self, TimedDisk};
 use crate::{now_ms, tape};
 
 /// How often a process looks at the roundup while it may hold news, in milliseconds. With long
@@ -28,6 +30,9 @@ const STATUS_SECONDS: u64 = 10;
 
 /// With this, a process of phones gets a third of a server's share of a busy core.
 const PHONES_NICE: i32 = 5;
+
+/// Each waking phone checks the same keys and directories, and a process checks them once.
+const PHONES_SIGNATURES: usize = 1 << 16;
 
 type Driven = Box<dyn Machine + Send>;
 
@@ -62,7 +67,10 @@ impl Args {
         let stage = Stage { cast: cast.clone(), cue: Cue::default(), recorder, witnesses };
         follow(&stage.cue, &roundup);
 
-        let disk = FileDisk::open(folder.disk(node))?;
+        let disk = TimedDisk(FileDisk::open(folder.disk(node))?);
+        if node.role == Role::Phones && cast.plan.scenario.has_wakes() {
+            GoodSignatures::new(PHONES_SIGNATURES).adopt();
+        }
         let driver = if cast.plan.faults_of(node).any(|fault| fault.kind == FaultKind::Restart) {
             // Killing the process then loses unsynced writes, as a power cut would.
             let cache = Cache::holding_every_write(cast.plan.rng("disk"));
@@ -150,11 +158,13 @@ fn watch(stage: &Stage, node: Node, folder: &Folder, handle: &Handle<Driven>) ->
         if is_new_second {
             let bytes_sent = handle.traffic()?.bytes_sent();
             let (cpu_us, starved_us) = (cpu_us()?, starved_us().unwrap_or(0));
-            let used = Usage { cpu_us, bytes_sent, starved_us, ..before };
+            let used =
+                Usage { cpu_us, bytes_sent, starved_us, disk_us: timed_disk::spent_us(), ..before };
             let added = Usage {
                 cpu_us: used.cpu_us - before.cpu_us,
                 bytes_sent: used.bytes_sent - before.bytes_sent,
                 starved_us: used.starved_us.saturating_sub(before.starved_us),
+                disk_us: used.disk_us - before.disk_us,
                 stalled_us: std::mem::take(&mut stalled).as_micros() as u64,
                 ..Usage::default()
             };

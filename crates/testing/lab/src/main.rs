@@ -19,6 +19,8 @@ mod setup;
 mod simulate;
 mod supervisor;
 mod tape;
+mod time;
+mod timed_disk;
 mod uplink;
 mod wires;
 

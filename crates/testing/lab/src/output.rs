@@ -12,12 +12,13 @@ use serde_json::{Value, json};
 
 use crate::setup::{make_folder, remove_folder};
 
-const FILES: [&str; 8] = [
+const FILES: [&str; 9] = [
     "cast.json",
     "sent.jsonl",
     "shown.jsonl",
     "verdicts.jsonl",
     "trips.jsonl",
+    "time.md",
     "genesis",
     "report.json",
     "report.html",
@@ -74,6 +75,9 @@ pub fn write(out: &Path, run: &Run, report: &Report) -> Result<()> {
     write_lines(&out.join("trips.jsonl"), run.trips().iter().map(|trip| json!(trip)))?;
     write_documents(&out.join("documents"), run)?;
     write_file(&out.join("cast.json"), format!("{:#}\n", cast_json(run)))?;
+    if let Some(time) = &report.time {
+        write_file(&out.join("time.md"), crate::time::markdown(time))?;
+    }
     write_file(&out.join("report.html"), crate::page::render(run, report).into_string())?;
     write_file(&out.join("report.json"), serde_json::to_string_pretty(report)? + "\n")
 }
@@ -145,6 +149,19 @@ pub fn announce(plan: &Plan, hosts: usize, settling_ms: u64) {
         scenario.traffic.phones,
         plan.params.slot_rounds,
     );
+    if scenario.has_wakes() {
+        eprintln!(
+            "{} wakes a second at the peak, of {} s each",
+            scenario.peak_wakes(),
+            scenario.traffic.wake_s
+        );
+    }
+    if plan.needs_an_earlier_epoch() {
+        let epoch_s = plan.params.rounds(plan.params.epoch_rounds).as_secs();
+        eprintln!(
+            "an idle epoch of {epoch_s} s comes first, so that phones can wake with an old directory"
+        );
+    }
     eprintln!(
         "the load lasts {} s, and settling at most {} s more",
         scenario.duration_s,
@@ -176,6 +193,11 @@ pub fn summarise(out: &Path, report: &Report) {
             spike.confirmed_rate,
             spike.recovery_rounds.map(well).unwrap_or_default(),
         );
+    }
+    let wakes = wake_figures(report);
+    if !wakes.is_empty() {
+        let figures = Vec::from_iter(wakes.iter().map(|(value, name)| format!("{value} {name}")));
+        println!("confirmed  {}", figures.join("; "));
     }
     println!(
         "tries      {} accepted: {} delivered, {} named ({} wrongly, {} on untimely links), \
@@ -232,6 +254,26 @@ pub fn summarise(out: &Path, report: &Report) {
     report.broken.iter().for_each(|broken| println!("BROKEN     {broken}"));
     let result = if report.passed() { "Every promise held." } else { "The run failed." };
     println!("{result} See {}", out.join("report.html").display());
+}
+
+/// Those of the wakes' and the minutes' figures that a run has, each with its words.
+pub fn wake_figures(Report { wakes, .. }: &Report) -> Vec<(String, &'static str)> {
+    let shares = [
+        (wakes.wake_confirmed_share, "of wakes"),
+        (wakes.worst_minute, "in the worst minute"),
+        (wakes.outage_minute, "in the outage's minute"),
+        (wakes.tips_in_one_wake, "of short tips in one wake"),
+        (wakes.tips_in_spike, "of short tips in one wake of a spike"),
+    ];
+    let shares = shares.into_iter().filter_map(|(share, name)| Some((percent(share?), name)));
+    let bytes =
+        wakes.bytes_per_wake.map(|bytes| (bytes.p50.to_string(), "bytes in the median wake"));
+    shares.chain(bytes).collect()
+}
+
+/// Rounded down, so that 100% means all.
+pub fn percent(share: f64) -> String {
+    format!("{:.3}%", (share * 1e5).floor() / 1e3)
 }
 
 /// A wait, as a person reads it.

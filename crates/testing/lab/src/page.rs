@@ -1,10 +1,10 @@
 //! `report.html`: one file, with no script and nothing to fetch.
 
-use lanternwire_trial::{NEVER, Report, Run, Sample, Sanction};
+use lanternwire_trial::{NEVER, Report, Run, Sample, Sanction, Time};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use crate::chart::{Line, Mark, Timeline};
-use crate::output::rounds;
+use crate::output::{percent, rounds, wake_figures};
 
 /// The most rows in a table. `report.json` has them all.
 const ROWS: usize = 200;
@@ -36,6 +36,7 @@ pub fn render(run: &Run, report: &Report) -> Markup {
                 }
                 (figures(report))
                 (charts(run, report))
+                @if let Some(time) = &report.time { (where_time_went(time)) }
                 (cheats(report))
                 (sanctions(report))
                 (costs(report))
@@ -44,8 +45,7 @@ pub fn render(run: &Run, report: &Report) -> Markup {
     }
 }
 
-fn figures(Report { packets, carriage, messages, .. }: &Report) -> Markup {
-    let percent = |share: f64| format!("{:.3}%", (share * 1e5).floor() / 1e3);
+fn figures(report @ Report { packets, carriage, messages, .. }: &Report) -> Markup {
     let figures = [
         (grouped(packets.offered), "packets offered"),
         (percent(packets.confirmed_share), "confirmed"),
@@ -60,6 +60,7 @@ fn figures(Report { packets, carriage, messages, .. }: &Report) -> Markup {
         (grouped(packets.wrongly_named), "wrongly named"),
         (grouped(packets.untimely_named), "named on untimely links"),
     ];
+    let figures = figures.into_iter().chain(wake_figures(report));
     html! { div.figures { @for (value, name) in figures { div { b { (value) } span { (name) } } } } }
 }
 
@@ -92,6 +93,53 @@ fn charts(run: &Run, report: &Report) -> Markup {
             line("in the document", &|one| one.cascades as f64),
             line("open, and used by phones", &|one| one.open_cascades as f64),
         ]))
+    }
+}
+
+fn where_time_went(time: &Time) -> Markup {
+    let longest = time.phases.iter().map(|one| one.last.max(one.limit)).fold(0.0, f64::max);
+    let phases = time.phases.iter().map(|one| {
+        let parts = [one.half, one.ninety - one.half, one.last - one.ninety];
+        (one.reached.to_owned(), parts.map(|rounds| rounds / longest))
+    });
+    let roles = time.roles.iter().map(|one| {
+        (one.role.to_string(), [one.computing, one.queued, one.disk, one.sending.unwrap_or(0.0)])
+    });
+    html! {
+        h2 { "Where the time goes" }
+        (bars("From the close", ["until half had", "until 90% had", "the long tail"], phases))
+        (bars("Machines' time, of which the rest is waiting", ["computing", "queued for a core", "on disk", "sending"], roles))
+        @for one in crate::time::tables(time) {
+            h3 { (one.title) }
+            p.quiet { (one.note) }
+            (cells(one.head, &one.rows))
+        }
+    }
+}
+
+/// A bar for each row, of parts that are shares of the whole width.
+fn bars<const N: usize>(
+    title: &str,
+    keys: [&str; N],
+    rows: impl Iterator<Item = (String, [f64; N])>,
+) -> Markup {
+    html! {
+        figure {
+            figcaption {
+                b { (title) }
+                @for (part, key) in keys.iter().enumerate() { span class={"key part" (part)} { (key) } }
+            }
+            @for (name, shares) in rows {
+                div.bar {
+                    span { (name) }
+                    div {
+                        @for (part, share) in shares.iter().enumerate() {
+                            i class={"part" (part)} style={"width: " (format!("{:.2}%", 100.0 * share.max(0.0)))} {}
+                        }
+                    }
+                }
+            }
+        }
     }
 }
 
@@ -198,11 +246,17 @@ fn table<const N: usize>(
     html! {
         @if !rows.is_empty() {
             h2 { (title) }
-            table {
-                tr { @for name in head { th { (name) } } }
-                @for row in rows.iter().take(ROWS) { tr { @for cell in row { td { (cell) } } } }
-            }
+            (cells(&head, &rows))
             @if rows.len() > ROWS { p.quiet { (rows.len() - ROWS) " more are in report.json." } }
+        }
+    }
+}
+
+fn cells(head: &[&str], rows: &[impl AsRef<[String]>]) -> Markup {
+    html! {
+        table {
+            tr { @for name in head { th { (name) } } }
+            @for row in rows.iter().take(ROWS) { tr { @for cell in row.as_ref() { td { (cell) } } } }
         }
     }
 }

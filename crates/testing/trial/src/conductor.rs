@@ -142,7 +142,8 @@ impl Conductor {
     }
 }
 
-/// The start of the first epoch that places every relay, or of any later one.
+/// The start of the first epoch that places every relay, or of any later one. Phones that have slept
+/// need one to have gone before.
 fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
     let plan = &cast.plan;
     let (epoch, document) = record.epochs().pop_last()?;
@@ -150,7 +151,8 @@ fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
     let wanted = if epoch > Epoch(1) { 1 } else { plan.count(Role::Relay) as usize / HOPS };
     let ready = plan.nodes_of(Role::Phones).all(|node| record.backlog.contains_key(&node));
     let in_time = now_ms < cast.start_of(directory.starts + LATE_START_ROUNDS);
-    (ready && in_time && directory.cascades.len() >= wanted)
+    let has_past = epoch > Epoch(1) || !plan.needs_an_earlier_epoch();
+    (ready && in_time && has_past && directory.cascades.len() >= wanted)
         .then(|| cast.start_of(directory.starts))
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanternwire_crypto::{Digest, Rng};
+use lanternwire_follower::DIRECTORIES_HELD;
 use lanternwire_protocol::{HOPS, Params, Schedule, Share};
 use rand::SeedableRng as _;
 use rand::seq::SliceRandom as _;
@@ -133,6 +134,19 @@ impl Plan {
     /// packet's verdict, one cascade could otherwise have each of them hold two connections.
     pub fn spread(&self) -> u32 {
         if self.params.slot_rounds < Schedule::DELIVERY_ROUNDS { 3 } else { 1 }
+    }
+
+    /// Servers have forgotten the directory of a phone that has slept for longer.
+    pub fn longest_sleep_for_a_delta(&self) -> Duration {
+        self.params.rounds(DIRECTORIES_HELD * self.params.epoch_rounds)
+    }
+
+    /// Whether some phones wake with an earlier directory, which the run must then have had.
+    pub fn needs_an_earlier_epoch(&self) -> bool {
+        let traffic = &self.scenario.traffic;
+        self.scenario.has_wakes()
+            && traffic.new_share < 1.0
+            && traffic.asleep_s[0] <= self.longest_sleep_for_a_delta().as_secs_f64()
     }
 
     /// The time between two slots of a phone.

@@ -43,6 +43,10 @@ pub struct Record {
     /// The tips that real phones wrote and, for each that was stored, its slots for 100 fragments.
     pub real_tips: u64,
     pub tip_slots: Histogram,
+    /// By the second, from time 0, in which they began.
+    pub wakes: BTreeMap<u64, Woken>,
+    /// What each wake's connections carried.
+    pub wake_bytes: Histogram,
     /// Accepted tries that were not delivered, by the ends of the link that their verdicts name.
     pub verdicts: BTreeMap<(BatchKey, Vec<NodeId>), Named>,
     pub messages: BTreeMap<MessageId, Message>,
@@ -181,6 +185,18 @@ plain! {
         pub delivered: u64,
         /// Of those, the ones whose phones heard nothing within ten rounds.
         pub untimed: u64,
+        /// Accepted, and not yet late when their phones' wakes ended. Nobody has looked for them.
+        pub abandoned: u64,
+    }
+
+    #[derive(Default)]
+    pub struct Woken {
+        pub wakes: u64,
+        /// Those that had a packet confirmed before they ended.
+        pub confirmed: u64,
+        /// The short tips for which one of them was the first wake, and those that it stored.
+        pub tips: u64,
+        pub stored: u64,
     }
 
     #[derive(Default)]
@@ -200,6 +216,8 @@ plain! {
         pub starved_us: u64,
         /// How late the lab's own thread in it was woken. A host that stands still counts no wait for a core.
         pub stalled_us: u64,
+        /// Time in calls to its disk.
+        pub disk_us: u64,
         /// Packets that its line dropped, either way.
         pub dropped: u64,
     }
@@ -284,6 +302,7 @@ impl Record {
             held.accepted += new.accepted;
             held.delivered += new.delivered;
             held.untimed += new.untimed;
+            held.abandoned += new.abandoned;
         });
         merge(&mut self.verdicts, other.verdicts, |held, new| {
             held.is_untraced &= new.is_untraced;
@@ -294,13 +313,9 @@ impl Record {
         merge(&mut self.messages, other.messages, Message::merge);
         merge(&mut self.cheats, other.cheats, Cheat::merge);
         merge(&mut self.outages, other.outages, |held, new| *held = new.min(*held));
-        merge(&mut self.usage, other.usage, |held, new| {
-            held.cpu_us += new.cpu_us;
-            held.bytes_sent += new.bytes_sent;
-            held.starved_us += new.starved_us;
-            held.stalled_us += new.stalled_us;
-            held.dropped += new.dropped;
-        });
+        merge(&mut self.usage, other.usage, Usage::merge);
+        merge(&mut self.wakes, other.wakes, Woken::merge);
+        self.wake_bytes.merge(&other.wake_bytes);
         merge(&mut self.peak_kib, other.peak_kib, |held, new| *held = new.max(*held));
         merge(&mut self.backlog, other.backlog, |held, new| *held = new.max(*held));
         merge(&mut self.counts, other.counts, |held, new| *held += new);
@@ -405,6 +420,26 @@ impl Crossing {
     pub(crate) fn merge(&mut self, other: Self) {
         self.handed_ms = self.handed_ms.into_iter().chain(other.handed_ms).min();
         self.taken_ms = self.taken_ms.into_iter().chain(other.taken_ms).min();
+    }
+}
+
+impl Usage {
+    pub(crate) fn merge(&mut self, more: Self) {
+        self.cpu_us += more.cpu_us;
+        self.bytes_sent += more.bytes_sent;
+        self.starved_us += more.starved_us;
+        self.stalled_us += more.stalled_us;
+        self.disk_us += more.disk_us;
+        self.dropped += more.dropped;
+    }
+}
+
+impl Woken {
+    pub(crate) fn merge(&mut self, more: Self) {
+        self.wakes += more.wakes;
+        self.confirmed += more.confirmed;
+        self.tips += more.tips;
+        self.stored += more.stored;
     }
 }
 

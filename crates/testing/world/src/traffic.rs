@@ -373,11 +373,24 @@ impl World {
     /// What the wires have brought by now.
     pub(crate) fn take_deliveries(&mut self) -> Vec<(Node, Option<Arrival>)> {
         let delivered = self.wires.as_mut().map(|wires| wires.run_to(self.now));
+        let carried = self.wires.as_mut().map(|wires| std::mem::take(&mut wires.carried));
+        carried
+            .into_iter()
+            .flatten()
+            .for_each(|(request, bytes)| self.tell_carried(request, bytes));
         let arrival = |Delivery { from, to, request, input }| {
             let lives = (self.server(from).life, self.server(to).life);
             (to, Some(Arrival { from, lives, request, input }))
         };
         delivered.into_iter().flatten().map(arrival).collect()
+    }
+
+    fn tell_carried(&mut self, request: RequestId, bytes: usize) {
+        if let Some(&Call { caller, call, .. }) = self.traffic.requests.get(&request)
+            && let Some(process) = &mut self.servers[caller.0].process
+        {
+            process.machine.carried(call, bytes as u64);
+        }
     }
 
     fn end_call(&mut self, request: RequestId) {
@@ -423,11 +436,13 @@ impl World {
         request: Option<RequestId>,
         input: Input,
     ) {
+        let asked = if let Input::Request { request, .. } = input { Some(request) } else { None };
         if let Input::Peer { bytes, .. }
         | Input::Request { bytes, .. }
         | Input::Reply { bytes, .. } = &input
         {
             self.servers[from.0].used.bytes_sent += (FRAME_HEADER + bytes.len()) as u64;
+            request.or(asked).inspect(|id| self.tell_carried(*id, FRAME_HEADER + bytes.len()));
         }
         if self.server(from).side != self.server(to).side {
             return;
@@ -435,7 +450,6 @@ impl World {
         let delay = self.rng.random_range(self.traffic.delay.clone());
         let mut at = self.tick_after(self.now + delay + extra);
         let Traffic { last_arrival, held_until, .. } = &mut self.traffic;
-        let asked = if let Input::Request { request, .. } = input { Some(request) } else { None };
         let call = request.or(asked).map(|request| (from, request));
         let last = match call.filter(|call| !extra.is_zero() || held_until.contains_key(call)) {
             Some(call) => {

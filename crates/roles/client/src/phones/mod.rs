@@ -48,12 +48,23 @@ pub struct Config {
     pub threads: usize,
     /// Whether the host stores [`Phones::mail`]. A tip then leaves only after [`Phones::release`].
     pub has_vault: bool,
+    /// Whether a phone that is alone keeps its outbox on disk. Only a test's phone with nothing to
+    /// send goes without: it makes each blank as it leaves, as a crowd's does.
+    pub has_outbox_file: bool,
 }
 
 impl Config {
     /// One phone.
     pub fn new(network: Network) -> Self {
-        Self { network, phones: 1, insists: false, outbox: 8, threads: 32, has_vault: false }
+        Self {
+            network,
+            phones: 1,
+            insists: false,
+            outbox: 8,
+            threads: 32,
+            has_vault: false,
+            has_outbox_file: true,
+        }
     }
 }
 
@@ -147,7 +158,8 @@ impl Phones {
         }
         let mut view = View::open(config.network.clone(), config.phones, VIEW_CALLS, io)?;
         let open = || OutboxFile::open(config.network.id(), io.disk, io.rng);
-        let (outbox_file, mut outbox) = (config.phones == 1).then(open).transpose()?.unzip();
+        let has_file = config.phones == 1 && config.has_outbox_file;
+        let (outbox_file, mut outbox) = has_file.then(open).transpose()?.unzip();
         view.fast_by = outbox.as_ref().map_or(0, |outbox| outbox.fast_by);
         let lapses = |to| view.keys.card(to).map(|card| card.lapses);
         outbox.iter_mut().for_each(|one| one.date(view.day(), lapses));

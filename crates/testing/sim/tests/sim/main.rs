@@ -28,5 +28,7 @@ mod seats;
 mod seeds;
 mod sizing;
 mod threads;
+mod time;
 mod tip_slots;
 mod waivers;
+mod wakes;

@@ -13,6 +13,8 @@ pub struct Carriage {
     pub calls_per_slot: Calls,
     pub uploads_per_packet: f64,
     pub batch_packets: Company,
+    /// The median before the first spike.
+    pub calm_batch_packets: u64,
     pub carrying_cascades: f64,
     pub cascades_carrying_phones: f64,
     /// The mean, over the rounds of load, of the share of places that hostile relays held.
@@ -50,8 +52,12 @@ impl Run<'_> {
             slots.map(|(_, slots)| slots.offered).sum::<u64>()
         });
         let batches = record.batches.iter().filter(|(batch, _)| loaded.contains(&batch.round));
-        let mut sizes = Vec::from_iter(batches.clone().map(|(_, tries)| tries.accepted));
-        sizes.sort_unstable();
+        let [sizes, calm] = [loaded.clone(), self.calm_rounds()].map(|rounds| {
+            let batches = batches.clone().filter(|(batch, _)| rounds.contains(&batch.round));
+            let mut sizes = Vec::from_iter(batches.map(|(_, tries)| tries.accepted));
+            sizes.sort_unstable();
+            sizes
+        });
         let answered =
             batches.filter(|(_, tries)| tries.delivered > tries.untimed).map(|one| one.0);
         let returned = record.returned.iter().filter(|batch| loaded.contains(&batch.round));
@@ -74,6 +80,7 @@ impl Run<'_> {
             // Each packet of the settling is let off one upload.
             uploads_per_packet: record.uploads.saturating_sub(later) as f64 / offered.max(1) as f64,
             batch_packets: Company { p5: by_packet(&sizes, 5), p50: by_packet(&sizes, 50) },
+            calm_batch_packets: by_packet(&calm, 50),
             carrying_cascades: carried.len() as f64 / rounds,
             cascades_carrying_phones: answered.len() as f64 / rounds,
             hostile_placed_share: (loaded.start.0..loaded.end.0)

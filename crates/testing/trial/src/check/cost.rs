@@ -10,6 +10,8 @@ use serde::Serialize;
 use super::Run;
 use crate::{BatchKey, Node, Role, Usage};
 
+const MONTH_MS: f64 = 30.0 * 86_400_000.0;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Cost {
     pub cpu_us_per_packet: Cpu,
@@ -17,6 +19,8 @@ pub struct Cost {
     pub relay_bytes_per_packet: f64,
     pub entry_bytes_per_packet: f64,
     pub relay_peak_mib: f64,
+    /// What the mean relay sent before the first spike, scaled to 30 days.
+    pub relay_tb_month: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -53,14 +57,19 @@ impl Run<'_> {
         let accepted: u64 = batches.map(|(_, tries)| tries.accepted).sum();
         let whole_role = |role, packets: f64| {
             let mut account = Account { packets, ..Account::default() };
-            plan.nodes_of(role).for_each(|node| self.charge(&mut account, node, &loaded));
+            plan.nodes_of(role).for_each(|node| account.used.merge(self.usage(node, &loaded)));
             account.cpu()
         };
         // Loops pick evenly among all mailboxes, and the witnesses' are in other processes.
         let newsrooms = f64::from(plan.count(Role::Desk));
         let to_newsrooms = newsrooms / (newsrooms + f64::from(plan.count(Role::Witness)));
         let peaks = self.record.peak_kib.iter().filter(|(node, _)| node.role == Role::Relay);
+        let calm = self.span(self.calm_rounds());
+        let sent: u64 =
+            plan.nodes_of(Role::Relay).map(|node| self.usage(node, &calm).bytes_sent).sum();
+        let relay_ms = calm.end.saturating_sub(calm.start) * u64::from(plan.count(Role::Relay));
         Cost {
+            relay_tb_month: (relay_ms > 0).then(|| sent as f64 / 1e12 * MONTH_MS / relay_ms as f64),
             cpu_us_per_packet: Cpu {
                 entry: entry.cpu(),
                 middle: middle.cpu(),
@@ -149,7 +158,7 @@ impl Run<'_> {
                         &mut accounts[usize::from(hop > 0) + usize::from(hop == HOPS - 1)];
                     if let Some(node) = node {
                         account.packets += packets as f64;
-                        self.charge(account, node, &span);
+                        account.used.merge(self.usage(node, &span));
                     }
                 }
             }
@@ -157,14 +166,19 @@ impl Run<'_> {
         accounts
     }
 
-    /// Adds what a node used in a span. A second that lies partly in it is shared out evenly.
-    fn charge(&self, account: &mut Account, node: Node, span: &Range<u64>) {
+    /// The time and bytes that a node used in a span. A second that lies partly in it is shared out
+    /// evenly.
+    pub(super) fn usage(&self, node: Node, span: &Range<u64>) -> Usage {
+        let mut all = Usage::default();
         let seconds = (node, span.start / 1000)..=(node, span.end.max(span.start) / 1000);
         for ((_, second), used) in self.record.usage.range(seconds) {
             let (from, to) = (span.start.max(second * 1000), span.end.min(second * 1000 + 1000));
-            account.used.cpu_us += used.cpu_us * to.saturating_sub(from) / 1000;
-            account.used.bytes_sent += used.bytes_sent * to.saturating_sub(from) / 1000;
+            let [cpu_us, bytes_sent, starved_us, disk_us] =
+                [used.cpu_us, used.bytes_sent, used.starved_us, used.disk_us]
+                    .map(|whole| whole * to.saturating_sub(from) / 1000);
+            all.merge(Usage { cpu_us, bytes_sent, starved_us, disk_us, ..Usage::default() });
         }
+        all
     }
 }
 

@@ -14,9 +14,11 @@ mod rests;
 mod sanctions;
 mod slow;
 mod spikes;
+mod time;
 mod timely;
 mod timing;
 mod trips;
+mod wakes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,8 +34,10 @@ pub use packets::{NEVER, Packets, Sample, Waits};
 pub use sanctions::{Sanction, Sanctions};
 pub use slow::Slowness;
 pub use spikes::Spiked;
+pub use time::{Cause, Limit, PhaseTime, RoleTime, Time};
 pub use timing::Timing;
 pub use trips::Trip;
+pub use wakes::{WakeBytes, Wakes};
 
 use crate::{BatchKey, Cast, Document, Node, Record, Role};
 
@@ -57,6 +61,8 @@ pub struct Report {
     pub slowness: Slowness,
     pub spike: Option<Spiked>,
     #[serde(flatten)]
+    pub wakes: Wakes,
+    #[serde(flatten)]
     pub carriage: Carriage,
     #[serde(flatten)]
     pub messages: Messages,
@@ -66,6 +72,7 @@ pub struct Report {
     pub timing: Timing,
     #[serde(flatten)]
     pub cost: Cost,
+    pub time: Option<Time>,
     /// For each epoch from the first of the run, the longest that an honest authority took.
     pub agreement_ms: Vec<u64>,
     pub counts: BTreeMap<String, u64>,
@@ -105,17 +112,20 @@ impl<'a> Run<'a> {
         let packets = self.packets(&series, &mut findings);
         let messages = self.messages(&mut findings);
         let sanctions = self.sanctions(&mut findings);
+        let cost = self.cost();
         let report = Report {
             name: scenario.name.clone(),
             seed: scenario.seed,
             packets,
             slowness: self.slowness(&sanctions.expelled),
             spike: self.spiked(&series),
+            wakes: self.wakes(),
             carriage: self.carriage(),
             messages,
             sanctions,
             timing: self.timing(&mut findings),
-            cost: self.cost(),
+            time: self.time(&cost),
+            cost,
             agreement_ms: self.agreement_ms(),
             counts: self.record.counts.clone(),
             series,
@@ -141,6 +151,14 @@ impl<'a> Run<'a> {
         let plan = &self.cast.plan;
         self.cast
             .round_at(self.zero_ms + plan.duration().as_millis() as u64 + plan.params.round_ms - 1)
+    }
+
+    /// The load's rounds that are over before the first spike.
+    fn calm_rounds(&self) -> std::ops::Range<Round> {
+        let first = self.cast.plan.scenario.spikes.iter().map(|spike| spike.at_s).reduce(f64::min);
+        let end = first.map(|at_s| self.cast.round_at(self.zero_ms + (at_s * 1000.0) as u64));
+        self.cast.round_at(self.zero_ms)
+            ..end.map_or(self.last_round(), |end| end.min(self.last_round()))
     }
 
     /// The document of the epoch that runs a round.

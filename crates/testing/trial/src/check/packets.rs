@@ -27,6 +27,8 @@ pub struct Packets {
     /// Of the delivered, those that only a trace shows, and not whether they were in time.
     pub delivered_untimed: u64,
     pub named: u64,
+    /// Tries that were not yet late when their phones' wakes ended.
+    pub abandoned: u64,
     pub silent_losses: u64,
     /// Tries that name a link whose honest ends had no outage, and which was timely or was not.
     pub wrongly_named: u64,
@@ -99,6 +101,7 @@ impl Run<'_> {
             accepted: record.batches.values().map(|tries| tries.accepted).sum(),
             delivered: record.batches.values().map(|tries| tries.delivered).sum(),
             delivered_untimed: record.batches.values().map(|tries| tries.untimed).sum(),
+            abandoned: record.batches.values().map(|tries| tries.abandoned).sum(),
             unmasked_replica_faults: self.unmasked_replica_faults(findings),
             named: named.values().sum(),
             silent_losses: self.silent_losses(&named, findings),
@@ -137,7 +140,7 @@ impl Run<'_> {
 
     fn silent_losses(&self, named: &BTreeMap<BatchKey, u64>, findings: &mut Findings) -> u64 {
         let lost = self.record.batches.iter().filter_map(|(batch, tries)| {
-            let known = tries.delivered + named.get(batch).unwrap_or(&0);
+            let known = tries.delivered + tries.abandoned + named.get(batch).unwrap_or(&0);
             (tries.accepted > known).then(|| (batch, tries.accepted - known))
         });
         let cases = lost.clone().map(|(batch, count)| {
@@ -198,7 +201,7 @@ impl Run<'_> {
         tries
     }
 
-    fn waits(&self, waits: &Histogram, offered: u64) -> Waits {
+    pub(super) fn waits(&self, waits: &Histogram, offered: u64) -> Waits {
         let round_ms = self.cast.plan.params.round_ms as f64;
         let [p50, p95, p99, max] = [0.5, 0.95, 0.99, 1.0]
             .map(|at| waits.quantile(at, offered).map_or(NEVER, |ms| f64::from(ms) / round_ms));

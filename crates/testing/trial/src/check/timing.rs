@@ -164,9 +164,10 @@ impl Run<'_> {
         if harms_loops && self.is_alone(node, &batch, traced.clone()) {
             return Some(traced.end);
         }
-        // The phones that a spike woke sleep again until the run settles.
+        // The phones that a spike woke sleep again until the run settles, and so may any that wake briefly.
         let noticed = Schedule::last_held(batch.round);
-        let awake = if plan.scenario.spikes.is_empty() { noticed } else { self.last_round() };
+        let stay_awake = plan.scenario.spikes.is_empty() && !plan.scenario.has_wakes();
+        let awake = if stay_awake { noticed } else { self.last_round() };
         let slots = COMPLAINT_SLOTS * network.genesis().thresholds().some_honest as u64;
         self.after_spell(noticed.max(awake), slots * plan.params.slot_rounds, |spell| {
             self.sound(Role::Witness, spell.clone()) >= network.genesis().thresholds().quorum

@@ -10,6 +10,8 @@ use crate::{BatchKey, Cargo};
 /// A batch that held a phone's packet. Times are in rounds from the start of its own.
 #[derive(Clone, Debug, Serialize)]
 pub struct Trip {
+    #[serde(skip)]
+    pub batch: BatchKey,
     pub at_s: f64,
     pub cascade: u16,
     pub part: u8,
@@ -37,6 +39,7 @@ impl Run<'_> {
             let reached = self.way(&batch).into_iter().enumerate();
             let reached = reached.filter(|(point, _)| *point == 0 || point % 2 == 1);
             Trip {
+                batch,
                 at_s: self.seconds(batch.round),
                 cascade: batch.cascade,
                 part: batch.part,

@@ -15,6 +15,7 @@ mod slices;
 mod sources;
 mod tries;
 mod waits;
+mod wakes;
 mod writing;
 
 pub use arrivals::Arrivals;

@@ -1,5 +1,6 @@
 //! A share of a run's phones, on the real client. The load is open-loop: slots and tips come when
 //! the plan says, however the network fares. A real phone is a share of one, with nothing changed.
+//! A share of the crowd also hosts its part of the [`Wakes`], and keeps the accounts of their packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -8,10 +9,10 @@ use std::sync::{Arc, Mutex};
 use lanternwire_client::{
     self as client, Cohort, Ending, Event, PhoneId, Phones, Slot, State, ThreadId,
 };
-use lanternwire_machine::{Action, Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{Action, CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Digest, Round, Schedule};
+use lanternwire_protocol::{Digest, Receipt, Round, Schedule, Signed};
 
 use super::fetches::Fetches;
 use super::real::Writer;
@@ -19,8 +20,9 @@ use super::sleep::Sleep;
 use super::slices::{Found, Slices};
 use super::tries::Accounts;
 use super::waits::Waits;
+use super::wakes::{News, Wakes};
 use super::writing::{self, Tips};
-use crate::{Backlog, Message, MessageId, Node, Plan, Record, Showing, Stage};
+use crate::{Backlog, Message, MessageId, Node, Plan, Record, SLOW_ROUNDS, Showing, Stage};
 
 /// A source writes no tip while this many messages, or this many bytes, wait in its phone.
 const OUTBOX: usize = 4;
@@ -43,6 +45,7 @@ pub struct Sources {
     waits: Waits,
     unanswered: Unanswered,
     part: Part,
+    wakes: Option<Wakes>,
     threads: BTreeMap<(PhoneId, u32), ThreadId>,
     /// The number and length of each tip that is not yet stored whole.
     unstored: BTreeMap<client::MessageId, (u64, usize)>,
@@ -87,7 +90,9 @@ impl Sources {
         };
         let unanswered = Unanswered::default();
         phones.set_awake(wakefulness(stage.clone(), node, unanswered.clone()));
+        let has_wakes = plan.scenario.has_wakes() && !plan.is_real_phone(node);
         Ok(Self {
+            wakes: has_wakes.then(|| Wakes::new(stage.clone(), node, own_phones(plan, node))),
             node,
             phones,
             accounts: Accounts::new(network.clone()),
@@ -167,9 +172,9 @@ impl Sources {
     }
 
     /// Lets the phones act, and counts the calls and the packets that they send.
-    fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
+    fn drive<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Self, &mut Io) -> T) -> T {
         let (before, whole) = (io.actions.len(), packet_len(&self.stage.cast.plan.params, 0));
-        let done = act(&mut self.phones, io);
+        let done = act(self, io);
         let is_upload =
             |one: &&_| matches!(one, Action::GoOn { bytes, .. } if bytes.len() >= whole);
         let uploads = io.actions[before..].iter().filter(is_upload).count() as u64;
@@ -193,6 +198,24 @@ impl Sources {
         if !events.is_empty() {
             let recorder = self.stage.recorder.clone();
             recorder.with(|record| events.into_iter().for_each(|one| self.take(one, record, io)));
+        }
+        for news in self.wakes.as_mut().map(Wakes::take_news).unwrap_or_default() {
+            self.stage.recorder.clone().with(|record| match news {
+                News::Event(event) => self.note(event, record, io),
+                News::Abandoned(sent, receipt) => self.abandon(sent, receipt, record, io),
+            });
+        }
+    }
+
+    /// A try that was late when its wake ended is traced. To trace the others too would fetch every
+    /// batch's lists in every process.
+    fn abandon(&mut self, sent: Arc<Sent>, receipt: Signed<Receipt>, record: &mut Record, io: &Io) {
+        let at = self.round(io);
+        if self.ended_early.remove(&sent.digest(0)) {
+        } else if at < sent.batch.round + SLOW_ROUNDS.ceil() as u64 {
+            record.batches.entry((&sent.batch).into()).or_default().abandoned += 1;
+        } else if let Some(sent) = self.accounts.ended(sent, &Ending::Unexplained, at, record) {
+            self.phones.trace_with(sent, Some(receipt));
         }
     }
 
@@ -247,6 +270,10 @@ impl Sources {
             }
             _ => {}
         }
+        self.note(event, record, io);
+    }
+
+    fn note(&mut self, event: Event, record: &mut Record, io: &mut Io) {
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
@@ -313,6 +340,7 @@ impl Sources {
             return;
         }
         self.asked = Some(round);
+        self.wakes.iter_mut().for_each(Wakes::ask_again);
         self.owed.iter().for_each(|((phone, _), thread)| self.phones.look(*phone, Some(*thread)));
         let writers = self.unstored.keys().map(|id| id.phone);
         let mut phones: BTreeSet<_> = writers.chain(self.owed.keys().map(|one| one.0)).collect();
@@ -344,20 +372,25 @@ impl Sources {
     /// Its first report tells the conductor that it could begin.
     fn report(&mut self, round: Round, now: Steady) {
         let Stage { cast, cue, recorder, .. } = &self.stage;
-        let is_ready = self.phones.roster().is_some() && self.phones.card(cast.mailbox(0)).is_ok();
+        let is_ready = self.wakes.iter().all(Wakes::is_ready)
+            && self.phones.roster().is_some()
+            && self.phones.card(cast.mailbox(0)).is_ok();
         if now < self.report_at || !is_ready && cue.zero().is_none() {
             return;
         }
         self.report_at = now + cast.plan.params.round() / 4;
-        let unsent = self.unstored.len() + self.phones.complaints() + self.keep_awake(round);
+        let (flying, waiting) =
+            self.wakes.as_ref().map_or((0, 0), |it| (it.in_flight(), it.unsent()));
+        let unsent =
+            self.unstored.len() + self.phones.complaints() + self.keep_awake(round) + waiting;
+        let flying = flying + self.phones.in_flight();
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
-            in_flight: (self.phones.in_flight() + self.slices.waiting()) as u64
-                + u64::from(!cue.is_closed()),
+            in_flight: (flying + self.slices.waiting()) as u64 + u64::from(!cue.is_closed()),
             unsent: unsent as u64 + u64::from(self.asked.is_none()),
         };
         recorder.with(|record| {
-            self.waits.close(round, self.phones.in_flight() == 0, record);
+            self.waits.close(round, flying == 0, record);
             record.backlog.insert(self.node, backlog);
         });
     }
@@ -365,6 +398,10 @@ impl Sources {
 
 fn own_phones(plan: &Plan, node: Node) -> u32 {
     let traffic = &plan.scenario.traffic;
+    if plan.scenario.has_wakes() {
+        // Only those that stay awake. It takes two to make a crowd.
+        return own_share(plan, node, plan.crowd_for(plan.scenario.peak_rate())).max(2);
+    }
     own_share(plan, node, traffic.phones - traffic.real_phones)
 }
 
@@ -424,12 +461,25 @@ impl Extras {
 impl Machine for Sources {
     fn handle(&mut self, input: Input, io: &mut Io) {
         let found = match input {
+            Input::Reply { call, .. } | Input::Ended { call } if Wakes::owns(call) => {
+                return self.drive(io, |own, io| {
+                    _ = own.wakes.as_mut().map(|it| it.handle(call, input, io))
+                });
+            }
             Input::Reply { call, .. } | Input::Ended { call } if Fetches::owns(call) => return,
             Input::Reply { call, bytes } if Slices::owns(call) => self.slices.reply(call, &bytes),
             Input::Ended { call } if Slices::owns(call) => self.slices.reply(call, &[]),
-            other => return self.drive(io, |phones, io| phones.handle(other, io)),
+            other => return self.drive(io, |own, io| own.phones.handle(other, io)),
         };
         self.take_slices(found, io);
+    }
+
+    fn arriving(&mut self, call: CallId, bytes: usize, io: &mut Io) {
+        self.wakes.iter_mut().for_each(|wakes| wakes.arriving(call, bytes, io));
+    }
+
+    fn carried(&mut self, call: CallId, bytes: u64) {
+        self.wakes.iter_mut().for_each(|wakes| wakes.carried(call, bytes));
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
@@ -440,7 +490,10 @@ impl Machine for Sources {
         if is_settling {
             self.settle(round);
         }
-        let wait = self.drive(io, Phones::poll);
+        let wait = self.drive(io, |own, io| {
+            let wait = own.phones.poll(io);
+            own.wakes.as_mut().map_or(wait, |wakes| wakes.poll(io).min(wait))
+        });
         self.take_events(io);
         if !is_settling {
             self.wake(io);

@@ -13,6 +13,10 @@ const LONGEST_REPLY: u32 = 1000;
 /// Scripts of one to four bytes a character, and what a careless page or terminal would act on.
 const FILLER: &str = "The ledger for March is missing. Überweisung; счёт; 帳簿; 🕯 <b>\"&\\\n";
 
+/// The rest of a text is drawn from these. With 22, no compressor can bring it under 55% of its
+/// size, which is what prose comes to.
+const LETTERS: &[u8; 22] = b"etaoinshrdlcumwfgypbv ";
+
 /// The crowd's tips in the order of their times. Each process of phones draws all and keeps its
 /// own.
 pub struct Tips {
@@ -37,7 +41,9 @@ impl Tips {
         let traffic = &plan.scenario.traffic;
         let at = |step| length(traffic.tip_bytes, (f64::from(step) + 0.5) / f64::from(STEPS));
         let pieces: usize = (0..STEPS).map(|step| SealedTip::pieces_for(at(step))).sum();
-        let per_packet = traffic.tip_share * f64::from(STEPS) / pieces as f64;
+        // Where phones wake, the tips are theirs.
+        let tip_share = if plan.scenario.has_wakes() { 0.0 } else { traffic.tip_share };
+        let per_packet = tip_share * f64::from(STEPS) / pieces as f64;
         let mut tips = Self { rng: plan.rng("tips"), per_packet, next: Tip::default() };
         tips.draw(plan);
         tips
@@ -84,18 +90,19 @@ pub fn gets_reply(plan: &Plan, tip: u64) -> bool {
     plan.rng(&format!("reply to {tip}")).random_bool(plan.scenario.traffic.reply_share)
 }
 
-/// A message's id and then filler. It is never shorter than its id.
+/// A message's id, some filler, and then letters. It is never shorter than its id.
 pub fn text(plan: &Plan, id: MessageId) -> String {
     let bytes = match (id, plan.scenario.traffic.tip_bytes) {
         (MessageId::Tip(_), bytes) => bytes,
         (MessageId::Reply(_), bytes) => bytes.map(|bound| bound.min(LONGEST_REPLY)),
     };
     let mut text = id.to_string();
-    let len = length(bytes, plan.rng(&text).random()).max(text.len());
+    let mut rng = plan.rng(&text);
+    let len = length(bytes, rng.random()).max(text.len());
     text.push(' ');
-    text.push_str(&FILLER.repeat(len.div_ceil(FILLER.len())));
+    text.push_str(FILLER);
     text.truncate(text.floor_char_boundary(len));
-    text.extend(std::iter::repeat_n('.', len - text.len()));
+    text.extend((text.len()..len).map(|_| char::from(LETTERS[rng.random_range(0..LETTERS.len())])));
     text
 }
 
@@ -103,4 +110,22 @@ pub fn text(plan: &Plan, id: MessageId) -> String {
 fn length([least, most]: [u32; 2], quantile: f64) -> usize {
     let (least, most) = (f64::from(least.max(1)), f64::from(most.max(1)));
     (least * (most / least).powf(quantile)).round() as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn texts_compress_about_as_well_as_prose_and_no_better() {
+        let scenario = crate::Scenario::parse(include_str!("../../../../../scenarios/siege.toml"));
+        let plan = scenario.and_then(Plan::new).unwrap();
+        let (mut whole, mut packed) = (0, 0);
+        for text in (1..200).map(|number| text(&plan, MessageId::Tip(number))) {
+            let len = miniz_oxide::deflate::compress_to_vec(text.as_bytes(), 10).len();
+            assert!(100 * len >= 55 * text.len(), "{len} of {}", text.len());
+            (whole, packed) = (whole + text.len(), packed + len);
+        }
+        assert!(100 * packed < 65 * whole, "{packed} of {whole}");
+    }
 }

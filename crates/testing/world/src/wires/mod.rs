@@ -49,6 +49,8 @@ pub struct Wires {
     flows: HashMap<FlowId, Flow>,
     connections: HashMap<RequestId, Connection>,
     delivered: Vec<Delivery>,
+    /// The payload that each call's ends have sent since this was last emptied.
+    pub carried: Vec<(RequestId, usize)>,
 }
 
 /// One node's place on the wires.
@@ -136,6 +138,7 @@ impl Wires {
             flows: HashMap::new(),
             connections: HashMap::new(),
             delivered: Vec::new(),
+            carried: Vec::new(),
         }
     }
 
@@ -276,6 +279,7 @@ impl Wires {
         // A call's framing is in its lengths already.
         let len = len + if flow.request.is_none() { FRAME_HEADER } else { 0 };
         flow.stream.push(len, cargo);
+        self.carried.extend(flow.request.map(|request| (request, len)));
         let from = flow.from;
         self.end(from).sent += len as u64;
     }
