@@ -1,4 +1,5 @@
-//! The status page. It has no script, and reloads itself.
+//! The status page. It has no script, and reloads itself. Its links are relative, so that a proxy
+//! can serve it under any path.
 
 use lanternwire_protocol::{Epoch, Hop, NodeId, Params, Round};
 use lanternwire_web::page;
@@ -14,10 +15,10 @@ pub fn render(view: &View) -> Markup {
     let title = format!("{}: network status", view.network.name());
     page(
         &title,
-        &["/status.css"],
+        &["./status.css"],
         html! {
             header {
-                span.brand { img src="/icon.svg" alt=""; "Lanternwire" }
+                span.brand { img src="./icon.svg" alt=""; "Lanternwire" }
                 span.muted {
                     bdi { (view.network.name()) }
                     @if let Some(name) = &view.witness { ", as seen by the witness of " bdi { (name) } }
@@ -34,7 +35,7 @@ pub fn render(view: &View) -> Markup {
             }
             footer.muted {
                 "Network " code { (view.network.id().short()) } " · "
-                a href="/genesis.bin" download { "Genesis" } " · " a href="/status.json" { "JSON" }
+                a href="./genesis.bin" download { "Genesis" } " · " a href="./status.json" { "JSON" }
                 " · Compare the genesis with a copy from elsewhere before you rely on it."
             }
         },
@@ -216,7 +217,7 @@ fn expulsions(view: &View) -> Markup {
                     ol { @for step in &account.steps { li { (step) } } }
                     p { (account.meaning) }
                     p.check {
-                        a.button.primary href={ "/proofs/" (id) } download=(file) { "Download the proof" }
+                        a.button.primary href={ "./proofs/" (id) } download=(file) { "Download the proof" }
                         code { "lanternwire verify " (file) " --genesis genesis.bin" }
                     }
                 }
@@ -292,7 +293,7 @@ fn suspects(view: &View) -> Markup {
         section.card {
             h2 { "Cuts that look suspicious together " span.badge { "For information only" } }
             p.muted {
-                "These relays have far more cuts than most. Those in one row cut the same relays, or share an "
+                "A relay is listed here if it has far more cuts than most. Those in one row cut the same relays, or share an "
                 "operator, and spare each other. A poor connection or a victim looks the same, so no sanction "
                 "depends on this."
             }
@@ -418,6 +419,13 @@ mod tests {
             verdict(&view).0
         });
         assert_eq!(tones, ["good", "bad"]);
+    }
+
+    #[test]
+    fn no_link_leaves_the_path_that_a_proxy_serves_the_page_under() {
+        let page = render(&healthy(Params::default())).into_string();
+        let links = Vec::from_iter([" href=\"", " src=\""].iter().flat_map(|it| page.split(it).skip(1)));
+        assert!(links.len() >= 6 && links.iter().all(|link| link.starts_with("./")), "{page}");
     }
 
     #[test]

@@ -88,7 +88,7 @@ async fn file(State(mut files): State<watch::Receiver<Files>>, uri: Uri) -> Resp
                 .into_response()
         }
         None => {
-            (StatusCode::NOT_FOUND, "There is no such page. The status is at /\n").into_response()
+            (StatusCode::NOT_FOUND, "There is no such page.\n").into_response()
         }
     }
 }
