@@ -119,16 +119,19 @@ def test_background_runs_keep_their_deadlines_and_send_with_no_passphrase(app, d
         app.source.trace(1)
 
 
-@pytest.mark.parametrize("end", [Source.end_run, lambda source: source.network_changed(False)])
-def test_a_run_outlasts_a_suspension_and_ends_when_its_time_or_network_is_taken(app, end):
+def test_a_run_outlasts_a_suspension_and_a_gap_in_the_network_and_ends_when_told(app):
     with ThreadPoolExecutor() as scheduler:
         run = scheduler.submit(app.source.run_for, 100_000)
         app.see_a_packet_answered()
         app.source.resume()
         app.source.suspend()
         app.see_a_packet_answered()
-        end(app.source)
-        assert run.result(timeout=5).answered >= 2
+        app.source.network_changed(False)
+        app.check_is_still()
+        app.source.network_changed(True)
+        app.see_a_packet_answered()
+        app.source.end_run()
+        assert run.result(timeout=5).answered >= 3
     app.check_is_still()
 
 

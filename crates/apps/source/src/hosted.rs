@@ -147,10 +147,10 @@ impl Machine for Hosted {
             network_wait = self.phone.use_network(may_send, io);
         }
         wait = wait.min(self.phone.keep_house(io));
-        let (lull, has_network) = (self.phone.lull(), self.has_network);
+        // A run waits for a network, since the system starts one just as that returns.
+        let lull = self.phone.lull();
         let is_over = |run: &mut Run| {
             now >= run.deadline
-                || !has_network
                 || lull.is_some_and(|lull| !has_time(run, lull.next_slot))
         };
         let over = Vec::from_iter(self.runs.extract_if(.., is_over));

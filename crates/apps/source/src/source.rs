@@ -495,7 +495,7 @@ mod tests {
     }
 
     #[test]
-    fn a_run_goes_on_over_a_new_network_and_ends_with_none() {
+    fn a_run_goes_on_over_a_new_network_and_sleeps_with_none() {
         let (source, _folder) = offline();
         source.suspend().unwrap();
         let over =
@@ -505,6 +505,8 @@ mod tests {
         }
         assert!(source.hosted(|hosted, _| hosted.is_running()).unwrap());
         source.network_changed(false).unwrap();
+        assert!(!source.hosted(|hosted, _| hosted.is_running()).unwrap());
+        source.end_run().unwrap();
         over.recv().unwrap().unwrap();
     }
 

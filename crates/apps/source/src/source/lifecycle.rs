@@ -47,7 +47,8 @@ impl Source {
     }
 
     /// Runs the phone for the system's scheduler, and sends what is in the outbox, with no passphrase.
-    /// It returns by the deadline, or as soon as no further slot fits before that.
+    /// It returns by the deadline, or as soon as no further slot fits before that. Without a network
+    /// it waits for one, asleep.
     pub fn run_for(&self, milliseconds: u64) -> Result<Status, SourceError> {
         let time = Duration::from_millis(milliseconds).min(LONGEST_RUN);
         let over = self.afresh(move |hosted, io| hosted.run_for(time, io))?;

@@ -80,6 +80,35 @@ fn run_for(rig: &mut Rig, app: Handle<Watched>, seconds: u64) -> bool {
     rig.world.get(app).unwrap().0.phone.answered > answered
 }
 
+#[test]
+fn a_run_carries_a_packet_though_word_of_the_network_comes_after_its_start() {
+    let (mut rig, app) = app(None, false);
+    for gap in [50, 2000].map(Duration::from_millis).repeat(4) {
+        let begin = |Watched(app, _): &mut Watched, io: &mut Io| {
+            app.change_network(false, io);
+            (app.phone.answered, app.run_for(Duration::from_secs(60) + gap, io))
+        };
+        let (answered, over) = rig.world.with(app, begin).unwrap();
+        rig.world.run_for(gap);
+        rig.world.with(app, |app, io| app.0.change_network(true, io));
+        rig.world.run_for(Duration::from_secs(61));
+        over.try_recv().unwrap().unwrap();
+        assert!(rig.world.get(app).unwrap().0.phone.answered > answered);
+    }
+}
+
+#[test]
+fn a_run_that_gets_no_network_sleeps_until_its_deadline() {
+    let (mut rig, app) = app(None, false);
+    rig.world.with(app, |app, io| app.0.change_network(false, io));
+    rig.run(1);
+    rig.world.with(app, |app, _| app.1.clear());
+    assert!(!run_for(&mut rig, app, 60));
+    let mut wakings = rig.world.get(app).unwrap().1.clone();
+    wakings.dedup();
+    assert!(wakings.len() <= 2, "{wakings:?}");
+}
+
 /// How many of 24 runs from a cold start carry a packet, if what the phone sends is so delayed.
 fn cold_runs(seconds: u64, delay_ms: u64) -> usize {
     let (mut rig, app) = app(None, false);
