@@ -97,8 +97,8 @@ def test_without_scripts_a_draft_can_be_handed_in_after_a_lock(
     expect(page.frame_locator("#curtain").get_by_role("heading", name="Locked")).to_be_visible()
     shoot(page, "curtain")
     page.get_by_role("button", name="Keep my text").click()
-    expect(page.get_by_role("alert")).to_contain_text("nothing was sent")
-    expect_draft(unlock(page, owner), DRAFT)
+    expect(unlock(page, owner).get_by_role("alert")).to_contain_text("nothing was sent")
+    expect_draft(page, DRAFT)
 
 
 def test_typing_holds_off_the_idle_lock_which_then_keeps_the_draft(
@@ -360,7 +360,7 @@ def test_a_draft_with_no_room_is_not_called_saved(visit: Visit, owner: Phone, de
         settle(page)
         assert "could not be saved" in page.inner_text("#trouble")
         press(page, "Lock")
-        expect(page.get_by_role("alert")).to_contain_text("no room")
+        expect(unlock(page, owner).get_by_role("alert")).to_contain_text("no room")
     with owner.serving() as url:
         expect_draft(unlock(visit(url), owner), "The last that fitted")
 
@@ -450,7 +450,7 @@ def test_a_double_tap_on_a_new_passphrase_opens_the_vault_though_its_first_answe
 
 @pytest.mark.parametrize("scripts", [False])
 def test_a_text_that_is_too_large_for_a_form_stays_in_it_until_a_lock(
-    page: Page, demo: Demo
+    page: Page, owner: Phone, demo: Demo
 ) -> None:
     write(page, demo, "")
     field = page.locator("#text")
@@ -461,5 +461,4 @@ def test_a_text_that_is_too_large_for_a_form_stays_in_it_until_a_lock(
     shoot(page, "too-large")
     assert field.evaluate("it => it.value.length") == 2_000_000
     press(page, "Lock")
-    expect(page.get_by_text("Unlock", exact=True)).to_be_visible()
-    expect(page.get_by_role("alert")).to_contain_text("neither sent nor kept")
+    expect(unlock(page, owner).get_by_role("alert")).to_contain_text("neither sent nor kept")

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from screens import Screens
+from support import until
 from terminal import Demo, Phone
 
 
@@ -52,7 +53,6 @@ def test_a_lock_keeps_it_for_the_next_unlock(demo: Demo, tmp_path: Path) -> None
     with phone.serving() as url:
         page = Screens(url)
         page.post("editor", text="One too many", then="lock", **two_more_forms(page, phone)[0])
-        assert "unlock the page before you stop the program" in page.get()
         page.post("unlock", phrase=phone.passphrase)
     with phone.serving() as url:
         page = Screens(url)
@@ -67,3 +67,27 @@ def test_a_text_that_is_too_long_for_a_draft_is_shown_again(demo: Demo, tmp_path
         page.post("unlock", phrase=phone.passphrase)
         page.submit("write", "editor", text=text, then="home")
         assert text in page.get("write")
+
+
+def test_nothing_that_was_done_in_the_vault_shows_on_the_lock_screen(
+    demo: Demo, tmp_path: Path
+) -> None:
+    phone = Phone(demo, tmp_path / "phone")
+    with phone.serving() as url:
+        page = Screens(url)
+        until(lambda: "Connecting" not in page.get())
+        unused = page.get()
+        for text, then, is_late, word in [
+            ("x" * 200_000, "lock", False, "no room for your latest text"),
+            ("x" * 2**20 * 5, "lock", False, "far too long"),
+            ("Kept", "stay", False, "draft is kept"),
+            ("Late", "send", True, "nothing was sent"),
+        ]:
+            page.post("unlock", phrase=phone.passphrase)
+            form = page.hidden("write")
+            if is_late:
+                page.post("lock")
+            page.post("editor?lock", text=text, then=then, **form)
+            assert page.get() == unused
+            page.post("unlock", phrase=phone.passphrase)
+            assert word in page.get()

@@ -63,12 +63,13 @@ impl SignedIn {
 pub async fn home(State(page): Shared, t: Words, headers: HeaderMap) -> Screen {
     match page.signed_in(&headers).map(|visit| visit.list(t)) {
         None | Some(Err(SourceError::Locked)) => {
-            let notice = page.take_notice().or(void_words(&page));
+            let notice = page.take_door_notice().or(void_words(&page));
             Ok(views::locked(t, &page.source.status()?, &page.take_mistyped(""), notice))
         }
         Some(list) => {
             page.take_word_of_sending();
-            Ok(views::home(t, list?, page.take_notice().or_else(|| page.take_word_of_a_picture())))
+            let notice = page.take_door_notice().or_else(|| page.take_notice());
+            Ok(views::home(t, list?, notice.or_else(|| page.take_word_of_a_picture())))
         }
     }
 }

@@ -210,7 +210,7 @@ impl Page {
             let is_text = !is_blank(&draft.text);
             let kept = self.source.keep_draft(draft, replaces).map_err(not_kept);
             if let (Err(why), true) = (kept.and_then(|id| self.await_draft(Some(id))), is_text) {
-                *held(&self.notice) = Some(why);
+                self.leave_word(why);
             }
         }
         locked
@@ -257,7 +257,8 @@ impl Page {
     /// Returns once a draft is on disk, or says why it won't be.
     fn await_draft(&self, draft: Option<u64>) -> Result<(), Notice> {
         draft.map_or(Ok(()), |id| self.source.await_draft(id)).map_err(|why| match why {
-            SourceError::Locked => Notice::refused("draft-sealed"),
+            // The unlock that could show a word of this puts the draft in the vault.
+            SourceError::Locked => Notice(Tone::Refused, Vec::new()),
             SourceError::Full => Notice::refused("draft-no-room"),
             other => Notice::refused(other),
         })
@@ -482,9 +483,9 @@ pub async fn autosave(
         drop(editors);
         let kept = kept.map_err(not_kept).and_then(|()| page.await_draft(editor.draft));
         let Err(why) = kept else { return Some(()) };
-        // This screen is about to go, so the lock screen has to say it.
+        // This screen is about to go, so the first one after an unlock has to say it.
         if !signed_in {
-            *held(&page.notice) = Some(why);
+            page.leave_word(why);
         }
         None
     });

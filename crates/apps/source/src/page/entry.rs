@@ -9,10 +9,12 @@ use axum::response::{IntoResponse, Response};
 use maud::Markup;
 use tokio::task::block_in_place;
 
-use super::editor::Editors;
 use super::{Notice, Page, Reply, Session, Shared, Words, go, held, views};
 use crate::phrase::normalised;
 use crate::{SourceError, new_passphrase};
+
+/// The forms that work without signing in, and whose failures the lock screen shows.
+pub const DOORS: [&str; 5] = ["/begin", "/start", "/unlock", "/wipe", "/language"];
 
 #[derive(serde::Deserialize)]
 pub struct Typed {
@@ -36,7 +38,7 @@ pub async fn begin(State(page): Shared, headers: HeaderMap) -> Response {
 pub async fn show_words(State(page): Shared, t: Words, headers: HeaderMap) -> Response {
     match page.sessions.get(&headers) {
         Some(Session::Choosing(words)) => {
-            views::start(t, &words, &page.take_mistyped("start"), page.take_notice())
+            views::start(t, &words, &page.take_mistyped("start"), page.take_door_notice())
                 .into_response()
         }
         _ => go(""),
@@ -50,15 +52,16 @@ pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Ty
             // Either a second press, and the words work, or a screen that was left too long.
             return Ok(match page.source.unlock(typed.phrase) {
                 Ok(()) => sign_in(&page),
-                Err(_) => page.refuse("passphrase-void", ""),
+                Err(_) => page.say_at_door(Notice::refused("passphrase-void"), ""),
             });
         };
         if normalised(&typed.phrase) != normalised(&words) {
-            return Ok(page.refuse_words("passphrase-differs", typed.phrase, "start"));
+            page.hold_mistyped(typed.phrase, "start");
+            return Ok(page.say_at_door(Notice::refused("passphrase-differs"), "start"));
         }
         // This session lasts until the next begins, or its screen would leave before the answer.
         page.sessions.retain(|session| !session.is_signed_in());
-        *held(&page.editors) = Editors::default();
+        page.forget_vault();
         page.source.create(words.to_string())?;
         page.has_offered.store(false, SeqCst);
         let is_same = page.sessions.replace(&headers, Session::SignedIn(Arc::default()));
@@ -72,7 +75,8 @@ pub async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
         let _door = held(&page.door);
         match page.source.unlock(typed.phrase.clone()) {
             Err(why @ (SourceError::WrongPassphrase | SourceError::Unreadable)) => {
-                Ok(page.refuse_words(why, typed.phrase, ""))
+                page.hold_mistyped(typed.phrase, "");
+                Ok(page.say_at_door(Notice::refused(why), ""))
             }
             unlocked => unlocked.map(|()| sign_in(&page)),
         }
@@ -104,7 +108,7 @@ pub async fn wipe(State(page): Shared) -> Result<Response, SourceError> {
         let _door = held(&page.door);
         page.sessions.retain(|_| false);
         page.source.wipe()?;
-        *held(&page.editors) = Editors::default();
-        Ok(page.say(Notice::done("wiped"), ""))
+        page.forget_vault();
+        Ok(page.say_at_door(Notice::done("wiped"), ""))
     })
 }

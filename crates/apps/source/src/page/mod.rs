@@ -50,8 +50,12 @@ struct Page {
     door: Mutex<()>,
     editors: Mutex<Editors>,
     sends: Sends,
-    /// For the next screen. It never quotes a text.
+    /// For the next screen of someone who is signed in, which may come only after an unlock. It never
+    /// quotes a text.
     notice: Mutex<Option<Notice>>,
+    /// What came of getting in or wiping. It is all that the lock screen is told, so nothing that is
+    /// done in the vault can show there.
+    door_notice: Mutex<Option<Notice>>,
     mistyped: Mutex<Option<Mistyped>>,
     /// When an editor's form was last too large to read.
     oversized_at: Mutex<Option<Instant>>,
@@ -118,6 +122,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         editors,
         sends: Sends::default(),
         notice,
+        door_notice: Mutex::default(),
         mistyped,
         oversized_at: Mutex::default(),
         has_offered,
@@ -230,9 +235,30 @@ impl Page {
         held(&self.notice).take()
     }
 
+    fn take_door_notice(&self) -> Option<Notice> {
+        held(&self.door_notice).take()
+    }
+
+    fn leave_word(&self, notice: Notice) {
+        if !notice.1.is_empty() {
+            *held(&self.notice) = Some(notice);
+        }
+    }
+
     fn say(&self, notice: Notice, then: &str) -> Response {
-        *held(&self.notice) = Some(notice);
+        self.leave_word(notice);
         go(then)
+    }
+
+    fn say_at_door(&self, notice: Notice, then: &str) -> Response {
+        *held(&self.door_notice) = Some(notice);
+        go(then)
+    }
+
+    /// Nothing that was written or done in a vault may reach the next.
+    fn forget_vault(&self) {
+        *held(&self.editors) = Editors::default();
+        self.take_notice();
     }
 
     fn refuse(&self, why: impl Into<Say>, then: &str) -> Response {
@@ -240,9 +266,13 @@ impl Page {
     }
 
     fn refuse_words(&self, why: impl Into<Say>, words: String, screen: &str) -> Response {
+        self.hold_mistyped(words, screen);
+        self.refuse(why, screen)
+    }
+
+    fn hold_mistyped(&self, words: String, screen: &str) {
         let (words, at) = (Zeroizing::new(words), Instant::now());
         *held(&self.mistyped) = Some(Mistyped { screen: screen.to_owned(), words, at });
-        self.refuse(why, screen)
     }
 
     fn take_mistyped(&self, screen: &str) -> Zeroizing<String> {
@@ -307,6 +337,7 @@ async fn put_in_words(
     State(page): Shared,
     t: Words,
     method: Method,
+    uri: Uri,
     mut response: Response,
 ) -> Response {
     let status = response.status();
@@ -319,7 +350,9 @@ async fn put_in_words(
         None if method == Method::POST => Notice::refused("bad-form"),
         None => Notice::refused("no-page"),
     };
-    if method == Method::POST {
+    if method == Method::POST && entry::DOORS.contains(&uri.path()) {
+        page.say_at_door(why, "")
+    } else if method == Method::POST {
         page.say(why, "")
     } else {
         (status, views::failure(t, &why)).into_response()

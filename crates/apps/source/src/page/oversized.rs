@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::IntoResponse;
 use http_body_util::BodyExt;
 
-use super::{MAX_FORM, Reply, Shared, Words, held, views};
+use super::{MAX_FORM, Reply, Shared, SignedIn, Words, held, views};
 
 const SAID_FOR: Duration = Duration::from_secs(15);
 
@@ -42,7 +42,8 @@ pub async fn guard(State(page): Shared, request: Request, next: Next) -> Reply {
     Ok(StatusCode::NO_CONTENT.into_response())
 }
 
-pub async fn frame(State(page): Shared, t: Words) -> impl IntoResponse {
-    let is_recent = held(&page.oversized_at).is_some_and(|at| at.elapsed() < SAID_FOR);
+pub async fn frame(State(page): Shared, t: Words, headers: HeaderMap) -> impl IntoResponse {
+    let is_recent = SignedIn::of(&page, page.sessions.peek(&headers)).is_some()
+        && held(&page.oversized_at).is_some_and(|at| at.elapsed() < SAID_FOR);
     ([(header::REFRESH, "3")], views::oversized(t, is_recent))
 }

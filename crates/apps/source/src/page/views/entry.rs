@@ -15,6 +15,7 @@ pub fn locked(t: Words, status: &Status, typed: &str, notice: Option<Notice>) ->
             (told(t, notice.as_ref(), false))
             (phrase_field(&t.say("enter-words"), typed, 2))
             button.wide { (t.say("unlock")) }
+            p.muted.small { (t.say("unlock-advice")) }
         }
         footer { a href="./wipe" { (t.say("wipe")) } (languages(t)) }
     };
