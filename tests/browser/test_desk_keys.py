@@ -84,11 +84,39 @@ def test_typing_goes_on_in_its_box_after_a_click_on_send_and_after_a_reload(
 def test_a_sentence_with_no_box_to_go_to_runs_no_shortcut(editor: Page, newsroom: Newsroom) -> None:
     word = newsroom.spare_tip()
     search(editor, word)
-    type_without_a_pause(editor, [*f"jr{SENTENCE}", "Backspace", *"must hush"])
+    type_without_a_pause(editor, [*f"j{SENTENCE}", "Backspace", *"must hush"])
     editor.keyboard.press("Escape")
     editor.keyboard.press("x")
     expect(rows(editor).locator("input")).to_be_checked()
     assert marks(newsroom, word) == [set()]
+
+
+def test_a_shortcut_that_does_not_apply_leaves_the_next_keys_alone(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.spare_tip()
+    search(editor, word)
+    type_without_a_pause(editor, [*"rnzjzs"])
+    await_turns(editor)
+    assert marks(newsroom, word) == [{"starred"}]
+
+
+def test_keys_act_on_the_outlined_row_and_not_on_the_open_thread(
+    editor: Page, newsroom: Newsroom
+) -> None:
+    word = newsroom.tips(3)
+    opened, _, last = newsroom.find(word)
+    click(editor, "#inbox-folder")
+    click(editor, f"#row-{opened}")
+    # The muted row leaves the inbox, and the key after that has no thread.
+    type_without_a_pause(editor, [*"jumhjs"])
+    await_turns(editor)
+    assert editor.input_value("#reader [name=thread]") == opened
+    type_without_a_pause(editor, [*f"r{SENTENCE}"])
+    await_turns(editor)
+    assert marks(newsroom, word) == [set(), {"muted"}, {"starred"}]
+    assert editor.input_value("#reader [name=thread]") == last
+    assert editor.input_value(REPLY) == SENTENCE
 
 
 def test_back_and_forward_on_a_slow_link_never_move_the_address_by_themselves(
@@ -142,16 +170,17 @@ def test_the_menus_act_on_the_ticked_threads_and_not_on_the_open_one(
 def test_enter_on_a_tick_box_opens_its_thread_and_a_hidden_list_takes_no_key(
     editor: Page, newsroom: Newsroom
 ) -> None:
-    word = newsroom.spare_tip()
+    word = newsroom.tips(2)
     search(editor, word)
-    rows(editor).locator("input").check()
+    for row in reversed(rows(editor).all()):
+        row.locator("input").check()
     key(editor, "Enter")
-    assert editor.is_visible("#reader") and marks(newsroom, word) == [set()]
+    assert editor.is_visible("#reader") and marks(newsroom, word) == [set(), set()]
     editor.set_viewport_size({"width": 960, "height": 700})
     editor.keyboard.press("x")
-    assert editor.locator("#threads :checked").count() == 0
+    assert editor.locator("#threads :checked").count() == 2
     key(editor, "s")
-    assert marks(newsroom, word) == [{"starred"}]
+    assert marks(newsroom, word) == [{"starred"}, set()]
 
 
 def test_keys_stay_in_their_box_though_another_is_clicked_before_the_page_comes(

@@ -40,6 +40,15 @@ def test_an_enlarged_picture_hides_no_follow_up_and_takes_no_typing(
     expect(editor.locator("#messages")).to_contain_text("And page two")
     editor.keyboard.type("see")
     assert editor.is_checked(".picture input") and editor.input_value("#reply-text") == "We see"
+    assert editor.locator(".picture").bounding_box() == {"x": 0, "y": 0, "width": 1280, "height": 720}
+    editor.keyboard.press("Escape")
+    assert not editor.is_checked(".picture input")
+
+
+def test_settings_that_only_an_administrator_can_save_take_no_typing(colleague: Page) -> None:
+    click(colleague, "#to-settings")
+    assert not any(colleague.is_editable(box) for box in ("#days", "#bits", "#hand-over"))
+    assert "canary" not in colleague.inner_text("#desk").lower()
 
 
 def test_a_lock_says_so_if_it_leaves_a_reply_unsent(editor: Page, newsroom: Newsroom) -> None:

@@ -176,7 +176,7 @@ impl Canary {
 impl std::fmt::Display for CanaryReport {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
-            Self::Off => f.write_str("The canary flies only while the desk is being served"),
+            Self::Off => f.write_str("Test tips are sent only while the desk is being served"),
             Self::Grounded => f.write_str("No test tip can arrive without the mailbox"),
             Self::OnItsWay => f.write_str("A test tip is on its way"),
             Self::Arrived { minutes_ago: 0 } => f.write_str("A test tip arrived just now"),

@@ -523,7 +523,7 @@ fn status(report: &Report) -> String {
     let lines = [
         ("Newsroom", inert::line(&report.newsroom, 80)),
         ("Mailbox", format!("{} of {} replicas answer", report.replicas_up, report.replicas)),
-        ("Canary", report.canary.to_string()),
+        ("Test tip", report.canary.to_string()),
         ("Threads", format!("{}, kept for {} days", report.threads, report.retention_days)),
         ("Tips it can't open", report.tips_shut.to_string()),
         ("Replies queued", report.replies_queued.to_string()),

@@ -214,12 +214,13 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         })?,
         _ => {
             let change = change(verb).ok_or(Error::Stale)?;
+            let closes = verb == "unread" && place.thread.is_some_and(|id| threads.contains(&id));
             let passed_over =
                 visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
             if form.has("ticks") {
                 visit.memory().ticks = named(form).map(str::to_owned).collect();
             }
-            let next = if verb == "unread" { Outcome::to(closed.link("./")) } else { here };
+            let next = if closes { Outcome::to(closed.link("./")) } else { here };
             let news = left_out(passed_over, "deleted meanwhile. Look in Deleted")
                 .into_iter()
                 .chain(left_out(changed, "no longer in the group that you selected"))

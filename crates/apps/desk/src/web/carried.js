@@ -4,7 +4,6 @@
 // A group's tick stands for the threads that it had when it was made, and its row says how many.
 function carryTick(box, again) {
   again.checked = true;
-  if (!box.matches("li input")) return;
   again.value = box.value;
   one(".name", again.parentElement).textContent = one(".name", box.parentElement).textContent;
 }

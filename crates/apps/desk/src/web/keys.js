@@ -11,13 +11,25 @@ function move(step) {
   rows()[at < 0 ? fromGap : at + step]?.querySelector("a").focus();
 }
 
-// A key acts on the ticked threads if there are any, then on the open one, then on the row in focus.
+const WRITING_KEYS = ["r", "n"];
+// Letters that are shortcuts, though not on every page or for everyone.
+const SELDOM_KEYS = [..."ashmuez"];
+
+// A key acts on the ticked threads if there are any, then on the outlined row, then on the open thread.
+// Returns whether it is a shortcut here.
 function press(key) {
   const bulk = all("[data-bulk]").filter((button) => button.dataset.bulk === key);
-  const row = !one("#messages") && currentRow();
-  const control = all("[data-key]").find((it) => it.dataset.key === key);
-  if (boxes().some((box) => box.checked && isShown(box)) && (bulk.length || control?.closest("#tools"))) {
+  const [row, isTicked] = [outlinedRow(), boxes().some((box) => box.checked && isShown(box))];
+  const isInGap = document.activeElement.id === "rows";
+  const isInReach = (it) => !it.closest("#reader") || !(row || isInGap);
+  const control = all("[data-key]").find((it) => it.dataset.key === key && isInReach(it));
+  if (isTicked && (bulk.length || control?.closest("#tools"))) {
     bulk.find(isShown)?.click();
+  } else if (WRITING_KEYS.includes(key) && !control) {
+    // A sentence follows. If it has no box to go to, it must not run on the threads at hand.
+    if (!row || row.matches(".group")) return !(row || isTicked);
+    one("a", row).click();
+    turns.next(() => (one("input", row).value === openThread() ? press(key) : beginTyping(performance.now())));
   } else if (bulk[0]?.popoverTargetElement && row) {
     const box = one("input", row);
     box.checked = true;
@@ -33,7 +45,8 @@ function press(key) {
   } else if (control && (isShown(control) || !control.matches("input"))) {
     isField(control) ? turns.focusOn(control) : control.click();
   } else {
-    return bulk.length > 0 || Boolean(control);
+    if (bulk.length) turns.hint("No thread is outlined. Press j or k to choose one.");
+    return bulk.length > 0 || Boolean(control) || SELDOM_KEYS.includes(key);
   }
   return true;
 }
@@ -63,18 +76,22 @@ document.addEventListener("beforetoggle", () => (spelt = ""), { capture: true })
 // pause are none either.
 const PAUSE_MS = 1000;
 let typingUntil = 0;
+const beginTyping = (now) => (typingUntil = now + PAUSE_MS);
 
 function pressOnPage({ key, timeStamp }) {
   const typing = !["Escape", "Tab"].includes(key) && !/^F\d/.test(key) && timeStamp < typingUntil;
   const focus = document.activeElement;
   typingUntil = 0;
-  if (typing) typingUntil = timeStamp + PAUSE_MS;
+  if (typing) {
+    beginTyping(timeStamp);
+    turns.hint("That looks like typing, so it ran no shortcut. Pause, or press Esc.");
+  } else if (key === "Escape" && isInList() && one("#reader")) focus.blur();
   else if (key === "j" || key === "k") move(key === "j" ? 1 : -1);
   else if (key === "x") isShown(currentRow()) && one("input", currentRow()).click();
   else if (key === "Enter" && focus.matches("#threads input")) focus.closest("li")?.querySelector("a").click();
   else if (key === "?") one("#help").showModal();
   else if (!press(key)) {
-    if (/^\p{L}$/u.test(key)) typingUntil = timeStamp + PAUSE_MS;
+    if (/^\p{L}$/u.test(key)) beginTyping(timeStamp);
     return false;
   }
   return true;
@@ -88,6 +105,10 @@ const isChord = (event) => (event.ctrlKey || event.metaKey) && !isAltSign(event)
 function pressKey(event) {
   const [{ key }, focus, menu] = [event, document.activeElement, one(":popover-open")];
   const chord = isChord(event);
+  if (key === "Escape" && !menu && one(".picture :checked")) {
+    one(".picture :checked").click();
+    return true;
+  }
   if (isField(focus)) {
     const button = key === "Enter" && chord && focus.closest("#reply, #notes")?.querySelector("button");
     if (key === "Escape") focus.blur();
@@ -164,13 +185,6 @@ document.addEventListener("compositionend", ({ target, data }) => {
 });
 document.addEventListener("input", (event) => turns.busy && event.stopPropagation());
 
-// Here the box that selects a page ticks the others, and so needn't name them itself.
-document.addEventListener("change", ({ target }) => {
-  if (target.id === "all") boxes().forEach((box) => (box.checked = target.checked));
-  else if (target.matches("#threads li input") && !target.checked) one("#all").checked = false;
-});
-document.addEventListener("formdata", ({ formData }) => formData.delete("all"), { capture: true });
-
 // A text that has been typed in is this page's draft, even if it ends as it began.
 document.addEventListener("input", ({ target, isTrusted }) => {
   if (!target.matches("#boxes textarea")) return;
@@ -182,7 +196,7 @@ document.addEventListener("input", ({ target, isTrusted }) => {
 
 function measure(box) {
   const over = new TextEncoder().encode(box.value).length - Number(box.dataset.limit);
-  box.setCustomValidity(over > 0 ? `This is ${over} bytes too long. Send it in two parts.` : "");
+  box.setCustomValidity(over > 0 ? `This is ${over} byte${over === 1 ? "" : "s"} too long. Send it in two parts.` : "");
 }
 document.addEventListener("input", ({ target }) => target.dataset.limit && measure(target));
 

@@ -12,24 +12,24 @@ async function fetchPage(address) {
 const isInUse = (part) => one(":popover-open, details[open], :active", part) ||
   all("input, textarea", part).some((field) => isEdited(field) || field.isTypedIn);
 
-// Keeps the focus, the scrolling and the ticks. A ticked row stays even if newer ones push it out.
+// Keeps the focus, the scrolling and the ticks.
 function replace(id, page) {
   const [old, fresh] = [document.getElementById(id), page.getElementById(id)];
   if (!old || !fresh || old.outerHTML === fresh.outerHTML) return;
   const focus = old.contains(document.activeElement) && document.activeElement.id;
   const atEnd = old.scrollHeight - old.scrollTop - old.clientHeight < 40;
-  const [top, rowsTop] = [old.scrollTop, one("ul", old)?.scrollTop];
-  for (const box of all("[id]:checked", old)) {
-    const again = page.getElementById(box.id);
-    if (again) carryTick(box, again);
-    else if (box.matches("li input")) one("ul", fresh).append(box.parentElement);
-  }
-  turns.notePlace();
-  unsettling(() => old.replaceWith(fresh));
+  const [top, noted] = [old.scrollTop, id === "threads" && list.note()];
+  const enlarged = one(".picture:has(:checked)", old);
+  const [enlargedId, where] = [enlarged?.control.id, { top: enlarged?.scrollTop, left: enlarged?.scrollLeft }];
+  unsettling(() => list.keepingFocus(() => {
+    old.replaceWith(fresh);
+    if (noted) list.carry(noted);
+  }));
+  const picture = document.getElementById(enlargedId);
+  if (picture) picture.checked = true;
+  picture?.closest(".picture").scrollTo(where);
   fresh.scrollTop = atEnd ? fresh.scrollHeight : top;
-  if (rowsTop) one("ul", fresh).scrollTop = rowsTop;
   const again = focus && document.getElementById(focus);
-  if (again) again.focus({ preventScroll: true });
   if (again && again.matches("textarea")) again.selectionStart = again.value.length;
 }
 
@@ -56,6 +56,7 @@ async function refresh() {
   const [desk, { count }] = [one("#desk"), turns];
   const isOvertaken = () => session.ended || turns.busy || turns.count !== count;
   if (isOvertaken()) return;
+  list.catchUp();
   const pulse = await fetchPage("./pulse");
   ["health", "warnings"].forEach((id) => replace(id, pulse));
   if (isOvertaken() || desk.dataset.version === one("[data-version]", pulse).dataset.version) return;

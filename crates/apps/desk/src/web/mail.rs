@@ -97,7 +97,12 @@ fn render(visit: &Visit, place: Place, mut query: Query) -> Result<Markup, Error
                     (lanternwire_web::unrecorded()) button hidden {}
                 }
                 (list(place, &listing, &report, &ticks))
-                small #zone.muted { "Days are in " (Day::ZONE) }
+                #list-foot {
+                    button #reorder hidden data-key="." title="They wait at the foot, so that no row moves under you (.)" { "Show new threads" }
+                    // The style sheet counts them.
+                    small #ticked { "Ticked rows: " }
+                    small #zone.muted { "Days are in " (Day::ZONE) }
+                }
                 // A key fills this in, to act on the row in focus without selecting it.
                 form #one method="post" action=(place.link("./act")) hidden {
                     (parts::fresh()) input type="hidden" name="thread"; input type="hidden" name="verb"; input type="hidden" name="as_of";
@@ -180,7 +185,9 @@ fn list(place: Place, listing: &Listing, report: &Report, ticks: &[String]) -> M
                     }
                 }
             }
-            ul { @for thread in &listing.threads { (row(place, thread, listing.as_of, report.today, ticks)) } }
+            ul #rows tabindex="-1" {
+                @for numbered in listing.threads.iter().enumerate() { (row(place, numbered, listing.as_of, report.today, ticks)) }
+            }
             @if listing.threads.is_empty() {
                 p.none.muted {
                     @if listing.total_deleted > 0 { "Only deleted threads have all of those words." }
@@ -211,7 +218,7 @@ fn tick_value(row: &Row, as_of: u64) -> String {
     Group::of(row, as_of).map_or_else(|| row.id.to_string(), |group| group.to_string())
 }
 
-fn row(place: Place, row: &Row, as_of: u64, today: Day, ticks: &[String]) -> Markup {
+fn row(place: Place, (at, row): (usize, &Row), as_of: u64, today: Day, ticks: &[String]) -> Markup {
     // A group that is still ticked stays the one that was chosen.
     let group = Group::of(row, as_of).map(|now| {
         let mut ticked = ticks.iter().filter_map(|tick| Group::parse(tick));
@@ -228,7 +235,7 @@ fn row(place: Place, row: &Row, as_of: u64, today: Day, ticks: &[String]) -> Mar
         _ => Place { group: row.print, offset: 0, thread: None, ..place },
     };
     html! {
-        li.unread[row.unread > 0 && !open].open[open].is-star[row.starred].is-hold[row.held].is-mute[row.muted] {
+        li.unread[row.unread > 0 && !open].open[open].is-star[row.starred].is-hold[row.held].is-mute[row.muted].group[group.is_some()] data-place=(at) {
             input id={ "tick-" (id) } type="checkbox" name="thread" value=(tick) checked[ticks.contains(&tick)] aria-label={ "Select " (row.name) };
             a id={ "row-" (id) } href=(target.link("./")) aria-current=[open.then_some("true")] {
                 span.top {
@@ -243,8 +250,12 @@ fn row(place: Place, row: &Row, as_of: u64, today: Day, ticks: &[String]) -> Mar
                     }
                 }
                 span.preview dir="auto" { (row.preview) }
-                @if let Some(name) = &row.assignee { bdi.badge { (name) } " " }
-                @if row.drafted { span.badge.warn { "Draft" } }
+                @if row.assignee.is_some() || row.drafted {
+                    span.top.marks {
+                        @if let Some(name) = &row.assignee { bdi.badge { (name) } }
+                        @if row.drafted { span.badge.warn { "Draft" } }
+                    }
+                }
             }
         }
     }

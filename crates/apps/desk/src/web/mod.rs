@@ -43,6 +43,7 @@ const MAX_FORM: usize = 8 * MAX_DRAFT;
 const SCRIPT: &str = concat!(
     include_str!("carried.js"),
     include_str!("turns.js"),
+    include_str!("list.js"),
     include_str!("settling.js"),
     include_str!("keys.js"),
     include_str!("live.js")

@@ -8,7 +8,7 @@ use super::visit::{Flash, Visit};
 use crate::draft::mark_of;
 use crate::{Counts, Day, Error, Folder, Line, Report};
 
-const SHORTCUTS: [(&str, &str); 20] = [
+const SHORTCUTS: [(&str, &str); 21] = [
     ("j k", "Next, previous thread"),
     ("Enter", "Open it"),
     ("x", "Select it"),
@@ -26,8 +26,9 @@ const SHORTCUTS: [(&str, &str); 20] = [
     ("z", "Undo the deletion"),
     ("/", "Search"),
     ("1 – 0", "Folders"),
+    (".", "Show new threads"),
     ("[ ]", "Newer, older page"),
-    ("Esc", "Leave a field or a menu"),
+    ("Esc", "Leave a field, a menu or the list"),
     ("?", "This list"),
 ];
 

@@ -25,7 +25,7 @@ pub(super) async fn png(
     Ok(([(header::CONTENT_TYPE, "image/png")], blocking(copy).await?))
 }
 
-/// A click enlarges it where it is, since a tab of its own would outlast a lock.
+/// A click enlarges it over the page, since a tab of its own would outlast a lock.
 pub(super) fn figure(thread: ThreadId, message: MessageId, picture: &PictureView) -> Markup {
     html! {
         @if let Some((width, height)) = picture.size {

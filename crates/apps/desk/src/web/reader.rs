@@ -124,7 +124,8 @@ pub(super) fn menus(open: Option<&ThreadView>, report: &Report) -> Markup {
         @for (name, _) in &report.staff {
             (item(&format!("assign {name}"), name, assignee == Some(name)))
         }
-        (item("unassign", "Nobody", assignee.is_none()))
+        // It stands apart from the names, since a colleague may have any.
+        hr; (item("unassign", "Unassign", assignee.is_none()))
         small.muted.scripted { "Type a name, then Enter." }
     };
     let formats = html! {

@@ -29,6 +29,7 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
         let has_factor = report.members.iter().any(|one| one.name == me && one.second_factor);
         html! { #settings {
             h1 { "Settings" } (cards::form())
+            @if !report.admin { p.muted { "Only an administrator can change the desk's settings. You can change your own passphrase and second factor." } }
             .cards { (line(report)) (keys(report)) (rules(report, &unsaved)) (hand_over(report, &unsaved)) (backup(report)) (staff(report, &unsaved, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
         } }
     };
@@ -194,7 +195,7 @@ fn line(report: &Report) -> Markup {
             h2 { "The line" }
             p.muted { "The desk sends itself a test tip through the whole network each epoch, so that a quiet day can be told from an outage." }
             table {
-                tr { th { "Canary" } td { (report.canary) } }
+                tr { th { "Test tip" } td { (report.canary) } }
                 tr { th { "Mailbox" } td { (report.replicas_up) " of " (report.replicas) " replicas answer" } }
                 tr { th { "Replies queued" } td { (report.replies_queued) } }
             }
@@ -225,9 +226,9 @@ fn rules(report: &Report, unsaved: &Unsaved) -> Markup {
             input type="hidden" form=(ALL) name="shown_days" value=(report.retention_days);
             input type="hidden" form=(ALL) name="shown_bits" value=(report.work_bits);
             label { "Days to keep a thread after its last message, unless it is on hold"
-                input #days form=(ALL) type="number" name="retention_days" value=(days) min="1" max="3650" required; }
+                input #days form=(ALL) type="number" name="retention_days" value=(days) min="1" max="3650" required readonly[!report.admin]; }
             label { "Bits of work for a first contact: 22 is about a second on a phone, and each more doubles it"
-                input #bits form=(ALL) type="number" name="work_bits" value=(bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required; }
+                input #bits form=(ALL) type="number" name="work_bits" value=(bits) min="0" max=(lanternwire_message::MAX_WORK_BITS) required readonly[!report.admin]; }
             button #rules form=(ALL) name="verb" value="rules" disabled[!report.admin] { "Save" }
         }
     }
@@ -249,7 +250,7 @@ fn hand_over(report: &Report, unsaved: &Unsaved) -> Markup {
                 }
             }
             label { "How a source can send them, such as your SecureDrop or postal address. These words are public, and are shown beside each source's hand-over code"
-                textarea #hand-over form=(ALL) name="hand_over" rows="4" dir="auto" { "\n" (words) } }
+                textarea #hand-over form=(ALL) name="hand_over" rows="4" dir="auto" readonly[!report.admin] { "\n" (words) } }
             button #publish form=(ALL) name="verb" value="hand-over" disabled[!report.admin] { "Publish" }
         }
     }

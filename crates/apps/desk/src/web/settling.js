@@ -9,7 +9,7 @@ const settle = (button) => button.getAnimations().forEach((animation) => animati
 function unsettling(change) {
   const place = (button) => meaning(button) + JSON.stringify(button.getBoundingClientRect());
   const settled = graveButtons().filter((button) => !button.getAnimations().length).map(place);
-  change();
+  list.steadying(change);
   for (const button of graveButtons()) {
     if (settled.includes(place(button))) {
       settle(button);

@@ -7,7 +7,10 @@ const one = (selector, root = document) => root.querySelector(selector);
 const all = (selector, root = document) => [...root.querySelectorAll(selector)];
 const rows = () => all("#threads li");
 const isField = (element) => element.matches("textarea, input:not([type=checkbox])");
-const currentRow = () => document.activeElement.closest("#threads li") ?? one("#threads li.open");
+const isInList = () => Boolean(document.activeElement.closest("#rows"));
+const currentRow = () => (isInList() ? document.activeElement.closest("li") : one("#threads li.open"));
+// The style sheet outlines it.
+const outlinedRow = () => document.activeElement.closest("#threads li:not(.open)");
 const openThread = () => one("#reader")?.elements.thread.value;
 const parse = async (response) => partCards(new DOMParser().parseFromString(await response.text(), "text/html"));
 const isLockScreen = (response) => new URL(response.url).pathname.endsWith("/login");
@@ -37,13 +40,16 @@ const turns = (() => {
   // The page came with text in the reply box or a reply above that, and nobody has touched it yet.
   let unseenDraft = false, replaying = false;
 
-  function bookmark() {
+  function bookmark(sent, cause) {
     const focus = document.activeElement;
-    const id = focus.closest(".menu")?.id.replace("-menu", "") ?? focus.id;
+    // Not every click moves the focus, and keys must follow it to the row that was opened.
+    const opened = isInList() && cause.matches?.("#threads li a") ? cause.id : null;
+    const id = opened ?? focus.closest(".menu")?.id.replace("-menu", "") ?? focus.id;
     const row = currentRow()?.querySelector("a").id;
-    const [ticks, cards] = [all("#threads :checked, #messages :checked"), editedCards()];
+    const [enlarged, cards, words] = [one(".picture :checked")?.id, editedCards(), one("#words")?.value];
     notePlace();
-    return { id: id === "words" ? "" : id, row, below, ticks, cards, thread: openThread() };
+    const place = { id: sent?.id === "search" ? "" : id, row, below, isOutlined: Boolean(outlinedRow()) };
+    return { ...place, list: list.note(sent), enlarged, cards, words, thread: openThread() };
   }
 
   function notePlace() {
@@ -56,44 +62,53 @@ const turns = (() => {
     return next ? rows().indexOf(next.closest("li")) : below ? rows().length : -1;
   }
 
-  function focusOn(target) {
-    target?.focus();
+  function focusOn(target, options) {
+    target?.focus(options);
     if (target?.matches("textarea")) target.selectionStart = target.value.length;
   }
 
   const lastAnswer = () => one("[name=seen-reply]")?.value;
   const shownMessages = () => `${all("#messages article").map(({ dataset }) => dataset.id)}`;
 
+  const scrollToOpenRow = () => one("#threads li.open")?.scrollIntoView({ block: "nearest" });
+
   function scrollToNews() {
-    one("#threads li.open")?.scrollIntoView({ block: "nearest" });
     const news = one("#messages .source .badge") ?? one("#messages article:last-child");
     news?.closest("article").scrollIntoView();
   }
 
+  // The rows that a form has taken out of the list. One that had left before is not its doing.
+  function takenBy(sent, noted) {
+    if (!sent || !noted || one("#question")) return [];
+    return noted.actedOn.filter((row) => sent.id === "question" || !list.isGone(row));
+  }
+
   // A row that has left the list leaves a gap, so that the next shortcut can't reach its neighbour.
   // Only a deletion, which has been confirmed, passes the focus on.
-  function show(page, sent, cancelled) {
+  function show(page, sent, cause) {
     if (!one("#desk")) return;
     const sameList = Boolean(sent) && sent.id !== "search";
-    const [mark, thread, reply] = [beforeQuestion ?? bookmark(), openThread(), one("#reply-text")?.value];
+    const [mark, thread, reply] = [beforeQuestion ?? bookmark(sent, cause), openThread(), one("#reply-text")?.value];
     const [before, answer, shown] = [document.activeElement, lastAnswer(), shownMessages()];
-    const tops = ["#messages", "#threads ul", "#settings"].map((part) => [part, one(part)?.scrollTop]);
+    const tops = ["#messages", "#settings"].map((part) => [part, one(part)?.scrollTop]);
     const fromFoot = one("main").scrollHeight - one("main").scrollTop;
+    // A folder's link and a search begin afresh.
+    let goesOn = sent?.id !== "search" && !cause.closest?.("#side");
     unsettling(() => {
       one("#desk").replaceWith(one("#desk", page));
+      goesOn &&= list.carry(mark.list, takenBy(sent, mark.list));
       if (sameList && thread && thread === openThread()) one("main").scrollTop = one("main").scrollHeight - fromFoot;
     });
     mark.cards = mark.cards.filter((form) => form !== sent);
     mark.cards.forEach(carryCard);
     const draft = one("#reply-text")?.value;
     unseenDraft = Boolean(draft) && (unseenDraft || thread !== openThread() || draft !== reply || answer !== lastAnswer());
-    if (cancelled || (sameList && !beforeQuestion)) {
-      for (const box of all("#threads [type=checkbox], #messages [type=checkbox]")) {
-        const old = mark.ticks.find(({ id }) => id === box.id);
-        old ? carryTick(old, box) : (box.checked = false);
-      }
-      all("#all:checked").forEach((box) => (box.checked = boxes().length && boxes().every(({ checked }) => checked)));
-    }
+    if (goesOn) one("#words").value = mark.words;
+    else scrollToOpenRow();
+    const picture = sameList && !beforeQuestion && document.getElementById(mark.enlarged);
+    if (picture) picture.checked = true;
+    // What has been brought back must be seen to be back.
+    if (["undo", "undelete"].includes(cause.value)) list.reorder();
     if (sameList) tops.forEach(([part, top]) => one(part)?.scrollTo({ top }));
     if (!sameList || shown !== shownMessages()) scrollToNews();
     const kept = sameList ? document.getElementById(mark.row) : null;
@@ -104,8 +119,10 @@ const turns = (() => {
     beforeQuestion = one("#question") && mark;
     const again = document.getElementById(mark.id);
     const isAnothers = again?.closest("#reader") && mark.thread !== openThread();
-    focusOn(one("#question [autofocus]") ?? (isAnothers ? null : again) ?? kept ?? heir);
-    if (again?.matches("textarea") && again.value === before.value) {
+    const inGap = goesOn && mark.isOutlined ? one("#rows") : null;
+    const target = one("#question [autofocus]") ?? (isAnothers ? null : again) ?? kept ?? heir ?? inGap;
+    focusOn(target, { preventScroll: goesOn && Boolean(target?.closest("#rows")) });
+    if (again?.matches("textarea, #words") && again.value === before.value) {
       again.setSelectionRange(before.selectionStart, before.selectionEnd);
     }
     session.arrived();
@@ -199,7 +216,7 @@ const turns = (() => {
       return void one("[name=current]", form)?.select();
     }
     address = response.url;
-    show(page, form, cause.id === "cancel");
+    show(page, form, cause);
   }
 
   // Keys and clicks from now on are for the thread that is coming, so the one that is going fades out.
@@ -258,6 +275,10 @@ const turns = (() => {
 
   const TOOLS = "#reader button, #flash button, .picture";
   const isWriting = () => document.activeElement.matches("#boxes textarea");
+
+  document.addEventListener("change", ({ target }) => {
+    if (target.matches(".picture :not(:checked)")) target.closest(".picture").scrollIntoView({ block: "nearest" });
+  });
 
   // A click on a label would give its tick box the focus.
   document.addEventListener("click", (event) => {
@@ -346,15 +367,19 @@ const turns = (() => {
 
   partCards(document);
   session.leaveInPlace(() => new Promise((done) => (turning ? whenIdle.push(done) : done())));
+  scrollToOpenRow();
   scrollToNews();
   focusOn(document.getElementById(history.state));
   return {
     inTurn,
+    // Runs it ahead of the keys that are held already.
+    next: (step) => (turning ? held.unshift(step) : step()),
     focusOn,
     get address() { return address; },
     get busy() { return turning !== null; },
     get count() { return count; },
     notePlace,
     gap,
+    hint: (words) => one("#flash:not(.passing)") || say(notice("warn passing", "status", words)),
   };
 })();
