@@ -35,6 +35,8 @@ class NewsApp : Application() {
 
     override fun onCreate() {
         super.onCreate()
+        // This runs in each of an app's processes. Only the main one has WorkManager, and the phone's folder.
+        if (File("/proc/self/cmdline").readText().substringBefore('\u0000') != applicationInfo.processName) return
         ProcessLifecycleOwner.get().lifecycle.addObserver(object : DefaultLifecycleObserver {
             override fun onStart(owner: LifecycleOwner) = inTurn { source.resume() }
 

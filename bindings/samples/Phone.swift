@@ -41,10 +41,10 @@ final class Phone {
 
     private func on(_ name: Notification.Name, call: @escaping () -> Void) {
         _ = NotificationCenter.default.addObserver(forName: name, object: nil, queue: .main) { [queue] _ in
-            let time = UIApplication.shared.beginBackgroundTask()
+            let time = ExtraTime()
             queue.async {
                 call()
-                UIApplication.shared.endBackgroundTask(time)
+                DispatchQueue.main.async { time.end() }
             }
         }
     }
@@ -60,5 +60,20 @@ final class Phone {
         Self.schedule()
         task.expirationHandler = { [source] in try? source.endRun() }
         task.setTaskCompleted(success: (try? source.runFor(milliseconds: 27_000)) != nil)
+    }
+}
+
+// iOS ends an app that still holds background time when that expires. A write that is cut short
+// loses nothing that was confirmed. Use it only on the main queue.
+private final class ExtraTime {
+    private var task = UIBackgroundTaskIdentifier.invalid
+
+    init() {
+        task = UIApplication.shared.beginBackgroundTask(expirationHandler: { self.end() })
+    }
+
+    func end() {
+        if task != .invalid { UIApplication.shared.endBackgroundTask(task) }
+        task = .invalid
     }
 }

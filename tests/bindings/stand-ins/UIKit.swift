@@ -1,12 +1,16 @@
 @_exported import Foundation
 
+public struct UIBackgroundTaskIdentifier: Equatable {
+    public static let invalid = UIBackgroundTaskIdentifier()
+}
+
 public class UIApplication {
     public static let shared = UIApplication()
     public static let didBecomeActiveNotification = Notification.Name("active")
     public static let didEnterBackgroundNotification = Notification.Name("background")
 
-    public func beginBackgroundTask() -> Int { 0 }
-    public func endBackgroundTask(_ task: Int) {}
+    public func beginBackgroundTask(expirationHandler: @escaping () -> Void) -> UIBackgroundTaskIdentifier { .invalid }
+    public func endBackgroundTask(_ task: UIBackgroundTaskIdentifier) {}
 }
 
 extension URLResourceValues {
