@@ -18,6 +18,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The relay is suspended. Run `lanternwire doctor`, and leave it running.
+      - alert: LanternwireResting
+        # A first rest lasts about nine minutes, and may be a neighbour's fault.
+        expr: lanternwire_standing{standing="resting"} == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay has had to rest again. Run `lanternwire doctor`, and leave it running.
+      - alert: LanternwireRetired
+        expr: lanternwire_standing{standing="retired"} == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The relay is retired, and won't be placed again. It can be stopped.
       - alert: LanternwireNoWitness
         expr: lanternwire_witnesses_heard == 0
         for: 5m
@@ -36,6 +48,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The process often stalls, which costs links. Run `lanternwire doctor`.
+      - alert: LanternwireHeldUp
+        expr: rate(lanternwire_driver_hindered_seconds_total[10m]) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The server is short of a core, its disk or its line, as under a CPU quota. Run `lanternwire doctor`.
       - alert: LanternwireClockWrong
         expr: abs(lanternwire_wall_error_seconds) > 2 or abs(lanternwire_clock_error_seconds) > 2
         for: 15m

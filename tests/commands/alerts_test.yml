@@ -7,6 +7,8 @@ tests:
       - { series: 'lanternwire_standing{standing="good"}', values: 1x180 }
       - { series: 'lanternwire_standing{standing="expelled"}', values: 0x180 }
       - { series: 'lanternwire_standing{standing="suspended"}', values: 0x180 }
+      - { series: 'lanternwire_standing{standing="resting"}', values: 0x9 1x9 0x160 }
+      - { series: lanternwire_driver_hindered_seconds_total, values: 0+1x180 }
       - { series: lanternwire_witnesses_heard, values: 9x180 }
       - { series: lanternwire_disk_failed, values: 0x180 }
       - { series: lanternwire_driver_paused_seconds_total, values: 0+0.1x180 }
@@ -28,6 +30,9 @@ tests:
       - { series: 'up{job="lanternwire"}', values: 0x180 }
       - { series: 'lanternwire_standing{standing="expelled"}', values: 1x180 }
       - { series: 'lanternwire_standing{standing="suspended"}', values: 1x180 }
+      - { series: 'lanternwire_standing{standing="resting"}', values: 1x180 }
+      - { series: 'lanternwire_standing{standing="retired"}', values: 1x180 }
+      - { series: lanternwire_driver_hindered_seconds_total, values: 0+50x180 }
       - { series: lanternwire_witnesses_heard, values: 0x180 }
       - { series: lanternwire_disk_failed, values: 1x180 }
       - { series: lanternwire_driver_paused_seconds_total, values: 0+6x180 }
@@ -44,7 +49,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 3h
-        exp_samples: [{ value: 14 }]
+        exp_samples: [{ value: 17 }]
   # Two thirds of the relays go, and then all. Each draw makes cascades only of those that are left.
   - interval: 1m
     input_series:

@@ -39,7 +39,8 @@ def test_each_role_can_raise_the_alerts_for_its_clock_and_its_disk(
 
 def test_a_relay_reports_its_standing(demo: dict[str, str]) -> None:
     until(lambda: 'lanternwire_standing{standing="good"} 1\n' in scrape(demo, "relay-0"))
-    assert 'lanternwire_standing{standing="expelled"} 0\n' in scrape(demo, "relay-0")
+    alerted = re.findall(r"lanternwire_standing\{.*?\}", ALERTS.read_text())
+    assert len(alerted) == 4 and all(f"{one} 0\n" in scrape(demo, "relay-0") for one in alerted)
 
 
 def test_the_alerts_are_sound_and_name_only_metrics_that_are_served(demo: dict[str, str]) -> None:

@@ -26,6 +26,8 @@ pub struct Traffic {
     pub messages_dropped: u64,
     /// Time that the awake clock has left out.
     pub paused_ms: u64,
+    /// Awake time lost to waits for a core, the disk or the line.
+    pub hindered_ms: u64,
     /// Present values, not totals.
     pub open_links: u64,
     pub open_connections: u64,

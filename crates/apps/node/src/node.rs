@@ -406,6 +406,7 @@ impl<M: Machine + 'static> Node<M> {
         let now = self.net.now;
         Traffic {
             paused_ms: now.steady.0.saturating_sub(now.awake.0).as_millis() as u64,
+            hindered_ms: now.hindered.as_millis() as u64,
             open_links: self.links.as_ref().map_or(0, Links::open_count) as u64,
             open_connections: self.public.as_ref().map_or(0, Public::open_count) as u64,
             ..self.net.traffic

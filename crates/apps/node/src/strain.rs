@@ -15,6 +15,8 @@ pub struct Strain {
     round_ms: u64,
     /// The time lost in stalls of a quarter of a round or more.
     stalled_ms: u64,
+    /// The time lost in shorter waits, as [`Now::hindered`] counts it.
+    hindered_ms: u64,
     /// The time for which the bandwidth cap has held everything back.
     capped_ms: u64,
     /// Servers that it has a link with, or has lately had a lagging one with.
@@ -29,7 +31,7 @@ pub struct Strain {
 #[derive(Default)]
 pub(crate) struct Hindrances {
     last: Now,
-    samples: VecDeque<(Steady, Duration, Duration)>,
+    samples: VecDeque<(Steady, Duration, Duration, Duration)>,
 }
 
 impl Hindrances {
@@ -40,9 +42,10 @@ impl Hindrances {
         let stalled = Some((now.steady - last.steady).saturating_sub(awake));
         // Opening a large store is no stall.
         let stalled = stalled.filter(|it| *it >= round / 4 && last.steady > Steady::default());
-        if stalled.is_some() || is_capped {
+        let hindered = now.hindered.saturating_sub(last.hindered);
+        if stalled.is_some() || is_capped || !hindered.is_zero() {
             let capped = if is_capped { awake } else { Duration::ZERO };
-            self.samples.push_back((now.steady, stalled.unwrap_or_default(), capped));
+            self.samples.push_back((now.steady, stalled.unwrap_or_default(), capped, hindered));
         }
         self.samples.retain(|(at, ..)| now.steady - *at <= round * LATELY);
         let ms = |time: Duration| time.as_millis() as u64;
@@ -50,6 +53,7 @@ impl Hindrances {
             round_ms: ms(round),
             stalled_ms: ms(self.samples.iter().map(|sample| sample.1).sum()),
             capped_ms: ms(self.samples.iter().map(|sample| sample.2).sum()),
+            hindered_ms: ms(self.samples.iter().map(|sample| sample.3).sum()),
             ..Strain::default()
         }
     }
@@ -60,8 +64,24 @@ impl Strain {
         Self { peers, lagging, dialled_in, ..self }
     }
 
-    /// What to do, if the process keeps standing still.
+    /// What to do, if the process keeps standing still, for long or for many short times.
     pub fn stalls(&self) -> Option<String> {
+        self.long_stalls().or_else(|| self.short_stalls())
+    }
+
+    /// A CPU quota stops a process for under 0.1 s at a time. A full line hinders it too, and has its own advice.
+    fn short_stalls(&self) -> Option<String> {
+        (self.hindered_ms > 4 * self.round_ms.max(1000) && self.slow_line().is_none()).then(|| {
+            format!(
+                "Short waits have held it up for {} s in the last {LATELY} rounds, which makes it \
+                 late. Look for a CPU quota on its container or service, other programs on its \
+                 cores, a slow disk, or a full line.",
+                self.hindered_ms / 1000
+            )
+        })
+    }
+
+    fn long_stalls(&self) -> Option<String> {
         (self.stalled_ms > self.round_ms / 2).then(|| {
             format!(
                 "It has stood still for {:.1} s in the last {LATELY} rounds, which makes it late. \
@@ -90,5 +110,27 @@ impl Strain {
                 )
             })
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cpu_quota_is_named_while_it_lasts_and_a_busy_moment_is_not() {
+        let (mut hindrances, mut now) = (Hindrances::default(), Now::default());
+        let mut after = |seconds: u32, hindered_ms: u64| {
+            let samples = (0..seconds).map(|_| {
+                now.steady = now.steady + Duration::from_secs(1);
+                now.awake = now.awake + Duration::from_secs(1);
+                now.hindered += Duration::from_millis(hindered_ms);
+                hindrances.sample(now, false, Duration::from_secs(4))
+            });
+            samples.last().unwrap().stalls()
+        };
+        assert_eq!((after(600, 20), after(4, 950)), (None, None));
+        assert!(after(20, 950).is_some_and(|advice| advice.contains("CPU quota")));
+        assert_eq!(after(300, 20), None);
     }
 }
