@@ -12,7 +12,8 @@ from support import until
 from terminal import Demo, Phone, found
 
 from .source_steps import address, attach, begin_conversation, choose, second_tab, unlock
-from .steps import press, shoot, write
+from .steps import press, settle, shoot, write
+from .timing import slow_answers
 
 
 @pytest.fixture
@@ -116,6 +117,47 @@ def test_only_the_picture_on_the_screen_is_sent_and_a_lock_forgets_it(
     press(page, "Lock")
     assert unlock(page, owner).request.get(source).status == 404
     assert "add it again" in page.inner_text("main")
+
+
+def test_a_picture_with_no_text_is_listed_as_a_draft_and_named_before_a_deletion(
+    page: Page, demo: Demo, small: Path
+) -> None:
+    write(page, demo, "")
+    attach(page, small)
+    page.get_by_label("Back").click()
+    expect(page.locator("a.draft .muted")).to_have_text("Picture")
+    page.click("a.draft")
+    page.wait_for_load_state()
+    with slow_answers(page, "*/draft*"):
+        page.fill("#text", " ")
+        press(page, "Send")
+        assert page.locator("[value=detach]").evaluate("it => it.inert")
+    expect(page.locator("article.mine")).to_have_count(1)
+    attach(page, small)
+    press(page, "Delete")
+    expect(page.locator("form .card")).to_have_text("Picture")
+    assert "and a draft" in page.inner_text("main")
+
+
+def test_two_tabs_of_one_draft_each_keep_its_picture_or_are_told_that_it_has_gone(
+    page: Page, demo: Demo, small: Path
+) -> None:
+    write(page, demo, "Shared")
+    attach(page, small)
+    other = second_tab(page, "write")
+    for tab, text in [(other, "Theirs"), (page, "Mine")]:
+        tab.fill("#text", text)
+        settle(tab)
+    for tab, text in [(other, "Theirs"), (page, "Mine")]:
+        tab.get_by_label("Back").click()
+        tab.click(f"a.draft:has-text('{text}')")
+        expect(tab.locator("#text")).to_have_value(text)
+        assert tab.locator("#picture").count() == 1
+    for tab in (other, second_tab(page, page.url.rpartition("/")[2])):
+        with tab.expect_navigation():
+            press(tab, "Remove the picture")
+    page.get_by_label("Back").click()
+    expect(page.get_by_role("alert")).to_contain_text("no longer attached")
 
 
 def test_both_pages_show_one_code_with_the_newsrooms_words(

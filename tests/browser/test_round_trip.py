@@ -92,3 +92,5 @@ def test_the_meter_counts_bytes_and_stops_a_text_that_is_too_long(phone):
     phone.fill("#text", "你" * 21846)
     expect(phone.locator("#length")).to_contain_text("Too long by 2 bytes")
     expect(phone.locator("#send")).to_be_disabled()
+    phone.fill("#text", "你" * 21845 + "xx")
+    expect(phone.locator("#length")).to_contain_text("Too long by 1 byte.")

@@ -130,6 +130,33 @@ def test_what_one_tab_has_sent_or_deleted_no_other_brings_back(
     assert page.locator("a.draft, a.thread").count() == 0
 
 
+@either_way
+def test_a_second_tip_is_begun_beside_an_unfinished_one_and_outlasts_a_reload(
+    page: Page, demo: Demo, scripts: bool
+) -> None:
+    for text in ("The first", "The second"):
+        write(page, demo, text)
+        keep(page, scripts)
+        page.reload()
+        assert page.input_value("#text") == text
+        go_home(page)
+    assert page.locator("a.draft .muted").all_text_contents() == ["The second", "The first"]
+
+
+@either_way
+def test_a_draft_that_takes_the_vaults_room_is_named_as_the_cause(
+    page: Page, demo: Demo, scripts: bool
+) -> None:
+    other = second_tab(page, "write")
+    write(page, demo, "x" * 40_000)
+    keep(page, scripts)
+    other.fill("#text", "y" * 120_000)
+    keep(other, scripts)
+    if not scripts:
+        press(page, "Send")
+    expect(page.get_by_text("Other drafts take up")).to_be_visible()
+
+
 def test_a_text_that_one_newsroom_has_is_not_called_sent_to_another(page: Page, demo: Demo) -> None:
     write(page, demo, "For two papers")
     settle(page)

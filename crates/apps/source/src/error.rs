@@ -14,7 +14,9 @@ pub enum SourceError {
     BadRestorePhrase,
     #[error("the vault is locked; unlock it first")]
     Locked,
-    #[error("the vault has no room for that; clear a conversation's old messages, or delete one")]
+    #[error(
+        "the vault has no room for that; empty a draft, clear a conversation's old messages, or delete one"
+    )]
     Full,
     #[error(transparent)]
     Refused(#[from] Refused),

@@ -150,8 +150,7 @@ impl Machine for Hosted {
         // A run waits for a network, since the system starts one just as that returns.
         let lull = self.phone.lull();
         let is_over = |run: &mut Run| {
-            now >= run.deadline
-                || lull.is_some_and(|lull| !has_time(run, lull.next_slot))
+            now >= run.deadline || lull.is_some_and(|lull| !has_time(run, lull.next_slot))
         };
         let over = Vec::from_iter(self.runs.extract_if(.., is_over));
         match self.is_running() {

@@ -222,6 +222,12 @@ impl Source {
 }
 
 impl Source {
+    /// What `room_to_send` would give if there were no other drafts.
+    #[cfg(feature = "page")]
+    pub(crate) fn room_without_drafts(&self) -> Result<u32, SourceError> {
+        self.with(|phone, _| Ok(phone.room_without_drafts().min(crate::MAX_TEXT) as u32))
+    }
+
     pub fn open_with(folder: String, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
         Self::open_on(FileDisk::open(folder).map_err(SourceError::system)?, genesis, route)
     }
@@ -466,7 +472,7 @@ fn id(thread: u32) -> ThreadId {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use lanternwire_crypto::Rng;
     use lanternwire_founding::{Coalition, Spec};
     use lanternwire_protocol::{Params, codec};
@@ -474,7 +480,7 @@ mod tests {
 
     use super::*;
 
-    fn offline() -> (Source, tempfile::TempDir) {
+    pub(crate) fn offline() -> (Source, tempfile::TempDir) {
         let (spec, folder) =
             (Spec::named(Params::default(), 1, 5, 1), tempfile::tempdir().unwrap());
         let network = Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap().network;

@@ -424,7 +424,8 @@ mod tests {
     #[test]
     fn no_link_leaves_the_path_that_a_proxy_serves_the_page_under() {
         let page = render(&healthy(Params::default())).into_string();
-        let links = Vec::from_iter([" href=\"", " src=\""].iter().flat_map(|it| page.split(it).skip(1)));
+        let links =
+            Vec::from_iter([" href=\"", " src=\""].iter().flat_map(|it| page.split(it).skip(1)));
         assert!(links.len() >= 6 && links.iter().all(|link| link.starts_with("./")), "{page}");
     }
 

@@ -87,8 +87,6 @@ async fn file(State(mut files): State<watch::Receiver<Files>>, uri: Uri) -> Resp
             ([(header::CONTENT_TYPE, kind), (header::REFRESH, RELOAD_SECONDS)], body)
                 .into_response()
         }
-        None => {
-            (StatusCode::NOT_FOUND, "There is no such page.\n").into_response()
-        }
+        None => (StatusCode::NOT_FOUND, "There is no such page.\n").into_response(),
     }
 }

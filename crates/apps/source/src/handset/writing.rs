@@ -67,7 +67,17 @@ impl Handset {
 
     /// The longest text that there is room to send in place of that draft.
     pub(crate) fn room_for(&self, draft: Option<u64>) -> usize {
-        let freed = self.saved_len(draft.and_then(|id| self.waiting.as_ref()?.saved_form(id)));
+        self.room_given(self.saved_len(draft.and_then(|id| self.waiting.as_ref()?.saved_form(id))))
+    }
+
+    /// The same, were every draft given up.
+    #[cfg(feature = "page")]
+    pub(crate) fn room_without_drafts(&self) -> usize {
+        let saved = self.unlocked.iter().flat_map(|open| &open.papers.notes.drafts);
+        self.room_given(saved.map(|draft| draft.text.len()).sum())
+    }
+
+    fn room_given(&self, freed: usize) -> usize {
         self.room_to_write(freed).saturating_sub(MESSAGE_COST) / 2
     }
 

@@ -35,20 +35,16 @@ impl SignedIn {
     }
 
     fn newest_draft(&self, id: u32) -> Result<Option<u64>, SourceError> {
-        let all = self.page.source.drafts()?;
-        Ok(all.iter().rfind(|draft| draft.thread == Some(id)).map(|draft| draft.id))
+        let all = block_in_place(|| self.page.unfinished(&held(&self.page.editors)))?;
+        Ok(all.iter().rfind(|one| one.draft.thread == Some(id)).map(|one| one.draft.id))
     }
 
     fn list(&self, t: Words) -> Screen {
         let source = &self.page.source;
-        let returned = block_in_place(|| held(&self.page.editors).returned.texts());
-        Ok(views::thread_list(
-            t,
-            &source.status()?,
-            &source.threads()?,
-            &source.drafts()?,
-            &returned,
-        ))
+        let editors = block_in_place(|| held(&self.page.editors));
+        let (unfinished, returned) = (self.page.unfinished(&editors)?, editors.returned.texts());
+        drop(editors);
+        Ok(views::thread_list(t, &source.status()?, &source.threads()?, &unfinished, &returned))
     }
 
     fn leave(&self, once: Result<Once, SourceError>, at: &str) -> Response {

@@ -17,8 +17,9 @@ use maud::Markup;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
-use super::pictures::{Attached, Attachments, Owner};
+use super::pictures::{self, Attached, Attachments, Owner};
 use super::returned::{Returned, is_blank};
+use super::unfinished::{self, Unfinished};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
 use crate::choice::Choice;
 use crate::drafts::MAX_DRAFTS;
@@ -72,12 +73,18 @@ pub struct Sheet {
     pub salt: String,
     pub draft: Draft,
     /// Further drafts in the same place, as two tabs leave them.
-    pub others: Vec<Draft>,
-    /// The longest text that there is room to send.
-    pub room: u32,
+    pub others: Vec<Unfinished>,
+    pub room: Room,
     /// The phone has all the drafts that it may, and this is none of them.
     pub is_one_too_many: bool,
     pub attached: Option<Attached>,
+}
+
+/// The longest text that there is room to send.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub now: u32,
+    pub without_drafts: u32,
 }
 
 #[derive(Deserialize)]
@@ -135,30 +142,26 @@ enum Then {
 }
 
 impl Page {
-    /// Opens the draft that was asked for, or else the newest.
+    /// Opens the draft that was asked for, which begins a new one if there is none such. Unasked, it
+    /// opens the newest.
     pub(super) fn sheet(&self, thread: Option<u32>, which: Which) -> Result<Sheet, SourceError> {
         let mut editors = block_in_place(|| held(&self.editors));
-        let mut others = self.source.drafts()?;
-        let has_most = others.len() >= MAX_DRAFTS;
-        others.retain(|draft| draft.thread == thread);
+        let mut others = self.unfinished(&editors)?;
+        let has_most = others.iter().filter(|one| !one.draft.text.is_empty()).count() >= MAX_DRAFTS;
+        others.retain(|one| one.draft.thread == thread);
         let (ticket, salt) = (rand::random(), format!("{:x}", rand::random::<u128>()));
         editors.returned.review(|choice| self.standing(choice));
         let returned = editors.returned.hand_to(ticket, thread, which.draft);
-        let place_of = |id| others.iter().position(|draft| Some(draft.id) == id);
-        let pictures = || editors.attached.iter().filter(|one| one.owner.thread == thread);
-        let picture_of = |id| pictures().find(|one| Some(one.owner.draft) == id);
-        let existing =
-            |id: Option<u64>| id.filter(|_| place_of(id).is_some() || picture_of(id).is_some());
-        let newest_picture = pictures().next_back().map(|one| one.owner.draft);
-        let id = match &returned {
-            Some((_, began_from)) => existing(*began_from),
-            None => existing(which.draft).or(others.last().map(|one| one.id)).or(newest_picture),
+        let asked = match &returned {
+            Some((_, began_from)) => *began_from,
+            None => which.draft.or(others.last().map(|one| one.draft.id)),
         };
-        let attached = picture_of(id).cloned();
-        let shown = place_of(id).map(|place| others.remove(place));
-        let is_one_too_many = has_most && shown.is_none();
-        let newsroom = attached.as_ref().and_then(|one| self.standing(one.owner.choice));
-        let saved = shown.unwrap_or(Draft { newsroom, ..Draft::default() });
+        let shown = asked.and_then(|id| unfinished::take(&mut others, id));
+        let id = shown.as_ref().map(|draft| draft.id).or(asked);
+        let is_its = |one: &&Attached| shown.is_some() && Some(one.owner.draft) == id;
+        let attached = editors.attached.iter().find(is_its).cloned();
+        let saved = shown.unwrap_or_default();
+        let is_one_too_many = has_most && saved.text.is_empty();
         let mark = Some(mark(&salt, saved.newsroom, &saved.text));
         let draft = returned.map_or(saved, |(draft, _)| draft);
         let threads = self.source.threads()?;
@@ -166,11 +169,11 @@ impl Page {
         let own = threads.into_iter().filter(|one| Some(one.id) == thread);
         let before = (newest, own.flat_map(sent_texts).count());
         editors.put(Editor { ticket, thread, draft: id, mark, before, ..Editor::default() });
-        let (room, vault) = (self.source.room_to_send(id)?, editors.vault);
+        let (room, vault) = (self.room_for(id)?, editors.vault);
         Ok(Sheet { ticket, vault, salt, draft, others, room, is_one_too_many, attached })
     }
 
-    fn standing(&self, choice: Option<Choice>) -> Option<u16> {
+    pub(super) fn standing(&self, choice: Option<Choice>) -> Option<u16> {
         self.source.standing(choice?).ok()
     }
 
@@ -192,11 +195,15 @@ impl Page {
         editor.sent.map(|_| editor.place())
     }
 
-    /// The longest text that an editor could send now.
-    pub(super) fn room(&self, Showing { ticket }: Showing) -> Result<u32, SourceError> {
+    pub(super) fn room(&self, Showing { ticket }: Showing) -> Result<Room, SourceError> {
         let editors = block_in_place(|| held(&self.editors));
         let editor = editors.all.iter().find(|one| Some(one.ticket) == ticket);
-        self.source.room_to_send(editor.and_then(|one| one.draft))
+        self.room_for(editor.and_then(|one| one.draft))
+    }
+
+    fn room_for(&self, draft: Option<u64>) -> Result<Room, SourceError> {
+        let now = self.source.room_to_send(draft)?;
+        Ok(Room { now, without_drafts: self.source.room_without_drafts()? })
     }
 
     /// Closes the vault. A locked phone takes any text as a draft, sealed until the next unlock.
@@ -230,8 +237,11 @@ impl Page {
         editors.put(*editor);
         if !self.is_kept(editor, written) {
             let id = self.source.keep_draft(written.draft(editor), editor.draft)?;
-            if let Some(shown) = editors.attached.iter_mut().find(|one| written.shows(one)) {
-                shown.owner = Owner { draft: id, thread: editor.thread, choice: written.choice };
+            let owner = Owner { draft: id, thread: editor.thread, choice: written.choice };
+            // Two editors of one draft end with one each, and so each has the picture.
+            if let Some(shown) = editors.attached.iter().find(|one| written.shows(one)).cloned() {
+                editors.detach(editor, written);
+                pictures::add(&mut editors.attached, Attached { owner, ..shown });
             }
             editors.showing(editor.draft).for_each(|other| {
                 other.replaced = other.mark.take().or(other.replaced);
@@ -296,9 +306,14 @@ impl Page {
         written: &Written,
     ) -> Result<(), Notice> {
         let text = written.text();
+        let picture = editors.attached.iter().find(|one| written.shows(one));
+        let len = text.len() + picture.map_or(0, |one| one.picture.jpeg().len().div_ceil(2));
+        let drafts_take_it =
+            || self.source.room_without_drafts().is_ok_and(|room| len <= room as usize);
         let refused = |why| match why {
             // The screen gives the reason for as long as it holds.
             SourceError::Refused(Refused::OutboxFull(_)) => Notice::refused("unsent"),
+            SourceError::Full if drafts_take_it() => Notice::refused("unsent-drafts"),
             SourceError::Full if self.is_sending() => Notice::refused("unsent-no-room"),
             other => Notice::refused(other),
         };
@@ -312,7 +327,7 @@ impl Page {
             (false, false, _) => {}
         }
         let draft = written.draft(editor);
-        let body = match editors.attached.iter().find(|one| written.shows(one)) {
+        let body = match picture {
             Some(one) => one.picture.with_text(text),
             None if written.picture.is_none() => text.into(),
             None => return Err(Notice::refused("unsent-picture")),
@@ -328,7 +343,7 @@ impl Page {
             editors.showing(editor.draft).for_each(spend);
             spend(editor);
             editor.sent = Some(written.mark());
-            editors.detach(written);
+            editors.detach(editor, written);
             editors.returned.release(editor.ticket, &draft);
             editors.put(*editor);
         }
@@ -367,8 +382,9 @@ impl Editors {
         Some((Owner { draft, thread, choice: editor.chosen }, screen_of(thread, Some(draft))))
     }
 
-    fn detach(&mut self, written: &Written) {
-        self.attached.retain(|one| !written.shows(one));
+    /// From this editor's draft alone.
+    fn detach(&mut self, editor: &Editor, written: &Written) {
+        self.attached.retain(|one| !written.shows(one) || Some(one.owner.draft) != editor.draft);
     }
 
     fn find(&self, written: &Written, signed_in: bool) -> Option<Editor> {
@@ -603,9 +619,14 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         let notice = late.notice.filter(|_| is_unsent);
         return Ok(Outcome { notice, draft: editor.draft, ..late });
     }
+    let has_lost_picture = written.picture.is_some()
+        && !editor.spent
+        && !editors.attached.iter().any(|one| written.shows(one));
     let notice = match written.then {
-        Then::Stay => Some(Notice::done("draft-kept")),
         Then::Send => page.send(&mut editors, &mut editor, written).err(),
+        Then::Detach => None,
+        _ if has_lost_picture => Some(Notice::refused("picture-gone")),
+        Then::Stay => Some(Notice::done("draft-kept")),
         _ => None,
     };
     if written.then == Then::Attach {
@@ -613,7 +634,7 @@ fn act(page: &Arc<Page>, written: &Written, headers: &HeaderMap) -> Result<Outco
         editors.put(editor);
     }
     if written.then == Then::Detach {
-        editors.detach(written);
+        editors.detach(&editor, written);
     }
     // A blank text is no draft, but its choice of newsroom must stay made.
     let comes_back = matches!(written.then, Then::Stay | Then::Send | Then::Attach | Then::Detach);

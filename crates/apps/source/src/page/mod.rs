@@ -11,6 +11,7 @@ mod oversized;
 mod pictures;
 mod returned;
 mod sending;
+mod unfinished;
 mod views;
 mod words;
 

@@ -40,6 +40,12 @@ pub struct Owner {
     pub choice: Option<Choice>,
 }
 
+pub fn add(all: &mut Attachments, new: Attached) {
+    all.retain(|one| one.owner.draft != new.owner.draft);
+    all.drain(..all.len().saturating_sub(MAX_ATTACHED - 1));
+    all.push(new);
+}
+
 /// The editor that a picture is for.
 #[derive(Clone, Copy, serde::Deserialize)]
 pub struct For {
@@ -80,10 +86,7 @@ pub async fn attach(
             let mut editors = held(&page.editors);
             // A lock or a wipe may have come meanwhile.
             signed_in()?;
-            let all = &mut editors.attached;
-            all.retain(|one| one.owner.draft != owner.draft);
-            all.drain(..all.len().saturating_sub(MAX_ATTACHED - 1));
-            all.push(Attached { id: rand::random(), picture, owner });
+            add(&mut editors.attached, Attached { id: rand::random(), picture, owner });
             Ok(go(&screen))
         }
         Err(why) => Ok(page.refuse(why, &format!("picture?ticket={}", editor.ticket))),

@@ -10,15 +10,19 @@ function duration(ms) {
   return seconds < 90 ? say("seconds", { count: seconds }) : say("minutes", { count: Math.round(seconds / 60) });
 }
 
+// The browser knows each language's plural forms.
+const size = (bytes) => bytes.toLocaleString(document.documentElement.lang, { style: "unit", unit: "byte", unitDisplay: "long" });
+
 function measure(field) {
   const { limit, room, overhead, packetMs, picture } = field.dataset;
   const bytes = new TextEncoder().encode(field.value).length;
   const packets = Math.ceil((bytes + Number(overhead)) / room);
-  const fits = document.getElementById("room")?.dataset.bytes ?? field.dataset.fits;
-  const most = Math.min(limit, fits - Math.ceil(picture / 2));
+  const { fits, couldFit } = (document.getElementById("room") ?? field).dataset;
+  const [most, mostWithoutDrafts] = [fits, couldFit].map((all) => Math.min(limit, all - Math.ceil(picture / 2)));
   const length = document.getElementById("length");
-  length.textContent = bytes > limit ? say("too-long", { bytes: bytes - limit })
-    : say(most < 0 ? "no-room-picture" : bytes > most ? "no-room" : "length", { bytes, most, time: duration(packets * packetMs) });
+  length.textContent = bytes > limit ? say("too-long", { size: size(bytes - limit) })
+    : bytes <= most ? say("length", { bytes, most, time: duration(packets * packetMs) })
+    : say(bytes <= mostWithoutDrafts ? "no-room-drafts" : most < 0 ? "no-room-picture" : "no-room", { size: size(most) });
   length.classList.toggle("over", bytes > most);
   // It turns amber above `low`, and red above `high`.
   Object.assign(document.getElementById("meter"), { max: most + 1, high: most, low: 0.9 * most, value: bytes });
@@ -124,7 +128,10 @@ addEventListener("click", async ({ target }) => {
   if (!field || button?.form !== field.form || button.dataset.lock) return;
   if (!button.formNoValidate && !field.form.checkValidity()) return;
   const [sign, choice, send] = ["saving", "newsroom", "send"].map((id) => document.getElementById(id));
+  // Nothing else can be done to a message that is being sent, but its screen can be left or locked.
+  const others = [...field.form.elements].filter((it) => button === send && it !== send && it.matches("button:not(header *)"));
   function hold(isHeld) {
+    others.forEach((other) => (other.inert = isHeld));
     [field.readOnly, sign.hidden] = [isHeld, !isHeld];
     if (choice) choice.inert = isHeld;
   }

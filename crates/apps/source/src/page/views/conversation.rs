@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_web::text;
 use maud::{Markup, html};
 
-use super::writing::{below_editor, draft_card, editor, preview};
+use super::writing::{below_editor, draft_card, editor, live_room, preview};
 use super::{
     Frame, Notice, Words, health_when_open, languages, mailbox_down, phrase_field, screen, then,
     told, words,
 };
-use crate::page::editor::Sheet;
+use crate::page::editor::{Room, Sheet};
+use crate::page::unfinished::Unfinished;
 use crate::{Draft, Message, Progress, Source, SourceError, Status, Thread, Trace};
 
 const STEPS: [Progress; 4] =
@@ -19,7 +20,8 @@ const STEPS: [Progress; 4] =
 pub fn home(t: Words, list: Markup, notice: Option<Notice>) -> Markup {
     let body = html! {
         (told(t, notice.as_ref(), false))
-        a.button.primary.wide href="./write" { (t.say("write")) }
+        // No draft has this id, so it begins one. A reload then finds what has been typed.
+        a.button.primary.wide href={ "./write?draft=" (rand::random::<u64>()) } { (t.say("write")) }
         div data-live="./live" { (list) }
         footer {
             a href="./restore" { (t.say("restore-link")) } a href="./wipe" { (t.say("wipe")) }
@@ -33,7 +35,7 @@ pub fn thread_list(
     t: Words,
     status: &Status,
     threads: &[Thread],
-    drafts: &[Draft],
+    drafts: &[Unfinished],
     returned: &[Draft],
 ) -> Markup {
     let down = threads.iter().filter(|one| one.mailbox_down == Some(true));
@@ -42,11 +44,11 @@ pub fn thread_list(
         @for newsroom in BTreeSet::from_iter(down.map(|one| &one.newsroom)) { (mailbox_down(t, newsroom)) }
         @for draft in returned {
             a.card.draft href={ "./" (draft.thread.map_or("write".into(), |id| format!("thread-{id}"))) } {
-                strong { (t.say("returned")) } span.badge.bad { (t.say("badge-not-kept")) } (preview(&draft.text))
+                strong { (t.say("returned")) } span.badge.bad { (t.say("badge-not-kept")) } (preview(t, &draft.text, false))
             }
         }
         @if threads.is_empty() && drafts.is_empty() { p.muted.empty { (t.say("nothing-yet")) } }
-        @for draft in drafts.iter().rev().filter(|draft| draft.thread.is_none()) {
+        @for draft in drafts.iter().rev().filter(|one| one.draft.thread.is_none()) {
             (draft_card(t, &t.say("new-tip"), "write", draft))
         }
         @for thread in threads.iter().rev() {
@@ -54,7 +56,7 @@ pub fn thread_list(
             a.card.thread href={ "./thread-" (thread.id) } {
                 strong { (title(t, thread)) }
                 span {
-                    @if drafts.iter().any(|draft| draft.thread == Some(thread.id)) { span.badge { (t.say("badge-draft")) } " " }
+                    @if drafts.iter().any(|one| one.draft.thread == Some(thread.id)) { span.badge { (t.say("badge-draft")) } " " }
                     @if thread.long_reply > 0 { span.badge { (t.say("long-reply")) } " " }
                     @if !thread.looked && thread.leaving() == 0 { span.badge { (t.say("badge-unchecked")) } " " }
                     @if thread.unseen > 0 {
@@ -64,9 +66,7 @@ pub fn thread_list(
                         span.badge.(tone) { (label) }
                     }
                 }
-                @if let Some(last) = last {
-                    @if last.has_picture && last.text.is_empty() { (preview(&t.say("picture"))) } @else { (preview(&last.text)) }
-                }
+                @if let Some(last) = last { (preview(t, &last.text, last.has_picture)) }
             }
         }
     }
@@ -131,8 +131,8 @@ pub fn thread(
     Ok(screen(t, title(t, thread), Frame::Editing, body))
 }
 
-pub fn live_thread(t: Words, status: &Status, thread: &Thread, room: u32) -> Markup {
-    html! { (messages(t, status, thread, false)) template #room data-bytes=(room) {} }
+pub fn live_thread(t: Words, status: &Status, thread: &Thread, room: Room) -> Markup {
+    html! { (messages(t, status, thread, false)) (live_room(room)) }
 }
 
 /// Replies are numbered from 1 as they arrive, and keep their numbers when earlier ones are cleared.
@@ -169,7 +169,7 @@ fn messages(t: Words, status: &Status, thread: &Thread, focus: bool) -> Markup {
         } @else if thread.awaits_desk {
             p.notice.small { (t.say("awaits-desk")) }
         } @else if !thread.looked {
-            p.notice.small { (t.say("not-looked")) }
+            p.notice.small { (t.say("not-looked")) @if !thread.rationed { " " (t.say("not-looked-advice")) } }
         }
         @if thread.rationed { p.muted.small { (t.say("rationed")) } }
         @if thread.long_reply > 0 { (then("fetch", &t.say("long-reply"), "wide")) }
@@ -267,7 +267,7 @@ pub fn ask_delete(t: Words, thread: &Thread, draft: Option<u64>, notice: Option<
         input type="hidden" name="messages" value=(count);
         @if let Some(draft) = draft { input type="hidden" name="draft" value=(draft); }
         p { (t.fill("delete-advice", &[("name", &thread.newsroom)], &numbers)) }
-        @if let Some(first) = thread.messages.first() { p.card { (preview(&first.text)) } }
+        @if let Some(first) = thread.messages.first() { p.card { (preview(t, &first.text, first.has_picture)) } }
         @if thread.leaving() > 0 { p.notice.bad { (t.say("delete-leaving")) } }
         @if thread.unseen > 0 { p.notice.bad { (t.say("delete-unseen")) } }
         button.danger.wide { (t.say("delete-now")) }
@@ -305,4 +305,29 @@ pub fn receipts(t: Words, id: u32, trace: &Trace) -> Markup {
         p.muted.small { (t.naming("receipts-batch", &t.clause(&trace.batch))) }
     };
     about(t, &t.say("receipts"), id, body)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::page::words::LANGUAGES;
+
+    #[test]
+    fn a_phone_that_has_stopped_looking_does_not_ask_to_be_kept_open() {
+        let (source, _folder) = crate::source::tests::offline();
+        source.create(crate::new_passphrase()).unwrap();
+        source.send(1, "A tip".into()).unwrap();
+        let (thread, status) = (source.threads().unwrap().remove(0), source.status().unwrap());
+        let asks = |rationed| {
+            let thread = Thread { rationed, looked: false, messages: Vec::new(), ..thread.clone() };
+            let said = messages(
+                Words(&LANGUAGES[0]),
+                &Status { busy: false, ..status.clone() },
+                &thread,
+                false,
+            );
+            said.into_string().contains("Keep this open")
+        };
+        assert_eq!([false, true].map(asks), [true, false]);
+    }
 }

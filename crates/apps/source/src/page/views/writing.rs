@@ -8,8 +8,10 @@ use maud::{Markup, html};
 
 use super::{Frame, Notice, Words, health_when_open, mailbox_down, screen, then, told};
 use crate::choice::Choice;
-use crate::page::editor::Sheet;
-use crate::{Draft, LONG_TEXT, MAX_TEXT, Newsroom, Source, SourceError, Status};
+use crate::page::editor::{Room, Sheet};
+use crate::page::returned::is_blank;
+use crate::page::unfinished::Unfinished;
+use crate::{LONG_TEXT, MAX_TEXT, Newsroom, Source, SourceError, Status};
 
 pub fn compose(
     t: Words,
@@ -36,13 +38,18 @@ pub fn live_outlook(
     t: Words,
     status: &Status,
     newsrooms: &[(Choice, Newsroom)],
-    room: u32,
+    room: Room,
 ) -> Markup {
     html! {
         (outlook(t, status, newsrooms))
         template #choices { (choices(t, newsrooms, None)) }
-        template #room data-bytes=(room) {}
+        (live_room(room))
     }
+}
+
+/// For the script's length meter.
+pub(super) fn live_room(room: Room) -> Markup {
+    html! { template #room data-fits=(room.now) data-could-fit=(room.without_drafts) {} }
 }
 
 /// What may hold up a new tip.
@@ -87,7 +94,7 @@ pub(super) fn editor(t: Words, status: &Status, label: &str, sheet: &Sheet, rows
         label for="text" { (label) }
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required[picture == 0] data-picture=(picture) autocomplete="off"
-            spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT - picture) data-fits=(sheet.room) data-room=(PIECE_ROOM)
+            spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT - picture) data-fits=(sheet.room.now) data-could-fit=(sheet.room.without_drafts) data-room=(PIECE_ROOM)
             data-overhead=(SealedTip::OVERHEAD + picture) data-packet-ms=(status.slot_ms as f64 / PACE) {
             "\n" (sheet.draft.text)
         }
@@ -132,15 +139,16 @@ pub fn oversized(t: Words, is_refused: bool) -> Markup {
     lanternwire_web::page("Lanternwire", &[], body)
 }
 
-pub(super) fn draft_card(t: Words, name: &str, place: &str, draft: &Draft) -> Markup {
+pub(super) fn draft_card(t: Words, name: &str, place: &str, one: &Unfinished) -> Markup {
     html! {
-        a.card.draft href={ "./" (place) "?draft=" (draft.id) } {
-            strong { (name) } span.badge { (t.say("badge-draft")) } (preview(&draft.text))
+        a.card.draft href={ "./" (place) "?draft=" (one.draft.id) } {
+            strong { (name) } span.badge { (t.say("badge-draft")) } (preview(t, &one.draft.text, one.has_picture))
         }
     }
 }
 
-pub(super) fn preview(text: &str) -> Markup {
+pub(super) fn preview(t: Words, text: &str, has_picture: bool) -> Markup {
+    let text = if has_picture && is_blank(text) { &t.say("picture") } else { text };
     html! { span.muted dir="auto" { (inert::line(text, 90)) } }
 }
 
