@@ -40,7 +40,12 @@ def test_an_enlarged_picture_hides_no_follow_up_and_takes_no_typing(
     expect(editor.locator("#messages")).to_contain_text("And page two")
     editor.keyboard.type("see")
     assert editor.is_checked(".picture input") and editor.input_value("#reply-text") == "We see"
-    assert editor.locator(".picture").bounding_box() == {"x": 0, "y": 0, "width": 1280, "height": 720}
+    assert editor.locator(".picture").bounding_box() == {
+        "x": 0,
+        "y": 0,
+        "width": 1280,
+        "height": 720,
+    }
     editor.keyboard.press("Escape")
     assert not editor.is_checked(".picture input")
 

@@ -63,6 +63,8 @@ def test_a_photographed_page_is_shown_sent_read_and_exported(
     shoot(desk, "desk-picture")
     desk.click(".picture img")
     assert desk.locator(".picture img").evaluate("it => it.clientWidth == it.naturalWidth")
+    shoot(desk, "desk-picture-enlarged")
+    desk.click(".picture img")
     desk.click("#export")
     with desk.expect_download() as download:
         desk.click("#export-menu [value=zip]")

@@ -60,7 +60,7 @@ def test_a_conversation_outlasts_locking_and_is_restored_after_a_wipe(demo, phon
     expect(phone.locator("tr.receipt")).to_have_count(5)
     shoot(phone, "receipts")
     press(phone, "Lock")
-    expect(phone.get_by_text("Unlock")).to_be_visible()
+    expect(phone.get_by_text("Unlock", exact=True)).to_be_visible()
     phone.goto(demo["source_url"] + "thread-1")
     type_phrase(phone, passphrase + "x")
     expect(phone.get_by_role("alert")).to_contain_text("opens nothing")
