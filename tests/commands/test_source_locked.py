@@ -43,9 +43,9 @@ def test_a_press_after_a_lock_is_called_unsent_only_if_it_is(demo: Demo, tmp_pat
         page.post("unlock", phrase=phone.passphrase)
         form = {"then": "send", "newsroom": page.newsroom(), **page.hidden("write")}
         page.post("editor", text="Pressed twice", **form)
-        page.post("lock")
-        page.post("editor", text="Pressed twice", **form)
-        assert "nothing was sent" not in page.get()
-        page.post("editor", text="Pressed twice, and added to", **form)
-        assert "nothing was sent" in page.get()
+        for text, is_unsent in [("Pressed twice", False), ("Pressed twice, and added to", True)]:
+            page.post("lock")
+            page.post("editor", text=text, **form)
+            page.post("unlock", phrase=phone.passphrase)
+            assert ("nothing was sent" in page.get()) == is_unsent
     assert phone.texts() == ["Pressed twice"]
