@@ -12,20 +12,20 @@
 ## What each part costs
 
 Measured on 4 cores of a machine whose other 28 were busy, with incremental builds. Simulated tests ran under the timed ones, as in CI.
-Seven of them used up to half less CPU when they were run again at normal priority, so these figures are on the high side.
+Seven of them used 19% less CPU in sum when they were run again at normal priority, so a quieter machine may do better.
 
 | Part | Core-minutes | Longest piece | How it was counted |
 | --- | --- | --- | --- |
 | Building the Rust tests | 43 | 102 s for all, on 32 cores | Measured |
 | The bindings and the Python linters | about 13 | | 17.5 measured, before the generator was parted from the library |
-| Clippy, rustdoc, the fuzz targets, `cargo deny` | about 20 | | A guess |
+| Clippy, rustdoc, the fuzz targets, `cargo deny` | about 22 | | Clippy 5.7, rustdoc 1.8, the fuzz targets over 7. `bench` and `cargo deny` are guesses |
 | Timed Rust tests | 6 | 155 s | All 334 |
 | Browser tests | about 50 | 46 s | 82 of 229 |
 | `acts` | about 17 | 68 s | 20 of 40 |
 | Other Python tests | 23 | 181 s | 496 of 514 |
 | The anonymity experiments, in one test | 26 | At least 3.3 minutes, on its 8 threads | Measured |
 | 300 drawn seeds | 40 | | 40 seeds |
-| Other simulated tests | 145 to 180 | 159 s on one thread | 284 of 1,892, most of them drawn at random. A few tests cost most, so this is the weakest figure |
+| Other simulated tests | 145 to 180 | 159 s on one thread | 289 of 1,892, most of them drawn at random. A few tests cost most, so this is the weakest figure |
 
 On 32 cores that is 2.5 to 3 minutes of building and then 9.5 to 10.5 of tests: **12 to 13.5 minutes by this count.** No single piece
 is near that long, so the limit is now the CPU in all, and a better order would gain little.
