@@ -4,8 +4,8 @@
 mod asking;
 mod charters;
 mod founding;
-mod instance;
 mod gateways;
+mod instance;
 mod keys;
 mod meeting;
 mod petitions;

@@ -25,8 +25,8 @@ use crate::errand::Errands;
 use crate::timekeeper::{Asked, Timekeeper};
 use crate::{PhoneId, Refused};
 
-const KEYS_FILE: &str = "keys";
-const VERSION: u16 = 1;
+pub const KEYS_FILE: &str = "keys";
+pub const VERSION: u16 = 1;
 
 /// A phone to which no gateway has said anything for this many rounds may have only dead addresses.
 const SILENT_ROUNDS: u64 = 32;

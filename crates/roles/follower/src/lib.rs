@@ -34,6 +34,7 @@ pub use gateways::MOST_GATEWAYS;
 use keys::Keys;
 use records::Records;
 pub use seeker::Seeker;
+pub use shelf::HELD as DIRECTORIES_HELD;
 use shelf::Shelf;
 use wall::{Asker, WallClock};
 

@@ -74,7 +74,7 @@ impl Args {
         );
         let (layout, listener) = self.hosts.lay_out(&plan)?;
         if plan.scenario.limits.is_some() {
-            wires::take_rights()?;
+            wires::take_rights(layout.hosts.len())?;
         }
         let setup = Setup { scenario, phone_nodes: plan.phone_nodes, layout };
         make_folder(&self.out)?;
@@ -120,8 +120,8 @@ impl Args {
             signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
             signal_hook::flag::register(signal, interrupted.clone())?;
         }
-        let (nodes, logs) = (setup.layout.nodes_on(index), self.out.join("logs"));
-        let mut supervisor = Supervisor::new(cast.clone(), nodes, folder.clone(), logs)?;
+        let (host, logs) = ((&setup.layout, index), self.out.join("logs"));
+        let mut supervisor = Supervisor::new(cast.clone(), host, folder.clone(), logs)?;
         let mut supervise = || {
             while roundup.phase != Phase::Over && !interrupted.load(Ordering::Relaxed) {
                 supervisor.step(&roundup)?;

@@ -35,20 +35,16 @@ impl SignedIn {
     }
 
     fn newest_draft(&self, id: u32) -> Result<Option<u64>, SourceError> {
-        let all = self.page.source.drafts()?;
-        Ok(all.iter().rfind(|draft| draft.thread == Some(id)).map(|draft| draft.id))
+        let all = block_in_place(|| self.page.unfinished(&held(&self.page.editors)))?;
+        Ok(all.iter().rfind(|one| one.draft.thread == Some(id)).map(|one| one.draft.id))
     }
 
     fn list(&self, t: Words) -> Screen {
         let source = &self.page.source;
-        let returned = block_in_place(|| held(&self.page.editors).returned.texts());
-        Ok(views::thread_list(
-            t,
-            &source.status()?,
-            &source.threads()?,
-            &source.drafts()?,
-            &returned,
-        ))
+        let editors = block_in_place(|| held(&self.page.editors));
+        let (unfinished, returned) = (self.page.unfinished(&editors)?, editors.returned.texts());
+        drop(editors);
+        Ok(views::thread_list(t, &source.status()?, &source.threads()?, &unfinished, &returned))
     }
 
     fn leave(&self, once: Result<Once, SourceError>, at: &str) -> Response {
@@ -63,12 +59,13 @@ impl SignedIn {
 pub async fn home(State(page): Shared, t: Words, headers: HeaderMap) -> Screen {
     match page.signed_in(&headers).map(|visit| visit.list(t)) {
         None | Some(Err(SourceError::Locked)) => {
-            let notice = page.take_notice().or(void_words(&page));
+            let notice = page.take_door_notice().or(void_words(&page));
             Ok(views::locked(t, &page.source.status()?, &page.take_mistyped(""), notice))
         }
         Some(list) => {
             page.take_word_of_sending();
-            Ok(views::home(t, list?, page.take_notice().or_else(|| page.take_word_of_a_picture())))
+            let notice = page.take_door_notice().or_else(|| page.take_notice());
+            Ok(views::home(t, list?, notice.or_else(|| page.take_word_of_a_picture())))
         }
     }
 }

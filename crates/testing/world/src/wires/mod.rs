@@ -17,7 +17,7 @@ pub use self::calls::Request;
 use self::calls::{Calls, ConnectionId, Port};
 use self::links::Links;
 use self::stream::{Next, Patience, Segment, State, Stream};
-use crate::{Line, Node};
+use crate::{Line, Node, Site};
 
 /// What a driver puts before each message.
 pub const FRAME_HEADER: usize = 8;
@@ -49,14 +49,15 @@ pub struct Wires {
     flows: HashMap<FlowId, Flow>,
     calls: Calls,
     delivered: Vec<Delivery>,
+    /// The payload that each call's ends have sent since this was last emptied.
+    pub carried: Vec<(RequestId, usize)>,
 }
 
 /// One node's place on the wires.
 struct End {
     up: Line,
     down: Line,
-    /// The least round trip to any other.
-    trip: Duration,
+    site: Site,
     port: Port,
     links: Links,
     held: Held<RequestId>,
@@ -125,8 +126,8 @@ enum Way {
 
 impl End {
     fn new(bounds: &lanternwire_transport::Limits) -> Self {
-        let (up, down, sent, port, held) = Default::default();
-        Self { up, down, sent, port, held, trip: Duration::ZERO, links: Links::new(bounds) }
+        let (up, down, site, sent, port, held) = Default::default();
+        Self { up, down, site, sent, port, held, links: Links::new(bounds) }
     }
 }
 
@@ -143,20 +144,22 @@ impl Wires {
             flows: HashMap::new(),
             calls: Calls::default(),
             delivered: Vec::new(),
+            carried: Vec::new(),
         }
     }
 
     pub fn set_line(&mut self, node: Node, line: Line) {
         let end = self.end(node);
-        (end.up, end.down) = (line, line);
+        (end.up, end.down) = (line, line.reversed());
     }
 
-    pub fn set_round_trip(&mut self, node: Node, trip: Duration) {
-        self.end(node).trip = trip;
+    pub fn set_site(&mut self, node: Node, site: Site) {
+        self.end(node).site = site;
     }
 
     fn trip(&mut self, one: Node, other: Node) -> Duration {
-        self.limits.round_trip.max(self.end(one).trip).max(self.end(other).trip)
+        self.end(one.max(other));
+        self.limits.round_trip.max(self.ends[one.0].site.round_trip(&self.ends[other.0].site))
     }
 
     pub fn set_mates(&mut self, node: Node, mates: Vec<NodeId>) {
@@ -200,7 +203,8 @@ impl Wires {
     /// Closes every connection of a node that has stopped.
     pub fn unplug(&mut self, node: Node) {
         let End { up, down, sent, .. } = *self.end(node);
-        self.ends[node.0] = End { up, down, sent, ..End::new(&self.bounds) };
+        let site = std::mem::take(&mut self.end(node).site);
+        self.ends[node.0] = End { up, down, site, sent, ..End::new(&self.bounds) };
         self.flows.retain(|_, flow| flow.from != node && flow.to != node);
         self.ends.iter_mut().for_each(|end| end.links.forget(node));
         self.drop_connections(node);
@@ -274,6 +278,7 @@ impl Wires {
         // A call's framing is in its lengths already.
         let len = len + if flow.request.is_none() { FRAME_HEADER } else { 0 };
         flow.stream.push(len, cargo);
+        self.carried.extend(flow.request.map(|request| (request, len)));
         let from = flow.from;
         self.end(from).sent += len as u64;
     }
