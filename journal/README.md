@@ -38,8 +38,9 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Traces under a flood, and a complaint's own lists](traces-and-excerpts.md)
 - [Keeping floods away from agreement and from real evidence](floods.md)
 
-## Doors and load
+## Gateways and load
 
+- [Gateways in place of doors](gateways.md)
 - [Five doors, and several batches a round](doors-and-parts.md)
 - [One call a slot](one-call.md)
 - [Keeping the call from slot to slot](kept-calls.md)

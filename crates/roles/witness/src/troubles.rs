@@ -34,7 +34,7 @@ impl Troubles {
         self.0.retain(|aim, _| (now - LASTING_ROUNDS..=now).contains(&aim.round));
     }
 
-    /// Those that troubled half of some round's loops. Fewer may be their doors' doing.
+    /// Those that troubled half of some round's loops. Fewer may be their gateways' doing.
     pub fn cascades(&self, epoch: Epoch) -> Cascades {
         let bad = self.0.iter().filter(|(_, (sent, troubled))| 2 * troubled.len() >= *sent);
         bad.filter(|(aim, _)| aim.epoch == epoch).map(|(aim, _)| aim.cascade).collect()

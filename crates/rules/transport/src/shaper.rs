@@ -174,7 +174,7 @@ impl Shaper {
     }
 
     /// Whether a response waits for its turn. An invitation to upload doesn't, unless it is long,
-    /// since a phone goes to another door if that is late.
+    /// since a phone goes to another seat if that is late.
     pub fn holds(len: usize, is_invitation: bool) -> bool {
         len > if is_invitation { SMALL } else { SMALL_RESPONSE }
     }

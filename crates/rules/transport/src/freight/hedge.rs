@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use lanternwire_machine::Bytes;
 
 /// With more than this on its way, nothing is copied. A full line holds the main connection up too,
-/// and copies of doors' packets and answers would keep it full.
+/// and copies of gateways' packets and answers would keep it full.
 const MOST_BYTES: usize = 32 << 10;
 
 #[derive(Default)]

@@ -37,7 +37,6 @@ fn four_times_what_the_lines_carry_costs_them_no_goodput() {
     assert!(100 * rides <= report.packets.accepted, "{rides} rides took first tries' places");
 }
 
-/// Calls fill the lines before any door can turn them away, and batches lose segment after segment.
 #[test]
 fn a_spike_of_calls_that_fill_the_lines_by_themselves_names_no_sound_link() {
     let mut simulation = Simulation::of(
