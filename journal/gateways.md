@@ -1,0 +1,51 @@
+# Gateways in place of doors
+
+## The problem
+
+Phones used to call relays, as [doors](doors-and-parts.md). That put three costs on volunteers: a public port under any flood, tens of thousands
+of descriptors, and phones' bytes on the line that carries batches. It showed phones' addresses to a third of the relays that may be hostile.
+The protocol was our own, so it passed no network that allows only the web, no cache could help, and no browser could speak it.
+
+## The choice
+
+Each seat runs gateways, which speak HTTPS to phones and the ordinary link to entries. Every witness has one inside it, so a small network needs no new server.
+A gateway is believed in nothing. The entry's receipt is still the only acceptance, so no proof or rule of blame changed.
+
+It deleted the doors, the relays' public port, the mask, the seal, kept calls, and the phone's guesses about a round's parts.
+
+## Options that lost
+
+None of these was built and measured. Each lost on an argument, which is given.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| How does a phone learn its batch? | It fetches the entry's signed placard, and then builds one packet. That is one more round trip, which a cache can answer | An unsigned hint, with a rebuild if it was wrong. A read or a complaint must not be sent twice, so a hostile gateway could burn one in every slot |
+| How many packets in a request? | One. HTTP/2 already shares the connection | Several. It needs a second framing for responses |
+| Who signs the time? | The instance, under a certificate from its seat's authority | The witness. Every cold phone would then cost the one server that must not fall behind a signature |
+| Does that certificate expire? | No. It ends with the authority's key | A short life. Gateways would stop whenever their seat's authority was down, which is when they are needed. The price is in [limits.md](../docs/limits.md) |
+| How do commands reach a witness? | Through any gateway of its seat, over the link | A second public protocol for witnesses |
+| Who makes a packet's Merkle paths? | The entry, as before | The gateway, from the batch's digests. It would save the entry's line two paths a packet, but each of up to 288 instances would need every list |
+| How is an entry's room shared? | As credit to seats, by their callers, with an equal share that no other seat can take | First come, first served. One hostile seat could fill every round |
+
+## What a reading of the first version found
+
+A second reader, who was writing the specification from the code, found ten faults before any of it had run. Eight were fixed:
+
+| A hostile seat could | The rule now |
+| --- | --- |
+| Walk a phone's clock forward, with thousands of statuses in one response | One status counts from before the upload, and one from after |
+| Silence a phone for a term, by feigning a path so slow that no second seat fits | A ride begins at another seat, and so does the slot after a failed first try |
+| Use up a slot by answering each request just in time | One deadline covers all of a seat's requests |
+| Make entries refuse honest phones, by claiming endless callers | A seat keeps its equal share until it is sure not to need it |
+| End a sound try with another part's closed placard | Only a placard of that part or an earlier one ends it |
+
+Strangers could also queue trails ahead of the time, and fill the requests to a relay so that verdicts waited: each kind now has its own queue.
+And a phone whose stored gateways were all gone never tried the witnesses.
+
+Two stay as limits: the certificate without an end, and the extra uploads behind a proxy that buffers.
+
+## What is weaker than with doors
+
+- With every seat's gateways down, no packet is sent. Relays used to carry on alone.
+- A phone that slept while every seat was replaced can't find the network, since it knows no relay's port.
+- Nine operators see all phones' addresses between them, where three hundred each saw a few.
