@@ -14,7 +14,7 @@ pub struct Writer {
     /// The number of its latest tip. The crowd's tips have lower numbers.
     number: u64,
     open: Option<Open>,
-    sleep: Sleep,
+    pub sleep: Sleep,
     /// It is to sleep once its slot is over, and to wake without the time.
     pub is_sleepy: bool,
 }

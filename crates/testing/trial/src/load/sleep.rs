@@ -1,6 +1,6 @@
 //! When phones are put to sleep and woken.
 //!
-//! A sleep falls between two slots, and ends the phone's kept call. A phone with no clock that
+//! A sleep falls between two slots, and ends the phone's connection. A phone with no clock that
 //! counted its sleep must also ask for the time.
 
 use lanternwire_crypto::Rng;

@@ -269,17 +269,17 @@ impl Sources {
                     *record.calls.entry(slot.round).or_default() += calls;
                 }
             }
-            (
-                Part::Crowd(_, fetches),
-                Event::Confirmed { slot, .. } | Event::Unconfirmed(slot),
-                _,
-            ) => {
-                if fetches.sleep.falls() {
-                    self.phones.hang_up(slot.phone, io);
-                    io.actions.last().map(|ending| self.sessions.opens(ending));
-                }
-            }
             _ => {}
+        }
+        let sleep = match &mut self.part {
+            Part::Crowd(_, fetches) => &mut fetches.sleep,
+            Part::Real(writer) => &mut writer.sleep,
+        };
+        if let Event::Confirmed { slot, .. } | Event::Unconfirmed(slot) = &event
+            && sleep.falls()
+        {
+            self.phones.hang_up(slot.phone, io);
+            io.actions.last().map(|ending| self.sessions.opens(ending));
         }
         self.note(event, record, io);
     }
