@@ -141,3 +141,4 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A review of the code against what it relies on](review.md)
 - [The last check of 0.5.0](checking-0.5.0.md)
 - [Making CI quick](quick-ci.md)
+- [The roles' tests, from doors to gateways](gateways-tests.md)
