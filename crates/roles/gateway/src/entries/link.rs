@@ -116,7 +116,9 @@ impl Link {
     /// Whether there is credit for a packet, which then takes it.
     pub fn admit(&mut self, origin: Origin, kind: TryKind, cx: &mut Cx) -> bool {
         let paced = cx.schedule().let_in(self.credit.packets, cx.time_into(self.first.round));
-        let is_admitted = self.credit.admit(origin, kind, paced);
+        // Rides come early in a round, before any first try has been refused.
+        let is_crowded_out = kind == TryKind::Ride && self.full.is_some();
+        let is_admitted = !is_crowded_out && self.credit.admit(origin, kind, paced);
         cx.totals.gateway_turned_away += u64::from(!is_admitted);
         // Callers can use up credit with packets that join no batch, and the entry must not seem to
         // have had room. The second hop hears each time that the count has doubled.

@@ -69,7 +69,6 @@ fn a_given_delay_is_paid_at_every_crossing_and_is_refused_beside_limits() {
 }
 
 #[test]
-#[should_panic(expected = "the scenario wants at least 0.95")]
 fn phones_get_by_a_quarter_of_the_gateways_that_keep_their_answers() {
     let mut simulation =
         Simulation::of(include_str!("../../../../../scenarios/gateways-keep.toml"));

@@ -465,7 +465,7 @@ fn an_entry_that_keeps_answers_rests_though_its_second_hop_colludes() {
 #[test]
 #[should_panic(expected = "the choker cost")]
 fn phones_on_limited_lines_get_by_an_entry_that_chokes() {
-    let load = "traffic = { phones = 7200, rate = 300, tip_share = 0.0 }\n\
+    let load = "traffic = { phones = 10800, rate = 450, tip_share = 0.0 }\n\
                 limits = { relay_mbit_s = 12.5, connection_bytes = 2000, rtt_ms = 80 }\n\
                 params = { witness_loops = 2 }\n\
                 part_packets = 130\n";

@@ -105,13 +105,23 @@ fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
 #[test]
 #[should_panic(expected = "late verdicts")]
 fn a_batch_that_no_relay_speaks_for_has_its_verdict_in_time() {
-    Simulation::new(draw(360_000_347)).unwrap().finish().assert_passed();
+    Simulation::of(include_str!("unspoken-batch.toml")).finish().assert_passed();
 }
 
 #[test]
 #[should_panic(expected = "sound relays that rested alone")]
 fn a_sound_relay_that_disputes_and_restarts_does_not_rest_alone() {
-    Simulation::new(draw(360_000_419)).unwrap().finish().assert_passed();
+    Simulation::of(include_str!("disputes-and-restarts.toml")).finish().assert_passed();
+}
+
+/// About half of all deals rest a pair.
+#[test]
+#[should_panic(expected = "honest relays that rested as a pair")]
+fn a_long_outage_rests_no_sound_pair_while_documents_wait() {
+    let scenario = Scenario::parse(include_str!("stalled-wipes.toml")).unwrap();
+    for seed in 1..13 {
+        Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().assert_passed();
+    }
 }
 
 #[test]

@@ -81,7 +81,7 @@ impl Run<'_> {
             || filed.is_some_and(|round| self.sound(Role::Witness, round..round + 1) == 0)
     }
 
-    /// A sound entry has the verdict, and witnesses do otherwise. A phone whose gateways fail it holds
+    /// A sound entry has the verdict, which any sound seat can pass on. Witnesses have it otherwise. A phone whose gateways fail it holds
     /// out for a final one until round 12. One on a batch that was delivered can name a link on the way
     /// back only after that link's limit.
     fn late_verdict(&self, batch: &BatchKey, named: &Named) -> Option<String> {
@@ -94,7 +94,9 @@ impl Run<'_> {
         let in_time = batch.round..limit + VERDICT_ROUNDS + 1;
         let due = if named.last < in_time.end {
             return None;
-        } else if self.is_sound(self.relays_of(batch).next()?, in_time.clone()) {
+        } else if self.is_sound(self.relays_of(batch).next()?, in_time.clone())
+            && self.sound(Role::Witness, in_time.clone()) > 0
+        {
             in_time.end
         } else {
             let enough = self.cast.network().genesis().thresholds().some_honest;
