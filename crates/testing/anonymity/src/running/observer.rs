@@ -240,8 +240,8 @@ fn dropper(damage: Damage, first: Round, newsroom: MailboxId) -> Box<impl FnMut(
 
 /// Totals, and the time, server, size and bit count of each of the first messages either way.
 fn measures(sightings: &[Sighting], began: Duration, params: &Params, is_flawed: bool) -> Vec<f64> {
-    // Five for each slot of the longest window, and for the one that straddles its start.
-    const EACH_WAY: usize = 55;
+    // Six for each slot of the longest window, and for the one that straddles its start.
+    const EACH_WAY: usize = 66;
     let mut measures = Vec::new();
     for outgoing in [true, false] {
         let those: Vec<_> = sightings.iter().filter(|one| one.outgoing == outgoing).collect();
