@@ -58,7 +58,7 @@ impl Desk {
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
             }
-            _ if inbox.stalled => Line::MailboxStalled,
+            _ if self.has_tried() && inbox.stalled => Line::MailboxStalled,
             _ if inbox.recall_waits => Line::TipsLost,
             _ if inbox.caught_up
                 && (inbox.tips_waiting > 0 || inbox.bytes_waiting > BACKLOG_BYTES) =>
@@ -209,7 +209,13 @@ impl Desk {
                 Day::of(ms).in_words()
             ));
         }
-        if *line == Line::MailboxStalled {
+        if self.has_tried() && self.inbox.summary().awaits_refill {
+            warnings.push(
+                "A mailbox replica has lost mail, so tips may be held up or missing until it has \
+                 copied both of the others. Start any that is down, or have it replaced."
+                    .into(),
+            );
+        } else if *line == Line::MailboxStalled {
             warnings.push(
                 "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
             );

@@ -12,7 +12,7 @@ use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, Whole};
 use lanternwire_post::note::NoteName;
 use lanternwire_post::record::Key;
-use lanternwire_post::talk::{Talk, copies};
+use lanternwire_post::talk::{Loss, Talk, copies};
 use lanternwire_protocol::{Params, Round, Signed};
 use rand::SeedableRng;
 
@@ -329,6 +329,7 @@ fn least_len(params: &Params) -> usize {
 
 /// Whether enough replicas list an edition that passes the test.
 fn is_listed(feeds: &[Feed], test: impl Fn(&Edition) -> bool) -> bool {
-    let lists = |feed: &&Feed| feed.index.tables.iter().any(|signed| test(&signed.body));
+    let lists =
+        |feed: &&Feed| feed.loss < Loss::Disk && feed.index.tables.iter().any(|it| test(&it.body));
     feeds.iter().filter(lists).count() >= copies(feeds.len())
 }

@@ -11,7 +11,7 @@ use lanternwire_post::download::WINDOW;
 use lanternwire_post::edition::Whole;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Key;
-use lanternwire_post::talk::{Cursor, Index, Listing, MAX_WANTED, Talk, copies};
+use lanternwire_post::talk::{Cursor, Index, Listing, Loss, MAX_WANTED, Talk, copies};
 use lanternwire_protocol::{Digest, Params, Round};
 use rand::Rng as _;
 
@@ -53,6 +53,8 @@ pub(crate) struct Feed {
     is_at_once: bool,
     pub(crate) is_full: bool,
     /// When the last listing was first asked for, if that left nothing to list.
+    pooled_as_of: Option<Steady>,
+    /// The same, if it also has no loss to make good.
     pub(crate) whole_as_of: Option<Steady>,
     /// Its round, if it has one, and when it last listed.
     pub(crate) heard: Option<(Option<Round>, Steady)>,
@@ -60,6 +62,8 @@ pub(crate) struct Feed {
     pub(crate) confirmed: Round,
     /// When it last began on an empty or an old disk, or found its mail damaged.
     pub(crate) origin: Option<Round>,
+    /// What it has yet to make good from its peers.
+    pub(crate) loss: Loss,
     pub(crate) is_flooded: bool,
     pub(crate) periods: Vec<u64>,
     pub(crate) papers: Papers,
@@ -103,10 +107,12 @@ impl Feed {
             hurried: now,
             is_at_once: false,
             is_full: false,
+            pooled_as_of: None,
             whole_as_of: None,
             heard: None,
             confirmed: Round(0),
             origin: None,
+            loss: Loss::None,
             is_flooded: false,
             periods: Vec::new(),
             papers: Papers::default(),
@@ -126,7 +132,7 @@ impl Feed {
             if matches!(self.step, Step::Resting | Step::Ready) {
                 (self.step, self.began) = (Step::Listing(io.rng.random()), io.now.steady);
                 // Whoever has asked doesn't wait for the period to end.
-                self.is_at_once = self.whole_as_of < Some(asked);
+                self.is_at_once = self.pooled_as_of < Some(asked);
             }
             let (request, patience) = match self.step {
                 Step::Fetching { id, .. } => {
@@ -212,7 +218,9 @@ impl Feed {
         if let Some(papers) = listing.papers {
             self.papers = papers;
         }
-        if listing.caught_up {
+        self.loss = listing.loss;
+        let counts = listing.caught_up && listing.loss < Loss::Disk;
+        if counts {
             self.pooled = listing.pooled;
             if let Some(index) = listing.index {
                 (self.index_digest, self.index) = (index.digest(), index);
@@ -220,9 +228,11 @@ impl Feed {
         } else if let Some(index) = listing.index {
             (self.index_digest, self.index.tables) = (Digest::default(), index.tables);
         }
-        let is_listed = listing.caught_up && !listing.more;
+        let is_listed = counts && !listing.more;
         self.is_full = self.is_at_once && listing.pooled < listing.confirmed;
-        self.whole_as_of = (is_listed && !self.is_full).then_some(self.began);
+        let is_whole = is_listed && !self.is_full && listing.loss == Loss::None;
+        self.whole_as_of = is_whole.then_some(self.began);
+        self.pooled_as_of = (is_listed && !self.is_full).then_some(self.began);
         self.listed |= is_listed;
         (self.step, self.due) = match (listing.more, may_fetch || self.listed) {
             (true, _) => (Step::Resting, now),
@@ -236,7 +246,7 @@ impl Feed {
 
     /// Has everything listed again.
     pub(crate) fn rewind(&mut self, now: Steady) {
-        (self.cursor, self.whole_as_of) = Default::default();
+        (self.cursor, self.pooled_as_of, self.whole_as_of) = Default::default();
         (self.step, self.due, self.listed) = (Step::Resting, now, false);
     }
 

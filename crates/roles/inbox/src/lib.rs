@@ -161,8 +161,10 @@ pub struct Status {
     pub replicas: usize,
     /// The replicas that answered in the last few rounds.
     pub replicas_up: usize,
+    /// Two answer, but one of any two has lost mail and has yet to copy its peers.
+    pub awaits_refill: bool,
     pub caught_up: bool,
-    /// Fewer than two replicas are storing what the desk sends, so it takes no new tips.
+    /// Fewer than two replicas are storing what the desk sends, or may, so it takes no new tips.
     pub stalled: bool,
     /// Tips that it knows of and has not yet shown.
     pub tips_waiting: usize,

@@ -4,7 +4,7 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Duration, Io, Steady};
 use lanternwire_message::{Assembly, Fragment, MessageId};
 use lanternwire_post::record::{Body, Key, Record};
-use lanternwire_post::talk::{Listing, Talk, copies};
+use lanternwire_post::talk::{Listing, Loss, Talk, copies};
 use lanternwire_protocol::Round;
 
 use crate::feed::{self, Feed, UP_ROUNDS};
@@ -131,12 +131,12 @@ impl Inbox {
             }
             self.read(round, io);
             self.post(round, io);
-            self.check_reach(io.now.steady);
             if self.hurries {
                 self.save(io);
             }
             self.take_turn(io);
         }
+        self.check_reach(io.now.steady);
         let is_answer = |feed: &&Feed| {
             feed.is_up(&params, io.now.steady) && feed.whole_as_of >= Some(self.asked)
         };
@@ -231,10 +231,17 @@ impl Inbox {
     fn check_reach(&mut self, now: Steady) {
         let (params, unsynced) =
             (&self.params, self.posting.editions.unsynced_for(&self.feeds, now));
-        self.status.stalled = unsynced
+        let enough = copies(self.feeds.len());
+        let is_refusing = unsynced
             .max(self.notes.unsynced_for(&self.feeds, now))
             .is_some_and(|waited| waited > params.rounds(UP_ROUNDS))
-            || self.feeds.iter().filter(|feed| !feed.is_full).count() < copies(self.feeds.len());
+            || self.feeds.iter().filter(|feed| !feed.is_full).count() < enough;
+        let up = self.feeds.iter().filter(|feed| feed.is_up(params, now));
+        let mut losses = Vec::from_iter(up.map(|feed| feed.loss));
+        losses.sort_unstable();
+        let loss = losses.get(enough - 1).copied().unwrap_or_default();
+        self.status.awaits_refill = loss != Loss::None;
+        self.status.stalled = self.caught_up && is_refusing || loss == Loss::Disk;
     }
 
     /// Replicas take turns, so that each record is fetched once.

@@ -6,8 +6,8 @@
 
 use lanternwire_machine::{Io, NodeId, Steady};
 use lanternwire_post::record::Key;
-use lanternwire_post::talk::{Cursor, Listing, MAX_WANTED, Talk};
-use lanternwire_protocol::{Digest, Params, Round};
+use lanternwire_post::talk::{Cursor, Listing, Loss, MAX_WANTED, Talk};
+use lanternwire_protocol::{Digest, Params};
 use rand::Rng as _;
 
 use crate::copier::{Copied, Copier};
@@ -31,10 +31,8 @@ pub(crate) struct CatchUp {
     /// request that is out asks for that.
     pub(crate) has_listed_all: bool,
     asks_for_all: bool,
-    /// Whether it has listed anything since then.
-    pub(crate) has_listed: bool,
-    /// When it last began on an empty or an old disk, if it has said.
-    pub(crate) origin: Option<Round>,
+    /// What it had yet to make good then.
+    pub(crate) loss: Loss,
     /// The peer has more to list than when it was last asked.
     is_hurried: bool,
     pub(crate) copier: Copier,
@@ -51,6 +49,7 @@ struct Page {
     next: Cursor,
     more: bool,
     caught_up: bool,
+    loss: Loss,
     /// It was listed before this replica may have missed a record.
     is_stale: bool,
 }
@@ -64,8 +63,7 @@ impl CatchUp {
             is_current: false,
             has_listed_all: false,
             asks_for_all: false,
-            has_listed: false,
-            origin: None,
+            loss: Loss::None,
             is_hurried: false,
             copier: Copier::new(peer),
             copied: Cursor::default(),
@@ -92,8 +90,7 @@ impl CatchUp {
         } else if self.is_current {
             self.due = now;
         }
-        (self.is_current, self.has_listed, self.has_listed_all, self.asks_for_all) =
-            Default::default();
+        (self.is_current, self.has_listed_all, self.asks_for_all) = Default::default();
     }
 
     pub(crate) fn hurry(&mut self) {
@@ -146,7 +143,6 @@ impl CatchUp {
     pub(crate) fn listed(&mut self, listing: Listing, depot: &Depot, now: Steady) {
         if listing.id == self.asked && self.page.is_none() {
             self.has_listed_all |= self.asks_for_all;
-            (self.has_listed, self.origin) = (true, listing.origin);
             listing.index.into_iter().for_each(|index| self.copier.listed(index));
             let missing =
                 listing.rows.into_iter().map(|(key, _)| key).filter(|key| !depot.holds(key));
@@ -155,6 +151,7 @@ impl CatchUp {
                 next: listing.next,
                 more: listing.more,
                 caught_up: listing.caught_up,
+                loss: listing.loss,
                 is_stale: false,
             });
             (self.asked, self.due, self.heard) = (0, now, now);
@@ -182,7 +179,7 @@ impl CatchUp {
             if !page.more {
                 // A peer that has begun to copy may lack what the third holds, so that gets its turn.
                 let is_copying = self.is_whole && !page.caught_up;
-                (self.done, self.is_whole) = (true, page.caught_up);
+                (self.done, self.is_whole, self.loss) = (true, page.caught_up, page.loss);
                 self.is_current = !page.is_stale && (self.is_current || !is_copying);
                 self.due = match (self.is_current, is_copying) {
                     (true, _) => now + params.rounds(PASS_ROUNDS),

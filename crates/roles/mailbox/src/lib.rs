@@ -5,7 +5,9 @@
 //! catch-up suffice. Invariants:
 //! - No delivery leaves until two replicas have synced the slice's cells.
 //! - A slice costs the same messages and syncs however many of its packets are cells.
-//! - After any start or any loss, it compares all that it holds with its peers before it answers.
+//! - After any start, it compares all that it holds with a peer before it answers.
+//! - After any [`Loss`], it calls its mail complete only once it has copied both peers. If that was
+//!   of its disk, it answers and confirms nothing until then.
 //! - After a failed write or a silence it catches up again first, or its table could be old.
 //! - While its writes fail it answers nothing, nor until it knows that it is at its listed address.
 //! - Nothing is erased but by a [`Confirmed`] time.
@@ -49,7 +51,7 @@ use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Peer,
 use lanternwire_message::Era;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Record;
-use lanternwire_post::talk::Talk;
+use lanternwire_post::talk::{Loss, Talk};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
     Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, bulk,
@@ -351,8 +353,8 @@ impl Replica {
         let params = follower.network().genesis().params;
         let shelf = Shelf::open(io.disk, &params, round)?;
         let mut origin = Origin::open(io.disk, papers.card.is_some() && !shelf.loose.is_dated());
-        if depot.opened_short || shelf.loose.opened_short {
-            origin.note_loss(io.disk);
+        if depot.opened_short || shelf.loose.opened_short || shelf.tables.opened_short {
+            origin.note_loss(Loss::Disk, io.disk);
         }
         Ok(Some(Self {
             params,
@@ -438,7 +440,20 @@ impl Replica {
     }
 
     fn may_answer(&self) -> bool {
-        self.is_current() && self.behind.is_none() && !self.disk.write_failed
+        self.is_current() && self.has_quorum() && self.behind.is_none() && !self.disk.write_failed
+    }
+
+    /// Whether it has compared its mail with a peer's, and neither has a lost disk to make good.
+    fn has_quorum(&self) -> bool {
+        let counts = |peer: &CatchUp| peer.is_current && peer.loss < Loss::Disk;
+        self.origin.loss < Loss::Disk && (self.peers.is_empty() || self.peers.iter().any(counts))
+    }
+
+    /// Has its peers and its desk list it again without waiting.
+    fn announce(&self, io: &mut Io) {
+        let (told, news) =
+            (self.peers.iter().map(|it| it.peer), Talk::Tabled.encode(&self.params, 0));
+        told.chain([self.root]).for_each(|to| io.send(to, news.clone()));
     }
 
     fn keep_time(&mut self, follower: &Follower, io: &Io) {
@@ -457,7 +472,7 @@ impl Replica {
         self.flush(io);
         self.rollback.tell(&self.shelf.loose, &self.origin, follower, io);
         if self.depot.take_lost() | self.shelf.pools.take_lost() {
-            self.origin.note_loss(io.disk);
+            self.origin.note_loss(Loss::Cells, io.disk);
             self.peers.iter_mut().for_each(|peer| *peer = CatchUp::new(peer.peer, now));
             self.caught_up = false;
         }
@@ -536,6 +551,7 @@ impl Replica {
         }
         for waiter in waiting {
             match waiter {
+                Waiter::Commit(_) | Waiter::Copy { .. } if self.origin.loss == Loss::Disk => {}
                 Waiter::Commit(id) => self.commits.synced(id, self.me, io),
                 Waiter::Copy { from, id } => {
                     io.send(from, Talk::Synced(id).encode(&self.params, 0))

@@ -4,6 +4,7 @@
 //! Its peers fill it again, so what it holds doesn't show the loss, and its desk has to be told.
 
 use lanternwire_machine::Disk;
+use lanternwire_post::talk::Loss;
 use lanternwire_protocol::Round;
 use lanternwire_store::snapshot;
 
@@ -16,7 +17,7 @@ pub(crate) struct Origin {
     /// `None` until the replica has been told the time.
     pub(crate) round: Option<Round>,
     pub(crate) is_saved: bool,
-    pub(crate) is_refilled: bool,
+    pub(crate) loss: Loss,
 }
 
 impl Origin {
@@ -29,19 +30,25 @@ impl Origin {
             Err(_) => (None, false),
         };
         let is_refilled = round.is_some() && matches!(disk.size(REFILLING), Ok(None));
-        let mut origin = Self { round, is_saved, is_refilled };
+        let loss = if is_refilled { Loss::None } else { Loss::Disk };
+        let mut origin = Self { round, is_saved, loss };
         origin.save(disk);
         origin
     }
 
     /// Call it when a record may have been lost.
-    pub(crate) fn note_loss(&mut self, disk: &mut dyn Disk) {
-        *self = Self { round: None, is_saved: false, is_refilled: false };
+    pub(crate) fn note_loss(&mut self, loss: Loss, disk: &mut dyn Disk) {
+        *self = Self { round: None, is_saved: false, loss: self.loss.max(loss) };
         self.save(disk);
     }
 
-    pub(crate) fn note_refilled(&mut self, disk: &mut dyn Disk) {
-        self.is_refilled = self.is_refilled || disk.remove(REFILLING).is_ok();
+    /// Returns whether that is news.
+    pub(crate) fn note_refilled(&mut self, disk: &mut dyn Disk) -> bool {
+        let is_news = self.loss != Loss::None && disk.remove(REFILLING).is_ok();
+        if is_news {
+            self.loss = Loss::None;
+        }
+        is_news
     }
 
     pub(crate) fn note_time(&mut self, now: Round, disk: &mut dyn Disk) {
@@ -54,7 +61,7 @@ impl Origin {
     /// Call it now and then, in case the disk has refused it.
     pub(crate) fn save(&mut self, disk: &mut dyn Disk) {
         self.is_saved = self.is_saved
-            || (self.is_refilled || snapshot::save(disk, REFILLING, 1, &()).is_ok())
+            || (self.loss == Loss::None || snapshot::save(disk, REFILLING, 1, &()).is_ok())
                 && snapshot::save(disk, FILE, 1, &self.round).is_ok();
     }
 }

@@ -8,7 +8,7 @@ use lanternwire_post::dated::DatedKey;
 use lanternwire_post::note::Note;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::{Key, Record};
-use lanternwire_post::talk::{Listing, MAX_WANTED, PAGE_BYTES, Talk};
+use lanternwire_post::talk::{Listing, Loss, MAX_WANTED, PAGE_BYTES, Talk};
 
 use crate::depot::Unread;
 use crate::loose::Lot;
@@ -28,7 +28,7 @@ impl Replica {
         let peer = self.peers.iter().position(|one| one.peer == from);
         if self.rollback.hear(from, private, follower.newest()) {
             tracing::warn!("this replica's disk has been put back to an older copy");
-            self.origin.note_loss(io.disk);
+            self.origin.note_loss(Loss::Disk, io.disk);
         }
         if peer.is_none() && !self.desks().any(|desk| desk == from) {
             return;
@@ -69,7 +69,7 @@ impl Replica {
             (Some(Talk::Note(note)), _) => {
                 let is_kept =
                     Note::is_from(&note, newsroom) && self.shelf.notes.keep(io.disk, &note);
-                if is_kept && peer.is_none() {
+                if is_kept && peer.is_none() && self.origin.loss < Loss::Disk {
                     io.send(from, Talk::Noted(note.body.heading.name).encode(&params, 0));
                 }
             }
@@ -101,6 +101,7 @@ impl Replica {
                     next,
                     more,
                     caught_up,
+                    loss: self.origin.loss,
                     now,
                     confirmed,
                     origin: self.origin.round,

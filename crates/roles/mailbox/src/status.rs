@@ -1,5 +1,6 @@
 //! A replica's account of itself, for its operator and its metrics.
 
+use lanternwire_post::talk::Loss;
 use lanternwire_protocol::{Epoch, MailboxId, Round};
 use serde::Serialize;
 
@@ -122,10 +123,15 @@ impl Replica {
                  slow to get in. Tell the newsroom.",
             ),
             (
-                self.is_whole && !self.origin.is_refilled,
-                "It began on an empty or old disk, and can't reach a replica that may hold mail which \
-                 it lacks. It takes tips meanwhile. Start that replica. If it is gone for good, replace \
-                 it now, with `coalition submit --lost`. This one is ready only after that.",
+                self.is_whole && self.origin.loss != Loss::None,
+                "It has lost mail, and can't reach a replica that may hold the other copy. If it began on \
+                 an empty or old disk, it takes no tips meanwhile. Start that replica. If it is gone for \
+                 good, replace it now, with `coalition submit --lost`. This one is ready only after that.",
+            ),
+            (
+                self.has_caught_up() && !self.has_quorum(),
+                "Each replica that it reaches has lost its disk and has yet to copy the others, so it takes \
+                 no tips. See what their statuses advise.",
             ),
             (
                 !self.is_whole || !self.is_current(),
@@ -146,11 +152,7 @@ impl Replica {
         Status {
             mailbox: Some(self.mailbox),
             round: totals.round,
-            ready: keyed
-                && is_readable
-                && self.may_answer()
-                && self.is_whole
-                && self.origin.is_refilled,
+            ready: keyed && is_readable && self.may_answer() && self.has_caught_up(),
             caught_up: self.has_caught_up(),
             disk_failing: disk_failing || has_bad_sector,
             flooded,

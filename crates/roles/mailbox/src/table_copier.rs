@@ -100,12 +100,7 @@ impl TableCopier {
         offers.filter(move |one| tables.lacks(one) && !one.has_expired(params, confirmed))
     }
 
-    /// Of those that this server has named.
-    pub(crate) fn last_built(&self, from: NodeId) -> Option<Round> {
-        self.offers.get(&from)?.iter().map(|signed| signed.body.salt.round).max()
-    }
-
-    pub(crate) fn has_failed(&self, source: NodeId) -> bool {
+    fn has_failed(&self, source: NodeId) -> bool {
         self.failed.contains_key(&source)
     }
 

@@ -9,7 +9,7 @@ use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Bytes, Disk, Io, Steady, Task, Worker};
 use lanternwire_message::{Answer, MessageId, Side, Tag};
 use lanternwire_post::edition::{Edition, Whole};
-use lanternwire_protocol::{Params, Round, Signed};
+use lanternwire_protocol::{Params, Signed};
 use lanternwire_store::{Error, snapshot};
 
 use crate::pools::disk_error;
@@ -27,6 +27,8 @@ pub(crate) struct Tables {
     failed: Option<Steady>,
     /// Rises with every change to the list.
     pub(crate) version: u64,
+    /// A table that had been saved was found damaged.
+    pub(crate) opened_short: bool,
 }
 
 impl Tables {
@@ -40,7 +42,11 @@ impl Tables {
                     tables.saved.insert(writer(&whole), whole.clone());
                     tables.keep(whole);
                 }
-                None => _ = disk.remove(file),
+                None => {
+                    // A save that was cut short leaves a file with a longer name.
+                    tables.opened_short |= file.len() == file_of(0).len();
+                    disk.remove(file).ok();
+                }
             }
         }
         Ok(tables)
@@ -55,10 +61,6 @@ impl Tables {
         };
         let whole = desks.nth(back).map(|editions| &editions[0]);
         whole.map_or(Answer::Stored, |whole| Answer::Found(whole.table.look_up(tag)))
-    }
-
-    pub(crate) fn last_built(&self) -> Option<Round> {
-        self.held.iter().map(|whole| whole.table.salt.round).max()
     }
 
     pub(crate) fn list(&self) -> Vec<Signed<Edition>> {

@@ -1,9 +1,11 @@
 //! Whether a replica holds all that its peers do.
 //!
-//! It serves its desk once it has all that they will hand over, so that a broken peer stops no mail.
-//! But an operator takes "ready" as leave to erase another replica, so that takes every last thing.
+//! After a start it serves its desk once it has all that they will hand over, so that a broken peer
+//! stops no mail. To make good a loss takes every last thing. So does "ready", which an
+//! operator takes as leave to erase another replica.
 
 use lanternwire_machine::Io;
+use lanternwire_post::talk::Loss;
 
 use crate::catch_up::{CatchUp, SILENT_ROUNDS};
 use crate::copier::Copied;
@@ -24,7 +26,7 @@ impl Replica {
 
     /// This lets a peer be moved, so after a loss it takes the silent ones too.
     pub(crate) fn has_caught_up(&self) -> bool {
-        self.is_whole && self.origin.is_refilled
+        self.is_whole && self.origin.loss == Loss::None
     }
 
     pub(crate) fn take_stock(&mut self, io: &mut Io) {
@@ -35,8 +37,7 @@ impl Replica {
             self.peers.iter_mut().for_each(|peer| peer.has_listed_all = false);
         }
         let heard = || self.peers.iter().filter(|peer| !peer.is_silent(params, now));
-        self.caught_up |= self.behind.is_none()
-            && (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
+        self.caught_up |= (self.peers.is_empty() || self.peers.iter().any(CatchUp::has_copied))
             && heard().all(|peer| peer.has_copied() && !self.table_copier.awaits(peer.peer));
 
         let any_is = |copied| heard().any(|peer| peer.copier.copied == copied);
@@ -63,8 +64,9 @@ impl Replica {
             && self.is_current()
             && (has_all || self.is_whole && now - self.had_all <= params.rounds(LAG_ROUNDS));
         // What it confirmed before a loss may be on a silent peer alone.
-        if self.is_whole && self.peers.iter().all(has_all_of) {
-            self.origin.note_refilled(io.disk);
+        let has_copied_all = is_saved && self.can_store() && self.peers.iter().all(has_all_of);
+        if has_copied_all && self.origin.note_refilled(io.disk) {
+            self.announce(io);
         }
     }
 }

@@ -80,7 +80,7 @@ pub enum Talk {
     Noted(NoteName),
     /// A desk to a replica: "Fetch this from me."
     Table(Box<Signed<Edition>>),
-    /// A replica to its desk and its peers: "I have synced another table, so list again."
+    /// A replica to its desk and its peers: "I have synced another table, or have made good a loss, so list again."
     Tabled,
     /// A replica to the witnesses and a few relays, each round.
     Writes(Writes),
@@ -115,6 +115,7 @@ pub struct Listing {
     pub more: bool,
     /// Whether the replica has caught up with its peers since it started.
     pub caught_up: bool,
+    pub loss: Loss,
     /// The round that it works by, if it has one, and the last that witnesses have confirmed.
     pub now: Option<Round>,
     pub confirmed: Round,
@@ -131,6 +132,19 @@ pub struct Listing {
     pub periods: Vec<u64>,
     /// For a desk, unless it gave their digest.
     pub papers: Option<Papers>,
+}
+
+/// What a replica may have confirmed and then lost, until it has copied every peer. The least first.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum Loss {
+    #[default]
+    None,
+    /// Some that it could no longer read. It goes on confirming, but its pools may not be complete.
+    Cells,
+    /// Anything, since its disk is empty, old or was found damaged. It is part of no quorum.
+    Disk,
 }
 
 /// The unit of padding.

@@ -62,3 +62,22 @@ fn the_line_is_open_while_relays_carry_cover_and_not_for_the_hour_after_they_hav
     assert_eq!(line_after(&mut world, 6), Line::Untested);
     assert_eq!(line_after(&mut world, 7), Line::CanaryMissing);
 }
+
+#[test]
+fn a_desk_says_that_an_emptied_replica_waits_for_one_that_is_down() {
+    for is_served in [false, true] {
+        let mut office = office();
+        let [emptied, away, _] = office.rig.replicas[..] else { panic!() };
+        office.rig.world.kill(away);
+        office.rig.wipe(emptied);
+        if !is_served {
+            office.restart();
+        }
+        office.rig.run(8);
+        assert_eq!(office.report().line, Line::MailboxStalled);
+        assert!(office.warns("has lost mail") && !office.warns("disks may be full"));
+        office.rig.world.start(away).unwrap();
+        office.rig.run(8);
+        assert!(office.report().line != Line::MailboxStalled && !office.warns("has lost mail"));
+    }
+}

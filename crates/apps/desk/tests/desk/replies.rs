@@ -110,7 +110,7 @@ fn only_the_replies_that_a_source_has_received_are_called_seen() {
 }
 
 /// The restored desk can't see the first reply when it posts the second. Returns all that the source gets.
-fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
+fn rival_replies(fetched_first: bool, fetched_between: bool) -> Vec<String> {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
     let saved = office.with(|desk, ada, io| desk.backup(ada, io)).unwrap();
@@ -127,12 +127,13 @@ fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
     office.restore(&saved);
     office.rig.run(6);
     office.reply(thread, "second");
-    if fetched_second {
-        got = office.rig.letters(0, &mut source);
-    }
+    assert!(!office.rig.denies(0, &source) && office.report().replies_queued == 1);
     office.rig.world.kill(office.desk);
     office.rig.world.start(replicas[1]).unwrap();
     office.rig.run(6);
+    if fetched_between {
+        got = office.rig.letters(0, &mut source);
+    }
     office.rig.world.start(office.desk).unwrap();
     office.rig.run(10);
     got.extend(office.rig.letters(2, &mut source));
@@ -145,9 +146,9 @@ fn rival_replies(fetched_first: bool, fetched_second: bool) -> Vec<String> {
 #[test]
 fn both_replies_arrive_in_order_when_a_desk_is_restored_while_the_first_is_on_a_replica_that_is_away()
  {
-    for (fetched_first, fetched_second) in [(true, false), (false, true), (false, false)] {
-        let got = rival_replies(fetched_first, fetched_second);
-        assert_eq!(got, ["first", "second"], "{fetched_first} {fetched_second}");
+    for (fetched_first, fetched_between) in [(true, false), (false, true), (false, false)] {
+        let got = rival_replies(fetched_first, fetched_between);
+        assert_eq!(got, ["first", "second"], "{fetched_first} {fetched_between}");
     }
 }
 

@@ -100,6 +100,9 @@ fn a_desk_on_an_old_or_empty_disk_recovers_what_it_showed_and_calls_only_the_res
         rig.world.kill(rig.replicas[1]);
         rig.restart_on(desk.node, old);
         rig.run(8);
+        assert_eq!(desk.shown(), ["old"], "one replica is no quorum");
+        rig.world.start(rig.replicas[1]).unwrap();
+        rig.run(8);
         assert_eq!(desk.shown(), ["new", "old"]);
         assert_eq!(
             desk.tips().iter().filter(|tip| !tip.fresh).map(|tip| &tip.text).collect::<Vec<_>>(),

@@ -149,7 +149,7 @@ fn restored_replicas_outrank_a_mailbox_key_that_only_the_relays_still_hold() {
 }
 
 #[test]
-fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_dead() {
+fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_is_replaced() {
     let (mut rig, desk) = newsroom();
     let [dead, emptied, away] = rig.replicas[..] else { panic!() };
     rig.world.kill(desk.node);
@@ -159,6 +159,9 @@ fn a_tip_is_called_for_if_one_of_its_replicas_lost_its_disk_and_the_other_stays_
     rig.world.kill(dead);
     rig.wipe(emptied);
     rig.world.start(away).unwrap();
+    rig.run(8);
+    assert!(!recalls(&mut rig, &desk) && !rig.confirms(2, &[Payload::Loop]));
+    rig.wipe(dead);
     rig.run(8);
     assert!(recalls(&mut rig, &desk) && !recalls(&mut rig, &desk));
 }

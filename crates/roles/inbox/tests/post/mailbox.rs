@@ -603,7 +603,13 @@ fn a_desk_does_not_count_on_the_keys_of_a_replica_that_has_gone() {
     let (mut rig, desk) = newsroom();
     let replicas = rig.replicas.clone();
     replicas.iter().for_each(|one| rig.world.kill(*one));
-    replicas[..2].iter().for_each(|one| rig.wipe(*one));
+    // The desk goes on believing what the third last listed.
+    let parted = [replicas[2].0, desk.node.0];
+    rig.world.watch(move |it| match parted.contains(&it.from) && parted.contains(&it.to) {
+        true => Fate::Lose,
+        false => Fate::Pass,
+    });
+    replicas.iter().for_each(|one| rig.wipe(*one));
     rig.run(12);
     rig.tip(0, "later");
     rig.run(2);

@@ -108,7 +108,7 @@ fn a_replica_that_lost_its_disk_is_not_ready_until_it_has_copied_both_peers() {
     assert!(!gets_ready(&mut rig, 12));
     restart(&mut rig);
     assert!(!gets_ready(&mut rig, 12) && problems(&rig).contains("can't reach"));
-    rig.tip(2, "it serves meanwhile");
+    assert!(!rig.confirms(2, &[Payload::Loop]));
     rig.world.start(away).unwrap();
     assert!(gets_ready(&mut rig, 12));
     rig.world.kill(away);
@@ -314,9 +314,9 @@ fn a_replica_that_is_slow_to_copy_what_it_missed_has_not_caught_up() {
         desk.unlock(&mut rig, 0);
         rig.world.run_for(round / 4);
     }
-    let mut old = sent.iter().filter(|(_, at)| *at + DOUBT_ROUNDS < rig.round());
-    let (cell, _) = old.next_back().unwrap();
-    assert!(!rig.disk_holds(slow, &cell.0[..]));
+    let now = rig.round();
+    let mut old = sent.iter().filter(|(_, at)| *at + DOUBT_ROUNDS < now);
+    let (cell, _) = old.rfind(|(cell, _)| !rig.disk_holds(slow, &cell.0[..])).expect("it lags");
     assert_eq!(rig.world.status(slow)["caught_up"], false);
     rig.world.watch(|_| Fate::Pass);
     assert!(claims_all(&mut rig, 30) && rig.disk_holds(slow, &cell.0[..]));
