@@ -74,6 +74,24 @@ impl Desk {
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
     }
 
+    /// What a listing lacks even when the desk has fetched all that it can, and what to do about it.
+    pub fn missing_tips(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.is_succeeded(), "that lacks later tips, since the newsroom has a new root key"),
+            (
+                self.inbox.summary().displaced,
+                "that may lack later tips, since this desk lacks the key that sources write to; \
+                 see `desk status`",
+            ),
+            (
+                self.awaits_lost_tips(),
+                "that may lack tips which the mailbox has lost; see `desk status`",
+            ),
+            (self.leaves_tips(), "that lacks some tips; make room, and try again"),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
+    }
+
     /// Whether the mailbox may have lost tips that phones have yet to be asked for.
     pub fn awaits_lost_tips(&self) -> bool {
         self.inbox.summary().recall_waits
@@ -174,7 +192,7 @@ impl Desk {
                  written here stay queued. If you know that desk, \
                  use it. If this one came from a copy of the folder, or from a backup that was cut \
                  off, restore a later backup. If that desk is lost with its backups, run \
-                 `lanternwire desk take-over`. If there has been no other desk, the root key is \
+                 `lanternwire desk take-over`, and phones will send their unread tips again. If there has been no other desk, the root key is \
                  stolen: take over, and ask the coalition to admit the newsroom under a new one."
                     .to_owned(),
             );

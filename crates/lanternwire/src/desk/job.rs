@@ -221,22 +221,14 @@ impl Action {
         // It is done. A lock from here on must not make it look undone, or it would be done again.
         reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
         let health = service.with(|desk, _| {
-            let lacks = match desk.awaits_lost_tips() {
-                true => Some("that may lack tips which the mailbox has lost; see `desk status`"),
-                false => {
-                    desk.leaves_tips().then_some("that lacks some tips; make room, and try again")
-                }
-            };
-            Ok((desk.line().0, desk.flood(), lacks, desk.is_succeeded()))
+            Ok((desk.line().0, desk.flood(), desk.missing_tips(), desk.is_succeeded()))
         });
         let is_locked = health.is_err();
         let (line, flood, lacks, is_succeeded) =
             health.unwrap_or((Line::Reaching, None, None, false));
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let unfinished = match (fetched, disk_failing) {
-            _ if wants_all && is_succeeded => {
-                Some("that lacks later tips, since the newsroom has a new root key")
-            }
+            _ if wants_all && is_succeeded => lacks,
             (false, true) if shows_tips => {
                 Some("that may lack some tips; make room, and try again")
             }

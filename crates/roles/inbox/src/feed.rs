@@ -300,3 +300,17 @@ pub(crate) fn lag(feeds: &[Feed], params: &Params) -> Duration {
     let delay = delays.get(feeds.len() - copies(feeds.len())).copied().unwrap_or_default();
     (2 * delay).min(params.rounds(MAX_LAG_ROUNDS))
 }
+
+/// Whether both copies of something that was stored after `since` may be gone for good.
+pub(crate) fn may_have_lost(
+    feeds: &[Feed],
+    since: Round,
+    params: &Params,
+    (now, steady): (Round, Steady),
+) -> bool {
+    let serving = feeds.iter().filter(|feed| feed.is_up(params, steady) && feed.loss < Loss::Disk);
+    let origins = serving.clone().filter_map(|feed| feed.origin);
+    let lost = origins.filter(|origin| since < *origin && *origin <= now).count();
+    // One that is down can't tell of its loss, and may never come back.
+    lost > 0 && lost + feeds.len() - serving.count() >= copies(feeds.len())
+}

@@ -1,7 +1,7 @@
 //! A newsroom's secrets.
 //!
-//! Each card has a reading key drawn at random, so a copy of the desk opens no tip that is sealed
-//! to a later card. A backup still does: it alone holds a recovery key, to which the desk seals its
+//! Each reading key is drawn at random, so a copy of the desk opens no tip that is sealed
+//! to a later one. A backup still does: it alone holds a recovery key, to which the desk seals its
 //! spare keys with each new card. The desk keeps the public halves, and drops them only at a cut-off.
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
@@ -151,6 +151,11 @@ impl DeskKeys {
 
     pub fn is_on_trial(&self) -> bool {
         self.ring.flags & ON_TRIAL != 0
+    }
+
+    /// Whether it came from a backup, and may be older than the desk that signed the public card.
+    pub(crate) fn is_from_a_backup(&self) -> bool {
+        self.is_on_trial() || !self.ring.recovery.is_empty()
     }
 
     /// Whether it leaves its keys for a backup that it has no record of making.

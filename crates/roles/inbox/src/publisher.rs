@@ -7,7 +7,8 @@
 //! card stays with it until enough replicas have stored the spares that hold the card's key.
 //!
 //! A new card has phones send their unread tips again. So it is also how a desk gets back those that
-//! the replicas lost with their disks. One that is on trial signs the same key again for that.
+//! the replicas lost with their disks. Such a card keeps the key, as does one with new words, since a
+//! new key shuts out every plain copy of the desk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,10 +18,10 @@ use lanternwire_message::{Annex, Era, TAKE_OVER, Withdrawn, take_overs};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_post::papers::{Papers, Spares};
 use lanternwire_post::talk::{Talk, copies};
-use lanternwire_protocol::{NewsroomCard, NodeId, Round, Signed};
+use lanternwire_protocol::{NewsroomCard, NodeId, Params, Round, Signed};
 
 use crate::Config;
-use crate::feed::Feed;
+use crate::feed::{self, Feed};
 use crate::register::{Name, Register};
 
 /// A dated key that no replica has listed after this many rounds is made afresh. The network may
@@ -37,7 +38,7 @@ const MAX_RECALLS: usize = 3;
 pub(crate) struct Publisher {
     /// The newest that are known, which may be another desk's.
     pub(crate) papers: Papers,
-    /// Signed, and held back until the desk's owner has stored the new key.
+    /// Signed, and held back until the desk's owner has stored its keys.
     held_back: Option<Papers>,
     /// Signed, and held back until enough replicas list its spares.
     next_card: Option<Signed<NewsroomCard>>,
@@ -61,7 +62,14 @@ impl Publisher {
             config.work_bits = card.body.work_bits;
             config.hand_over.clone_from(&card.body.hand_over);
         }
-        restored || inherited
+        // New words come with no new key. Any other desk puts its own back, as they may be a thief's.
+        let is_reworded = config.keys.is_from_a_backup()
+            && has_wanted_key(&card.body, config)
+            && config.hand_over != card.body.hand_over;
+        if is_reworded {
+            config.hand_over.clone_from(&card.body.hand_over);
+        }
+        restored || inherited || is_reworded
     }
 
     fn spares(&self) -> Option<&Spares> {
@@ -134,21 +142,26 @@ impl Publisher {
             return changed;
         }
         let (keeps, own) = (self.keeps_the_card(config), self.own_card(config));
-        let outlived = own.filter(|card| {
-            is_outlived(&card.body, config, (feeds, register), (now, io.now.steady))
-                && may_recall(&card.body, config, register, now)
-        });
-        if let Some(Signed { body, .. }) = outlived {
+        let lasts = |card: &&Signed<NewsroomCard>| keeps || card.body.lapses > now + keep;
+        let keyed = self.papers.card.as_ref().filter(|card| has_wanted_key(&card.body, config));
+        if let Some(Signed { body, .. }) = if keeps { own } else { keyed.filter(lasts) } {
             let serial = self.next_serial(config);
-            register.add(Name::Recall(serial, now), Era::of(&config.network.genesis().params, now));
-            if keeps {
+            let recalls = is_outlived(body, config, (feeds, register), (now, io.now.steady))
+                && may_recall(body, config, register, now);
+            if recalls {
+                let era = Era::of(&config.network.genesis().params, now);
+                register.add(Name::Recall(serial, now), era);
+            }
+            if recalls || own.is_none() {
                 let card =
-                    Signed::new(NewsroomCard { serial, ..body.clone() }, &config.keys.root());
-                self.publish(Papers { card: Some(card), spares: None }, config, feeds);
-                return changed;
+                    NewsroomCard { serial, hand_over: config.hand_over.clone(), ..body.clone() };
+                // A desk whose disk is full would forget this card, and sign another at each unlock.
+                let card = Some(Signed::new(card, &config.keys.root()));
+                self.held_back = Some(Papers { card, spares: None });
+                return true;
             }
         }
-        let card = own.filter(|card| keeps || card.body.lapses > now + keep && outlived.is_none());
+        let card = own.filter(lasts);
         if self.leaves_the_papers(config) {
             return changed;
         } else if card.is_some() && self.is_settled(config) {
@@ -186,7 +199,8 @@ impl Publisher {
         (feeds, register): (&[Feed], &Register),
         now: (Round, Steady),
     ) -> bool {
-        let card = self.own_card(config).filter(|_| self.next_card.is_none());
+        let card =
+            self.own_card(config).filter(|_| self.next_card.is_none() && self.held_back.is_none());
         card.is_some_and(|card| is_outlived(&card.body, config, (feeds, register), now))
     }
 
@@ -318,18 +332,17 @@ fn is_outlived(
     card: &NewsroomCard,
     config: &Config,
     (feeds, register): (&[Feed], &Register),
-    (now, steady): (Round, Steady),
+    now: (Round, Steady),
 ) -> bool {
     let (params, recalls) = (&config.network.genesis().params, register.recalls(card.serial));
-    let begun = recalls.filter(|(serial, _)| *serial == card.serial).map(|(_, round)| round);
-    let issued = begun.fold(card.lapses - 2 * params.keep_rounds, Round::max);
-    let origins =
-        feeds.iter().filter(|feed| feed.is_up(params, steady)).filter_map(|feed| feed.origin);
-    let later = origins.filter(|origin| issued + MARGIN_ROUNDS < *origin && *origin <= now);
-    // One that is down can't tell of its loss, and may never come back.
-    let (lost, silent) =
-        (later.count(), feeds.iter().filter(|feed| !feed.is_up(params, steady)).count());
-    lost > 0 && lost + silent >= copies(feeds.len())
+    let since =
+        recalls.map(|(_, round)| round + MARGIN_ROUNDS).fold(first_use(card, params), Round::max);
+    feed::may_have_lost(feeds, since, params, now)
+}
+
+/// The round before which nothing was stored under a card's key.
+pub(crate) fn first_use(card: &NewsroomCard, params: &Params) -> Round {
+    card.lapses - 2 * params.keep_rounds + MARGIN_ROUNDS
 }
 
 fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Round) -> bool {
@@ -344,7 +357,10 @@ fn desks(annex: Annex, withdrawn: &Withdrawn) -> Vec<NodeId> {
 
 /// Whether a card is as the desk's owner wants it.
 fn is_wanted(card: &NewsroomCard, config: &Config) -> bool {
-    config.keys.is_newest(card)
-        && card.work_bits == config.work_bits
-        && card.hand_over == config.hand_over
+    has_wanted_key(card, config) && card.hand_over == config.hand_over
+}
+
+/// A tip is judged by the work that goes with its key, so other work takes another key.
+fn has_wanted_key(card: &NewsroomCard, config: &Config) -> bool {
+    config.keys.is_newest(card) && card.work_bits == config.work_bits
 }

@@ -15,6 +15,8 @@ fn card(office: &Office) -> NewsroomCard {
 fn alarm(office: &mut Office) -> bool {
     let Report { line, warnings, .. } = office.report();
     assert_eq!(line == Line::Displaced, warnings.concat().contains("Another desk"));
+    let missing = office.with(|desk, _, _| desk.missing_tips()).unwrap_or_default();
+    assert_eq!(line == Line::Displaced, missing.contains("lacks the key"));
     line == Line::Displaced
 }
 
@@ -767,4 +769,44 @@ fn a_desk_follows_a_network_that_has_lost_a_change_which_cannot_win_it_back() {
         office.restart();
         assert_eq!(office.with(|desk, _, _| desk.is_succeeded()), follows_the_lost);
     }
+}
+
+#[test]
+fn a_copy_of_the_folder_opens_later_tips_though_a_card_has_followed_for_words_or_for_a_loss() {
+    let causes: [fn(&mut Office); 3] = [
+        |office| office.with(|desk, ada, io| desk.set_hand_over(ada, "By post", io)).unwrap(),
+        lose_disks,
+        |office| {
+            office.rig.wipe(office.rig.replicas[0]);
+            office.rig.run(8);
+            office.rig.world.pause(office.rig.replicas[1], office.rig.params.rounds(8));
+        },
+    ];
+    for (case, cause) in causes.into_iter().enumerate() {
+        let mut office = office();
+        office.rig.run(4);
+        let (copy, saved, before) = (office.disk(), office.backup(), card(&office));
+        cause(&mut office);
+        office.rig.run(12);
+        assert!(card(&office).serial > before.serial, "case {case}");
+        office.rig.world.kill(office.desk);
+        office.rig.tip(0, "later");
+        office.swap(copy);
+        assert_eq!(office.previews(Folder::All, ""), ["later"], "case {case}");
+        assert!(!alarm(&mut office) && opens_a_later_tip(&mut office, &saved), "case {case}");
+    }
+}
+
+#[test]
+fn new_words_after_a_loss_get_one_card_and_a_restored_desk_keeps_them() {
+    let mut office = office();
+    let saved = office.backup();
+    lose_disks(&mut office);
+    let before = card(&office).serial;
+    office.with(|desk, ada, io| desk.set_hand_over(ada, "By post", io)).unwrap();
+    office.rig.run(12);
+    assert_eq!(card(&office).serial, before + 1);
+    office.restore(&saved);
+    rotate(&mut office);
+    assert_eq!(card(&office).hand_over, "By post");
 }

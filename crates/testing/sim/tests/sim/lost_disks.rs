@@ -110,9 +110,7 @@ fn packets_have_verdicts_though_all_five_relays_lose_their_disks() {
     assert!(lost == 0, "{lost} packets have no verdict of their own");
 }
 
-/// Nobody has asked for the new key, so nobody knows that the copy needs to be made again.
 #[test]
-#[should_panic(expected = "the desk lacks its key")]
 fn a_desks_plain_copy_opens_new_tips_though_a_recall_has_followed_it() {
     let mut simulation = Simulation::of(
         "name = 'recall'
