@@ -15,10 +15,11 @@ use lanternwire_protocol::{Round, codec};
 
 use crate::bequest::Bequest;
 use crate::editions::{CAPACITY, Editions};
-use crate::feed::UP_ROUNDS;
+use crate::feed::{UP_ROUNDS, may_have_lost};
 use crate::keys::Mark;
 use crate::letters::{Item, Letters};
 use crate::own_tables::Own;
+use crate::publisher::first_use;
 use crate::register::Name;
 use crate::{Event, Inbox};
 
@@ -45,6 +46,9 @@ pub(crate) struct Posting {
     expired: Option<Era>,
     /// The last [`Inbox::ask`] that has been seen to.
     answered: Option<Steady>,
+    /// The replicas may have lost a later table than their last. A phone that has read from it
+    /// believes no older one.
+    may_be_behind: bool,
 }
 
 /// What an owner has stored of an earlier posting.
@@ -72,6 +76,7 @@ impl Posting {
             series,
             expired,
             answered,
+            may_be_behind: false,
         }
     }
 }
@@ -216,15 +221,16 @@ impl Inbox {
         own.filter(|own| own.desk < present)
     }
 
-    /// Whether the mailbox lacks any of its letters, or has them under dates that are running out.
+    /// Whether the mailbox lacks any of its letters, has them under dates that are running out, or
+    /// may have gone back to an earlier table.
     pub fn owes_a_table(&self) -> bool {
-        let Posting { letters, editions, .. } = &self.posting;
+        let Posting { letters, editions, may_be_behind, .. } = &self.posting;
         let day = |round| Date::day(&self.params, round);
         let is_old = editions.stored(&self.feeds).map(|it| day(it.1.salt.round))
             < self.status.round.map(day);
         !self.knows_its_letters()
             || self.has_unposted()
-            || is_old && !letters.is_empty() && self.author().is_some()
+            || (is_old && !letters.is_empty() || *may_be_behind) && self.author().is_some()
     }
 
     /// Its number among the newsroom's desks and its card's key, unless another has displaced it.
@@ -284,7 +290,15 @@ impl Inbox {
         if !self.has_unposted() {
             self.posting.heirs.drain(..).for_each(|tip| self.reader.release(&tip));
         }
+        self.posting.may_be_behind = self.may_have_lost_a_table((round, io.now.steady));
         self.build_if_due(round, io);
+    }
+
+    fn may_have_lost_a_table(&self, now: (Round, Steady)) -> bool {
+        let built = self.posting.editions.stored(&self.feeds).map(|(_, it)| it.salt.round);
+        let card = self.publisher.papers.card.as_ref();
+        let since = built.or(card.map(|card| first_use(&card.body, &self.params)));
+        since.is_some_and(|since| may_have_lost(&self.feeds, since, &self.params, now))
     }
 
     pub(crate) fn may_inherit(&self) -> bool {

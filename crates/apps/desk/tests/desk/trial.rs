@@ -267,3 +267,31 @@ fn erasing_either_thread_of_a_source_says_whether_the_lost_desks_earlier_reply_g
         assert_eq!((plan.undelivered == 1, left.is_empty()), (goes, goes));
     }
 }
+
+#[test]
+fn a_phones_look_ends_after_the_replicas_and_the_desk_are_put_back_together() {
+    for has_the_reply in [true, false] {
+        let mut office = office();
+        let (mut source, thread) = office.tip("tip");
+        if has_the_reply {
+            office.reply(thread, "reply");
+        }
+        let (backup, replicas) = (office.backup(), office.rig.replicas.clone());
+        office.settle();
+        let disks = Vec::from_iter(replicas.iter().map(|one| office.rig.world.disk(*one).clone()));
+        if !has_the_reply {
+            office.reply(thread, "reply");
+        }
+        office.rig.run(2 * lanternwire_message::period_rounds(&office.rig.params));
+        assert_eq!(office.rig.replies(0, &mut source), ["reply"]);
+
+        office.rig.world.kill(office.desk);
+        replicas.iter().for_each(|one| office.rig.world.kill(*one));
+        replicas.into_iter().zip(disks).for_each(|(one, disk)| office.rig.restart_on(one, disk));
+        office.restore(&backup);
+        office.rig.run(8);
+        assert!(office.with(|desk, _, _| desk.is_idle()));
+        office.rig.world.kill(office.desk);
+        assert!(office.rig.denies(0, &source));
+    }
+}
