@@ -78,6 +78,8 @@ pub struct Desk {
     opened: Steady,
     /// Whether the mailbox has had time to answer.
     pub(crate) waited: bool,
+    /// The latest [`Inbox::fetched_as_of`].
+    pub(crate) fetched: Option<Steady>,
     /// When retention last ran, and whether the inbox knew its letters.
     pub(crate) swept: Option<(Day, Era, bool)>,
     pub(crate) room: u64,
@@ -220,6 +222,7 @@ impl Desk {
             other_releases: OtherReleases::default(),
             opened: io.now.steady,
             waited: false,
+            fetched: None,
             vault,
             settings,
             store,
@@ -393,6 +396,7 @@ impl Desk {
         let events = self.inbox.events().to_vec();
         let kept = self.take(&events, io).is_ok() && also(self, &events, io);
         self.inbox.show(|_| kept);
+        self.fetched = self.fetched.max(self.inbox.fetched_as_of());
         wait.min(self.canary.poll(round, io))
     }
 

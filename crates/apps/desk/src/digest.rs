@@ -11,6 +11,8 @@ use std::time::Duration;
 use jiff::civil::Time;
 use jiff::tz::TimeZone;
 use jiff::{Timestamp, ToSpan as _};
+use lanternwire_machine::Steady;
+use lanternwire_message::period_rounds;
 
 use crate::search::is_follow_up;
 use crate::thread::Thread;
@@ -24,6 +26,16 @@ const GLANCE: Duration = Duration::from_secs(1);
 
 const LONGEST_WAIT: Duration = Duration::from_secs(36 * 3600);
 
+/// How long a desk that has slept is given to fetch its tips.
+const WAKING: Duration = Duration::from_secs(60);
+
+/// The wait after a failure doubles from the first of these to the second.
+const FIRST_RETRY: Duration = Duration::from_secs(60);
+const LAST_RETRY: Duration = Duration::from_secs(3600);
+
+/// A count is whole if the desk had every pool this lately. One comes in each period.
+const FRESH_PERIODS: u64 = 2;
+
 const LABELS: [&str; 5] =
     ["The desk", "The line", "Unread threads", "Follow-ups among them", "Unread junk"];
 
@@ -32,48 +44,88 @@ const WIDTH: usize = 32;
 
 impl Desk {
     /// The digest as it would be now.
-    pub fn digest(&self, login: &Login) -> Result<String, Error> {
-        self.member(login).map(|_| text(&self.digest_values()))
+    pub fn digest(&self, login: &Login, now: Steady) -> Result<String, Error> {
+        self.member(login).map(|_| text(&self.digest_values(now)))
     }
 
-    fn digest_values(&self) -> [String; 5] {
+    fn digest_values(&self, now: Steady) -> [String; 5] {
+        let (line, params) = (self.line().0, &self.network.genesis().params);
+        let lately = params.rounds(FRESH_PERIODS * period_rounds(params));
+        let is_whole = self.fetched.is_some_and(|at| now - at <= lately)
+            && !line.is_cut()
+            && self.missing_tips().is_none();
+        let more = if is_whole { "" } else { " or more" };
         let unread =
             || self.store.all().filter(|one| !one.deleted && !one.muted && one.unread() > 0);
-        let count =
-            |test: fn(&Thread) -> bool| unread().filter(|one| test(one)).count().to_string();
+        let count = |test: fn(&Thread) -> bool| {
+            format!("{}{more}", unread().filter(|one| test(one)).count())
+        };
         let counts = [
             count(|one| !one.junk),
             count(|one| !one.junk && is_follow_up(one)),
             count(|one| one.junk),
         ];
         let [threads, follow_ups, junk] = counts;
-        ["Unlocked".into(), self.line().0.headline().into(), threads, follow_ups, junk]
+        ["Unlocked".into(), line.headline().into(), threads, follow_ups, junk]
     }
 }
 
 impl Service {
     fn digest(&self) -> String {
-        match self.with(|desk, _| Ok(desk.digest_values())) {
+        match self.with(|desk, io| Ok(desk.digest_values(io.now.steady))) {
             Ok(values) => text(&values),
             Err(_) => text(&["Locked, so tips wait unfetched".into()]),
         }
     }
 
-    /// Hands `send` the digest each day at this time in UTC, for as long as the program runs. A machine
-    /// that slept through that time sends one as it wakes.
-    pub fn send_digests(self: Arc<Self>, at: Time, mut send: impl FnMut(String)) -> ! {
-        let mut after = Timestamp::now();
+    /// Hands `send` the digest each day at this time in UTC, for as long as the program runs. While
+    /// that returns false, it is handed a fresh one now and then.
+    pub fn send_digests(self: Arc<Self>, at: Time, mut send: impl FnMut(String) -> bool) -> ! {
+        let mut schedule = Schedule::new(at, Timestamp::now());
         loop {
-            let due = next(at, after);
-            if !wait_until(due - LEAD) {
-                after = Timestamp::now();
-                continue;
+            if !wait_until(schedule.due - LEAD) {
+                schedule = Schedule::new(at, Timestamp::now());
+            } else if !schedule.put_off_if_missed(Timestamp::now()) {
+                let ((made, is_made), service) = (mpsc::channel(), self.clone());
+                std::thread::spawn(move || made.send(service.digest()));
+                wait_until(schedule.due.max(Timestamp::now() + LEAD / 2));
+                let digest =
+                    is_made.try_recv().unwrap_or_else(|_| text(&["Too busy to say".into()]));
+                let is_sent = send(digest);
+                schedule.advance(is_sent, Timestamp::now());
             }
-            let ((made, is_made), service) = (mpsc::channel(), self.clone());
-            std::thread::spawn(move || made.send(service.digest()));
-            wait_until(due.max(Timestamp::now() + LEAD / 2));
-            send(is_made.try_recv().unwrap_or_else(|_| text(&["Too busy to say".into()])));
-            after = due.max(Timestamp::now());
+        }
+    }
+}
+
+/// When the next digest goes. That never depends on what it says.
+struct Schedule {
+    at: Time,
+    due: Timestamp,
+    /// The wait after the next failure.
+    retry: Duration,
+}
+
+impl Schedule {
+    fn new(at: Time, after: Timestamp) -> Self {
+        Self { at, due: next(at, after), retry: FIRST_RETRY }
+    }
+
+    /// A machine that has slept through the time first has a while to hear from its mailbox.
+    fn put_off_if_missed(&mut self, now: Timestamp) -> bool {
+        let is_missed = now > self.due + WAKING;
+        if is_missed {
+            self.due = now + WAKING;
+        }
+        is_missed
+    }
+
+    fn advance(&mut self, is_sent: bool, now: Timestamp) {
+        let tomorrow = Self::new(self.at, self.due.max(now));
+        if is_sent || now + self.retry >= tomorrow.due {
+            *self = tomorrow;
+        } else {
+            (self.due, self.retry) = (now + self.retry, LAST_RETRY.min(2 * self.retry));
         }
     }
 }
@@ -106,4 +158,49 @@ fn wait_until(time: Timestamp) -> bool {
         std::thread::sleep(left.min(GLANCE));
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn on_day(day: u8, time: &str) -> Timestamp {
+        format!("2030-01-0{day}T{time}:00Z").parse().unwrap()
+    }
+
+    fn at_seven() -> Schedule {
+        Schedule::new(Time::constant(7, 0, 0, 0), on_day(1, "06:00"))
+    }
+
+    #[test]
+    fn a_digest_that_fails_is_tried_again_until_it_goes_and_then_not_before_the_next_day() {
+        let mut schedule = at_seven();
+        let times = [false, false, false, true, false].map(|is_sent| {
+            schedule.advance(is_sent, schedule.due);
+            schedule.due
+        });
+        let wanted = [(1, "07:01"), (1, "07:03"), (1, "07:07"), (2, "07:00"), (2, "07:01")];
+        assert_eq!(times, wanted.map(|(day, time)| on_day(day, time)));
+    }
+
+    #[test]
+    fn a_command_that_always_fails_is_tried_hourly_and_at_the_next_days_time() {
+        let mut schedule = at_seven();
+        while schedule.due < on_day(2, "07:00") {
+            let last = schedule.due;
+            schedule.advance(false, last);
+            assert!(last < schedule.due && schedule.due <= last + LAST_RETRY);
+        }
+        assert_eq!(schedule.due, on_day(2, "07:00"));
+    }
+
+    #[test]
+    fn a_machine_that_slept_through_the_time_sends_a_minute_after_it_wakes() {
+        let mut schedule = at_seven();
+        assert!(!schedule.put_off_if_missed(schedule.due - LEAD));
+        assert!(schedule.put_off_if_missed(on_day(3, "09:00")));
+        assert_eq!(schedule.due, on_day(3, "09:01"));
+        schedule.advance(true, schedule.due);
+        assert_eq!(schedule.due, on_day(4, "07:00"));
+    }
 }

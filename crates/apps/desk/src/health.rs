@@ -32,6 +32,11 @@ pub enum Line {
 }
 
 impl Line {
+    /// Whether no mail can pass between the desk and its mailbox.
+    pub(crate) fn is_cut(self) -> bool {
+        matches!(self, Self::MailboxUnreachable | Self::MailboxStalled)
+    }
+
     pub fn headline(self) -> &'static str {
         match self {
             Self::DiskFailing => "The disk is full or failing",
@@ -70,7 +75,7 @@ impl Desk {
             CanaryReport::Arrived { .. } => Line::Open,
             _ => Line::Untested,
         };
-        let cut = matches!(line, Line::MailboxUnreachable | Line::MailboxStalled);
+        let cut = line.is_cut();
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
     }
 
@@ -116,7 +121,7 @@ impl Desk {
 
     /// Whether it has letters or erasures for a mailbox that can take them.
     pub fn is_posting(&self) -> bool {
-        let is_cut = matches!(self.line().0, Line::MailboxUnreachable | Line::MailboxStalled);
+        let is_cut = self.line().0.is_cut();
         (self.inbox.has_unposted() || self.owes_an_erasure()) && !is_cut && !self.is_succeeded()
     }
 

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use jiff::civil::Time;
 use lanternwire_desk::Service;
 
@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// An option of `serve`, and no setting, so that nobody who reaches only the pages can run a program.
 #[derive(clap::Args)]
 pub struct Digest {
-    /// Run this shell command once a day, with a digest of what is unread on its standard input
+    /// Run this bash command once a day, with a digest of what is unread on its standard input
     #[arg(long, value_name = "COMMAND")]
     digest_command: Option<String>,
     /// When to run it, in UTC
@@ -27,9 +27,12 @@ impl Digest {
     pub fn start(self, service: Arc<Service>) {
         let Some(command) = self.digest_command else { return };
         let send = move |text: String| {
-            if let Err(why) = run(&command, &text) {
-                super::warn(&format!("today's digest was not sent, because its command {why:#}"));
-            }
+            let warn = |why: &anyhow::Error| {
+                super::warn(&format!(
+                    "today's digest was not sent, and will be tried again: its command {why:#}"
+                ))
+            };
+            run(&command, &text).inspect_err(warn).is_ok()
         };
         std::thread::spawn(move || service.send_digests(self.digest_at, send));
     }
@@ -41,10 +44,15 @@ fn time_of_day(typed: &str) -> Result<Time, &'static str> {
 }
 
 fn run(command: &str, text: &str) -> Result<()> {
-    let mut shell = Command::new("sh");
-    shell.args(["-c", command]).env_remove("LANTERNWIRE_PASSPHRASE").env_remove("LANTERNWIRE_CODE");
+    // A plain `sh` knows only how a pipeline's last command ended, which may have sent an empty letter.
+    let mut shell = Command::new("bash");
+    shell
+        .args(["-o", "pipefail", "-c", command])
+        .env_remove("LANTERNWIRE_PASSPHRASE")
+        .env_remove("LANTERNWIRE_CODE");
+    let child = shell.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
     let (mut child, began) =
-        (shell.stdin(Stdio::piped()).stdout(Stdio::null()).spawn()?, Instant::now());
+        (child.context("needs bash, which could not be started")?, Instant::now());
     // The command need not read it.
     child.stdin.take().map(|mut input| input.write_all(text.as_bytes()));
     while began.elapsed() < PATIENCE {
@@ -56,4 +64,15 @@ fn run(command: &str, text: &str) -> Result<()> {
     }
     child.kill().and_then(|()| child.wait())?;
     bail!("had not ended after {} s", PATIENCE.as_secs())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_digest_is_sent_only_if_every_command_of_its_pipeline_succeeds() {
+        let commands = ["cat | grep -q text", "false | cat", "cat | false"];
+        assert_eq!(commands.map(|command| run(command, "text").is_ok()), [true, false, false]);
+    }
 }

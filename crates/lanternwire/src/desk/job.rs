@@ -398,7 +398,7 @@ impl Action {
                 return Ok((format.file(&views)?, sequel));
             }
             Self::Digest => {
-                let text = desk.digest(login)?;
+                let text = desk.digest(login, io.now.steady)?;
                 say(json, &json!({ "digest": text }), text.clone())
             }
             Self::Status => desk.report(login).map(|report| say(json, &report, status(&report)))?,

@@ -350,6 +350,16 @@ impl Inbox {
         self.answered >= copies(self.feeds.len()) && self.unshown.0.is_empty()
     }
 
+    /// When two replicas last listed their pools, if every tip in those has been handed over.
+    pub fn fetched_as_of(&self) -> Option<Steady> {
+        let mut times = Vec::from_iter(self.drained().filter_map(|feed| feed.whole_as_of));
+        times.sort_unstable();
+        times
+            .into_iter()
+            .nth_back(copies(self.feeds.len()) - 1)
+            .filter(|_| self.unshown.0.is_empty())
+    }
+
     /// The replicas whose every tip has been offered.
     fn drained(&self) -> impl Iterator<Item = &Feed> {
         let is_offered = self.caught_up && self.unnoted.is_empty();

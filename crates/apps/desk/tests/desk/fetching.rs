@@ -2,7 +2,7 @@
 
 use lanternwire_machine::Duration;
 
-use lanternwire_message::{Conversation, SealedTip};
+use lanternwire_message::{Conversation, SealedTip, period_rounds};
 
 use super::*;
 
@@ -133,7 +133,7 @@ fn the_digest_tells_of_lost_tips_that_wait_for_a_rotation() {
     let mut office = office();
     for losses in 1..=4 {
         lose_every_disk(&mut office);
-        let digest = office.with(|desk, ada, _| desk.digest(ada)).unwrap();
+        let digest = office.with(|desk, ada, io| desk.digest(ada, io.now.steady)).unwrap();
         assert_eq!(digest.contains("Lost tips wait for a rotation"), losses == 4, "{digest}");
     }
 }
@@ -148,4 +148,41 @@ fn a_desk_says_when_the_mailbox_has_lost_tips_too_often_to_ask_for_them_until_it
     office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(8);
     assert!(!office.with(|desk, _, _| desk.awaits_lost_tips()));
+}
+
+fn unread_in_the_digest(office: &mut Office) -> String {
+    let digest = office.with(|desk, ada, io| desk.digest(ada, io.now.steady)).unwrap();
+    let line = digest.lines().find_map(|line| line.strip_prefix("Unread threads"));
+    line.unwrap().trim().into()
+}
+
+#[test]
+fn the_digest_gives_no_count_as_whole_while_tips_may_be_missing() {
+    let hindrances: [fn(&mut Office); 4] = [
+        Office::restart,
+        |office| {
+            office.rig.world.partition([office.desk.0]);
+            office.rig.run(4 * period_rounds(&office.rig.params));
+        },
+        // As a machine that has slept, and has yet to hear of it.
+        |office| {
+            let sleep = 4 * period_rounds(&office.rig.params);
+            office.rig.world.pause(office.desk, office.rig.params.rounds(sleep));
+            office.rig.world.partition([office.desk.0]);
+            office.rig.run(sleep);
+        },
+        |office| {
+            let copy = office.disk();
+            office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
+            office.rig.run(6);
+            office.swap(copy);
+        },
+    ];
+    for (case, hinder) in hindrances.into_iter().enumerate() {
+        let mut office = office();
+        office.tip("tip");
+        assert_eq!(unread_in_the_digest(&mut office), "1");
+        hinder(&mut office);
+        assert_eq!(unread_in_the_digest(&mut office), "1 or more", "case {case}");
+    }
 }
