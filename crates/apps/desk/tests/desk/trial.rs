@@ -284,6 +284,7 @@ fn a_phones_look_ends_after_the_replicas_and_the_desk_are_put_back_together() {
         }
         office.rig.run(2 * lanternwire_message::period_rounds(&office.rig.params));
         assert_eq!(office.rig.replies(0, &mut source), ["reply"]);
+        office.rig.run(2);
 
         office.rig.world.kill(office.desk);
         replicas.iter().for_each(|one| office.rig.world.kill(*one));
