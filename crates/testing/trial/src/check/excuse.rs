@@ -120,6 +120,22 @@ impl Run<'_> {
             || self.outages.get(&node).is_some_and(|all| all.iter().any(overlaps))
     }
 
+    /// Whether a replica had lost its disk, and could not copy a peer from then until a span.
+    pub(super) fn awaits_peer(&self, replica: Node, peer: Node, span: &Range<u64>) -> bool {
+        use FaultKind::{OldDisk, WipeDisk};
+        let starting = STARTING_ROUNDS * self.cast.plan.params.round_ms;
+        let mut absences = self.absences(peer);
+        absences.retain(|absence| overlap(absence, span));
+        self.faults().any(|(node, kind, lost)| {
+            let copying = lost.end..lost.end.saturating_add(starting);
+            node == replica
+                && node.role == Role::Mailbox
+                && matches!(kind, WipeDisk | OldDisk)
+                && lost.start < span.end
+                && absences.iter().any(|absence| overlap(absence, &copying))
+        })
+    }
+
     /// Whether a node was honest, and had no outage in these rounds.
     pub fn is_sound(&self, node: Node, rounds: Range<Round>) -> bool {
         !self.is_fair_game(node, &self.span(rounds))

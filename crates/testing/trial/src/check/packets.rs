@@ -190,8 +190,10 @@ impl Run<'_> {
         let is_unmasked = |((batch, ends), named): &(&(BatchKey, Vec<NodeId>), &Named)| {
             let before = self.life_until(batch, named.first);
             let nodes = ends.iter().filter_map(|id| self.cast.node(*id));
-            let out = nodes.filter(|node| self.is_fair_game(*node, &before));
-            Vec::from_iter(out.map(|node| node.role)) == [Role::Mailbox]
+            let (out, rest): (Vec<_>, Vec<_>) =
+                nodes.partition(|it| self.is_fair_game(*it, &before));
+            matches!(out[..], [only] if only.role == Role::Mailbox
+                && !rest.iter().any(|replica| self.awaits_peer(*replica, only, &before)))
         };
         let unmasked = self.record.verdicts.iter().filter(is_unmasked);
         let tries = unmasked.clone().map(|(_, named)| named.tries).sum();
