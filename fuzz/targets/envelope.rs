@@ -24,6 +24,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         reading_key: KEY.public(),
         lapses: Round(0),
         work_bits: 0,
+        annex: None,
         desks: Vec::new(),
         hand_over: String::new(),
     };

@@ -437,6 +437,16 @@ class MailboxKey:
 
 
 @dataclass(frozen=True)
+class Annex:
+    sole_from: U64
+    withdrawn: list[Annotated[bytes, 8]]
+
+
+# A card from before 0.7.0 has none. No era has this number.
+NO_ANNEX = Annex(-1, [])
+
+
+@dataclass(frozen=True)
 class NewsroomCard:
     network: Bytes32
     mailbox: U16
@@ -444,6 +454,7 @@ class NewsroomCard:
     reading_key: Annotated[bytes, 1216]
     lapses: U64
     terms: U8
+    annex: Annex = field(default=NO_ANNEX, kw_only=True, metadata={"marked": True})
     desks: list[Bytes32]
     hand_over: str = field(default="", metadata={"present": lambda card: card.terms >= 128})
 
@@ -454,7 +465,9 @@ class NewsroomCard:
     def withdraws(self, reply: bytes) -> bool:
         """Whether a displaced desk has erased the reply of this id."""
         start, mark = digest("withdrawn")[:16], digest("withdrawn", reply)[:8]
-        return any(one[:16] == start and mark in (one[16:24], one[24:]) for one in self.desks)
+        # A stored card of 0.6.0 has the marks among its desks.
+        stored = (one[at : at + 8] for one in self.desks if one[:16] == start for at in (16, 24))
+        return mark in self.annex.withdrawn or mark in stored
 
     @property
     def work_bits(self) -> int:

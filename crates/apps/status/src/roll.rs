@@ -119,6 +119,7 @@ mod tests {
                 reading_key,
                 lapses,
                 work_bits: 0,
+                annex: None,
                 desks,
                 hand_over: String::new(),
             };

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
-use lanternwire_message::{MessageId, Salt, Table, period_rounds};
+use lanternwire_message::{MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, Whole};
 use lanternwire_post::note::NoteName;
@@ -259,14 +259,8 @@ impl Editions {
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
         let (version, least) = (letters.version, least_len(&params));
         let task = io.spawn(Worker::Pool, least, move |_| {
-            let table = Table::build_marked(
-                Salt::mark(desk),
-                &params,
-                round,
-                &letters.slips(CAPACITY),
-                least,
-                &mut rng,
-            );
+            let table =
+                Table::build_after(desk, &params, round, &letters.slips(CAPACITY), least, &mut rng);
             let padded = table.rows.len() / ROWS_TO_LETTERS;
             let sealed = sealed::seal(&key, PURPOSE, &letters, padded, &mut rng);
             let (salt, rows, letters) = (table.salt, Blob::of(&table.rows), Blob::of(&sealed));

@@ -18,7 +18,7 @@ use lanternwire_message::{Annex, Era, TAKE_OVER, Withdrawn, take_overs};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
 use lanternwire_post::papers::{Papers, Spares};
 use lanternwire_post::talk::{Talk, copies};
-use lanternwire_protocol::{NewsroomCard, NodeId, Params, Round, Signed};
+use lanternwire_protocol::{NewsroomCard, Params, Round, Signed};
 
 use crate::Config;
 use crate::feed::{self, Feed};
@@ -228,7 +228,8 @@ impl Publisher {
         // They last as long as their replies can, since this desk may be locked before its next table.
         let last = self.papers.card.as_ref().map(|card| &card.body);
         let kept = last.filter(|last| Annex::of(last).is_some_and(|it| era < it.sole_from));
-        let desks = desks(self.annex(serial, era), &kept.map(Withdrawn::of).unwrap_or_default());
+        let annex =
+            Some(self.annex(serial, era).with(&kept.map(Withdrawn::of).unwrap_or_default()));
         let hand_over = config.hand_over.clone();
         let card = NewsroomCard {
             network,
@@ -237,7 +238,8 @@ impl Publisher {
             reading_key,
             lapses,
             work_bits,
-            desks,
+            annex,
+            desks: Vec::new(),
             hand_over,
         };
         Signed::new(card, &config.keys.root())
@@ -257,8 +259,8 @@ impl Publisher {
             && let Some(Signed { body, .. }) = &self.papers.card
             && let Some(annex) = Annex::of(body)
         {
-            let (serial, desks) = (body.serial.saturating_add(1), desks(annex, withdrawn));
-            let card = NewsroomCard { serial, desks, ..body.clone() };
+            let (serial, annex) = (body.serial.saturating_add(1), Some(annex.with(withdrawn)));
+            let card = NewsroomCard { serial, annex, desks: Vec::new(), ..body.clone() };
             let card = Some(Signed::new(card, &config.keys.root()));
             self.publish(Papers { card, spares: None }, config, feeds);
         }
@@ -349,10 +351,6 @@ fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Ro
     let era = Era(1).start(&config.network.genesis().params).0;
     let recent = register.recalls(card.serial).filter(|(_, round)| now < *round + era);
     BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
-}
-
-fn desks(annex: Annex, withdrawn: &Withdrawn) -> Vec<NodeId> {
-    [vec![annex.entry()], withdrawn.entries()].concat()
 }
 
 /// Whether a card is as the desk's owner wants it.

@@ -1,12 +1,12 @@
-//! What a card says besides the fields that every release reads.
-//!
-//! It travels as an entry in the card's list of desks, so earlier releases pass it on unchanged. It
-//! starts with 24 bytes of a digest, so it is no key that anyone could sign with.
+//! What a card says of its newsroom's former desks.
+
+use std::borrow::Cow;
 
 use lanternwire_crypto::Digest;
-use lanternwire_protocol::{NewsroomCard, NodeId};
+use lanternwire_protocol::{CardAnnex, NewsroomCard};
 
-use crate::Era;
+use crate::payload::short;
+use crate::{Era, Withdrawn};
 
 /// Only a desk that takes [late tips](crate::Tip::waited) signs one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,15 +21,51 @@ impl Annex {
     }
 
     pub fn of(card: &NewsroomCard) -> Option<Self> {
-        card.desks.iter().find_map(|entry| {
-            let annex = Self { sole_from: Era(u64::from_le_bytes(*entry.0.last_chunk()?)) };
-            (annex.entry() == *entry).then_some(annex)
-        })
+        stated(card).map(|annex| Self { sole_from: Era(annex.sole_from) })
     }
 
-    pub fn entry(self) -> NodeId {
-        let mut bytes = Digest::of("lanternwire/1/card-annex", &[]).0;
-        bytes[24..].copy_from_slice(&self.sole_from.0.to_le_bytes());
-        NodeId(bytes)
+    /// As a card holds it.
+    pub fn with(self, withdrawn: &Withdrawn) -> CardAnnex {
+        CardAnnex { sole_from: self.sole_from.0, withdrawn: withdrawn.marks() }
+    }
+}
+
+pub(crate) fn stated(card: &NewsroomCard) -> Option<Cow<'_, CardAnnex>> {
+    card.annex.as_ref().map(Cow::Borrowed).or_else(|| among_desks(card).map(Cow::Owned))
+}
+
+/// A stored card of 0.6.0 has these as entries of its `desks`, each after the start of a digest.
+fn among_desks(card: &NewsroomCard) -> Option<CardAnnex> {
+    let (era, marks) = (Digest::of("lanternwire/1/card-annex", &[]), short(Withdrawn::LABEL, &[]));
+    let after = |start: &[u8]| {
+        Vec::from_iter(card.desks.iter().filter_map(|entry| entry.0.strip_prefix(start))).concat()
+    };
+    let sole_from = u64::from_le_bytes(*after(&era.0[..24]).first_chunk()?);
+    Some(CardAnnex { sole_from, withdrawn: after(&marks).as_chunks().0.to_vec() })
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternwire_protocol::{Bundle, NodeId, codec};
+
+    use super::*;
+    use crate::MessageId;
+
+    #[test]
+    fn a_stored_card_of_the_sixth_release_says_the_same_as_its_successor() {
+        let stored = include_bytes!("../../../../vectors/card-6");
+        let signed = codec::decode::<Bundle>(stored).unwrap().cards.remove(0);
+        let mut card = signed.check().unwrap().clone();
+        let (reply, mut withdrawn) = (MessageId([7; 16]), Withdrawn::default());
+        withdrawn.add(reply);
+        let entry = [short(Withdrawn::LABEL, &[]).to_vec(), withdrawn.marks().concat().repeat(2)];
+        card.desks.push(NodeId(entry.concat().try_into().unwrap()));
+        let annex = Some(Annex::default().with(&withdrawn));
+        let successor = NewsroomCard { annex, desks: Vec::new(), ..card.clone() };
+        for card in [card, successor] {
+            let card: NewsroomCard = codec::decode(&codec::encode(&card)).unwrap();
+            assert_eq!(Annex::of(&card), Some(Annex::default()));
+            assert_eq!(Withdrawn::of(&card), withdrawn);
+        }
     }
 }

@@ -28,7 +28,11 @@ pub struct Table {
 pub struct Salt {
     /// When the table was built.
     pub round: Round,
-    pub random: u64,
+    pub random: [u8; 5],
+    /// The last byte of its desk's count of take-overs.
+    pub take_overs: u8,
+    /// [`Salt::VERSION`]. Tables from before 0.6.0 have random bytes in this field and the last.
+    pub version: u16,
 }
 
 /// What a table has under a tag: a sealed slip and then random rows, or only random ones.
@@ -66,12 +70,12 @@ impl Table {
         least: usize,
         rng: &mut Rng,
     ) -> Self {
-        Self::build_marked(0, params, round, phones, least, rng)
+        Self::build_after(0, params, round, phones, least, rng)
     }
 
-    /// The same, with a [`Salt::mark`], or 0 for none.
-    pub fn build_marked(
-        mark: u64,
+    /// The same, for a desk that came after so many take-overs.
+    pub fn build_after(
+        take_overs: u32,
         params: &Params,
         round: Round,
         phones: &[(ReplyKey, Vec<(Filed, Slip)>)],
@@ -84,8 +88,8 @@ impl Table {
             .find(|len| *len >= least && Self::capacity(*len) >= needed)
             .expect("the slips fit the largest table");
         let attempt = |_| {
-            let drawn = if mark == 0 { u64::MAX } else { (1 << 40) - 1 };
-            let salt = Salt { round, random: rng.random::<u64>() & drawn | mark };
+            let (random, take_overs) = (rng.random(), take_overs as u8);
+            let salt = Salt { round, random, take_overs, version: Salt::VERSION };
             let (mut places, mut values) = (Vec::new(), Vec::new());
             for (key, slips) in phones {
                 for (tag, sealed) in slips.iter().flat_map(|slip| key.seal(params, salt, slip)) {
@@ -109,23 +113,20 @@ impl Table {
 }
 
 impl Salt {
-    /// Set in `random` by a desk that files [`Slip::LEFT_OUT`].
-    pub const TELLS_LEFT_OUT: u64 = 0xffff << 48;
-
-    /// The mark of such a desk, with the last byte of its count of take-overs.
-    pub fn mark(take_overs: u32) -> u64 {
-        Self::TELLS_LEFT_OUT | u64::from(take_overs as u8) << 40
-    }
+    /// That of a desk which states its take-overs, and files [`Slip::LEFT_OUT`].
+    pub const VERSION: u16 = u16::MAX;
 
     /// Whether its desk has taken over since the one with that count. A miss then shows nothing.
     pub fn is_after(self, take_overs: u32) -> bool {
-        (1..=8).any(|more| self.random >> 40 == Self::mark(take_overs + more) >> 40)
+        self.version == Self::VERSION
+            && (1..=8).contains(&self.take_overs.wrapping_sub(take_overs as u8))
     }
 
     /// One in each third of a table of `len` bytes.
     fn places(self, tag: Tag, row: u8, len: usize) -> Places {
-        let (round, random) = (self.round.0.to_le_bytes(), self.random.to_le_bytes());
-        let parts: [&[u8]; 4] = [&round, &random, &tag.on(Side::Present).0, &[row]];
+        let (round, version) = (self.round.0.to_le_bytes(), self.version.to_le_bytes());
+        let parts: [&[u8]; 6] =
+            [&round, &self.random, &[self.take_overs], &version, &tag.on(Side::Present).0, &[row]];
         let (digest, third) = (Digest::of("lanternwire/1/row", &parts), (len / ROW_LEN / 3) as u64);
         let word = |at: usize| u64::from_le_bytes(digest.0.as_chunks().0[at]);
         std::array::from_fn(|at| (at as u64 * third + word(at) % third) as u32)

@@ -1,17 +1,14 @@
 //! The replies that a displaced desk has erased. Its heir may have posted copies, in a table that
 //! nobody else can change, so the card tells phones to leave them out.
 //!
-//! They travel as the [annex](crate::Annex) does. Only a reply's two ends know its id, so a mark
-//! means nothing to anyone else.
+//! Only a reply's two ends know its id, so a mark means nothing to anyone else.
 
 use std::collections::BTreeSet;
 
-use lanternwire_protocol::{NewsroomCard, NodeId};
+use lanternwire_protocol::NewsroomCard;
 
-use crate::MessageId;
 use crate::payload::short;
-
-const LABEL: &str = "lanternwire/1/withdrawn";
+use crate::{MessageId, annex};
 
 type Mark = [u8; 8];
 
@@ -19,13 +16,11 @@ type Mark = [u8; 8];
 pub struct Withdrawn(BTreeSet<Mark>);
 
 impl Withdrawn {
-    /// Two in each entry that the annex leaves.
-    pub const MOST: usize = 2 * (NewsroomCard::MAX_DESKS - 1);
+    pub const MOST: usize = NewsroomCard::MAX_WITHDRAWN;
+    pub(crate) const LABEL: &str = "lanternwire/1/withdrawn";
 
     pub fn of(card: &NewsroomCard) -> Self {
-        let start = short(LABEL, &[]);
-        let pairs = card.desks.iter().filter_map(|entry| entry.0.strip_prefix(&start));
-        Self(pairs.flat_map(|pair| pair.as_chunks().0).copied().collect())
+        Self(annex::stated(card).iter().flat_map(|annex| &annex.withdrawn).copied().collect())
     }
 
     pub fn has(&self, reply: MessageId) -> bool {
@@ -37,15 +32,11 @@ impl Withdrawn {
         self.0.len() < Self::MOST && self.0.insert(mark(reply))
     }
 
-    pub fn entries(&self) -> Vec<NodeId> {
-        let entry = |pair: &[&Mark]| {
-            let bytes = [&short(LABEL, &[])[..], pair[0], pair[pair.len() - 1]].concat();
-            NodeId(bytes.try_into().expect("16, 8 and 8"))
-        };
-        Vec::from_iter(&self.0).chunks(2).map(entry).collect()
+    pub(crate) fn marks(&self) -> Vec<Mark> {
+        self.0.iter().copied().collect()
     }
 }
 
 fn mark(reply: MessageId) -> Mark {
-    *short(LABEL, &[&reply.0]).first_chunk().expect("8 of 16")
+    *short(Withdrawn::LABEL, &[&reply.0]).first_chunk().expect("8 of 16")
 }

@@ -31,6 +31,7 @@ fn pair() -> Pair {
         reading_key,
         lapses: NOW + 1,
         work_bits: 12,
+        annex: None,
         desks: vec![],
         hand_over: String::new(),
     };
@@ -203,7 +204,7 @@ fn an_answer_that_is_altered_or_replayed_for_another_tag_does_not_open() {
     let table = pair.table(&key, &[letter(MessageId([1; 16]))]);
     let [tag, other] = [Date::day, Date::period].map(|of| key.tag(NEWEST, of(&pair.params, NOW)));
     let [true_one, mut altered, mut salted] = [(); 3].map(|()| table.look_up(tag));
-    (altered.rows[0], salted.salt.random) = (!altered.rows[0], !salted.salt.random);
+    (altered.rows[0], salted.salt.random[0]) = (!altered.rows[0], !salted.salt.random[0]);
     assert!(key.open(tag, &true_one).is_some() && key.open(other, &true_one).is_none());
     assert!(key.open(tag, &altered).is_none() && key.open(tag, &salted).is_none());
 }

@@ -65,8 +65,8 @@ pub fn read_last<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Opt
     (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest)).transpose()
 }
 
-/// A value that begins with a string, after a field that earlier releases lack. That field is left out if
-/// it is `None`, and otherwise follows a length that no string has.
+/// A value that begins with a string or a list, after a field that earlier releases lack. That field is left out if
+/// it is `None`, and otherwise follows a length that none of those has.
 pub struct Prefixed<P, T>(pub Option<P>, pub T);
 
 const PREFIX_MARK: [u8; 4] = u32::MAX.to_le_bytes();

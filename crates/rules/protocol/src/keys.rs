@@ -38,10 +38,22 @@ pub struct NewsroomCard {
     pub lapses: Round,
     /// A first contact costs its sender about 2 to this power hashes.
     pub work_bits: u8,
-    /// The desks that may read the mailbox.
+    /// Cards of releases before 0.7.0 have none.
+    pub annex: Option<CardAnnex>,
+    /// Keys besides the root that may read the mailbox.
     pub desks: Vec<NodeId>,
     /// How a source can send larger files, in the newsroom's words. It may be empty.
     pub hand_over: String,
+}
+
+/// What a card says of its newsroom's former desks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CardAnnex {
+    /// From this era on, no replica holds a former desk's table.
+    pub sole_from: u64,
+    /// A mark for each reply that a displaced desk has erased.
+    #[borsh(deserialize_with = "codec::at_most::<{ NewsroomCard::MAX_WITHDRAWN }, _, _>")]
+    pub withdrawn: Vec<[u8; 8]>,
 }
 
 /// Keys and cards as they travel. A phone always fetches every newsroom's.
@@ -60,6 +72,7 @@ pub struct KeyRing {
 
 impl NewsroomCard {
     pub const MAX_DESKS: usize = 16;
+    pub const MAX_WITHDRAWN: usize = 30;
 
     /// In bytes. Every phone fetches every newsroom's.
     pub const MAX_HAND_OVER: usize = 500;
@@ -70,8 +83,8 @@ impl NewsroomCard {
 
 impl BorshSerialize for NewsroomCard {
     fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
-        let Self { network, mailbox, serial, reading_key, lapses, work_bits, desks, hand_over } =
-            self;
+        let Self { network, mailbox, serial, reading_key, lapses, work_bits, hand_over, .. } = self;
+        let desks = codec::Prefixed(self.annex.as_ref(), &self.desks);
         let words = Some(hand_over).filter(|words| !words.is_empty());
         let terms =
             (*work_bits).min(!Self::HAS_HAND_OVER) | words.map_or(0, |_| Self::HAS_HAND_OVER);
@@ -82,8 +95,9 @@ impl BorshSerialize for NewsroomCard {
 
 impl BorshDeserialize for NewsroomCard {
     fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
-        let (network, mailbox, serial, reading_key, lapses, terms, desks): (_, _, _, _, _, u8, _) =
+        let (network, mailbox, serial, reading_key, lapses, terms): (_, _, _, _, _, u8) =
             BorshDeserialize::deserialize_reader(from)?;
+        let codec::Prefixed(annex, desks) = BorshDeserialize::deserialize_reader(from)?;
         let (work_bits, mut hand_over) = (terms & !Self::HAS_HAND_OVER, String::new());
         if terms != work_bits {
             hand_over = String::deserialize_reader(from)?;
@@ -91,7 +105,17 @@ impl BorshDeserialize for NewsroomCard {
                 return Err(io::ErrorKind::InvalidData.into());
             }
         }
-        Ok(Self { network, mailbox, serial, reading_key, lapses, work_bits, desks, hand_over })
+        Ok(Self {
+            network,
+            mailbox,
+            serial,
+            reading_key,
+            lapses,
+            work_bits,
+            annex,
+            desks,
+            hand_over,
+        })
     }
 }
 

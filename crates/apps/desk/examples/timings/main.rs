@@ -177,6 +177,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<(usize, 
         reading_key,
         lapses: Round(0),
         work_bits: 0,
+        annex: None,
         desks: vec![],
         hand_over: String::new(),
     };

@@ -142,6 +142,7 @@ fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
             reading_key,
             lapses,
             work_bits: 12,
+            annex: None,
             desks,
             hand_over: String::new(),
         };

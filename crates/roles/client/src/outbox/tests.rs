@@ -35,6 +35,7 @@ impl Bench {
             reading_key,
             lapses,
             work_bits: 0,
+            annex: None,
             desks,
             hand_over: String::new(),
         };

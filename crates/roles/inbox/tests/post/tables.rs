@@ -83,17 +83,18 @@ fn a_replica_takes_no_table_that_is_anothers_or_of_the_future_or_older_than_its_
         let offered = offers(&mut rig);
         rig.run(period_rounds(&rig.params));
         let mut edition = offered.take().remove(0);
-        (edition.heading.name.serial, edition.salt.random) = (edition.heading.name.serial + 1, 7);
+        (edition.heading.name.serial, edition.salt.random) =
+            (edition.heading.name.serial + 1, [7; 5]);
         spoil(&mut edition);
         let signed = Signed::new(edition, &signer.unwrap_or(rig.root()));
         let (from, bytes) = (rig.desk_id(), Talk::Table(signed.into()).encode(&rig.params, 0));
         rig.world.with(rig.replicas[0], |it, io| it.handle(Input::Peer { from, bytes }, io));
         rig.run(2);
-        assert_eq!(salt(&mut rig, Side::Present) == Some(7), is_taken, "case {case}");
+        assert_eq!(salt(&mut rig, Side::Present) == Some([7; 5]), is_taken, "case {case}");
     }
 }
 
-fn salt(rig: &mut Rig, side: Side) -> Option<u64> {
+fn salt(rig: &mut Rig, side: Side) -> Option<[u8; 5]> {
     match rig.ask(0, &[Payload::Read(Tag([0; 16]).on(side))]).unwrap().remove(0) {
         Answer::Found(lookup) => Some(lookup.salt.random),
         _ => None,

@@ -118,14 +118,14 @@ fn the_heir_keeps_its_key_and_its_tips_and_its_next_card_withdraws_the_same() {
     let before = card(&rig);
     erase_the_first(&mut rig, &desk);
     let after = card(&rig);
-    let (serial, desks) = (before.serial + 1, after.desks.clone());
-    assert_eq!(after, NewsroomCard { serial, desks, ..before });
+    let (serial, annex) = (before.serial + 1, after.annex.clone());
+    assert_eq!(after, NewsroomCard { serial, annex, ..before });
     rig.tip(0, "for the heir");
     unlock_the_heir(&mut rig, &desk, heir);
     assert!(desk.shown().contains(&"for the heir".into()) && card(&rig) == after);
     rig.world.with(desk.node, |reader, _| reader.inbox.rotate());
     rig.run(12);
-    assert!(card(&rig).reading_key != after.reading_key && card(&rig).desks == after.desks);
+    assert!(card(&rig).reading_key != after.reading_key && card(&rig).annex == after.annex);
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl Reader {
     pub fn may_be_left_out(&self) -> bool {
         let heard = self.chains.get(&Side::Present).and_then(|chain| chain.heard);
         heard.is_some_and(|Heard { salt, .. }| {
-            salt != Salt::default() && !salt.random & Salt::TELLS_LEFT_OUT != 0
+            salt != Salt::default() && salt.version != Salt::VERSION
         })
     }
 

@@ -133,10 +133,10 @@ fn a_table_that_was_dated_ahead_makes_no_later_one_look_stale() {
 
 #[test]
 fn a_miss_may_mean_being_left_out_only_in_a_table_that_would_not_say_so() {
-    let doubts = [0, Salt::TELLS_LEFT_OUT].map(|mark| {
+    let doubts = [7, Salt::VERSION].map(|version| {
         let mut bench = Bench::new(1);
-        bench.tables =
-            vec![Table::build_marked(mark, &bench.params, bench.now, &[], 0, &mut bench.rng)];
+        bench.tables = vec![Table::build(&bench.params, bench.now, &[], 0, &mut bench.rng)];
+        bench.tables[0].salt.version = version;
         bench.reader.look(Side::Present, bench.now);
         let read = bench.reads()[0];
         bench.answer(&read, 0, false);
