@@ -115,6 +115,18 @@ fn a_sound_relay_that_disputes_and_restarts_does_not_rest_alone() {
 }
 
 #[test]
+#[should_panic(expected = "lost without a verdict")]
+fn packets_have_verdicts_though_five_disks_are_lost_as_their_answers_reach_the_entry() {
+    Simulation::of(include_str!("../seeds/open/102001852.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "rested as a pair")]
+fn no_honest_pair_rests_while_a_silent_seat_keeps_a_restarted_one_out() {
+    Simulation::of(include_str!("../seeds/open/16000392.toml")).finish().assert_passed();
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let report = || serde_json::to_string(&Simulation::new(draw(3)).unwrap().finish()).unwrap();
     assert_eq!(report(), report());
