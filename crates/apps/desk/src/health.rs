@@ -32,6 +32,11 @@ pub enum Line {
 }
 
 impl Line {
+    /// Whether no mail can pass between the desk and its mailbox.
+    pub(crate) fn is_cut(self) -> bool {
+        matches!(self, Self::MailboxUnreachable | Self::MailboxStalled)
+    }
+
     pub fn headline(self) -> &'static str {
         match self {
             Self::DiskFailing => "The disk is full or failing",
@@ -58,7 +63,7 @@ impl Desk {
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
             }
-            _ if inbox.stalled => Line::MailboxStalled,
+            _ if self.has_tried() && inbox.stalled => Line::MailboxStalled,
             _ if inbox.recall_waits => Line::TipsLost,
             _ if inbox.caught_up
                 && (inbox.tips_waiting > 0 || inbox.bytes_waiting > BACKLOG_BYTES) =>
@@ -70,8 +75,26 @@ impl Desk {
             CanaryReport::Arrived { .. } => Line::Open,
             _ => Line::Untested,
         };
-        let cut = matches!(line, Line::MailboxUnreachable | Line::MailboxStalled);
+        let cut = line.is_cut();
         (line, if cut && canary != CanaryReport::Off { CanaryReport::Grounded } else { canary })
+    }
+
+    /// What a listing lacks even when the desk has fetched all that it can, and what to do about it.
+    pub fn missing_tips(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.is_succeeded(), "that lacks later tips, since the newsroom has a new root key"),
+            (
+                self.inbox.summary().displaced,
+                "that may lack later tips, since this desk lacks the key that sources write to; \
+                 see `desk status`",
+            ),
+            (
+                self.awaits_lost_tips(),
+                "that may lack tips which the mailbox has lost; see `desk status`",
+            ),
+            (self.leaves_tips(), "that lacks some tips; make room, and try again"),
+        ];
+        reasons.into_iter().find_map(|(holds, why)| holds.then_some(why))
     }
 
     /// Whether the mailbox may have lost tips that phones have yet to be asked for.
@@ -98,7 +121,7 @@ impl Desk {
 
     /// Whether it has letters or erasures for a mailbox that can take them.
     pub fn is_posting(&self) -> bool {
-        let is_cut = matches!(self.line().0, Line::MailboxUnreachable | Line::MailboxStalled);
+        let is_cut = self.line().0.is_cut();
         (self.inbox.has_unposted() || self.owes_an_erasure()) && !is_cut && !self.is_succeeded()
     }
 
@@ -174,7 +197,7 @@ impl Desk {
                  written here stay queued. If you know that desk, \
                  use it. If this one came from a copy of the folder, or from a backup that was cut \
                  off, restore a later backup. If that desk is lost with its backups, run \
-                 `lanternwire desk take-over`. If there has been no other desk, the root key is \
+                 `lanternwire desk take-over`, and phones will send their unread tips again. If there has been no other desk, the root key is \
                  stolen: take over, and ask the coalition to admit the newsroom under a new one."
                     .to_owned(),
             );
@@ -209,7 +232,13 @@ impl Desk {
                 Day::of(ms).in_words()
             ));
         }
-        if *line == Line::MailboxStalled {
+        if self.has_tried() && self.inbox.summary().awaits_refill {
+            warnings.push(
+                "A mailbox replica has lost mail, so tips may be held up or missing until it has \
+                 copied both of the others. Start any that is down, or have it replaced."
+                    .into(),
+            );
+        } else if *line == Line::MailboxStalled {
             warnings.push(
                 "The mailbox answers but can't store, so tips wait. Its disks may be full.".into(),
             );

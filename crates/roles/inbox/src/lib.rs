@@ -161,8 +161,10 @@ pub struct Status {
     pub replicas: usize,
     /// The replicas that answered in the last few rounds.
     pub replicas_up: usize,
+    /// Two answer, but one of any two has lost mail and has yet to copy its peers.
+    pub awaits_refill: bool,
     pub caught_up: bool,
-    /// Fewer than two replicas are storing what the desk sends, so it takes no new tips.
+    /// Fewer than two replicas are storing what the desk sends, or may, so it takes no new tips.
     pub stalled: bool,
     /// Tips that it knows of and has not yet shown.
     pub tips_waiting: usize,
@@ -346,6 +348,16 @@ impl Inbox {
     /// [`Inbox::ask`].
     pub fn has_fetched_all(&self) -> bool {
         self.answered >= copies(self.feeds.len()) && self.unshown.0.is_empty()
+    }
+
+    /// When two replicas last listed their pools, if every tip in those has been handed over.
+    pub fn fetched_as_of(&self) -> Option<Steady> {
+        let mut times = Vec::from_iter(self.drained().filter_map(|feed| feed.whole_as_of));
+        times.sort_unstable();
+        times
+            .into_iter()
+            .nth_back(copies(self.feeds.len()) - 1)
+            .filter(|_| self.unshown.0.is_empty())
     }
 
     /// The replicas whose every tip has been offered.
