@@ -9,8 +9,8 @@ use lanternwire_machine::Duration;
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{Evidence, Round, Schedule, codec};
 use lanternwire_sim::Simulation;
-use lanternwire_trial::{Record, Report};
-use lanternwire_world::Fate;
+use lanternwire_trial::{Record, Report, Role};
+use lanternwire_world::{Fate, Node};
 
 /// An epoch that outlasts the load, and trouble from round 10.
 fn simulation(relays: u32, trouble: &str) -> Simulation {
@@ -102,9 +102,7 @@ fn every_relay_is_warned_of_the_cascades_that_a_kill_has_stopped_before_rides_le
         simulation.run_to(Duration::from_secs_f64(at_s));
         let warnings = Rc::new(RefCell::new(BTreeSet::new()));
         let (seen, relays) = (warnings.clone(), simulation.cast().plan.nodes_of(Role::Relay));
-        let relays = BTreeSet::from_iter(
-            relays.map(|one| lanternwire_world::Node::from(simulation.node(one))),
-        );
+        let relays = BTreeSet::from_iter(relays.map(|one| Node::from(simulation.node(one))));
         simulation.watch(move |passing| {
             if let Ok(Message::Bulletin(one)) = codec::decode(passing.bytes)
                 && relays.contains(&passing.to)
