@@ -77,4 +77,5 @@ Tests of five doors have five seats, so that their shares stay. Those that count
 | Client: a new term's home | Ten seats. No call stays open, and the home may change once more than there are terms, for the term that was running |
 | Client: every seat replaced | The sleeper wakes when three of four are. The rest is the expected failure above |
 | Client: a trace beside silent witnesses; a hidden batch | The witnesses' requests and the relays' verdicts are lost on the way, so that gateways still work |
+| Source: a lock and a wipe | Looks for the end of the kept connection's session, since no call stays open |
 | Client: a source, a complainer and an idle phone | Requests are told apart by kind, and no call is excused any more |

@@ -50,6 +50,9 @@ pub struct Phone {
     pub forger: Option<Forger>,
 }
 
+/// A status, and the bulletins that are shown with it.
+type Told = (Status, Vec<Signed<Bulletin>>);
+
 type Forger = Box<dyn FnMut(&mut Response, &[Event])>;
 
 /// Short rounds, and no loops but the phones', so that any packet harmed is a phone's.
@@ -147,9 +150,7 @@ impl Rig {
     }
 
     /// Gives what a seat's witness answers to a nonce, if it has a mind to.
-    pub fn time_teller(
-        &self,
-    ) -> impl Fn(NodeId, [u8; 16], (Status, Vec<Signed<Bulletin>>)) -> Response + use<> {
+    pub fn time_teller(&self) -> impl Fn(NodeId, [u8; 16], Told) -> Response + use<> {
         let keys = Vec::from_iter(self.coalition.authorities.iter().map(|one| one.witness.clone()));
         let network = self.coalition.network.id();
         move |witness, nonce, (status, bulletins)| {

@@ -6,6 +6,7 @@ mod credit;
 mod link;
 mod tickets;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, Steady, Timers};
@@ -149,9 +150,9 @@ impl Entries {
 
     /// A cascade's round, if a directory that it holds has that.
     fn link(&mut self, first: BatchId, cx: &mut Cx) -> Option<&mut Link> {
-        if !self.links.contains_key(&first) {
+        if let Entry::Vacant(place) = self.links.entry(first) {
             let [entry, second, ..] = cx.follower.roster_of(&first)?.cascade(&first).ok()?;
-            self.links.insert(first, Link::new(first, (entry.id, second.id), cx.io.rng));
+            place.insert(Link::new(first, (entry.id, second.id), cx.io.rng));
         }
         let link = self.links.get_mut(&first)?;
         link.ask_for_credit(cx);

@@ -16,7 +16,7 @@ mod wakings;
 
 use lanternwire_directory::Authority;
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_machine::Disk;
+use lanternwire_machine::{Action, Disk, Session};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_message::Reply;
 use lanternwire_protocol::wire::{Request, Response};
@@ -220,14 +220,14 @@ impl Rig {
 }
 
 #[test]
-fn a_lock_leaves_the_kept_call_as_it_is_and_a_wipe_hangs_it_up() {
+fn a_lock_leaves_the_kept_connection_as_it_is_and_a_wipe_closes_it() {
     let mut rig = Rig::new(Params { slot_rounds: 12, ..params() });
     let answered = rig.phone().answered;
     rig.until(30, "an answer comes", |rig| rig.phone().answered > answered);
-    rig.lock();
-    assert_eq!(rig.world.open_calls(rig.phone), 1);
-    rig.with(Handset::wipe).unwrap();
-    assert_eq!(rig.world.open_calls(rig.phone), 0);
+    let closes =
+        |io: &Io| io.actions.iter().any(|one| matches!(one, Action::EndSession(Session(0))));
+    assert!(!rig.with(|phone, io| phone.lock(io).map(|_| closes(io))).unwrap());
+    assert!(rig.with(|phone, io| phone.wipe(io).map(|_| closes(io))).unwrap());
 }
 
 #[test]
@@ -241,7 +241,10 @@ fn a_trace_is_refused_with_no_connection_and_ends_at_a_lock() {
     let answer = rig.with(|phone, _| phone.trace(ThreadId(0))).unwrap();
     rig.lock();
     rig.world.watch(|passing| {
-        assert!(!matches!(codec::decode(passing.bytes), Ok(Request::Trail(_))));
+        assert!(!matches!(
+            codec::decode(passing.bytes),
+            Ok(Request::Trail(_) | Request::Ask { .. })
+        ));
         Fate::Pass
     });
     rig.run(10);

@@ -548,7 +548,7 @@ fn news_from_before_an_unlock_does_not_confirm_a_sealing_that_was_made_after_it(
 }
 
 #[test]
-fn a_tip_whose_answer_no_door_gives_is_still_said_to_wait_for_its_mailbox() {
+fn a_tip_whose_answer_no_gateway_gives_is_still_said_to_wait_for_its_mailbox() {
     let mut rig = Rig::new(params());
     rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
     rig.lose_answers();
