@@ -134,9 +134,12 @@ def test_pictures_arrive_with_or_without_a_text_and_the_vault_holds_two_of_the_l
 
 def test_the_library_has_no_web_server():
     tree = "cargo tree --locked --package lanternwire-source --features bindings --edges normal"
-    crates = subprocess.check_output([*tree.split(), "--prefix", "none"], cwd=ROOT, text=True)
+    command = [*tree.split(), "--prefix", "none", "--format", "{p} {f}"]
+    crates = subprocess.check_output(command, cwd=ROOT, text=True)
+    hyper = [line for line in crates.splitlines() if line.startswith("hyper ")]
+    assert hyper and not any("server" in line for line in hyper)
     names = {line.split()[0] for line in crates.splitlines()}
-    assert "mio" in names and not names & {"axum", "hyper", "tokio", "lanternwire-web"}
+    assert "mio" in names and not names & {"axum", "rustls-acme", "lanternwire-web"}
 
 
 def test_an_app_gives_a_proxy_and_the_phone_stops_when_that_does(demo, tmp_path):

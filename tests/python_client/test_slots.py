@@ -128,13 +128,28 @@ def test_a_seat_that_fails_a_phone_leaves_it_in_its_batch(demo, monkeypatch, sea
     assert one.batch.round == slots.round and not slots.strays
 
 
+def test_a_request_that_has_been_held_for_long_enough_is_made_again_at_its_seat(demo, monkeypatch):
+    round_ms = read_genesis(Path(demo["genesis"]).read_bytes()).params.round_ms
+    ended = list[bool]()
+
+    async def meddle(response, is_first_seat):
+        if isinstance(response, wire.Answered) and not ended:
+            ended.append(is_first_seat)
+            await asyncio.sleep(1.25 * round_ms / 1000)
+            return wire.Declined(wire.Why.PENDING, response.status)
+        return response if not ended or is_first_seat == ended[0] else await silent(response)
+
+    carried, _, _ = fly(demo, monkeypatch, meddle)
+    assert ended and read_answer(carried.answer) == Nothing()
+
+
 @pytest.mark.parametrize("seat", FAILINGS)
 def test_a_phone_that_every_seat_fails_gives_up_its_slot_within_five_of_them(
     demo, monkeypatch, seat
 ):
     carried, one, slots = fly(demo, monkeypatch, lambda response, _: seat(response))
     before_any_repeat = [line.seat for line in one.called[: len(slots.network.seats)]]
-    assert carried is None and len(one.called) <= 5
+    assert carried is None and len(one.called) <= (2 if seat is busy else 5)
     assert 2 <= len(set(before_any_repeat)) == len(before_any_repeat)
     assert slots.has_left == (seat in (false_token, false_receipt, false_answer))
     if seat in (broken, silent, busy):
