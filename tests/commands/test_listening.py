@@ -8,10 +8,13 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+
+import pytest
 
 from support import PROGRAM, ROOT, until
 
@@ -99,8 +102,31 @@ def test_doctor_names_an_ipv6_address_that_nothing_listens_at(
     assert 'takes only IPv4; write "[::]:7400"' in said
 
 
-def test_with_the_packaged_settings_the_kernel_keeps_no_callers_address_and_doctor_knows(
-    demo: dict[str, str], tmp_path: Path
+CALLER = """
+import http.client, ssl, sys
+tls = ssl._create_unverified_context()
+call = http.client.HTTPSConnection("127.0.0.1", 7401, source_address=("127.0.0.9", 0), context=tls)
+call.request("GET", "/", headers={"connection": sys.argv[1]})
+call.getresponse().read()
+call.close()
+"""
+
+
+@pytest.mark.parametrize("connection", ["keep-alive", "close"])
+def test_the_kernel_keeps_no_address_of_a_gateways_caller(
+    demo: dict[str, str], tmp_path: Path, connection: str
+) -> None:
+    make_witness(demo, tmp_path, "127.0.0.1:7401")
+    with running(tmp_path) as pid:
+        subprocess.run([*beside(pid), sys.executable, "-c", CALLER, connection], check=True)
+        time.sleep(1)
+        kept = subprocess.check_output([*beside(pid), "ip", "tcp_metrics"], text=True)
+        assert "127.0.0.9" not in [line.split()[0] for line in kept.splitlines()]
+        assert doctor(pid, tmp_path, "addresses")[0] == "ok"
+
+
+def test_with_the_packaged_settings_the_kernel_keeps_no_address_for_a_proxy_and_doctor_knows(
+    tmp_path: Path,
 ) -> None:
     def kept_after_a_call() -> bool:
         assert connects(pid, "127.0.0.9", 7401)
@@ -110,19 +136,25 @@ def test_with_the_packaged_settings_the_kernel_keeps_no_callers_address_and_doct
     def take_the_settings() -> None:
         subprocess.run([*beside(pid), "sysctl", "-qp", ROOT / "packaging/sysctl.conf"], check=True)
 
-    make_witness(demo, tmp_path, "0.0.0.0:7401")
-    with running(tmp_path) as pid:
+    at = "--authority 192.0.2.1:7440 --witness 192.0.2.1:7400 --public-port 7401"
+    steps = ["begin c --name Lone", f"join c --keys k --name Post {at}", "deal c --keys k"]
+    for step in [*steps, "sign c --keys k", "finish c --keys k --out ."]:
+        subprocess.run([PROGRAM, "coalition", *step.split()], cwd=tmp_path, check=True)
+    home = tmp_path / "witness"
+    with (home / "node.toml").open("a") as settings:
+        settings.write('proxies = ["127.0.0.1"]\n')
+    with running(home) as pid:
         assert kept_after_a_call()
-        result, detail = doctor(pid, tmp_path, "addresses")
+        result, detail = doctor(pid, home, "addresses")
         assert result == "fail" and "tcp_no_metrics_save = 1" in detail
         take_the_settings()
-        result, detail = doctor(pid, tmp_path, "addresses")
+        result, detail = doctor(pid, home, "addresses")
         assert result == "fail" and "flush all" in detail
-    (tmp_path / "run.json").unlink()
-    with running(tmp_path) as pid:
+    (home / "run.json").unlink()
+    with running(home) as pid:
         take_the_settings()
         assert not kept_after_a_call()
-        assert doctor(pid, tmp_path, "addresses")[0] == "ok"
+        assert doctor(pid, home, "addresses")[0] == "ok"
 
 
 def test_with_the_packaged_settings_tcp_keeps_its_speed_through_losses_and_doctor_knows(
