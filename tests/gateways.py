@@ -34,6 +34,10 @@ def certificate(key: Key, host: str, issuer: Key | None = None) -> x509.Certific
     return made.sign(signer, None if isinstance(signer, Ed25519PrivateKey) else hashes.SHA256())
 
 
+def private_pem(key: Key) -> bytes:
+    return key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+
+
 def framed(response: bytes) -> bytes:
     return len(response).to_bytes(4) + response
 
@@ -75,9 +79,8 @@ def gateway(
     """It shows a fresh key, unless it is given any."""
     context, fresh = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Ed25519PrivateKey.generate()
     for key, shown in identities or [(fresh, certificate(fresh, "localhost"))]:
-        plain = serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
         with NamedTemporaryFile(buffering=0) as file:
-            file.write(key.private_bytes(PEM, *plain) + shown.public_bytes(PEM))
+            file.write(private_pem(key) + shown.public_bytes(PEM))
             context.load_cert_chain(file.name)
     with Gateway(body) as server:
         server.socket = context.wrap_socket(server.socket, True, do_handshake_on_connect=False)
