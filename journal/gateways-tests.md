@@ -79,3 +79,7 @@ Tests of five doors have five seats, so that their shares stay. Those that count
 | Client: a trace beside silent witnesses; a hidden batch | The witnesses' requests and the relays' verdicts are lost on the way, so that gateways still work |
 | Source: a lock and a wipe | Looks for the end of the kept connection's session, since no call stays open |
 | Client: a source, a complainer and an idle phone | Requests are told apart by kind, and no call is excused any more |
+
+## Open
+
+`an_idle_phones_slots_write_under_17_and_a_half_mb_a_day`, of the source, fails with 17.69 MB. Its bound is unchanged, and the cause is not known.
