@@ -88,6 +88,8 @@ struct Request {
     /// Its responses, and how much of the first has gone if its prefix has.
     unsent: VecDeque<Bytes>,
     sent: Option<usize>,
+    /// The bytes that have been taken from those, and that its connection still holds.
+    unwritten: usize,
     waker: Option<Waker>,
 }
 
@@ -154,7 +156,7 @@ impl Ledger {
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.requests.values().any(|request| !request.unsent.is_empty())
+        self.requests.values().any(Request::is_owed)
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -220,6 +222,7 @@ impl Ledger {
             charged: None,
             unsent: VecDeque::new(),
             sent: None,
+            unwritten: 0,
             waker: None,
         };
         self.requests.insert(id, request);
@@ -301,7 +304,7 @@ impl Ledger {
                 last.then(|| self.remove(id));
                 continue;
             }
-            if request.unsent.is_empty() {
+            if !request.is_owed() {
                 request.moved = now;
             }
             if last {
@@ -331,12 +334,13 @@ impl Ledger {
         }
     }
 
-    /// Takes the next part of a response's body, with whether that ends it.
+    /// Takes the next part of a response's body, with whether that ends it. The part is counted
+    /// until it has been [`written`](Self::written).
     pub fn poll_body(
         &mut self,
         id: RequestId,
         context: &Context,
-    ) -> Poll<Result<(Bytes, bool), Refusal>> {
+    ) -> Poll<Result<(Vec<u8>, bool), Refusal>> {
         let request = self.requests.get_mut(&id).expect("it is kept until its caller leaves");
         match request.stage {
             Stage::Cut(why) => Poll::Ready(Err(why)),
@@ -350,8 +354,18 @@ impl Ledger {
                 let chunk = request.take_chunk();
                 self.budget = self.budget.saturating_sub(chunk.len() as u64);
                 let is_end = request.unsent.is_empty() && matches!(request.stage, Stage::Whole);
+                request.unwritten += chunk.len();
+                self.charge(id, chunk.len());
                 Poll::Ready(Ok((chunk, is_end)))
             }
+        }
+    }
+
+    pub fn written(&mut self, id: RequestId, len: usize) {
+        if let Some(request) = self.requests.get_mut(&id).filter(|it| it.load.connections > 0) {
+            (request.unwritten, request.moved) = (request.unwritten - len, Instant::now());
+            request.load.bytes -= len;
+            self.load.bytes -= len;
         }
     }
 
@@ -385,9 +399,9 @@ impl Ledger {
         request.stage = Stage::Cut(why);
         request.waker.take().into_iter().for_each(Waker::wake);
         // A caller that doesn't read will never be told. A proxy's other callers may be sound.
-        if !std::mem::take(&mut request.unsent).is_empty()
-            && self.connections.get(&connection).is_some_and(|one| !one.is_proxy)
-        {
+        let is_owed = request.is_owed();
+        (request.unsent, request.unwritten) = Default::default();
+        if is_owed && self.connections.get(&connection).is_some_and(|one| !one.is_proxy) {
             self.disconnect(connection);
         }
     }
@@ -431,7 +445,7 @@ impl Ledger {
                 Stage::Whole => (download::LONGEST + UNREAD, Refusal::TooSlow),
                 Stage::Cut(_) => return None,
             };
-            let is_unread = !request.unsent.is_empty() && now - request.moved > UNREAD;
+            let is_unread = request.is_owed() && now - request.moved > UNREAD;
             (is_unread || now - request.since > allowed).then_some((*id, why))
         });
         Vec::from_iter(late).into_iter().for_each(|(id, why)| self.cut(id, why));
@@ -439,13 +453,17 @@ impl Ledger {
 }
 
 impl Request {
+    fn is_owed(&self) -> bool {
+        !self.unsent.is_empty() || self.unwritten > 0
+    }
+
     fn wait<T>(&mut self, context: &Context) -> Poll<T> {
         self.waker = Some(context.waker().clone());
         Poll::Pending
     }
 
     /// A copy, so that a caller that stops reading keeps no long response alive.
-    fn take_chunk(&mut self) -> Bytes {
+    fn take_chunk(&mut self) -> Vec<u8> {
         self.moved = Instant::now();
         let mut chunk = Vec::new();
         while let Some(response) = self.unsent.front().filter(|_| chunk.len() < CHUNK) {
@@ -459,6 +477,6 @@ impl Request {
             self.sent = (part.len() < rest.len()).then(|| self.sent.unwrap_or(0) + part.len());
             self.unsent.pop_front_if(|_| self.sent.is_none());
         }
-        chunk.into()
+        chunk
     }
 }

@@ -175,6 +175,27 @@ fn a_caller_that_is_no_named_proxy_cannot_choose_its_address_or_speak_plain_http
 }
 
 #[test]
+fn short_responses_for_which_a_caller_opens_no_window_count_against_the_port_s_room() {
+    let mut small = plain();
+    small.limits.public_bytes = 1 << 20;
+    let server = Probe::start(small);
+    server.node.with(|echo, _| echo.answer = Some(vec![1; 10_000].into())).unwrap();
+    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+        [&[0, 0, body.len() as u8, kind, flags], &stream.to_be_bytes()[..], body].concat()
+    };
+    // HTTP/2's preface, a window of one byte for each stream, and then GETs.
+    let (mut stream, path) = (connect(&server, 2), format!("{ROOT}keys"));
+    stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").unwrap();
+    stream.write_all(&frame(4, 0, 0, &[0, 4, 0, 0, 0, 1])).unwrap();
+    let get = [b"\x82\x86\x01\x01a\x04", &[path.len() as u8][..], path.as_bytes()].concat();
+    for n in 0..120 {
+        stream.write_all(&frame(1, 5, 2 * n + 1, &get)).unwrap();
+        server.next();
+    }
+    server.until(|traffic| traffic.connections_shed > 0);
+}
+
+#[test]
 fn a_long_response_reaches_all_who_read_it_and_one_that_is_never_read_gives_way() {
     let mut small = plain();
     small.limits.public_bytes = 32 << 20;

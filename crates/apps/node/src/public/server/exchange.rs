@@ -40,8 +40,24 @@ struct Entry {
 #[derive(Default)]
 pub struct Responses {
     /// `None` once it has ended.
-    entry: Option<Entry>,
+    entry: Option<Arc<Entry>>,
     len: Option<usize>,
+}
+
+/// A part of a body. HTTP/2 keeps one for as long as the caller withholds its window, so the request
+/// stays in the ledger until then.
+struct Chunk(Vec<u8>, Arc<Entry>);
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        self.1.ledger().written(self.1.id, self.0.len());
+    }
 }
 
 pub async fn answer(
@@ -83,7 +99,7 @@ pub async fn answer(
     Ok(match answered {
         Ok(((entry, First { response, is_last, len }), lifetime)) => {
             let head = Head::of(lifetime, &response, is_last, round);
-            let mut response = respond(head, Responses { entry: Some(entry), len });
+            let mut response = respond(head, Responses { entry: Some(entry.into()), len });
             // nginx caches nothing that it is told not to buffer.
             if len.is_none() {
                 response.headers_mut().insert(BUFFERING, HeaderValue::from_static("no"));
@@ -166,6 +182,7 @@ impl Body for Responses {
         let Some(entry) = &self.entry else { return Poll::Ready(None) };
         let taken = ready!(entry.ledger().poll_body(entry.id, context));
         let (chunk, is_end) = taken.or(Err(io::Error::other("the response was cut short")))?;
+        let chunk = Bytes::from_owner(Chunk(chunk, entry.clone()));
         self.entry.take_if(|_| is_end);
         self.len = self.len.map(|len| len - chunk.len());
         Poll::Ready(Some(Ok(Frame::data(chunk))))
