@@ -1,4 +1,4 @@
-//! Everything that arrives on a server link or a public port.
+//! Everything that arrives on a server link or at a gateway.
 #![no_main]
 
 use lanternwire_fuzz::{SAMPLED, decode};

@@ -1,0 +1,239 @@
+//! What one core of a gateway serves over HTTP/2, on loopback. It needs Linux and three cores.
+//!
+//! `cargo run --release -p lanternwire-node --example gateway [-- GENESIS URL PID]`
+//!
+//! By itself it starts a server whose machine gives responses of the right sizes and computes nothing.
+//! Given a running gateway of your own, it asks that one for the present.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use lanternwire_crypto::Identity;
+use lanternwire_machine::{Action, Bytes, CallId, Connection, Duration, Input, Io, Machine};
+use lanternwire_machine::{RequestId, Session, Site, Steady};
+use lanternwire_node::{Node, Options, Running, files};
+use lanternwire_protocol::codec;
+use lanternwire_protocol::wire::{Request, TryKind, Upload, is_declined};
+use lanternwire_store::MemoryDisk;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
+const PRESENT: usize = 600;
+const PACKET: usize = 2400;
+/// An upload's responses: `Status`, `Taken`, `Accepted` and `Answered`. Each leaves by itself.
+const RESPONSES: [usize; 4] = [26, 18, 600, 1200];
+const RESPONSE_GAP: Duration = Duration::from_millis(20);
+
+const WARM_UP: Duration = Duration::from_secs(2);
+const TIMED: Duration = Duration::from_secs(5);
+
+fn zeros(len: usize) -> Bytes {
+    Bytes::from_static(&[0; PACKET]).slice(..len)
+}
+
+fn upload(kind: TryKind) -> Bytes {
+    let (batch, packet) = (Default::default(), zeros(PACKET));
+    codec::encode(&Request::Submit(Upload { batch, kind, packet }))
+}
+
+/// It never finishes a ride, so that those can fill the port.
+#[derive(Default)]
+struct Server {
+    due: VecDeque<(Steady, RequestId, usize)>,
+}
+
+impl Machine for Server {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        let Input::Request { request, bytes, .. } = input else { return };
+        match codec::decode(&bytes) {
+            Ok(Request::Submit(Upload { kind: TryKind::Ride, .. })) => {}
+            Ok(Request::Submit(_)) => {
+                io.respond(request, zeros(RESPONSES[0]));
+                self.due.push_back((io.now.steady + RESPONSE_GAP, request, 1));
+            }
+            _ => io.finish(request, zeros(PRESENT)),
+        }
+    }
+
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        while let Some((_, request, n)) = self.due.pop_front_if(|(at, ..)| *at <= io.now.steady) {
+            let (bytes, last) = (zeros(RESPONSES[n]), n + 1 == RESPONSES.len());
+            io.actions.push(Action::Respond { request, bytes, last });
+            self.due.extend((!last).then_some((io.now.steady + RESPONSE_GAP, request, n + 1)));
+        }
+        RESPONSE_GAP / 4
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+/// What each phone does, over and over.
+#[derive(Clone)]
+struct Play {
+    phones: u64,
+    /// Calls that each has open at once.
+    calls: u64,
+    requests: Vec<Bytes>,
+    /// Whether it closes its connection after those.
+    is_cold: bool,
+}
+
+struct Phones {
+    site: Site,
+    play: Play,
+    /// For each call: its request, and whether that has had a good response.
+    calls: Vec<(usize, bool)>,
+    done: u64,
+    failed: u64,
+}
+
+impl Phones {
+    fn session(&self, call: usize) -> Session {
+        Session(call as u64 % self.play.phones)
+    }
+
+    fn call(&self, call: usize, io: &mut Io) {
+        let request = self.play.requests[self.calls[call].0].clone();
+        let connection = Connection::Shared(self.session(call));
+        io.call(CallId(call as u64), self.site.clone(), connection, request);
+    }
+}
+
+impl Machine for Phones {
+    fn handle(&mut self, input: Input, io: &mut Io) {
+        match input {
+            Input::Reply { call, bytes } => self.calls[call.0 as usize].1 = !is_declined(&bytes),
+            Input::Ended { call } => {
+                let (call, count) = (call.0 as usize, self.play.requests.len());
+                let (request, is_answered) = self.calls[call];
+                self.calls[call] = ((request + 1) % count, false);
+                self.failed += u64::from(!is_answered);
+                self.done += u64::from(is_answered && request + 1 == count);
+                if self.play.is_cold && request + 1 == count {
+                    io.actions.push(Action::EndSession(self.session(call)));
+                }
+                self.call(call, io);
+            }
+            _ => {}
+        }
+    }
+
+    /// They start a few at a time.
+    fn poll(&mut self, io: &mut Io) -> Duration {
+        let all = self.play.phones * self.play.calls;
+        let due =
+            (all as f64 * io.now.steady.0.div_duration_f64(WARM_UP * 3 / 4).min(1.0)) as usize;
+        while self.calls.len() < due {
+            self.calls.push((0, false));
+            self.call(self.calls.len() - 1, io);
+        }
+        Duration::from_millis(10)
+    }
+
+    fn status(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+}
+
+fn start<M: Machine + Send + 'static>(options: Options, machine: M) -> Running<M> {
+    Node::spawn(options, MemoryDisk::default(), |_| Ok::<_, Infallible>(machine)).unwrap()
+}
+
+/// A process's seconds on a core, and its megabytes of memory.
+fn usage(pid: u32) -> (f64, f64) {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let field = |n: usize| stat.rsplit(") ").next()?.split(' ').nth(n - 3)?.parse::<f64>().ok();
+    let [user, system, pages] = [14, 15, 24].map(|n| field(n).unwrap());
+    ((user + system) / 100.0, pages * 4096.0 / 1e6)
+}
+
+fn measure(name: &str, (options, site, pid): &(Options, Site, u32), play: Play) {
+    let options =
+        Options { spread_sources: Some(([127, 1, 0, 0].into(), 50_000)), ..options.clone() };
+    let play = Play { phones: play.phones / 2, ..play };
+    let crowds = [(); 2].map(|()| {
+        let (site, play) = (site.clone(), play.clone());
+        start(options.clone(), Phones { site, play, calls: Vec::new(), done: 0, failed: 0 })
+    });
+    let [before, after] = [WARM_UP, TIMED].map(|time| {
+        std::thread::sleep(time);
+        let [one, two] = crowds.each_ref().map(|it| it.with(|it, _| [it.done, it.failed]).unwrap());
+        (std::time::Instant::now(), (one[0] + two[0]) as f64, one[1] + two[1], usage(*pid))
+    });
+    let (seconds, done) = ((after.0 - before.0).as_secs_f64(), after.1 - before.1);
+    let (busy, memory, failed) = (after.3.0 - before.3.0, after.3.1, after.2 - before.2);
+    let each = if done > 0.0 { format!("{:.0} µs each", busy * 1e6 / done) } else { "-".into() };
+    let (rate, busy) = (done / seconds, 100.0 * busy / seconds);
+    println!(
+        "{name}: {rate:.0} a second, {each}, {busy:.0}% busy, {failed} refused, {memory:.0} MB"
+    );
+}
+
+fn keep_to(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|core| set.set(*core).unwrap());
+    sched_setaffinity(Pid::from_raw(0), &set).unwrap();
+}
+
+fn serve() {
+    let identity = Identity::from_seed([1; 32]);
+    let (key, public) = (identity.id(), Some(([127, 0, 0, 1], 0).into()));
+    let node = start(
+        Options { identity: Some(identity), public, ..Options::default() },
+        Server::default(),
+    );
+    println!("https://{}#{key}", node.listening.public.unwrap());
+    std::io::stdin().lines().count();
+}
+
+fn main() {
+    let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap();
+    let cores = Vec::from_iter((0..CpuSet::count()).filter(|core| allowed.is_set(*core).unwrap()));
+    let present = codec::encode(&Request::Present);
+    let play = |phones, requests: &[&Bytes], is_cold| Play {
+        phones,
+        calls: 1,
+        requests: requests.iter().copied().cloned().collect(),
+        is_cold,
+    };
+    match &Vec::from_iter(std::env::args().skip(1))[..] {
+        [_] => serve(),
+        [genesis, url, pid] => {
+            let options = Options::new(&files::read_genesis(genesis.as_ref()).unwrap());
+            let gateway = (options, url.parse().unwrap(), pid.parse().unwrap());
+            measure("the present", &gateway, play(1000, &[&present], false));
+            measure("a handshake and the present", &gateway, play(200, &[&present], true));
+        }
+        _ => {
+            let (slot, ride) = (upload(TryKind::Own), upload(TryKind::Ride));
+            for (name, play) in [
+                ("the present", play(1000, &[&present], false)),
+                ("an upload and its four responses", play(2000, &[&slot], false)),
+                ("a handshake and the present", play(200, &[&present], true)),
+                ("a handshake, the present and an upload", play(400, &[&present, &slot], true)),
+                ("5,000 phones that wait", play(5000, &[&ride], false)),
+                (
+                    "a flood of 200,000 open uploads",
+                    Play { calls: 1000, ..play(200, &[&ride], false) },
+                ),
+            ] {
+                keep_to(&cores[..1]);
+                let mut command = Command::new(std::env::current_exe().unwrap());
+                command.arg("serve").stdin(Stdio::piped()).stdout(Stdio::piped());
+                let mut server = command.spawn().unwrap();
+                keep_to(&cores[1..]);
+                let url = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap();
+                measure(
+                    name,
+                    &(Options::default(), url.unwrap().parse().unwrap(), server.id()),
+                    play,
+                );
+                server.wait().unwrap();
+            }
+        }
+    }
+}
