@@ -446,6 +446,7 @@ mod tests {
         for epoch in [2, 4, 5] {
             let (outcome, at) = beside(rival(epoch));
             let said = outcome.unwrap_err();
+            let at = at.address;
             assert!(said.contains(&format!("{at} holds a certified directory for epoch {epoch}")));
         }
     }
@@ -471,13 +472,19 @@ mod tests {
         let (liar, honest) =
             (witness(vec![forged, document(2)]), witness((2..=4).map(document).collect()));
         let said = failure(&liar.0, &honest.0);
-        assert!(said.contains(&format!("epoch 1 at {} FAILS: it is not what", liar.0)), "{said}");
+        assert!(
+            said.contains(&format!("epoch 1 at {} FAILS: it is not what", liar.0.address)),
+            "{said}"
+        );
     }
 
     #[test]
     fn a_missing_document_is_laid_to_a_witness_that_said_so() {
         let (busy, lacking) = (witness(Vec::new()), witness(vec![document(1)]));
         let said = failure(&busy.0, &lacking.0);
-        assert!(said.contains(&format!("epoch 1 at {} FAILS: it is missing", lacking.0)), "{said}");
+        assert!(
+            said.contains(&format!("epoch 1 at {} FAILS: it is missing", lacking.0.address)),
+            "{said}"
+        );
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -58,8 +59,12 @@ impl Meeting {
     fn visit(&self, visit: &Visit) -> Result<Vec<Papers>> {
         let site = Site::pinned(self.address.clone(), self.key().id());
         let answer = ask_meeting(self.id(), &site, codec::encode(visit), TIMEOUT);
-        let answer =
-            answer.with_context(|| format!("the meeting at {} doesn't answer", self.address))?;
+        let answer = answer.map_err(|why| match why.kind() {
+            ErrorKind::InvalidData => {
+                anyhow!("the server at {} is no meeting with this password", self.address)
+            }
+            _ => anyhow!(why).context(format!("the meeting at {} doesn't answer", self.address)),
+        })?;
         let minutes: Minutes = codec::decode(&answer)?;
         minutes.map_err(|why| anyhow!("the meeting says {}", quoted(&why)))
     }

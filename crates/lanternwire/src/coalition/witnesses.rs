@@ -362,9 +362,10 @@ fn place(site: &Site) -> (Address, String) {
     (site.address.clone(), site.path.clone())
 }
 
-/// A site without its key, for people.
+/// A site as `audit --witness` takes it, which needs no key.
 pub fn shown(site: &Site) -> String {
-    Site { key: None, ..site.clone() }.to_string()
+    let is_bare = site.key.is_some() && site.path.is_empty();
+    if is_bare { site.address.to_string() } else { site.to_string() }
 }
 
 /// A server from before 0.7.0 speaks no TLS on its public port, and only hangs up.

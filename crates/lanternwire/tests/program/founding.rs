@@ -158,7 +158,7 @@ fn a_meeting_outlasts_restarts_admits_no_stranger_and_leaves_each_root_key_offli
         (it.path().join("ceremony/meeting.toml"), it.read("ceremony/meeting.toml"));
     fs::write(&file, meeting.replace("password = \"", "password = \"guessed")).unwrap();
     it.join("stranger");
-    it.await_log("stranger/authority", "hung up");
+    it.await_log("stranger/authority", "no meeting with this password");
     fs::write(&file, meeting).unwrap();
 
     it.join("ben");

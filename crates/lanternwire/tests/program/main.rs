@@ -7,6 +7,7 @@ mod commands;
 mod demo;
 mod desk;
 mod founding;
+mod gateways;
 mod source;
 mod status_page;
 mod support;
