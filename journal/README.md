@@ -122,6 +122,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A relay's memory](a-relays-memory.md)
 - [A thousand relays](a-thousand-relays.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
+- [HTTPS in the driver](https-driver.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
 - [Where a trip's time goes](the-trip.md)
 - [The siege with doors](the-siege.md)
