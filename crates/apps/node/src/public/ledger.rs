@@ -58,6 +58,8 @@ pub struct Ledger {
     starved: Vec<RequestId>,
     shed: u64,
     node: Arc<mio::Waker>,
+    /// Whether the next request is to wake the node, which otherwise comes back by itself.
+    pub wakes_node: bool,
 }
 
 /// Where some bytes are, and how many.
@@ -130,6 +132,7 @@ impl Ledger {
             starved: Vec::new(),
             shed: 0,
             node,
+            wakes_node: true,
         }
     }
 
@@ -245,7 +248,7 @@ impl Ledger {
         let Some(request) = self.requests.get_mut(&id) else { return };
         if let Stage::Reading = request.stage {
             (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
-            if self.waiting.is_empty() {
+            if std::mem::take(&mut self.wakes_node) {
                 self.node.wake().ok();
             }
             if let Some(displaced) = self.waiting.push(request.origin, id) {
