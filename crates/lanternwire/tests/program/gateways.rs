@@ -18,7 +18,7 @@ use serde_json::Value;
 use crate::support::{Running, crash, eventually, lanternwire};
 
 const DESK: &str = "desk --passphrase-file words --name editor";
-const SOURCE: &str = "source --home phone --passphrase-file words --timeout 120";
+const SOURCE: &str = "source --home phone --passphrase-file phone-words --timeout 120";
 
 /// One seat, one cascade and one newsroom.
 struct Network {
@@ -100,7 +100,8 @@ impl Network {
         (0..3).for_each(|n| self.start(&format!("mailbox-0-{n}")));
         self.passes(&format!("{DESK} init --genesis listed.bin --key root.key --work-bits 0"));
         eventually("the desk is in touch", || self.run(&format!("{DESK} list")).status.success());
-        self.passes("source --home phone init --genesis listed.bin");
+        let passphrase = self.passes("source --home phone init --genesis listed.bin");
+        std::fs::write(self.path("phone-words"), passphrase).unwrap();
     }
 
     /// Calls `meanwhile` while the tip is being sent.
