@@ -31,7 +31,7 @@ A hostile caller can also fill about 100 KB of TLS and HTTP buffers on each conn
 | A handshake, with the gateway's own key | 1,700 | 1,817 |
 | Framing of an upload | 92 | 50 for the first response, and 35 for each other |
 
-The phone's library for x86-64 Linux, with its bindings, takes 15.5 MB, or 13.6 MB stripped.
+The phone's library for x86-64 Linux, with its bindings, takes 15.5 MB, or 13.6 MB stripped. That of 0.6.0 took 14.2 and 12.5.
 
 ## Choices
 

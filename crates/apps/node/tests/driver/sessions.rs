@@ -15,7 +15,8 @@ const ONE: Connection = Shared(Session(1));
 
 /// A gateway to which each connection is another origin.
 fn counting() -> Probe {
-    let origins = Origins::with_crowds(vec![[127, 0, 0, 0].into()..[128, 0, 0, 0].into()]);
+    let loopback = [127, 0, 0, 0].into()..[128, 0, 0, 0].into();
+    let origins = Origins::with_crowds(vec![loopback]);
     Probe::start(Options { origins, ..gateway() })
 }
 
@@ -28,7 +29,8 @@ fn origins(server: &Probe) -> usize {
 
 #[test]
 fn calls_get_their_own_replies_and_share_a_connection_only_within_a_session() {
-    let kinds: [(fn(u64) -> Connection, _, _); _] =
+    type Choice = fn(u64) -> Connection;
+    let kinds: [(Choice, _, _); _] =
         [(|n| Shared(Session(n % 3)), 3, 3), (|_| Own, 300, 0), (|_| Unpinned, 300, 0)];
     for (connection, made, kept) in kinds {
         let (server, caller) = (counting(), Probe::start(options()));
@@ -44,7 +46,7 @@ fn calls_get_their_own_replies_and_share_a_connection_only_within_a_session() {
             }
         }
         // A port may be used again once its connection has ended.
-        assert!((made * 9 / 10..=made).contains(&origins(&server)) && made > 0);
+        assert!((made * 9 / 10..=made).contains(&origins(&server)));
         server.until(|traffic| traffic.open_connections == kept);
     }
 }
