@@ -190,7 +190,8 @@ fn short_responses_for_which_a_caller_opens_no_window_count_against_the_port_s_r
     let get = [b"\x82\x86\x01\x01a\x04", &[path.len() as u8][..], path.as_bytes()].concat();
     for n in 0..120 {
         stream.write_all(&frame(1, 5, 2 * n + 1, &get)).unwrap();
-        server.next();
+        // One that is shed while it waits never reaches the machine.
+        server.until(|traffic| traffic.requests > n.into() || traffic.connections_shed > 0);
     }
     server.until(|traffic| traffic.connections_shed > 0);
 }

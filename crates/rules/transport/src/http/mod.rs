@@ -41,7 +41,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// `None` for bytes that are no request, and for a read of another network's batch.
+    /// `None` for bytes that are no request, and for a read of a batch that this network can't have.
     pub fn of(network: Digest, encoded: &Bytes) -> Option<Self> {
         let request = codec::decode(encoded).ok()?;
         let (rest, body) = match paths::post_of(&request) {

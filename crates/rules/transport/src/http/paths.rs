@@ -35,7 +35,8 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
     let batch = |batch: &BatchId| {
         let BatchId { epoch, directory, cascade, round, part, .. } = batch;
         let path = format!("batch/{epoch}/{directory}/{cascade}/{round}/{part}");
-        (batch.network == network).then_some(path)
+        let can_exist = usize::from(*cascade) < BatchId::MAX_CASCADES && *part < BatchId::MAX_PARTS;
+        (batch.network == network && can_exist).then_some(path)
     };
     Some(match request {
         Request::Present => "present".into(),
@@ -89,12 +90,9 @@ pub fn read_get(network: Digest, path: &str) -> Option<Request> {
                 network,
                 epoch: epoch(which)?,
                 directory: directory.parse().ok()?,
-                cascade: cascade
-                    .parse()
-                    .ok()
-                    .filter(|n| usize::from(*n) < BatchId::MAX_CASCADES)?,
+                cascade: cascade.parse().ok()?,
                 round: Round(round.parse().ok()?),
-                part: part.parse().ok().filter(|n| *n < BatchId::MAX_PARTS)?,
+                part: part.parse().ok()?,
             };
             read_about(batch, about)?
         }
