@@ -18,6 +18,7 @@ fn requests() -> Vec<Bytes> {
     let ask = |question| Request::Ask { batch, hop: Hop::EXIT, question };
     let all = [
         Request::Present,
+        Request::Offer { round: Round(2701), cascade: 12 },
         Request::Directory(None),
         Request::Directory(Some(Epoch(0))),
         Request::DirectoryAfter(Epoch(7)),
