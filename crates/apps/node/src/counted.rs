@@ -15,8 +15,8 @@ use crate::Traffic;
 /// What those threads have counted since the node last took it.
 #[derive(Default)]
 pub struct Counts {
-    sent: AtomicU64,
-    received: AtomicU64,
+    pub sent: AtomicU64,
+    pub received: AtomicU64,
     pub malformed: AtomicU64,
 }
 
@@ -31,15 +31,19 @@ impl Counts {
 pub struct Counted {
     stream: TcpStream,
     counts: Arc<Counts>,
-    /// A second count of the bytes received, for this stream's owner.
-    pub heard: Option<Arc<AtomicU64>>,
+    /// A second count, for this stream's owner.
+    pub own: Option<Arc<Counts>>,
     /// Whether a shutdown sends nothing, and waits for the other end's.
     pub closes_last: bool,
 }
 
 impl Counted {
     pub fn new(stream: TcpStream, counts: Arc<Counts>) -> Self {
-        Self { stream, counts, heard: None, closes_last: false }
+        Self { stream, counts, own: None, closes_last: false }
+    }
+
+    fn all_counts(&self) -> impl Iterator<Item = &Arc<Counts>> {
+        self.own.iter().chain([&self.counts])
     }
 }
 
@@ -52,9 +56,7 @@ impl AsyncRead for Counted {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         let len = (buffer.filled().len() - before) as u64;
-        for count in self.heard.as_deref().into_iter().chain([&self.counts.received]) {
-            count.fetch_add(len, Relaxed);
-        }
+        self.all_counts().for_each(|counts| _ = counts.received.fetch_add(len, Relaxed));
         Poll::Ready(Ok(()))
     }
 }
@@ -74,7 +76,7 @@ impl AsyncWrite for Counted {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let len = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-        self.counts.sent.fetch_add(len as u64, Relaxed);
+        self.all_counts().for_each(|counts| _ = counts.sent.fetch_add(len as u64, Relaxed));
         Poll::Ready(Ok(len))
     }
 

@@ -265,6 +265,7 @@ impl<M: Machine + 'static> Node<M> {
         for (call, bytes) in self.calls.arriving.drain(..) {
             self.machine.arriving(call, bytes, &mut self.lent.io());
         }
+        self.calls.carried.drain(..).for_each(|(call, bytes)| self.machine.carried(call, bytes));
         self.deliver();
         Ok(())
     }

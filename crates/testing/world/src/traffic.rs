@@ -373,10 +373,7 @@ impl World {
     pub(crate) fn take_deliveries(&mut self) -> Vec<(Node, Option<Arrival>)> {
         let delivered = self.wires.as_mut().map(|wires| wires.run_to(self.now));
         let carried = self.wires.as_mut().map(|wires| std::mem::take(&mut wires.carried));
-        carried
-            .into_iter()
-            .flatten()
-            .for_each(|(request, bytes)| self.tell_carried(request, bytes));
+        carried.into_iter().flatten().for_each(|(call, bytes)| self.tell_carried(call, bytes));
         let arrival = |Delivery { from, to, request, input }| {
             let lives = (self.server(from).life, self.server(to).life);
             (to, Some(Arrival { from, lives, request, input }))
@@ -384,10 +381,8 @@ impl World {
         delivered.into_iter().flatten().map(arrival).collect()
     }
 
-    fn tell_carried(&mut self, request: RequestId, bytes: usize) {
-        if let Some(&Call { caller, call, .. }) = self.traffic.requests.get(&request)
-            && let Some(process) = &mut self.servers[caller.0].process
-        {
+    fn tell_carried(&mut self, (caller, call): (Node, CallId), bytes: usize) {
+        if let Some(process) = &mut self.servers[caller.0].process {
             process.machine.carried(call, bytes as u64);
         }
     }
@@ -443,7 +438,9 @@ impl World {
         | Input::Reply { bytes, .. } = &input
         {
             self.servers[from.0].used.bytes_sent += (FRAME_HEADER + bytes.len()) as u64;
-            request.or(asked).inspect(|id| self.tell_carried(*id, FRAME_HEADER + bytes.len()));
+            if let Some(one) = request.or(asked).and_then(|id| self.traffic.requests.get(&id)) {
+                self.tell_carried((one.caller, one.call), FRAME_HEADER + bytes.len());
+            }
         }
         if self.server(from).side != self.server(to).side {
             return;

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use super::dial::{Dialler, Progress};
 use super::trust::{self, ALPN};
 use crate::Failure;
-use crate::counted::Counted;
+use crate::counted::{Counted, Counts};
 use crate::proxy::Isolation;
 
 /// The most that a response's headers may take.
@@ -40,7 +40,9 @@ pub struct Channel {
     idle: Mutex<Vec<http1::SendRequest<Full<Bytes>>>>,
     tasks: Arc<Mutex<JoinSet<()>>>,
     progress: Mutex<Progress>,
-    heard: Arc<AtomicU64>,
+    counts: Arc<Counts>,
+    /// How much of those has been taken.
+    taken: AtomicU64,
 }
 
 enum Sender {
@@ -71,13 +73,30 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Tasks 
 
 impl Channel {
     pub fn new(dialler: Arc<Dialler>, site: Site, is_pinned: bool, isolation: Isolation) -> Self {
-        let (multiplexed, idle, tasks, progress, heard) = Default::default();
-        Self { dialler, site, is_pinned, isolation, multiplexed, idle, tasks, progress, heard }
+        let (multiplexed, idle, tasks, progress, counts, taken) = Default::default();
+        Self {
+            dialler,
+            site,
+            is_pinned,
+            isolation,
+            multiplexed,
+            idle,
+            tasks,
+            progress,
+            counts,
+            taken,
+        }
     }
 
     /// How many bytes have come on its connections.
     pub fn heard(&self) -> u64 {
-        self.heard.load(Relaxed)
+        self.counts.received.load(Relaxed)
+    }
+
+    /// How many bytes have crossed its connections, both ways, since this was last called.
+    pub fn take_carried(&self) -> u64 {
+        let all = self.heard() + self.counts.sent.load(Relaxed);
+        all - self.taken.swap(all, Relaxed)
     }
 
     /// What a call that has had no response fails of if it ends now.
@@ -172,7 +191,7 @@ impl Channel {
         let config = dialler.config(site.key.is_some())?;
         let stream = dialler.connect(&site.address, self.isolation, &self.progress).await?;
         let mut stream = Counted::new(stream, dialler.counts.clone());
-        stream.heard = Some(self.heard.clone());
+        stream.own = Some(self.counts.clone());
         let stream = trust::shake(config, site, self.is_pinned, stream).await?;
         let is_multiplexed = stream.get_ref().1.alpn_protocol() == Some(ALPN[0]);
         let (stream, tasks) = (TokioIo::new(Box::new(stream)), Tasks(Arc::downgrade(&self.tasks)));

@@ -39,6 +39,8 @@ pub struct Calls {
     contact: Contact,
     /// Calls whose response has grown in this turn and is not whole, with how much has come.
     pub arriving: Vec<(CallId, usize)>,
+    /// Calls that are over, with what their channels had carried since another's end.
+    pub carried: Vec<(CallId, u64)>,
 }
 
 struct Call {
@@ -83,6 +85,7 @@ impl Calls {
             thread: None,
             contact: Contact::default(),
             arriving: Vec::new(),
+            carried: Vec::new(),
         }
     }
 
@@ -258,6 +261,7 @@ impl Calls {
         call.task.abort();
         self.sockets -= usize::from(call.session.is_none());
         let Some(channel) = call.channel else { return };
+        self.carried.push((id, channel.take_carried()));
         let is_silent = channel.heard() == call.heard;
         if !call.is_answered {
             let reached = channel.reached();

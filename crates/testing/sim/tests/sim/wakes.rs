@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::Duration;
 use lanternwire_sim::Simulation;
+use lanternwire_transport::http::HANDSHAKE_BYTES;
 use lanternwire_trial::{Record, Report, Role, Run, Woken};
 use lanternwire_world::Fate;
 
@@ -83,12 +84,15 @@ fn wakes_come_as_planned_while_the_network_is_dead() {
     }
 }
 
-/// The median wake's bytes by the report, and the mean of all that a watcher saw of them.
+/// The median wake's bytes by the report, and the mean of all that a watcher saw of them. A watcher
+/// sees no handshakes, which only a world with limits has.
 fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let mut simulation = waking(10, &format!("wakes_per_s = 20, wake_s = 4, {traffic}"), more);
     simulation.run_to(Duration::ZERO);
     let (seen, phones) = (Rc::new(Cell::new(0)), simulation.node(Role::Phones.node(0)).into());
     let sum = seen.clone();
+    let connections = |run: &Run| run.record.calls.values().sum::<u64>() as usize;
+    let before = simulation.read(connections);
     simulation.watch(move |passing| {
         if [passing.from, passing.to].contains(&phones) {
             sum.set(sum.get() + passing.bytes.len());
@@ -98,16 +102,17 @@ fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let report = simulation.finish();
     report.assert_passed();
     assert!(simulation.world.open_calls(phones) < 5, "the wakes left connections open");
-    let (seen, wakes) = (seen.get() as f64, report.wakes);
+    let handshake = if more.contains("limits") { HANDSHAKE_BYTES.iter().sum() } else { 0 };
+    let handshakes = handshake * (simulation.read(connections) - before);
+    let (seen, wakes) = ((seen.get() + handshakes) as f64, report.wakes);
     (wakes.bytes_per_wake.unwrap().p50.into(), seen / wakes.wakes as f64)
 }
 
 #[test]
 fn a_wakes_bytes_are_what_crossed_the_wire_both_ways() {
-    // Only a world with limits has handshakes and padding, which a watcher doesn't see.
-    for (more, ratios) in [("", 0.95..1.1), ("limits = { rtt_ms = 10 }", 1.05..1.5)] {
+    for more in ["", "limits = { rtt_ms = 10 }"] {
         let (reported, seen) = bytes("new_share = 1", more);
-        assert!(ratios.contains(&(reported / seen)), "{reported} against {seen}");
+        assert!((0.95..1.1).contains(&(reported / seen)), "{reported} against {seen}");
     }
 }
 

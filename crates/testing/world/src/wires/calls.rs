@@ -32,8 +32,16 @@ pub struct Calls {
     open: BTreeMap<RequestId, Call>,
 }
 
+impl Calls {
+    /// Who opened a connection, and with which call. That may be over.
+    pub fn opener(&self, id: ConnectionId) -> Option<(Node, CallId)> {
+        self.connections.get(&id).map(|one| (one.caller, one.call))
+    }
+}
+
 struct Connection {
     caller: Node,
+    call: CallId,
     session: Option<Session>,
     origin: Origin,
     server: Node,
@@ -98,13 +106,24 @@ impl Wires {
 
     fn connect(
         &mut self,
-        &Request { id, caller, session, origin, server, .. }: &Request,
+        &Request { id, call, caller, session, origin, server, .. }: &Request,
     ) -> ConnectionId {
         let out = self.open(caller, server, Some(id), State::New);
         let (back, calls, heard, since) = Default::default();
         let waiting = Some(Vec::new());
-        let connection =
-            Connection { caller, session, origin, server, out, back, waiting, calls, heard, since };
+        let connection = Connection {
+            caller,
+            call,
+            session,
+            origin,
+            server,
+            out,
+            back,
+            waiting,
+            calls,
+            heard,
+            since,
+        };
         self.calls.connections.insert(id, connection);
         self.calls.shared.extend(session.map(|session| ((caller, session, server), id)));
         self.push(out, HANDSHAKE_BYTES[0], Cargo::Hello);

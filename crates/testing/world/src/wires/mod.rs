@@ -7,7 +7,7 @@ mod stream;
 
 use std::collections::{BTreeMap, HashMap};
 
-use lanternwire_machine::{Bytes, Duration, Input, NodeId, RequestId, Session};
+use lanternwire_machine::{Bytes, CallId, Duration, Input, NodeId, RequestId, Session};
 use lanternwire_protocol::Params;
 use lanternwire_transport::freight::Frame;
 use lanternwire_transport::shaper::Held;
@@ -49,8 +49,8 @@ pub struct Wires {
     flows: HashMap<FlowId, Flow>,
     calls: Calls,
     delivered: Vec<Delivery>,
-    /// The payload that each call's ends have sent since this was last emptied.
-    pub carried: Vec<(RequestId, usize)>,
+    /// The payload that each connection's ends have sent since this was last emptied, by its first call.
+    pub carried: Vec<((Node, CallId), usize)>,
 }
 
 /// One node's place on the wires.
@@ -278,7 +278,7 @@ impl Wires {
         // A call's framing is in its lengths already.
         let len = len + if flow.request.is_none() { FRAME_HEADER } else { 0 };
         flow.stream.push(len, cargo);
-        self.carried.extend(flow.request.map(|request| (request, len)));
+        self.carried.extend(flow.request.and_then(|id| Some((self.calls.opener(id)?, len))));
         let from = flow.from;
         self.end(from).sent += len as u64;
     }
