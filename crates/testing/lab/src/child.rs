@@ -59,7 +59,8 @@ impl Args {
         // Only with several hosts can the power fail under a desk while the run goes on.
         let synced = node.role == Role::Desk && setup.layout.hosts.len() > 1;
         let recorder = tape::recorder(&folder.tapes(), &node.to_string(), synced)?;
-        let witnesses = cast.plan.nodes_of(Role::Witness).filter(|_| !cast.plan.is_honest(node));
+        let is_hostile = cast.plan.hostile_gateway(node).is_some();
+        let witnesses = cast.plan.nodes_of(Role::Witness).filter(|_| is_hostile);
         let witnesses = Vec::from_iter(witnesses.flat_map(|witness| setup.layout.callers(witness)));
         let origins = Origins::with_crowds(setup.layout.crowds(&cast.plan, &witnesses));
         let witnesses = Arc::new(witnesses.into_iter().map(|one| origins.of(one)).collect());
@@ -127,9 +128,10 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
     let listen = |port| SocketAddr::from((setup.layout.listen(node), port));
     let is_crowd = cast.plan.is_crowd(node);
     let is_phone = matches!(node.role, Role::Phones | Role::Mob);
+    let link_port = cast.endpoint(node).filter(|_| node.role != Role::Gateway);
     Options {
         identity: cast.identity(node).cloned(),
-        peers: cast.endpoint(node).map(|endpoint| listen(endpoint.peers.port)),
+        peers: link_port.map(|endpoint| listen(endpoint.peers.port)),
         public: cast.public(node).map(|address| listen(address.port)),
         spread_sources: is_phone.then(|| setup.layout.sources(node, is_crowd)),
         naps: is_crowd && node.role == Role::Phones,

@@ -42,6 +42,9 @@ pub struct Args {
     /// The hosts that take witnesses [default: each with its authority]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     witness_hosts: Option<Indexes>,
+    /// The hosts that take separate gateways [default: as for witnesses]
+    #[arg(long, requires = "hosts", value_name = "INDEXES")]
+    gateway_hosts: Option<Indexes>,
     /// The hosts that take authorities, mailboxes and desks [default: all]
     #[arg(long, requires = "hosts", value_name = "INDEXES")]
     other_hosts: Option<Indexes>,
@@ -114,7 +117,13 @@ impl Args {
                 bail!("--{what}-hosts names {name}, and the scenario has no such {what}");
             }
         }
-        let lists = [&self.relay_hosts, &self.phone_hosts, &self.witness_hosts, &self.other_hosts];
+        let lists = [
+            &self.relay_hosts,
+            &self.phone_hosts,
+            &self.witness_hosts,
+            &self.gateway_hosts,
+            &self.other_hosts,
+        ];
         let faulted = self.outside_faults.iter().map(|fault| &fault.hosts);
         let named = self.region_hosts.iter().chain(&self.provider_hosts).map(|one| &one.hosts);
         let lists = lists.into_iter().flatten().chain(faulted).chain(named);
@@ -169,7 +178,8 @@ impl Args {
             let allowed = match node.role {
                 Role::Relay => &self.relay_hosts,
                 Role::Phones | Role::Mob => &self.phone_hosts,
-                Role::Witness => &self.witness_hosts,
+                Role::Gateway if self.gateway_hosts.is_some() => &self.gateway_hosts,
+                Role::Witness | Role::Gateway => &self.witness_hosts,
                 _ => &self.other_hosts,
             };
             // A newsroom's replicas go to different hosts while there are any.
@@ -184,9 +194,9 @@ impl Args {
             let provider = plan.provider(node).map(|provider| &provider.name);
             let suiting = allowed.as_ref().unwrap_or(&all).0.iter();
             let suiting = suiting.filter(|host| self.suits(**host, region, provider));
-            let host = match node.role {
-                Role::Observer => 0,
-                Role::Witness if allowed.is_none() => places[&Role::Authority.node(node.index)].0,
+            let host = match (node.role, plan.seat_of(node)) {
+                (Role::Observer, _) => 0,
+                (Role::Witness | Role::Gateway, Some(seat)) if allowed.is_none() => places[&seat].0,
                 _ => *suiting.min_by_key(load).with_context(|| {
                     let [region, provider] =
                         [region, provider].map(|it| it.map_or("none", |it| it));

@@ -246,8 +246,15 @@ pub fn summarise(out: &Path, report: &Report) {
     );
     println!(
         "cost       µs a packet: entry {:.1}, middle {:.1}, exit {:.1}, all relays {:.1}, \
-         mailbox {:.1}, phone {:.1}; {:.0} MiB a relay",
-        cpu.entry, cpu.middle, cpu.exit, cpu.relays, cpu.mailbox, cpu.phone, cost.relay_peak_mib,
+         gateways {:.1}, mailbox {:.1}, phone {:.1}; {:.0} MiB a relay",
+        cpu.entry,
+        cpu.middle,
+        cpu.exit,
+        cpu.relays,
+        cpu.gateway,
+        cpu.mailbox,
+        cpu.phone,
+        cost.relay_peak_mib,
     );
     report.notes.iter().for_each(|note| println!("note       {note}"));
     report.untimely.iter().for_each(|blame| println!("untimely   {blame}"));

@@ -224,6 +224,7 @@ fn costs(Report { cost, agreement_ms, counts, .. }: &Report) -> Markup {
         ("Entry, µs of CPU a packet", cpu.entry),
         ("Middle relay, µs a packet", cpu.middle),
         ("Exit, µs a packet", cpu.exit),
+        ("Gateways, µs a packet", cpu.gateway),
         ("Mailbox, µs a packet", cpu.mailbox),
         ("Phone, µs a packet", cpu.phone),
         ("Entry, bytes sent a packet", cost.entry_bytes_per_packet),

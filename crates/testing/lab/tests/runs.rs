@@ -116,13 +116,15 @@ fn lines_reach_across_hosts_for_root_and_are_refused_to_others() {
 #[test]
 fn phones_that_wake_are_counted_with_their_bytes_and_the_files_say_where_the_time_went() {
     let wakes = "wakes_per_s = 3, wake_s = 12, asleep_s = [60, 60000], new_share = 0.1";
-    let folder = folder_with(&QUIET.replace("rate = 40", &format!("rate = 40, {wakes}")));
+    let scenario = QUIET.replace("relays = 10", "relays = 10, gateways = 2");
+    let folder = folder_with(&scenario.replace("rate = 40", &format!("rate = 40, {wakes}")));
     Lab::start(folder.path(), "out", &[]).ends_with(0);
     let out = folder.path().join("out");
     let report = json(out.join("report.json")).remove(0);
     assert!(report["wake_confirmed_share"].as_f64() > Some(0.0), "{report:#}");
-    // A packet alone is over 1,500 bytes.
-    assert!(report["bytes_per_wake"]["p50"].as_u64() > Some(1500), "{report:#}");
+    // A packet alone is over 1,500 bytes, and a handshake over 3,000.
+    assert!(report["bytes_per_wake"]["p50"].as_u64() > Some(4500), "{report:#}");
+    assert!(report["cpu_us_per_packet"]["gateway"].as_f64() > Some(0.0), "{report:#}");
     let relay = &report["time"]["roles"][0];
     assert!(["computing", "disk", "mbit_s"].iter().all(|key| relay[key].as_f64() > Some(0.0)));
     for (file, words) in [("time.md", "| the exit again | "), ("report.html", "<td>the exit again")]

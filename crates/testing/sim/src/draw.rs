@@ -13,8 +13,9 @@ const ROUNDS: u64 = 40;
 const REKEYING_ROUNDS: u64 = 80;
 /// Long enough for a tally to fill after the last fault.
 const SITE_ROUNDS: u64 = 60;
-/// The seeds before this one keep the scenarios that they have always drawn.
+/// The seeds before each of these keep the scenarios that they have always drawn.
 pub const FIRST_WITH_SITES: u64 = 200_000_000;
+pub const FIRST_WITH_GATEWAYS: u64 = 400_000_000;
 const PACKETS_A_ROUND: f64 = 12.0;
 /// One seed in so many has obstructors, and one in so many a heavy load too. Each with its remainder.
 const OBSTRUCTED: (u64, u64) = (8, 2);
@@ -39,7 +40,42 @@ pub fn draw(seed: u64) -> Scenario {
     if seed >= FIRST_WITH_SITES && !is_heavy {
         add_site(&mut scenario, rng);
     }
+    if seed >= FIRST_WITH_GATEWAYS {
+        add_gateways(&mut scenario, rng);
+    }
     scenario
+}
+
+/// Gives each seat up to two separate gateways. Up to two faults fall on gateways, and in half of
+/// these seeds those of as many seats as may lie are hostile.
+fn add_gateways(scenario: &mut Scenario, rng: &mut Rng) {
+    use FaultKind::*;
+    let (round_s, network) = (scenario.network.round_ms as f64 / 1000.0, &mut scenario.network);
+    network.gateways = rng.random_range(0..=2);
+    let liars = (network.authorities - 1) / 3;
+    for _ in 0..rng.random_range(0..=2) {
+        let kinds = [BlockPublicPort, Kill, Restart, Pause, Freeze, Blackout, WipeDisk, FullDisk];
+        // A witness has a disk that matters, and other blocks may take another's.
+        let kind = pick(rng, &kinds[..if network.gateways > 0 { kinds.len() } else { 6 }]);
+        let count = rng.random_range(1..=liars * network.gateways.max(1));
+        let rounds = [rng.random_range(0.0..30.0), pick(rng, &[0.45, 2.5, 6.0, 15.0])];
+        scenario.faults.push(once(kind, FaultRole::Gateway, count, rounds, round_s));
+    }
+    // An entry that picks on phones has informers of its own.
+    let has_some = scenario.adversaries.iter().any(|block| {
+        block.role == HostileRole::Gateway || block.behaviour == Behaviour::TargetSource
+    });
+    if rng.random() && !has_some {
+        scenario.adversaries.push(Adversary {
+            role: HostileRole::Gateway,
+            behaviour: pick(rng, &HostileRole::Gateway.behaviours()),
+            count: rng.random_range(1..=liars),
+            from_s: scenario.duration_s * pick(rng, &[0.0, 0.1, 0.3]),
+            share: pick(rng, &[1.0, 1.0, 0.3]),
+            per_epoch: 4,
+            once: false,
+        });
+    }
 }
 
 /// Adds a fault that all the relays of one site share. In half of these seeds it is the only

@@ -23,7 +23,7 @@ use lanternwire_trial::{
 use lanternwire_world::{Fate, Handle, Limits, Passing, Place, World};
 use rand::Rng as _;
 
-pub use draw::{FIRST_WITH_SITES, draw};
+pub use draw::{FIRST_WITH_GATEWAYS, FIRST_WITH_SITES, draw};
 pub use seeds::{Failure, run_seeds, threads};
 
 use faults::Faults;
@@ -264,11 +264,11 @@ impl Simulation {
         self.phase
     }
 
-    /// With every fault healed, what was sent must arrive, unless expulsions have left no cascade.
+    /// With every fault healed but gateways', what was sent must arrive, unless expulsions have left no cascade.
     fn progress(&self, report: &Report) -> Option<String> {
         let plan = &self.cast().plan;
         let share = report.messages.messages_arrived_share;
-        let healed = !plan.nodes().any(|node| plan.stays_dead(node));
+        let healed = !plan.nodes().any(|node| node.role != Role::Gateway && plan.stays_dead(node));
         let left = plan.count(Role::Relay) as usize - report.sanctions.expelled.len();
         (healed && left >= HOPS && share < 0.99)
             .then(|| format!("too few messages arrived after healing: {share:.3}"))

@@ -27,6 +27,8 @@ impl Simulation {
                 cast.rekey(authority);
                 self.replace(authority);
                 self.replace(Role::Witness.node(authority.index));
+                // Each starts again with a new certificate.
+                cast.plan.gateways_of(authority).for_each(|gateway| self.crash_after(gateway, 0));
             } else if time < cast.plan.duration() {
                 self.submit(Change::Seat(petition));
             }

@@ -10,13 +10,16 @@ const PATIENCE_ROUNDS: u64 = 20;
 
 impl Simulation {
     /// The servers that a fault has left without the newest directory, or without keys, although
-    /// every fault has ended.
+    /// every fault has ended, other than gateways'.
     pub(crate) fn stragglers(&mut self) -> Vec<String> {
         let cast = self.stage.cast.clone();
         let newest = self.stage.recorder.with(|record| record.epochs().into_keys().next_back());
-        let has_healed = cast.plan.faults.iter().all(|fault| fault.end.is_some());
+        let lasting = cast.plan.faults.iter().filter(|fault| fault.end.is_none());
+        let lost = Vec::from_iter(lasting.flat_map(|fault| &fault.nodes));
+        let has_healed = lost.iter().all(|node| node.role == Role::Gateway);
         let Some(newest) = newest.filter(|_| has_healed) else { return Vec::new() };
         let hit = cast.plan.nodes().filter(|node| cast.plan.faults_of(*node).next().is_some());
+        let hit = hit.filter(|node| !lost.contains(&node));
         let mut behind: Vec<(Node, &str)> = hit.map(|node| (node, "")).collect();
         for _ in 0..PATIENCE_ROUNDS {
             behind
@@ -34,7 +37,7 @@ impl Simulation {
         let epoch = match node.role {
             Role::Relay => "newest_epoch",
             Role::Witness => "document",
-            Role::Authority | Role::Mailbox => "epoch",
+            Role::Authority | Role::Gateway | Role::Mailbox => "epoch",
             _ => return None,
         };
         let status = self.world.status(self.nodes[&node]);

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use lanternwire_founding::{Coalition, NewsroomSpec, SeatSpec, Spec};
 use lanternwire_machine::Wall;
 use lanternwire_protocol::{
-    Address, BadGenesis, Endpoint, Identity, MailboxId, Network, NodeId, Round, Seat, Signed,
+    Address, BadGenesis, Directory, Endpoint, GatewayCertificate, Gateways, Identity, MailboxId,
+    Network, NodeId, Round, Seat, Signed, Site,
 };
 
 use crate::{Cue, Node, Plan, REPLICAS, Role};
@@ -17,6 +18,7 @@ use crate::{Cue, Node, Plan, REPLICAS, Role};
 pub struct Cast {
     pub plan: Plan,
     pub coalition: Coalition,
+    gateways: Vec<Identity>,
     endpoints: BTreeMap<Node, Endpoint>,
     ids: BTreeMap<Node, NodeId>,
     nodes: BTreeMap<NodeId, Node>,
@@ -56,8 +58,10 @@ impl Cast {
         let seats = plan.nodes_of(Role::Authority).chain(plan.nodes_of(Role::Witness));
         let successor = |node| Identity::generate(&mut plan.rng(&format!("new key of {node}")));
         let successors = seats.map(|node| (node, (successor(node), false.into()))).collect();
+        let key = |node| Identity::generate(&mut plan.rng(&format!("key of {node}")));
+        let gateways = plan.nodes_of(Role::Gateway).map(key).collect();
         let (ids, nodes) = Default::default();
-        let mut cast = Self { plan, coalition, endpoints, ids, nodes, successors };
+        let mut cast = Self { plan, coalition, gateways, endpoints, ids, nodes, successors };
         let ids = cast.plan.nodes().filter_map(|node| Some((node, cast.identity(node)?.id())));
         cast.ids = ids.collect();
         let all = cast.ids.keys().flat_map(|node| cast.ids(*node).map(|id| (id, *node)));
@@ -86,6 +90,7 @@ impl Cast {
             Role::Relay => relays.get(index),
             Role::Authority => authorities.get(index).map(|keys| &keys.authority),
             Role::Witness => authorities.get(index).map(|keys| &keys.witness),
+            Role::Gateway => self.gateways.get(index),
             Role::Mailbox => newsrooms.get(index / replicas)?.replicas.get(index % replicas),
             Role::Desk => newsrooms.get(index).map(|keys| &keys.root),
             Role::Phones | Role::Mob | Role::Observer => None,
@@ -135,9 +140,35 @@ impl Cast {
         self.endpoints.get(&node)
     }
 
-    /// A witness's public port.
+    /// A witness's or a gateway's public port.
     pub fn public(&self, node: Node) -> Option<Address> {
-        self.endpoint(node).filter(|_| node.role == Role::Witness).map(Endpoint::public)
+        let has_one = matches!(node.role, Role::Witness | Role::Gateway);
+        self.endpoint(node).filter(|_| has_one).map(Endpoint::public)
+    }
+
+    pub fn site(&self, node: Node) -> Option<Site> {
+        Some(Site::pinned(self.public(node)?, self.id(node)?))
+    }
+
+    /// A gateway's certificate, from its seat's present key.
+    pub fn certificate(&self, gateway: Node) -> Option<Signed<GatewayCertificate>> {
+        let body = GatewayCertificate { network: self.network().id(), gateway: self.id(gateway)? };
+        Some(Signed::new(body, self.identity(self.plan.seat_of(gateway)?)?))
+    }
+
+    /// The seats that have gateways, and whose present keys have not listed them in a directory.
+    pub fn unlisted(&self, directory: &Directory) -> impl Iterator<Item = Node> {
+        self.plan.nodes_of(Role::Authority).filter(|seat| {
+            self.plan.gateway_role() == Role::Gateway
+                && self.id(*seat).is_some_and(|key| directory.gateways_serial(key) == 0)
+        })
+    }
+
+    /// The statement with which a seat lists its gateways.
+    pub fn listing(&self, seat: Node) -> Option<Signed<Gateways>> {
+        let sites = self.plan.gateways_of(seat).filter_map(|node| self.site(node)).collect();
+        let body = Gateways { network: self.network().id(), serial: 1, sites };
+        Some(Signed::new(body, self.identity(seat)?))
     }
 
     pub fn mailbox(&self, newsroom: u32) -> MailboxId {

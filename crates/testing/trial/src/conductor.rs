@@ -142,8 +142,8 @@ impl Conductor {
     }
 }
 
-/// The start of the first epoch that places every relay, or of any later one. Phones that have slept
-/// need one to have gone before.
+/// The start of the first epoch that places every relay, or of any later one. It must list the gateways,
+/// and phones that have slept need one to have gone before.
 fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
     let plan = &cast.plan;
     let (epoch, document) = record.epochs().pop_last()?;
@@ -152,7 +152,8 @@ fn find_zero(cast: &Cast, record: &Record, now_ms: u64) -> Option<u64> {
     let ready = plan.nodes_of(Role::Phones).all(|node| record.backlog.contains_key(&node));
     let in_time = now_ms < cast.start_of(directory.starts + LATE_START_ROUNDS);
     let has_past = epoch > Epoch(1) || !plan.needs_an_earlier_epoch();
-    (ready && in_time && has_past && directory.cascades.len() >= wanted)
+    let is_listed = cast.unlisted(directory).next().is_none();
+    (ready && in_time && has_past && is_listed && directory.cascades.len() >= wanted)
         .then(|| cast.start_of(directory.starts))
 }
 

@@ -16,6 +16,8 @@ words! {
         Relay,
         Authority,
         Witness,
+        /// A separate instance, of seat `index % authorities`.
+        Gateway,
         /// Replica `index % 3` of newsroom `index / 3`.
         Mailbox,
         Desk,
@@ -38,9 +40,12 @@ pub struct Node {
 }
 
 impl Role {
-    /// Whether other servers dial it.
+    /// Whether it has ports.
     pub fn listens(self) -> bool {
-        matches!(self, Self::Relay | Self::Authority | Self::Witness | Self::Mailbox)
+        matches!(
+            self,
+            Self::Relay | Self::Authority | Self::Witness | Self::Gateway | Self::Mailbox
+        )
     }
 
     /// Whether a driver does well to start it only once the other nodes are up and the newsrooms'

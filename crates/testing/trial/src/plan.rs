@@ -96,6 +96,7 @@ impl Plan {
         match role {
             Role::Relay => sizes.relays,
             Role::Authority | Role::Witness => sizes.authorities,
+            Role::Gateway => sizes.authorities * sizes.gateways,
             Role::Mailbox => sizes.newsrooms * REPLICAS,
             Role::Desk => sizes.newsrooms,
             Role::Phones => self.phone_nodes + self.scenario.traffic.real_phones,
@@ -113,7 +114,31 @@ impl Plan {
     }
 
     pub fn is_honest(&self, node: Node) -> bool {
-        !self.hostile.contains_key(&node)
+        match node.role {
+            Role::Gateway => self.hostile_gateway(node).is_none(),
+            _ => !self.hostile.contains_key(&node),
+        }
+    }
+
+    /// The authority of a seat's server.
+    pub fn seat_of(&self, node: Node) -> Option<Node> {
+        matches!(node.role, Role::Authority | Role::Witness | Role::Gateway)
+            .then(|| Role::Authority.node(node.index % self.count(Role::Authority)))
+    }
+
+    /// A seat's separate gateways.
+    pub fn gateways_of(&self, seat: Node) -> impl Iterator<Item = Node> {
+        self.nodes_of(Role::Gateway).filter(move |node| self.seat_of(*node) == Some(seat))
+    }
+
+    /// The role that phones call.
+    pub fn gateway_role(&self) -> Role {
+        if self.scenario.network.gateways > 0 { Role::Gateway } else { Role::Witness }
+    }
+
+    /// How the gateways of a server's seat cheat, if they do.
+    pub fn hostile_gateway(&self, node: Node) -> Option<&Adversary> {
+        self.hostile_gateways.get(&self.seat_of(node)?.index)
     }
 
     /// Whether a node is one phone, which runs as shipped.

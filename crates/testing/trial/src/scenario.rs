@@ -16,7 +16,8 @@ const MAX_PHONES: f64 = 100_000_000.0;
 /// Each is a machine of its own, and in the lab a process.
 const MAX_REAL_PHONES: u32 = 10_000;
 const MAX_TIP_BYTES: f64 = 65_536.0;
-const MAX_GATEWAYS: f64 = 100.0;
+/// Each instance is a site of its own, since the lab has no load balancer.
+const MAX_GATEWAYS: f64 = lanternwire_protocol::MAX_SITES as f64;
 pub(crate) const MAX_MBIT_S: f64 = 100_000.0;
 pub(crate) const MAX_RTT_MS: f64 = 10_000.0;
 

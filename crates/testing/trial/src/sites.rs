@@ -132,7 +132,9 @@ impl Sites {
         sites.lines.extend(shuffled(Role::Relay, "line").zip(deal(shares)));
         for (at, role) in [Role::Relay, Role::Authority, Role::Mailbox].into_iter().enumerate() {
             let count = |one: &Provider| [one.relays, one.authorities, one.mailboxes][at];
-            let mut honest = shuffled(role, "provider").filter(|node| plan.is_honest(*node));
+            let mut order = Vec::from_iter(shuffled(role, "provider"));
+            order.sort_by_key(|node| plan.hostile_gateway(*node).is_some());
+            let mut honest = order.into_iter().filter(|node| plan.is_honest(*node));
             let wanted: f64 = scenario.providers.iter().map(|one| f64::from(count(one))).sum();
             let key = format!("the number of {role} nodes at providers, which are honest ones,");
             within(&key, wanted, 0.0, honest.clone().count() as f64)?;
@@ -157,26 +159,23 @@ fn deal(shares: Vec<f64>) -> impl Iterator<Item = usize> {
     })
 }
 
-/// The node whose region and provider this one shares.
-fn leader(node: Node) -> Node {
-    match node.role {
-        Role::Witness => Role::Authority.node(node.index),
-        _ => node,
-    }
-}
-
 impl Plan {
+    /// The node whose region and provider this one shares.
+    fn leader(&self, node: Node) -> Node {
+        self.seat_of(node).unwrap_or(node)
+    }
+
     /// A place in the scenario's regions, if it has any.
     pub fn region(&self, node: Node) -> Option<usize> {
         let shares = self.scenario.regions.iter().map(|region| region.phones).collect();
         match node.role {
             Role::Phones | Role::Mob | Role::Observer => deal(shares).nth(node.index as usize),
-            _ => self.sites.regions.get(&leader(node)).copied(),
+            _ => self.sites.regions.get(&self.leader(node)).copied(),
         }
     }
 
     pub fn provider(&self, node: Node) -> Option<&Provider> {
-        self.scenario.providers.get(*self.sites.providers.get(&leader(node))?)
+        self.scenario.providers.get(*self.sites.providers.get(&self.leader(node))?)
     }
 
     /// The rate of a node's line, if it has one.
@@ -187,7 +186,7 @@ impl Plan {
                 let own = self.scenario.lines.get(*self.sites.lines.get(&node)?);
                 own.map(|line| line.mbit_s).or(limits.relay_mbit_s)
             }
-            Role::Authority | Role::Witness => Some(limits.seat_mbit_s),
+            Role::Authority | Role::Witness | Role::Gateway => Some(limits.seat_mbit_s),
             Role::Mailbox | Role::Desk | Role::Phones | Role::Mob | Role::Observer => None,
         }
     }

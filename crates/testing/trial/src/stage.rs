@@ -11,6 +11,7 @@ use lanternwire_adversary::mailbox::{self as hostile_mailbox, HostileMailbox};
 use lanternwire_adversary::relay::{self as hostile_relay, HostileRelay, Score};
 use lanternwire_adversary::witness::{self as hostile_witness, HostileWitness};
 use lanternwire_directory::Authority;
+use lanternwire_gateway::Gateway;
 use lanternwire_machine::{Duration, Input, Io, Machine, Now, Origin, Steady};
 use lanternwire_mailbox::Mailbox;
 use lanternwire_protocol::{Epoch, Identity, NodeId, Round};
@@ -49,6 +50,7 @@ impl Stage {
             Role::Relay => self.relay(node, io),
             Role::Authority => self.authority(node, io),
             Role::Witness => self.as_gateway(node, self.witness(node, io)?, io),
+            Role::Gateway => self.as_gateway(node, self.gateway(node, io)?, io),
             Role::Mailbox => self.mailbox(node, io),
             Role::Desk => Ok(Box::new(Journalist::open(self.clone(), node, io)?)),
             Role::Phones => Ok(Box::new(Sources::open(self.clone(), node, io)?)),
@@ -205,9 +207,18 @@ impl Stage {
         self.cued(HostileWitness::open(config, plan, io)?, block, HostileWitness::set_rounds)
     }
 
-    /// Has a witness cheat as a gateway, if its seat's do.
+    fn gateway(&self, node: Node, io: &mut Io) -> Opened {
+        let config = lanternwire_gateway::Config {
+            network: self.cast.network().clone(),
+            identity: self.identity(node)?,
+            certificate: self.cast.certificate(node).ok_or("a gateway has a seat")?,
+        };
+        Ok(Box::new(Gateway::open(config, io)))
+    }
+
+    /// Has a gateway cheat, or a witness as one, if its seat's do.
     fn as_gateway(&self, node: Node, machine: Box<dyn Machine + Send>, io: &mut Io) -> Opened {
-        let Some(block) = self.cast.plan.hostile_gateways.get(&node.index) else {
+        let Some(block) = self.cast.plan.hostile_gateway(node) else {
             return Ok(machine);
         };
         let plan = hostile_gateway::Plan {

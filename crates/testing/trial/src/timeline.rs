@@ -191,12 +191,15 @@ fn shuffled(plan: &Plan, block: &FaultBlock, rng: &mut Rng) -> Vec<Node> {
         Some(FaultRole::Mailbox) => &[Role::Mailbox],
         Some(FaultRole::Newsroom) => &[Role::Desk],
         Some(FaultRole::Any) => &[Role::Relay, Role::Authority, Role::Mailbox, Role::Desk],
-        Some(FaultRole::Gateway) => &[Role::Witness],
+        Some(FaultRole::Gateway) => &[plan.gateway_role()],
         None => &[],
     };
     let mut placed = Vec::new();
     for role in roles {
         let mut nodes: Vec<_> = plan.nodes_of(*role).filter(|node| plan.is_honest(*node)).collect();
+        if block.role == Some(FaultRole::Gateway) {
+            nodes.retain(|node| plan.hostile_gateway(*node).is_none());
+        }
         nodes.shuffle(rng);
         if *role == Role::Mailbox && block.kind.loses_disk() {
             // A write is on two disks, so nothing could survive the loss of two at one moment.

@@ -77,6 +77,7 @@ fn regions_lines_and_providers_have_their_shares() {
         |role, test: &dyn Fn(Node) -> bool| plan.nodes_of(role).filter(|n| test(*n)).count();
     let by_region = |role| [0, 1, 2].map(|at| count(role, &|node| plan.region(node) == Some(at)));
     assert_eq!([Role::Relay, Role::Witness].map(by_region), [[201, 75, 24], [6, 2, 1]]);
+    assert_eq!(by_region(Role::Gateway), [12, 4, 2]);
     assert_eq!(by_region(Role::Phones), [56, 46, 23]);
     let on_line = |role, rate| count(role, &|node| plan.mbit_s(node) == Some(rate));
     let lines = [(Role::Relay, 20.0), (Role::Relay, 50.0), (Role::Witness, 1000.0)];
@@ -85,7 +86,8 @@ fn regions_lines_and_providers_have_their_shares() {
     let outage = plan.faults.iter().find(|fault| fault.is_of_provider).unwrap();
     let out = |role| count(role, &|node| outage.nodes.contains(&node));
     assert_eq!([Role::Relay, Role::Authority, Role::Witness].map(out), [84, 2, 2]);
-    assert!(outage.nodes.len() == 88 && outage.nodes.iter().all(|node| plan.is_honest(*node)));
+    assert_eq!(out(Role::Gateway), 4);
+    assert!(outage.nodes.len() == 92 && outage.nodes.iter().all(|node| plan.is_honest(*node)));
 }
 
 #[test]

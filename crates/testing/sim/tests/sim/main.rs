@@ -9,6 +9,7 @@ mod escapes;
 mod failed_slices;
 mod failing_disks;
 mod figures;
+mod gateways;
 mod limits;
 mod lost_disks;
 mod mail;

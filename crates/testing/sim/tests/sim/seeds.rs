@@ -1,6 +1,8 @@
 //! Drawn scenarios keep every promise, and replay exactly.
 
-use lanternwire_sim::{FIRST_WITH_SITES, Simulation, draw, run_seeds, threads};
+use lanternwire_sim::{
+    FIRST_WITH_GATEWAYS, FIRST_WITH_SITES, Simulation, draw, run_seeds, threads,
+};
 use lanternwire_trial::Scenario;
 
 use crate::waivers::broken_but_for;
@@ -13,6 +15,11 @@ fn drawn_scenarios_keep_every_promise() {
 #[test]
 fn so_do_those_in_which_a_whole_site_fails() {
     run_drawn(FIRST_WITH_SITES..FIRST_WITH_SITES + 24);
+}
+
+#[test]
+fn so_do_those_with_gateways_that_fail_and_cheat() {
+    run_drawn(FIRST_WITH_GATEWAYS..FIRST_WITH_GATEWAYS + 24);
 }
 
 fn run_drawn(seeds: std::ops::Range<u64>) {

@@ -30,6 +30,8 @@ pub struct Cpu {
     pub exit: f64,
     /// All relays together, whatever their places. With no spares it is one cascade's five.
     pub relays: f64,
+    /// All separate gateways together or, if there are none, all witnesses with their other work.
+    pub gateway: f64,
     pub mailbox: f64,
     pub phone: f64,
 }
@@ -75,6 +77,7 @@ impl Run<'_> {
                 middle: middle.cpu(),
                 exit: exit.cpu(),
                 relays: whole_role(Role::Relay, accepted as f64),
+                gateway: whole_role(plan.gateway_role(), accepted as f64),
                 mailbox: whole_role(Role::Mailbox, accepted as f64 * to_newsrooms),
                 phone: whole_role(Role::Phones, accepted as f64),
             },

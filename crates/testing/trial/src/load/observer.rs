@@ -1,9 +1,10 @@
 //! Reads every document from every authority's public port, and keeps those that are certified.
+//! It also submits the seats' lists of gateways, as their operators would.
 
 use lanternwire_directory::{Item, Loss, Offence, Snub};
-use lanternwire_machine::{CallId, Connection, Duration, Input, Io, Machine, Site, Steady};
+use lanternwire_machine::{CallId, Connection, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::wire::{Request, Response};
-use lanternwire_protocol::{Epoch, Seen, Signed, Silence, codec};
+use lanternwire_protocol::{Change, Directory, Epoch, Seen, Signed, Silence, codec};
 
 use crate::{Backlog, Charge, ChargeKind, Document, Node, Role, Stage};
 
@@ -14,6 +15,9 @@ pub struct Observer {
     calls: u64,
     /// Every newsroom has published a key and a card, so phones could begin.
     has_keys: bool,
+    newest: Directory,
+    /// The calls that submit lists, and when to make them again.
+    listing: (Vec<CallId>, Steady),
 }
 
 struct Seat {
@@ -28,7 +32,26 @@ impl Observer {
     pub fn new(stage: Stage, node: Node) -> Self {
         let seat = |_| Seat { wanted: Epoch(1), asks: 0, call: None, due: Steady::default() };
         let seats = stage.cast.plan.nodes_of(Role::Witness).map(seat).collect();
-        Self { stage, node, seats, calls: 0, has_keys: false }
+        let newest = Directory::clone(&stage.cast.network().known());
+        Self { stage, node, seats, calls: 0, has_keys: false, newest, listing: Default::default() }
+    }
+
+    /// Once a round, gives every witness each list that the newest directory lacks.
+    fn list_gateways(&mut self, io: &mut Io) {
+        let (Stage { cast, .. }, (calls, due)) = (&self.stage, &mut self.listing);
+        if cast.plan.gateway_role() != Role::Gateway || io.now.steady < *due {
+            return;
+        }
+        *due = io.now.steady + cast.plan.params.round();
+        calls.drain(..).for_each(|old| io.hang_up(old));
+        for list in cast.unlisted(&self.newest).filter_map(|seat| cast.listing(seat)) {
+            let bytes = codec::encode(&Request::Change(Box::new(Change::Gateways(list))));
+            for to in cast.plan.nodes_of(Role::Witness).filter_map(|node| cast.site(node)) {
+                self.calls += 1;
+                calls.push(CallId(self.calls));
+                io.call(CallId(self.calls), to, Connection::Unpinned, bytes.clone());
+            }
+        }
     }
 
     /// `None` if the response held no news.
@@ -50,6 +73,9 @@ impl Observer {
                 let roster = whole.verify(cast.network()).ok()?;
                 let wanted = &mut self.seats[index].wanted;
                 (roster.epoch == *wanted).then(|| *wanted = *wanted + 1)?;
+                if roster.epoch > self.newest.epoch {
+                    self.newest = whole.directory().clone();
+                }
                 let lapsed = whole.record.conduct.iter().filter(|one| {
                     let judged = whole.record.member(one.relay).map(|member| member.judged);
                     one.last.is_some_and(Offence::is_lapse) && judged == Some(roster.epoch - 1)
@@ -137,17 +163,17 @@ impl Machine for Observer {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        self.list_gateways(io);
         let Stage { cast, cue, .. } = &self.stage;
         let now = io.now.steady;
         for (index, seat) in (0..).zip(&mut self.seats).filter(|(_, seat)| seat.due <= now) {
-            let Some(witness) = cast.public(Role::Witness.node(index)) else { continue };
+            let Some(to) = cast.site(Role::Witness.node(index)) else { continue };
             self.calls += 1;
             seat.asks += 1;
             let wants_keys = !self.has_keys && cue.zero().is_none() && seat.asks % 2 == 1;
             let request = if wants_keys { Request::Keys } else { Request::Document(seat.wanted) };
             seat.call.replace(CallId(self.calls)).into_iter().for_each(|old| io.hang_up(old));
             seat.due = now + cast.plan.params.rounds(4);
-            let to = Site::pinned(witness, cast.id(Role::Witness.node(index)).unwrap_or_default());
             io.call(CallId(self.calls), to, Connection::Unpinned, codec::encode(&request));
         }
         self.seats.iter().map(|seat| seat.due - now).min().unwrap_or(Duration::MAX)

@@ -384,7 +384,7 @@ impl Sources {
     fn report(&mut self, round: Round, now: Steady) {
         let Stage { cast, cue, recorder, .. } = &self.stage;
         let is_ready = self.wakes.iter().all(Wakes::is_ready)
-            && self.phones.roster().is_some()
+            && self.phones.roster().is_some_and(|roster| cast.unlisted(roster).next().is_none())
             && self.phones.card(cast.mailbox(0)).is_ok();
         if now < self.report_at || !is_ready && cue.zero().is_none() {
             return;

@@ -8,9 +8,10 @@ use serde::Serialize;
 use crate::{Role, Run, Usage};
 
 /// Each role, and what it waits for when it has nothing to do.
-const ROLES: [(Role, &str); 5] = [
+const ROLES: [(Role, &str); 6] = [
     (Role::Relay, "the close, or the hop before"),
     (Role::Mailbox, "slices"),
+    (Role::Gateway, "phones, and the entries' responses"),
     (Role::Witness, "the next round, or its loops"),
     (Role::Authority, "the next document"),
     (Role::Phones, "slots and answers"),
