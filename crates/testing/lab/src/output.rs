@@ -197,7 +197,7 @@ pub fn summarise(out: &Path, report: &Report) {
     let wakes = wake_figures(report);
     if !wakes.is_empty() {
         let figures = Vec::from_iter(wakes.iter().map(|(value, name)| format!("{value} {name}")));
-        println!("confirmed  {}", figures.join("; "));
+        println!("shares     {}", figures.join("; "));
     }
     println!(
         "tries      {} accepted: {} delivered, {} named ({} wrongly, {} on untimely links), \
@@ -259,11 +259,11 @@ pub fn summarise(out: &Path, report: &Report) {
 /// Those of the wakes' and the minutes' figures that a run has, each with its words.
 pub fn wake_figures(Report { wakes, .. }: &Report) -> Vec<(String, &'static str)> {
     let shares = [
-        (wakes.wake_confirmed_share, "of wakes"),
-        (wakes.worst_minute, "in the worst minute"),
-        (wakes.outage_minute, "in the outage's minute"),
-        (wakes.tips_in_one_wake, "of short tips in one wake"),
-        (wakes.tips_in_spike, "of short tips in one wake of a spike"),
+        (wakes.wake_confirmed_share, "of wakes confirmed"),
+        (wakes.worst_minute, "confirmed in the worst minute"),
+        (wakes.outage_minute, "confirmed in the outage's minute"),
+        (wakes.tips_in_one_wake, "of short tips stored in one wake"),
+        (wakes.tips_in_spike, "of them in a spike"),
     ];
     let shares = shares.into_iter().filter_map(|(share, name)| Some((percent(share?), name)));
     let bytes =

@@ -64,7 +64,11 @@ impl Run<'_> {
         let newsrooms = f64::from(plan.count(Role::Desk));
         let to_newsrooms = newsrooms / (newsrooms + f64::from(plan.count(Role::Witness)));
         let peaks = self.record.peak_kib.iter().filter(|(node, _)| node.role == Role::Relay);
-        let calm = self.span(self.calm_rounds());
+        // Nobody is awake at time 0, so a load of wakes is whole only once the first has ended.
+        let rising_s = if plan.scenario.has_wakes() { plan.scenario.traffic.wake_s } else { 0.0 };
+        let calm = self.calm_rounds();
+        let calm =
+            self.span(calm.start + (rising_s / plan.params.round().as_secs_f64()) as u64..calm.end);
         let sent: u64 =
             plan.nodes_of(Role::Relay).map(|node| self.usage(node, &calm).bytes_sent).sum();
         let relay_ms = calm.end.saturating_sub(calm.start) * u64::from(plan.count(Role::Relay));

@@ -102,3 +102,27 @@ fn without_newest_keys(mut flash: Flash) -> Flash {
     snapshot::save(&mut flash, KEYS_FILE, KEYS_VERSION, &bundle).expect("flash has no faults");
     flash
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_phone_holds_no_directory_from_after_it_fell_asleep_and_none_that_servers_have_forgotten() {
+        // A term is 400 s.
+        let scenario = include_str!("../../../../../../scenarios/push-fifth.toml");
+        let plan = crate::Scenario::parse(scenario).and_then(Plan::new).unwrap();
+        let (mut past, at) = (Past::default(), |s: u64| Wall(Duration::from_secs(100_000 + s)));
+        for (epoch, seconds) in [(1, 0), (2, 400), (3, 800)] {
+            let mut flash = Flash::default();
+            flash.write(DIRECTORY_FILE, 0, &[epoch]).unwrap();
+            snapshot::save(&mut flash, KEYS_FILE, KEYS_VERSION, &Bundle::default()).unwrap();
+            past.keep(at(seconds), flash);
+        }
+        let held = [50, 150, 550, 6400, 6401].map(|asleep| {
+            let mut flash = past.after(Duration::from_secs(asleep), at(900), 0.0, &plan);
+            flash.read(DIRECTORY_FILE, 0, 1).map_or(0, |bytes| bytes[0])
+        });
+        assert_eq!(held, [3, 2, 1, 1, 0]);
+    }
+}
