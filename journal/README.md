@@ -110,6 +110,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [What a line of 250 Mbit/s and 80 ms allows](roofline.md)
 - [What a packet costs the whole network](cost-of-a-packet.md)

@@ -66,8 +66,9 @@ impl Progress {
                 more("delivered"),
                 more("named"),
                 run.wrongly_named_so_far(),
-                self.totals["accepted"]
-                    .saturating_sub(self.totals["delivered"] + self.totals["named"]),
+                self.totals["accepted"].saturating_sub(
+                    self.totals["delivered"] + self.totals["named"] + self.totals["abandoned"]
+                ),
             ),
         ];
         lines.extend(network(run, round));
@@ -85,6 +86,7 @@ fn totals(Run { record, .. }: &Run) -> Totals {
         ("confirmed", record.slots.values().map(|slots| slots.confirmed).sum()),
         ("calls", record.calls.values().sum()),
         ("accepted", tries(|tries| tries.accepted)),
+        ("abandoned", tries(|tries| tries.abandoned)),
         ("delivered", tries(|tries| tries.delivered)),
         ("named", record.verdicts.values().map(|named| named.tries).sum()),
     ];

@@ -83,6 +83,17 @@ fn wakes_come_as_planned_while_the_network_is_dead() {
     }
 }
 
+#[test]
+fn tries_that_outlast_their_wakes_in_an_outage_are_traced_and_none_is_lost_in_silence() {
+    let more = r#"provider = [{ name = "one", relays = 4 }]
+        fault = [{ at_s = 8, for_s = 30, kind = "blackout", provider = "one" }]
+        limits = { rtt_ms = 40 }"#;
+    let report = passed(waking(40, "wakes_per_s = 10, wake_s = 6", more));
+    let packets = report.packets;
+    assert!(report.counts["traced: late when its wake ended"] > 0 && packets.abandoned > 0);
+    assert_eq!(packets.accepted, packets.delivered + packets.named + packets.abandoned);
+}
+
 /// The median wake's bytes by the report, and the mean of all that a watcher saw of them.
 fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let mut simulation = waking(10, &format!("wakes_per_s = 20, wake_s = 4, {traffic}"), more);

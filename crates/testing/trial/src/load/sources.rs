@@ -212,9 +212,12 @@ impl Sources {
     fn abandon(&mut self, sent: Arc<Sent>, receipt: Signed<Receipt>, record: &mut Record, io: &Io) {
         let at = self.round(io);
         if self.ended_early.remove(&sent.digest(0)) {
-        } else if at < sent.batch.round + SLOW_ROUNDS.ceil() as u64 {
+            return;
+        }
+        if at < sent.batch.round + SLOW_ROUNDS.ceil() as u64 {
             record.batches.entry((&sent.batch).into()).or_default().abandoned += 1;
-        } else if let Some(sent) = self.accounts.ended(sent, &Ending::Unexplained, at, record) {
+        } else {
+            self.accounts.abandoned(&sent, at, record);
             self.phones.trace_with(sent, Some(receipt));
         }
     }

@@ -36,6 +36,8 @@ struct Ended {
     told: Option<Round>,
     /// Its verdict is being fetched from the batch's statements, which show no late delivery.
     is_untraced: bool,
+    /// When its phone's wake ended. The phone waited no longer, whatever the lab's trace takes.
+    stopped: Option<Round>,
 }
 
 impl Accounts {
@@ -65,7 +67,8 @@ impl Accounts {
             other => matches!(other, Ending::SliceFailed),
         };
         let told = told.then_some(at);
-        let ended = Ended { in_time, told, is_untraced: matches!(ending, Ending::SliceFailed) };
+        let is_untraced = matches!(ending, Ending::SliceFailed);
+        let ended = Ended { in_time, told, is_untraced, stopped: None };
         let why = match ending {
             Ending::Answered if in_time => {
                 record.batches.entry((&sent.batch).into()).or_default().delivered += 1;
@@ -83,6 +86,13 @@ impl Accounts {
         record.count(why, 1);
         self.traces.insert(sent.digest(0), (1, ended));
         Some(sent)
+    }
+
+    /// Takes a try that was late when its phone's wake ended, and must be traced.
+    pub fn abandoned(&mut self, sent: &Sent, at: Round, record: &mut Record) {
+        let ended = Ended { in_time: false, told: None, is_untraced: false, stopped: Some(at) };
+        record.count("traced: late when its wake ended", 1);
+        self.traces.insert(sent.digest(0), (1, ended));
     }
 
     /// Gives the packet back if it must be traced again.
@@ -109,7 +119,7 @@ impl Accounts {
         &mut self,
         sent: &Sent,
         verdict: &Verdict,
-        Ended { in_time, told, is_untraced }: Ended,
+        Ended { in_time, told, is_untraced, stopped }: Ended,
         at: Round,
         record: &mut Record,
     ) -> bool {
@@ -125,7 +135,7 @@ impl Accounts {
                 tries.untimed += u64::from(!in_time);
             }
             Some((of, Fate::Named(ends))) if *of == batch => {
-                let last = told.filter(|_| adds_little(verdict)).unwrap_or(at);
+                let last = told.filter(|_| adds_little(verdict)).or(stopped).unwrap_or(at);
                 let first =
                     || Named { tries: 0, first: at, last, is_untraced, verdict: verdict.clone() };
                 let named = record.verdicts.entry((batch, ends.clone())).or_insert_with(first);
