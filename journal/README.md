@@ -132,6 +132,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Jobs: taking mixing and syncs off a relay's thread](jobs.md)
 - [What the lab records, and what it takes on trust](lab-record.md)
 - [Running the lab on many machines without a channel for commands](lab-across-machines.md)
+- [Phones that wake, and what doors give them](wakes-in-the-lab.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)

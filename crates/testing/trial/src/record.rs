@@ -363,14 +363,27 @@ impl Record {
     }
 
     /// Forgets the slices from before a round that crossed within `ms`. They are most of a long
-    /// run's crossings, and tell the checker nothing.
+    /// run's crossings, and tell the checker nothing. Each batch's last stays, since it ends a phase.
     pub fn forget_quick_slices(&mut self, before: Round, ms: u64) {
+        let mut last = self.last_arrivals();
         self.crossings.retain(|leg, crossing| {
             let times = crossing.handed_ms.zip(crossing.taken_ms);
+            let is_own = |ms: &mut u64| Some(*ms) == crossing.taken_ms;
             !matches!(leg.cargo, Cargo::Slice | Cargo::Delivery)
                 || leg.batch.round >= before
+                || last.entry((leg.batch, leg.cargo)).or_default().take_if(is_own).is_some()
                 || times.is_none_or(|(handed, taken)| taken > handed + ms)
         });
+    }
+
+    /// When the last of each kind of a batch's cargo arrived.
+    pub(crate) fn last_arrivals(&self) -> BTreeMap<(BatchKey, Cargo), Option<u64>> {
+        let mut last = BTreeMap::<_, Option<u64>>::new();
+        for (leg, crossing) in &self.crossings {
+            let held = last.entry((leg.batch, leg.cargo)).or_default();
+            *held = crossing.taken_ms.max(*held);
+        }
+        last
     }
 
     /// One document for each epoch. The checker reports any epoch that has two.

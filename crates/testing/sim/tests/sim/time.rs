@@ -112,3 +112,13 @@ fn phones_that_lose_packets_wait_longer() {
     });
     assert!(lossy > sound + 0.1, "{lossy} against {sound}");
 }
+
+#[test]
+fn thinning_a_long_runs_record_changes_no_phase() {
+    let mut simulation = network(5, 10, 5, "limits = { rtt_ms = 20 }");
+    let before = simulation.finish().time.unwrap().phases;
+    let round = simulation.cast().round_at(simulation.now_ms());
+    simulation.stage.recorder.with(|record| record.forget_quick_slices(round, 1000));
+    let after = simulation.read(|run| run.check()).time.unwrap().phases;
+    assert_eq!(format!("{after:?}"), format!("{before:?}"));
+}

@@ -1,7 +1,5 @@
 //! Where each batch's time went. These figures break no promise.
 
-use std::collections::BTreeMap;
-
 use serde::Serialize;
 
 use super::Run;
@@ -25,11 +23,7 @@ pub struct Trip {
 
 impl Run<'_> {
     pub fn trips(&self) -> Vec<Trip> {
-        let mut last = BTreeMap::<(BatchKey, Cargo), Option<u64>>::new();
-        for (leg, crossing) in &self.record.crossings {
-            let held = last.entry((leg.batch, leg.cargo)).or_default();
-            *held = crossing.taken_ms.max(*held);
-        }
+        let last = self.record.last_arrivals();
         let trip = |batch: BatchKey, phones| {
             let (began, round_ms) =
                 (self.cast.start_of(batch.round), self.cast.plan.params.round_ms);
