@@ -111,6 +111,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [What a line of 250 Mbit/s and 80 ms allows](roofline.md)
 - [What a packet costs the whole network](cost-of-a-packet.md)
@@ -133,6 +134,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Jobs: taking mixing and syncs off a relay's thread](jobs.md)
 - [What the lab records, and what it takes on trust](lab-record.md)
 - [Running the lab on many machines without a channel for commands](lab-across-machines.md)
+- [Phones that wake, and what doors give them](wakes-in-the-lab.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)
