@@ -44,8 +44,8 @@ impl Witnesses {
         let (mut asked, mut answered, mut failures) = (BTreeSet::new(), Vec::new(), Vec::new());
         let mut canvass = Canvass::new(network, TIMEOUT);
         loop {
-            let listed = newest.seats.iter().flat_map(|seat| newest.sites_of(seat));
-            let new: Vec<_> = listed.filter(|site| asked.insert(place(site))).collect();
+            let new: Vec<_> =
+                newest.all_sites().into_iter().filter(|site| asked.insert(place(site))).collect();
             if new.is_empty() {
                 break;
             }
@@ -179,10 +179,11 @@ impl Witnesses {
         told.into_iter().map(|(server, words)| (server, words[words.len() / 2])).collect()
     }
 
-    /// The first of a seat's sites that has answered.
+    /// The first of a seat's sites that has answered. Its witness's own comes last, so that a wrong list
+    /// can be put right.
     pub fn site_of(&self, seat: &Signed<Seat>) -> Option<Site> {
         let has_answered = |site: &Site| self.sites.iter().any(|one| place(one) == place(site));
-        self.newest.sites_of(seat).into_iter().find(has_answered)
+        self.newest.sites_of(seat).into_iter().chain([seat.body.witness_site()]).find(has_answered)
     }
 
     /// One site for each seat that answers, so that none has two voices.

@@ -122,7 +122,7 @@ impl Session {
             Ok(status.ready || unhindered.elapsed() > CONNECTING)
         })?;
         if !self.source.status()?.ready {
-            self.stuck("no witness or relay gave the time, a directory and keys")?;
+            self.stuck("no gateway gave the time, a directory and keys")?;
         }
         Ok(())
     }

@@ -344,9 +344,10 @@ impl Try {
         (!self.has_line()).then(|| self.lost())
     }
 
-    /// A placard is no use once its round is over. A proxy that buffers passes on nothing of an upload until its request ends.
+    /// A placard is no use once its round is over, but a first response shows how slow the path is.
+    /// A proxy that buffers passes on nothing of an upload until its request ends.
     fn given_up_at(&self) -> Steady {
-        if self.aim.is_none() {
+        if self.aim.is_none() && self.has_heard {
             return self.plan.ends;
         }
         let open =

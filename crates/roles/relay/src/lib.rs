@@ -74,7 +74,8 @@ pub struct Relay {
     queries: Queries,
     counts: Counts,
     /// How much of its share of this round each server has used.
-    allowance: Allowance<NodeId>,
+    /// By sender, and whether it is for what callers ask.
+    allowance: Allowance<(NodeId, bool)>,
     /// The epoch for which a descriptor is on offer, and whether a repair could then still come.
     offered: Option<(Epoch, bool)>,
     /// When it last took an offer back, or since heard too few witnesses to know what came of it.
@@ -167,12 +168,13 @@ impl Relay {
     /// keep it checking signatures until an honest neighbour blamed it for being late.
     fn take_bytes(&mut self, from: NodeId, bytes: Bytes, io: &mut Io) {
         self.node.heard.entry(from).and_modify(|last| *last = io.now.awake);
-        // A seat's gateways share one allowance, beside its witness's.
+        // A seat's gateways share one allowance, beside its witness's. Anyone can make them ask questions,
+        // so those have another.
         let seat = self.node.follower.gateways_seat(from);
         let account = seat.filter(|_| {
             bulk::is_from_gateway(&bytes) || !self.node.follower.newest().is_witness(from)
         });
-        let account = account.unwrap_or(from);
+        let account = (account.unwrap_or(from), seat.is_some() && bulk::is_forward(&bytes));
         if !self.allowance.has_room(&account) {
             self.node.totals.ignored_messages += 1;
             return;

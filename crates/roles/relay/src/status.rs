@@ -239,7 +239,7 @@ pub fn resting(with: Option<NodeId>, until: Round) -> String {
         None => "It stopped, or its line or machine failed, too often, so it rests".into(),
     };
     format!(
-        "{why} until round {until}. That is no finding of fault. Leave it running: it still \
-         serves phones, and is placed again by itself."
+        "{why} until round {until}. That is no finding of fault. Leave it running: it \
+         is placed again by itself."
     )
 }

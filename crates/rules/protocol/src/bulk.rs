@@ -18,6 +18,8 @@ const DELIVERY: u8 = 10;
 const TRAIL: u8 = 15;
 const PRIVATE: u8 = 16;
 const FROM_GATEWAY: u8 = 30;
+/// Within that.
+const FORWARD: u8 = 3;
 const TO_GATEWAY: u8 = 31;
 const FORWARDED: u8 = 32;
 
@@ -66,6 +68,11 @@ pub fn is_opaque(bytes: &[u8]) -> bool {
 
 pub fn is_from_gateway(bytes: &[u8]) -> bool {
     matches!(bytes, [VERSION, FROM_GATEWAY, ..])
+}
+
+/// Whether it is a caller's request, which a gateway only passes on.
+pub fn is_forward(bytes: &[u8]) -> bool {
+    matches!(bytes, [VERSION, FROM_GATEWAY, FORWARD, ..])
 }
 
 /// The batch that the first bytes of an encoded batch or slice claim to belong to.

@@ -101,10 +101,13 @@ pub struct HostileGateway<M> {
     /// The bulletins of some past rounds, oldest first.
     bulletins: VecDeque<(Round, Vec<Signed<Bulletin>>)>,
     stripped: Option<BatchId>,
-    /// For each recent round of each entry: its credit, and one of its packets.
-    echoes: BTreeMap<(Round, NodeId), (u32, Option<(BatchId, Digest)>)>,
+    /// For each recent round of each entry.
+    echoes: BTreeMap<(Round, NodeId), Echo>,
     offences: u64,
 }
+
+/// An entry's credit, and one of its packets.
+type Echo = (u32, Option<(BatchId, Digest)>);
 
 impl<M: Machine> HostileGateway<M> {
     pub fn new(

@@ -18,9 +18,9 @@ use crate::{
 
 /// What one process of phones sends at most. A packet holds a connection for a round or two, and
 /// for ten when a cascade stalls, and a process may have 20,000 descriptors. It also has one
-/// thread, and sends in bursts.
+/// thread for all its handshakes, and sends in bursts.
 const PROCESS_PACKETS_A_ROUND: f64 = 4000.0;
-const PROCESS_PACKETS_A_SECOND: f64 = 1000.0;
+const PROCESS_PACKETS_A_SECOND: f64 = 400.0;
 /// Each awake phone keeps one of those descriptors.
 const PROCESS_PHONES: f64 = 16_000.0;
 

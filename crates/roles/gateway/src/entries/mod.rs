@@ -171,6 +171,7 @@ impl Entries {
         match said {
             ToGateway::Credit(placard, credit) => {
                 self.has_news |= !link.has_spoken();
+                let credit = credit.min(cx.params().max_batch);
                 if let Some(called_off) = link.post(*placard.clone(), credit) {
                     let present = present(first.round, Some(*placard), cx);
                     called_off.into_iter().for_each(|one| cx.io.finish(one, present.clone()));

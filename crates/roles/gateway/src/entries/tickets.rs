@@ -17,6 +17,8 @@ use crate::service::Cx;
 const RESPONSE_BYTES: usize = 12 << 10;
 /// What each response is charged besides its own bytes.
 const FRAME_BYTES: usize = 64;
+/// What it keeps in all for requests that have ended. Past that, their callers must ask the entry.
+const MOST_UNSENT: usize = 4 << 20;
 
 pub struct Tickets {
     /// Numbered from `first`.
@@ -29,6 +31,8 @@ pub struct Tickets {
     deadlines: VecDeque<(Steady, usize)>,
     /// The packets and places of those whose requests have ended.
     unattended: BTreeSet<(Digest, usize)>,
+    /// What it has kept for those so far.
+    unsent_bytes: usize,
 }
 
 struct Open {
@@ -45,7 +49,7 @@ impl Tickets {
     pub fn new(rng: &mut Rng) -> Self {
         let (all, live, attended, deadlines, unattended) = Default::default();
         // The entry may still hold tickets from before a restart.
-        Self { all, first: rng.random(), live, attended, deadlines, unattended }
+        Self { all, first: rng.random(), live, attended, deadlines, unattended, unsent_bytes: 0 }
     }
 
     pub fn open(&self) -> usize {
@@ -110,10 +114,18 @@ impl Tickets {
             Some(at)
         };
         for (at, bytes) in Vec::from_iter(responses.picked(charge)) {
-            let open = self.all[at].as_mut().expect("only a last response ends a ticket");
+            let Some(open) = self.all.get_mut(at).and_then(Option::as_mut) else { continue };
             match open.request {
                 Some(request) => cx.io.actions.push(Action::Respond { request, bytes, last }),
-                None => open.unsent.push(bytes),
+                None if self.unsent_bytes < MOST_UNSENT => {
+                    self.unsent_bytes += bytes.len() + FRAME_BYTES;
+                    open.unsent.push(bytes);
+                }
+                None => {
+                    self.unattended.remove(&(open.packet, at));
+                    self.end(at);
+                    continue;
+                }
             }
             if last && open.request.is_some() {
                 self.end(at);

@@ -481,7 +481,8 @@ impl Blame {
         let has_room = |round, packets, spent: &SpentCredit| {
             2 * packets < room
                 && company.rounds.was_clear(round)
-                && 3 * spent.seats_past(usual_room(params) / seats / 4) <= seats
+                && spent.seats_past(usual_room(params) / seats / 4)
+                    <= place.roster.thresholds().liars
         };
         neglect.follow(batches, has_room, (params, round, now.steady));
         if vitals.was_swamped(round) || vitals.is_unsure() {

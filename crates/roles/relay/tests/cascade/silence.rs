@@ -36,7 +36,11 @@ fn ignoring_a_batch_costs_the_link_after_one_round() {
 #[test]
 fn an_entry_that_is_turning_phones_away_waits_no_longer() {
     let mut rig = Rig::with(1, Params { max_batch: 40, ..params() }, 5, 400);
-    assert!(rig.witnesses.iter().all(|one| rig.world.status(*one)["gateway_turned_away"] != 0));
+    assert!(
+        rig.witnesses
+            .iter()
+            .all(|one| rig.world.status(*one)["gateway_turned_away"].as_u64() > Some(0))
+    );
     rig.corrupt_one(1, DropNoAck);
     rig.run(4);
     let tap = rig.tap();

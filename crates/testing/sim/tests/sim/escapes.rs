@@ -306,7 +306,7 @@ fn a_phone_learns_in_time_that_its_slice_failed_though_the_answers_stop_and_no_w
 name = "no witness"
 seed = 1
 duration_s = 80
-network = { relays = 5, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 40 }
+network = { relays = 5, authorities = 4, gateways = 1, newsrooms = 1, round_ms = 4000, epoch_rounds = 40 }
 traffic = { phones = 24, rate = 6 }
 params = { witness_loops = 0 }
 fault = [

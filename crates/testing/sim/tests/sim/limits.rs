@@ -70,8 +70,23 @@ fn a_given_delay_is_paid_at_every_crossing_and_is_refused_beside_limits() {
 
 #[test]
 fn phones_get_by_a_quarter_of_the_gateways_that_keep_their_answers() {
-    let mut simulation =
-        Simulation::of(include_str!("../../../../../scenarios/gateways-keep.toml"));
+    keeps_its_floors(include_str!("../../../../../scenarios/gateways-keep.toml"));
+}
+
+fn keeps_its_floors(scenario: &str) {
+    let mut simulation = Simulation::of(scenario);
     simulation.allow_untimely();
     simulation.finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "the scenario wants at least 0.95")]
+fn phones_get_by_a_fifth_of_the_relays_that_keep_their_answers() {
+    keeps_its_floors(include_str!("../../../../../scenarios/entries-keep.toml"));
+}
+
+#[test]
+#[should_panic(expected = "the scenario wants at least 0.995")]
+fn phones_get_by_two_hostile_seats_and_one_that_is_down() {
+    keeps_its_floors(include_str!("../../../../../scenarios/gateways-hostile-and-down.toml"));
 }

@@ -2,8 +2,10 @@
 
 use lanternwire_machine::{Duration, Input, Machine, Origin, RequestId};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Message, Request, Response, TryKind, Upload};
-use lanternwire_protocol::{Directory, Drain, Epoch, Hop, NodeId, Signed, ToGateway, bulk, codec};
+use lanternwire_protocol::wire::{Message, Question, Request, Response, TryKind, Upload};
+use lanternwire_protocol::{
+    BatchId, Directory, Drain, Epoch, Hop, NodeId, Round, Signed, ToGateway, bulk, codec,
+};
 use lanternwire_sim::{Simulation, run_seeds, threads};
 use lanternwire_trial::{Behaviour, HostileRole, Report, Role, Sanctions, Scenario};
 use lanternwire_world::{Fate, Node};
@@ -191,34 +193,47 @@ fn an_entry_that_answers_only_through_one_seat_rests() {
     }));
 }
 
-/// They keep so many of the four seats out of credit at one entry.
+/// Whether a cascade is broken up while strangers make `each_ms` requests a millisecond of so many of the
+/// four seats. `request` is given its present batch, a packet's length and the call's number.
+fn breaks_up(seats: u32, each_ms: f64, request: fn(BatchId, usize, u64) -> Request) -> bool {
+    let text = network(15)
+        + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3, max_batch = 200 }";
+    let mut simulation = Simulation::new(scenario("hogs", 34, &text)).unwrap();
+    simulation.run_to(Duration::from_secs(8));
+    let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
+    let roster = first.verify(simulation.cast().network()).unwrap();
+    let mut calls = 1 << 62..;
+    for _ in 0..30 * 400 {
+        simulation.world.run_for(Duration::from_millis(10));
+        let batch = roster.batch(0, simulation.cast().round_at(simulation.now_ms()));
+        for (seat, call) in (0..seats * (10.0 * each_ms) as u32).zip(&mut calls) {
+            let bytes = codec::encode(&request(batch, packet_len(&roster.params, 0), call));
+            let (request, origin) = (RequestId(call), Origin(call));
+            let gateway = simulation.node(Role::Witness.node(seat % seats));
+            simulation.world.with(gateway, |one, io| {
+                one.handle(Input::Request { request, origin, crowded: false, bytes }, io)
+            });
+        }
+    }
+    simulation.read(|run| run.record.epochs().len() > 1)
+}
+
 #[test]
 fn callers_that_spend_an_entrys_credit_on_junk_cannot_get_it_disputed() {
-    let rests = |seats: &u32| {
-        let text = network(15)
-            + "traffic = { phones = 72, rate = 3 }\nparams = { witness_loops = 3, max_batch = 200 }";
-        let mut simulation = Simulation::new(scenario("hogs", 34, &text)).unwrap();
-        simulation.run_to(Duration::from_secs(8));
-        let first = simulation.read(|run| run.record.epochs()[&Epoch(1)].certified.clone());
-        let roster = first.verify(simulation.cast().network()).unwrap();
-        let mut calls = 1 << 62..;
-        for _ in 0..30 * 400 {
-            simulation.world.run_for(Duration::from_millis(10));
-            let batch = roster.batch(0, simulation.cast().round_at(simulation.now_ms()));
-            for (seat, call) in (0..*seats).zip(&mut calls) {
-                let packet = vec![call as u8; packet_len(&roster.params, 0)].into();
-                let bytes =
-                    codec::encode(&Request::Submit(Upload { batch, kind: TryKind::Own, packet }));
-                let (request, origin) = (RequestId(call), Origin(call));
-                let gateway = simulation.node(Role::Witness.node(seat));
-                simulation.world.with(gateway, |one, io| {
-                    one.handle(Input::Request { request, origin, crowded: false, bytes }, io)
-                });
-            }
-        }
-        simulation.read(|run| run.record.epochs().len() > 1)
+    let junk = |batch, len, call| {
+        Request::Submit(Upload { batch, kind: TryKind::Own, packet: vec![call as u8; len].into() })
     };
-    assert_eq!(Vec::from_iter([1, 2, 4].into_iter().filter(rests)), [0; 0]);
+    assert_eq!([1, 2, 4].map(|seats| breaks_up(seats, 0.1, junk)), [false; 3]);
+}
+
+#[test]
+fn nor_can_callers_that_ask_it_more_than_it_will_read() {
+    let ask = |batch, _, call| Request::Ask {
+        batch: BatchId { round: Round(call % 4096), ..batch },
+        hop: Hop::ENTRY,
+        question: Question::Verdict,
+    };
+    assert!(!breaks_up(4, 3.0, ask));
 }
 
 /// Each gateway then has one packet's credit, uses that up, and tells the second hop so.
@@ -461,7 +476,8 @@ fn an_entry_that_keeps_answers_rests_though_its_second_hop_colludes() {
     assert!(is_timely, "the entry kept its place");
 }
 
-/// Its cascade keeps its share of the lanes, and offers them the least room.
+/// Its cascade keeps its share of the lanes, and offers them the least room. At two thirds of this load,
+/// the other cascades have room for their rides.
 #[test]
 #[should_panic(expected = "the choker cost")]
 fn phones_on_limited_lines_get_by_an_entry_that_chokes() {

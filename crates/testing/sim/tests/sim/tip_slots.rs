@@ -20,7 +20,7 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     let block = |one| {
         let (role, one, count) = match of_gateway(one) {
             Some(one) => ("gateway", one, 3 / gateways),
-            None => ("relay", one.to_string(), 5 / behaviours.len()),
+            None => ("relay", one.to_string(), 5 / (behaviours.len() - gateways)),
         };
         format!(r#"{{ role = "{role}", behaviour = "{one}", count = {count} }}"#)
     };

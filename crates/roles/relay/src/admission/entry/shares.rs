@@ -36,6 +36,8 @@ pub struct Sender {
 #[derive(Default)]
 struct Seat {
     gateways: BTreeMap<NodeId, Share>,
+    /// What the last division gave it. A gateway that has come since adds nothing to that.
+    share: Option<u32>,
     /// What they have sent, valid or not.
     submits: u32,
     collects: u32,
@@ -121,7 +123,7 @@ impl Shares {
     pub fn take_packet(&mut self, sender: Sender, so_far: u32) -> bool {
         let Some(seat) = self.seats.get_mut(&sender.seat) else { return false };
         seat.submits = seat.submits.saturating_add(1);
-        let credit = seat.credit();
+        let credit = seat.credit().min(seat.share.unwrap_or(self.room.div_ceil(self.seat_count)));
         let paced = u64::from(credit) * u64::from(so_far + WHOLE / 4) / u64::from(WHOLE);
         u64::from(seat.submits) <= paced + u64::from(burst_of(credit))
     }
@@ -164,7 +166,8 @@ impl Shares {
         {
             let by_seat =
                 share_out(room, self.seats.values().map(|seat| seat.sum(wish).max(kept)).collect());
-            for (Seat { gateways, .. }, own) in self.seats.values_mut().zip(by_seat) {
+            for (Seat { gateways, share, .. }, own) in self.seats.values_mut().zip(by_seat) {
+                *share = Some(own.max(1));
                 let credits = share_out(own, gateways.values().map(wish).collect());
                 for ((gateway, share), new) in gateways.iter_mut().zip(credits) {
                     if new.max(1).abs_diff(share.credit) > share.credit / 32 {
@@ -233,5 +236,16 @@ mod tests {
     fn a_seat_gains_nothing_by_more_gateways() {
         let crowd = [(0, u32::MAX); 4].into_iter().chain((1..5).map(|seat| (seat, 400)));
         assert_eq!(divided(&Vec::from_iter(crowd)).0, [50, 50, 50, 50, 200, 200, 200, 200]);
+    }
+
+    #[test]
+    fn a_seat_may_send_no_more_for_having_added_gateways() {
+        let taken = |gateways: u8| {
+            let mut shares = Shares::new(900, 9);
+            let sender = |number| Sender { gateway: NodeId([number; 32]), seat: NodeId([0; 32]) };
+            (0..gateways).for_each(|number| _ = shares.add(sender(number)));
+            (0..900).filter(|_| shares.take_packet(sender(0), WHOLE / 2)).count()
+        };
+        assert_eq!(taken(32), taken(1));
     }
 }
