@@ -82,4 +82,6 @@ Tests of five doors have five seats, so that their shares stay. Those that count
 
 ## Open
 
-`an_idle_phones_slots_write_under_17_and_a_half_mb_a_day`, of the source, fails with 17.69 MB. Its bound is unchanged, and the cause is not known.
+`an_idle_phones_slots_write_under_17_and_a_half_mb_a_day`, of the source, failed with 17.69 and 17.79 MB. Of 965 pages, 800 were the outbox's, 160 the diary's and 5 directories.
+The diary takes a page for each blank, and blanks' lengths are random, so the total depends on the deal. Its successor counts the blanks and allows no page beyond them.
+Its bound on the total is looser, at 19 MB.

@@ -49,3 +49,28 @@ Two stay as limits: the certificate without an end, and the extra uploads behind
 - With every seat's gateways down, no packet is sent. Relays used to carry on alone.
 - A phone that slept while every seat was replaced can't find the network, since it knows no relay's port.
 - Nine operators see all phones' addresses between them, where three hundred each saw a few.
+
+## What a second search found
+
+Someone who had written none of it ran a network and tried to break it. The upgrade from 0.6.0, separate instances and bad input all held. These did not:
+
+| Found | How | The rule now |
+| --- | --- | --- |
+| Plain `GET`s from two addresses rested a sound entry in three rounds. Questions spent the allowance that the seat's packets need | Run | A relay keeps a separate allowance for questions |
+| Junk through three seats of nine, with bursts at the rest, rested a sound entry in 44 rounds | Run | *f* + 1 seats out of credit excuse the entry. It was over a third |
+| If no listed URL worked, no change could be handed in, not even a new list | Run | Commands also ask each witness's own port |
+| A seat could send more by adding gateways between two divisions | Reading | It is held to its last share |
+| A hostile entry could fill about 5 GB of a gateway's memory | Reading | Credit is at most `max_batch`, and 4 MiB is kept for ended requests of one entry and round |
+
+The simulator's overload test found one more. Rides come before a round's first refusal, and took 1.6% of a full cascade's places where doors gave them 0.04%. They are now refused once the entry has signed `Full`.
+
+## Still open
+
+- **`Full` ends a try.** Two flooded seats and two hostile ones lose four ninths of an entry's loops, and only two seats report it. Letting loops go on after `Full` would stop that, but
+  an entry could then starve five seats' phones unseen. Counting a seat as short only once it has spent its credit is the better lead.
+- **Swallowers cost 1.7%.** A seat that shows a true placard is found out only after the upload, so a late slot has time for one more seat or none. Untried: hedging to two seats at once when time is short, and beginning a ride at a seat that the slot has not called.
+- **An entry that ignores a few packets** is judged only by loops, as before. Gateways could count what it leaves unanswered.
+- **The time** is asked of five seats at each start, which is most of a sleepy phone's 45 MB a month.
+- **Obstructors are weaker than they were.** A relay's `obstruct`, `strip` and `divert` also acted as doors, and no scenario yet pairs them with hostile gateways.
+- **A flood of requests for many batches' trails** has no test. Nor has one caller spending a capped relay's month through gateways.
+- `coalition show` doesn't say which of a seat's gateways has failed, and doesn't check their keys. `new-gateway` ignores `--listen` and `--behind` on an existing folder.

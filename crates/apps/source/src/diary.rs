@@ -41,7 +41,7 @@ pub struct Diary {
     /// It starts anywhere, since a stored place would count the phone's packets.
     next_try: usize,
     /// The envelope of the last try, if that went well.
-    steady: Option<Label>,
+    pub(crate) steady: Option<Label>,
     /// Where in their ring the unwritten answers go. They never run past the end of a page.
     at: usize,
     unwritten: Vec<u8>,

@@ -92,10 +92,11 @@ impl Run<'_> {
         let limit =
             Schedule::limit(batch.round, Step::DELIVERED.max(missing.unwrap_or(Step::FIRST)));
         let in_time = batch.round..limit + VERDICT_ROUNDS + 1;
+        let has_a_seat = |round: Round| self.sound(Role::Witness, round..round + 1) > 0;
         let due = if named.last < in_time.end {
             return None;
         } else if self.is_sound(self.relays_of(batch).next()?, in_time.clone())
-            && self.sound(Role::Witness, in_time.clone()) > 0
+            && (in_time.start.0..in_time.end.0).map(Round).all(has_a_seat)
         {
             in_time.end
         } else {

@@ -189,22 +189,28 @@ fn a_locked_phone_makes_the_same_writes_for_each_piece_of_a_tip_as_for_a_blanks(
 }
 
 /// At the default settings. A large network's directories and keys come on top: see the client's
-/// `cost` test.
+/// `cost` test. Blanks have random lengths, so the day's total varies by about a megabyte.
 #[test]
-fn an_idle_phones_slots_write_under_17_and_a_half_mb_a_day() {
+fn an_idle_phone_writes_two_pages_and_an_eighth_a_slot_and_one_for_each_blank() {
     let mut rig =
         Rig::new(Params { lanes: 1, relay_loops: 0, witness_loops: 0, ..Params::default() });
     let (phone, writes) = rig.meter();
     // A run's first slots write more.
     rig.run(20 * rig.params.slot_rounds);
     let (_, before) = (writes.take(), rig.world.get(phone).unwrap().0.slots);
-    rig.run(400 * rig.params.slot_rounds);
+    let mut blanks = BTreeSet::new();
+    for _ in 0..400 {
+        rig.run(rig.params.slot_rounds);
+        blanks.insert(rig.world.get(phone).unwrap().0.diary.steady.expect("no try fails").0);
+    }
     let slots = rig.world.get(phone).unwrap().0.slots - before;
     let pages: u64 = writes.take().iter().map(|(_, pages)| pages).sum();
     let daily =
         pages * 4096 * (86_400 / rig.params.rounds(rig.params.slot_rounds).as_secs()) / slots;
     println!("{daily} bytes a day, from {slots} slots");
-    assert!(slots >= 399 && daily < 17_500_000);
+    // Each of the six epochs may bring a directory.
+    let most = 2 * slots + slots.div_ceil(8) + blanks.len() as u64 + 6;
+    assert!(slots >= 399 && pages <= most && daily < 19_000_000, "{pages} pages of {most}");
 }
 
 #[test]
