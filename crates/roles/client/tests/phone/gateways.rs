@@ -466,8 +466,9 @@ fn a_seat_that_passes_a_piece_on_and_denies_it_cant_have_it_sealed_twice_in_one_
     assert!(rounds.windows(2).all(|two| two[0] + 4 == two[1]), "{rounds:?}");
 }
 
+/// Until then a first response would show it how slow its path is.
 #[test]
-fn a_phone_hangs_up_on_silent_seats_when_its_round_ends() {
+fn a_phone_hangs_up_on_silent_seats_two_rounds_after_its_own() {
     let (mut rig, _) = cascade();
     let phone = rig.phones(1);
     rig.world.with(phone, |one, _| {
@@ -479,6 +480,9 @@ fn a_phone_hangs_up_on_silent_seats_when_its_round_ends() {
     while !has(&rig, |event| matches!(event, Event::Offered(_))) {
         rig.world.run_for(Duration::from_millis(40));
     }
+    let is_over = |rig: &Rig| has(rig, |event| matches!(event, Event::Unconfirmed(_)));
+    rig.run(2);
+    assert!(!is_over(&rig));
     rig.run(1);
-    assert!(has(&rig, |event| matches!(event, Event::Unconfirmed(_))));
+    assert!(is_over(&rig));
 }
