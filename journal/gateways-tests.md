@@ -14,7 +14,7 @@ exists was deleted. Every other kept its seed and its bounds, except as listed h
 | A trace twenty documents later found no verdict | A gateway no longer held the directory that names the entry | Its witness finds the entry in the archive. Naming the relay in the request would need no witness, but changes the wire |
 | A home that showed only `Full` shut its phone out: 0 slots of 70 | `Full` never made a phone leave home | The eighth in a row does |
 | An entry that starved honest seats in a third of the slots sent 52.5% of last calls to 31% of homes. The bound is 48.1% | A phone tried four seats that said `Busy` | It stops once *f* + 1 have |
-| A phone waited two more rounds for a placard that could be of no use | | It gives up when its round ends, unless it has heard nothing at all. Giving up then too kept a very slow phone from learning its path |
+| A phone waited two more rounds for a placard that could be of no use | | Giving up at the round's end was undone. A phone then never learnt that its path was very slow, or its clock ahead |
 
 ## What gateways cost
 

@@ -222,7 +222,8 @@ impl<R: BorshSerialize + BorshDeserialize> Journal<R> {
     }
 
     /// Adds a record, which is durable after the next good [`Journal::sync`]. After an error the
-    /// record is not in the journal, earlier ones still are, and any call may be tried again.
+    /// record is not in the journal, earlier ones still are, and any call may be tried again. Only a
+    /// crash before the next good call can bring it back, if the failed write had stored all of it.
     pub fn append(&mut self, disk: &mut dyn Disk, record: &R) -> Result<Position, Error> {
         if self.rolling {
             self.roll(disk)?;

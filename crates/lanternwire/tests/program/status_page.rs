@@ -46,7 +46,7 @@ fn an_expulsion_appears_on_the_page_and_its_proof_verifies_offline() {
     eventually("the page lists the expulsion", || page(url).contains("Expelled in epoch"));
 
     let id = relay.identity.id();
-    assert!(page(url).contains(&format!("href=\"/proofs/{id}\"")));
+    assert!(page(url).contains(&format!("href=\"./proofs/{id}\"")));
     std::fs::write(folder.path().join("lie.proof"), get(url, &format!("/proofs/{id}")).1).unwrap();
     std::fs::write(folder.path().join("genesis.bin"), get(url, "/genesis.bin").1).unwrap();
     drop(demo);

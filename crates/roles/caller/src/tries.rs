@@ -344,12 +344,9 @@ impl Try {
         (!self.has_line()).then(|| self.lost())
     }
 
-    /// A placard is no use once its round is over, but a first response shows how slow the path is.
+    /// What comes after its round is over may show that the sender's path is slow, or its clock ahead.
     /// A proxy that buffers passes on nothing of an upload until its request ends.
     fn given_up_at(&self) -> Steady {
-        if self.aim.is_none() && self.has_heard {
-            return self.plan.ends;
-        }
         let open =
             self.lines.iter().filter(|one| one.state == State::Open && !one.has_told_time[1]);
         let held_for = self.schedule().holding() + self.least_patience();

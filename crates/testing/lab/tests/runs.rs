@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead as _, BufReader};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -64,10 +64,18 @@ fn json(path: impl AsRef<Path>) -> Vec<Value> {
 }
 
 /// The processes whose command lines name a folder.
-fn processes_in(folder: &Path) -> usize {
-    let lines = fs::read_dir("/proc").unwrap().flatten();
-    let lines = lines.filter_map(|entry| fs::read_to_string(entry.path().join("cmdline")).ok());
-    lines.filter(|line| line.contains(folder.to_str().unwrap())).count()
+fn processes_in(folder: &Path) -> Vec<PathBuf> {
+    let names_it = |process: &PathBuf| {
+        let line = fs::read_to_string(process.join("cmdline"));
+        line.is_ok_and(|line| line.contains(folder.to_str().unwrap()))
+    };
+    fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(names_it).collect()
+}
+
+/// One that is ending loses its command line before its last thread lets go of its locks.
+fn may_hold_files(process: &Path) -> bool {
+    let count = |name| fs::read_dir(process.join(name)).map_or(0, Iterator::count);
+    count("task") > 1 || count("fd") > 0
 }
 
 #[test]
@@ -79,7 +87,7 @@ fn a_network_behind_lines_pays_their_round_trips_and_comes_back_from_a_kill() {
         QUIET.replace("phones = 40,", "phones = 40, real_phones = 2,")
     ));
     Lab::start(folder.path(), "out", &[]).ends_with(0);
-    assert_eq!(processes_in(folder.path()), 0);
+    assert_eq!(processes_in(folder.path()).len(), 0);
     let report = json(folder.path().join("out/report.json")).remove(0);
     // Half a round until the batch closes, and then eleven crossings.
     assert!(report["wait_rounds"]["p50"].as_f64() > Some(0.75), "{}", report["wait_rounds"]);
@@ -147,7 +155,7 @@ fn a_dropper_is_expelled_and_the_files_say_so() {
     fs::write(&own_file, "not the lab's").unwrap();
     Lab::start(folder.path(), "out", &[]).ends_with(0);
     assert!(own_file.exists());
-    assert_eq!(processes_in(folder.path()), 0);
+    assert_eq!(processes_in(folder.path()).len(), 0);
 
     let out = folder.path().join("out");
     let cast = json(out.join("cast.json")).remove(0);
@@ -198,10 +206,11 @@ fn a_host_that_is_killed_takes_its_nodes_with_it_and_can_rejoin() {
     first.await_line("time 0");
     std::thread::sleep(Duration::from_secs(4));
     let of_relays = folder.path().join("host-1");
-    assert_eq!(processes_in(&of_relays), 11);
+    let processes = processes_in(&of_relays);
+    assert_eq!(processes.len(), 11);
     drop(relays);
     let killed = Instant::now();
-    while processes_in(&of_relays) > 0 {
+    while processes.iter().any(|one| may_hold_files(one)) {
         assert!(killed.elapsed() < Duration::from_secs(30), "its nodes outlived it");
     }
     for lab in [host("1"), phones, first] {
@@ -234,7 +243,7 @@ fn an_interrupted_run_leaves_a_report_that_says_so() {
     let report = json(folder.path().join("out/report.json")).remove(0);
     assert!(report["broken"][0].as_str().unwrap().contains("interrupted"));
     assert!(report["offered"].as_u64() > Some(0));
-    assert_eq!(processes_in(folder.path()), 0);
+    assert_eq!(processes_in(folder.path()).len(), 0);
 }
 
 #[test]

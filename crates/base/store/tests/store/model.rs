@@ -55,7 +55,9 @@ fn step() -> impl Strategy<Value = Step> {
 struct Model {
     /// Every record whose `append` succeeded, in order.
     records: Vec<(Position, Record)>,
-    /// How many of them must outlive a crash.
+    /// Those whose `append` has failed since. A failed write may have stored all of one.
+    doubtful: Vec<Record>,
+    /// How many of the first must outlive a crash.
     durable: usize,
     /// Segments below the first of these may be gone, and those below the second must be.
     dropped: (u64, u64),
@@ -108,9 +110,11 @@ impl Trial {
                 self.model.values.clear();
             }
             self.model.values.push(Some(record));
-        } else if let Some(journal) = &mut self.journal
-            && let Some(at) = worked(journal.append(&mut self.disk, &record))
-        {
+        } else if let Some(journal) = &mut self.journal {
+            let Some(at) = worked(journal.append(&mut self.disk, &record)) else {
+                return self.model.doubtful.push(record);
+            };
+            self.model.doubtful.clear();
             assert!(self.model.records.last().is_none_or(|(last, _)| *last < at));
             self.model.records.push((at, record));
         }
@@ -150,6 +154,8 @@ impl Trial {
         let (model, first) = (&mut self.model, *journal.segments().start());
         assert!((model.dropped.1..=model.dropped.0).contains(&first), "first segment {first}");
         let gone = model.records.partition_point(|(at, _)| at.segment < first);
+        let doubtful = std::mem::take(&mut model.doubtful);
+        model.records.extend(found.last().filter(|(_, last)| doubtful.contains(last)).cloned());
         assert!(model.records[gone..].starts_with(&found), "{found:?} was never appended");
         assert!(gone + found.len() >= model.durable, "a synced record is lost");
         (model.durable, model.dropped) = (found.len(), (first, first));

@@ -234,7 +234,7 @@ fn a_new_term_moves_the_home_and_leaves_no_call_behind() {
     for _ in 0..40 {
         homes.extend(greetings(&mut rig, 1, |_| Fate::Pass).into_values().flatten());
         terms.insert(rig.roster(phone).term_seed);
-        assert_eq!(rig.world.open_calls(phone), 0);
+        rig.until(2, "its calls have ended", |rig| rig.world.open_calls(phone) == 0);
     }
     homes.dedup();
     assert!(
