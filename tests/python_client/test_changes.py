@@ -115,12 +115,13 @@ def test_a_reply_that_a_displaced_desk_erases_is_not_read_from_its_heirs_table(
     until(serial)
     send(demo, file, "sloe", monkeypatch)
     answer(demo, "sloe", "Erased")
+    thread = found(demo, "sloe")[0]["id"]
     desk("heir", "restore", tmp_path / "backup")
     desk("heir", "take-over")
     until(lambda: serial() >> 16 == 1)
     send(demo, file, "quince", monkeypatch)
     desk("heir", "list")
     before = serial()
-    at_desk(demo, "delete", "--for-good", found(demo, "sloe")[0]["id"])
+    at_desk(demo, "delete", "--for-good", thread)
     until(lambda: serial() > before)
     assert read(demo, file) == []

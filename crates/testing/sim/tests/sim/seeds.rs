@@ -111,8 +111,10 @@ fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
 
 #[test]
 #[should_panic(expected = "late verdicts")]
-fn a_batch_that_no_relay_speaks_for_has_its_verdict_in_time() {
-    Simulation::of(include_str!("../seeds/open/360000347.toml")).finish().assert_passed();
+fn a_verdict_is_in_time_though_most_seats_keep_pausing() {
+    let scenario = Scenario::parse(include_str!("../seeds/open/360000347.toml")).unwrap();
+    // About one deal in two hundred shows it.
+    Simulation::new(Scenario { seed: 60, ..scenario }).unwrap().finish().assert_passed();
 }
 
 #[test]

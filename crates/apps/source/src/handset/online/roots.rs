@@ -2,8 +2,7 @@
 
 use lanternwire_machine::{Origin, RequestId};
 use lanternwire_protocol::{
-    Address, Admission, Change, Identity, NodeId, Replica, Signed, Succession, Withdrawal,
-    Withdrawn,
+    Address, Change, Identity, NodeId, Replica, Roster, Signed, Succession, Withdrawal, Withdrawn,
 };
 use lanternwire_rig::add_later_desk;
 use lanternwire_store::MemoryDisk;
@@ -38,8 +37,7 @@ impl Rig {
             root: root.id(),
             replicas: vec![Replica { id: replica.id(), address }],
         };
-        let admission =
-            Admission { network: network.id(), follows: None, newsroom: newsroom.clone() };
+        let admission = Roster::founding(network).admission(newsroom.clone());
         let change = match replaces {
             None => Change::Newsroom(vec![Signed::new(admission, seat)]),
             Some(replaces) => {
