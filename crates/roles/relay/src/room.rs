@@ -13,8 +13,8 @@ use lanternwire_protocol::{HOPS, Params, Round, Schedule, burst_of};
 
 use crate::admission::LaneLoad;
 
-/// The part of a line, in percent, that packets may take.
-const PACKETS_PERCENT: u64 = 68;
+/// The part of a line, in percent, that packets may take. With more, a full round could outlast its journey.
+const PACKETS_PERCENT: u64 = 65;
 /// What an entry must send of a packet's digests, its token and its two Merkle paths.
 const PROOF_BYTES: usize = 500;
 /// Slow links can bring the room down to this fraction of the usual, and no further.
@@ -174,7 +174,7 @@ mod tests {
     fn the_slowest_link_takes_from_the_room_down_to_a_floor() {
         let (params, most) = (with_line(50), usual_room(&with_line(50)));
         let room = |carried| Room { carried, ..Room::default() }.packets(&params);
-        assert!((6200..6800).contains(&most), "{most}");
+        assert!((6100..6400).contains(&most), "{most}");
         assert_eq!([None, Some(9000), Some(1000)].map(room), [most, most, 1000]);
         assert_eq!(room(Some(1)), most.div_ceil(FLOOR));
     }
