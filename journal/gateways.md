@@ -27,6 +27,67 @@ None of these was built and measured. Each lost on an argument, which is given.
 | Who makes a packet's Merkle paths? | The entry, as before | The gateway, from the batch's digests. It would save the entry's line two paths a packet, but each of up to 288 instances would need every list |
 | How is an entry's room shared? | As credit to seats, by their callers, with an equal share that no other seat can take | First come, first served. One hostile seat could fill every round |
 
+## What it measured
+
+Relays cost a third less than in 0.6.0, and a middle relay sends a quarter less. But the lab's phone costs over twice as much, and the whole network takes 64% more CPU.
+No full-size run of gateways has been made.
+
+This is `lanternwire-lab run scenarios/small.toml --settle-s 25`: 30 relays, nine seats, 4,000 packets a second and rounds of 500 ms. Release builds of 0.6.0 (`52ac8bea`)
+and gateways (`9a93c788`) ran in turn, three times each, on an idle AMD EPYC virtual machine with 32 cores. The runs are cut short, so they measure only packets.
+Microseconds and bytes are for each packet.
+
+| Run | Confirmed | p99 wait, rounds | Five relays, µs | A middle relay, bytes | Phone, µs | Gateways, µs | The host's CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.6.0, first | 100% | 1.27 | 849 | 5,780 | 453 | | 433 |
+| 0.6.0, second | 100% | 1.25 | 761 | 5,749 | 386 | | 425 |
+| 0.6.0, third | 100% | 1.27 | 829 | 5,751 | 413 | | 445 |
+| Gateways, first | 100% | 1.23 | 538 | 4,259 | 941 | 1,358 | 692 |
+| Gateways, second | 100% | 1.26 | 593 | 4,275 | 988 | 1,489 | 781 |
+| Gateways, third | 100% | 1.23 | 545 | 4,269 | 921 | 1,379 | 709 |
+
+The scenario has no separate instances, so the gateways' figure is the witnesses' whole CPU. 0.6.0 reports no such figure, so compare the last column, which is the whole run.
+The longest wait was 1.47 to 1.52 rounds with gateways, and 1.39 to 1.42 without. The machine's CPUs waited 0.6, 5.0 and 2.7 s for their host with gateways, and 0.5 to 0.6 s without.
+
+### Where the time goes
+
+This is the third run with gateways, the median by cost. A slot waited 0.89 rounds at the median and 1.23 at p99, against limits of 0.64 and 0.93.
+[The lab's manual](../docs/development/lab.md#where-the-time-goes) explains the columns. The report's reasons why the last batches were last were not kept.
+
+| Rounds from the close until a batch is at | Half | 90% | Last | The limit |
+| --- | --- | --- | --- | --- |
+| Hop 2 | 0.04 | 0.05 | 0.05 | 0.02 |
+| The exit | 0.14 | 0.16 | 0.16 | 0.06 |
+| The last mailbox | 0.18 | 0.21 | 0.21 | 0.08 |
+| The exit again | 0.20 | 0.23 | 0.23 | 0.08 |
+| The entry again | 0.28 | 0.31 | 0.31 | 0.08 |
+
+| Role | Computing, of one core | Queued for a core | On disk | Sending | Waiting |
+| --- | --- | --- | --- | --- | --- |
+| Relay | 7.3% | 2.8% | 3.0% | 22.5 Mbit/s | 86.9%, for the close or the hop before |
+| Mailbox | 2.1% | 2.2% | 3.3% | 6.0 Mbit/s | 92.3%, for slices |
+| Witness, with its gateway | 61.3% | 11.4% | 4.8% | 36.3 Mbit/s | 22.5%, for the next round or its loops |
+| A process of phones | 36.9% | 2.0% | 0.0% | 7.6 Mbit/s | 61.1%, for slots and answers |
+
+One profile of a witness under light load, in a development build on a busy host, was flat. It had 59% of its samples in the eight HTTPS threads, and nearly half of those
+in the kernel, waking and switching threads. That is what stands in the way of a cheaper gateway.
+
+### An earlier benchmark collapsed
+
+The same command ran at `152dcd60`, where the lab put 1,000 slots a second on each process of phones. It now puts 400, so the runs above avoid this fault and don't show it fixed.
+
+| Three runs each | 0.6.0 | Gateways |
+| --- | --- | --- |
+| Confirmed | 100%, 100%, 100% | 45.2%, 64.3%, 98.6% |
+| Five relays, µs | 737, 808, 884 | 1,057, 761, 507 |
+| A middle relay, bytes | 5,785, 5,747, 5,735 | |
+| Phone, µs | 395, 419, 455 | 2,580, 1,572, 735 |
+| The CPUs' wait for their host, s | | 130, 106, 0.3 |
+
+Phones made up to 18,000 new connections a second, for 4,000 slots. Our reading, which was not traced, is this. Each process of phones does its handshakes on one thread.
+Once that is behind, tries time out, drop their half-made connections and hedge to more seats, which keeps it behind. More processes avoid it in the lab,
+but nothing in the phone damps it, and a gateway that is short of CPU would start the same.
+Untried: doubling the phone's estimate of its path after a try that hears nothing, and keeping a half-made connection to its home.
+
 ## What a reading of the first version found
 
 A second reader, who was writing the specification from the code, found ten faults before any of it had run. Eight were fixed:
