@@ -60,7 +60,7 @@ Tests of five doors have five seats, so that their shares stay. Those that count
 | Witness: floods of trails at a relay | 2,304 from nine seats, which is all that may wait, not 4,000. A relay is not asked for a directory |
 | Witness: fetching a lost trail | Fair by seat, not by address |
 | Witness: one address's keys and directories | A poll follows the flood, since downloads wait for one |
-| Witness: trails for thousands of addresses | The flood comes through gateways, which absorb it, so it is no longer expected to fail. A flood for many batches is not tested |
+| Witness: trails for thousands of addresses | The flood comes through gateways, which absorb it, but three traces are still turned away, so it is still expected to fail. A flood for many batches is not tested |
 | Client: when a phone complains | After four seats and three collects, not three and two |
 | Client: calls in vain | 4 for `Closed`, 2 for `Busy` and 2 to 4 for silence in every slot. They were 3, and 2 and then 1 |
 | Client: `Full` and `Closed` | 400 phones, not three slots. `Full` answers the upload. A false placard earns four calls, not two |
@@ -93,6 +93,7 @@ Its bound on the total is looser, at 19 MB.
 | The checker's late verdicts | With a sound entry, a verdict is due only if some seat was sound in each round. Phones used to ask the entry itself |
 | `tips_get_past_exits_that_fail_slices` | Now an expected failure. Seeds 12 to 17 give a p99 of 14, 8.3, 26, 14.5, 26 and 13 slots against a bound of 12. With doors they gave 11, 9.5, 25.5, 13.5, 25.5 and 15.5, so it had passed by its deal |
 | `tips_get_past_a_mix` | Four hostile relays and three seats' gateways, in place of five relays. With a fifth relay one deal gave a p99 of 12.5 |
+| Two skimmers | One deal of 588 now rests the second after 30 rounds, and is an expected failure. Whether gateways or the new deal did that is not known |
 | The choking entry | It stopped failing at 300 packets a second, since a line now has more room. It fails at 450 |
 | Seeds 16000392 and 102001852 | Dealt anew, they broke a promise, and are now expected failures. The first rests a pair on about half of 30 deals, with doors as with gateways |
 | The store's model | A failed append may be found after a crash, if its write had stored all of it. A random case met that once |

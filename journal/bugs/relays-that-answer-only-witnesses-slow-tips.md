@@ -12,3 +12,4 @@
 | Seed 12 | 273 of 600 | 47% | 3.4 | 8.5 |
 | The same with `deaf`, whose cascade opens and fails at once | 446 of 600 | 78% | 2.0 | 6.0 |
 | Seeds 12 to 15, for six terms of the default 900 rounds | Not counted | 89% to 93% | 2.0 | 5.5 to 7 |
+- **Gone with the doors.** About one deal in four used to miss. With gateways, 40 deals gave a p99 of 3.5 to 9.5 slots, so the test now runs four and must pass.

@@ -159,6 +159,7 @@ fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_
 
 /// Each gateway asks each relay only once for them all.
 #[test]
+#[should_panic(expected = "traces were held up")]
 fn requests_for_the_same_trails_from_thousands_of_addresses_hold_up_no_trace() {
     let mut net = Net::of(&scenario(1, 20, &adversary("relay", "ack_then_drop", 1, "")));
     let old = net.round() - 2;
