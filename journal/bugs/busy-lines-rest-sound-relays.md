@@ -4,6 +4,8 @@ Both are traced, and open. A model tester of the path's fixes found them, with s
 
 ## An outage of mailboxes
 
+This went with the doors, since phones no longer call the entry. About half of all deals used to rest it, and with gateways none of 24 did.
+
 **How it showed.** With three replicas of six down for 44 s, the second hop disputed the entry, which rested. That showed in 1 real run of 5, and in 7 simulated seeds of 12. It showed neither at 6 Mbit/s, nor at four times the load and the line. 0.5.0 failed a like scenario.
 
 **Cause.** When a newsroom's slice fails in a batch of up to 256 packets, every phone of that batch checks the exit: it asks the entry for the trail, up to four times. Trails have an eighth of the line, which here is about ten a round for 120 phones. The rest are turned away and call again. Each call is a new connection, whose kilobyte no share counts.

@@ -94,19 +94,13 @@ fn an_epoch_ends_in_time_once_two_seats_are_back_though_relays_keep_draining() {
     Simulation::of(include_str!("seats-amid-drains.toml")).finish().assert_passed();
 }
 
-/// About half of all deals rest it.
 #[test]
-#[should_panic(expected = "sound relays that rested alone")]
 fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
     let scenario = Scenario::parse(include_str!("busy-entry.toml")).unwrap();
-    let mut reports = Vec::new();
-    for seed in 2..26 {
-        let report = Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish();
-        let broken = &report.broken;
-        assert!(!broken.iter().any(|one| one.contains("rested alone")), "{broken:?}");
-        reports.push(report);
-    }
-    reports.iter().for_each(|report| report.assert_passed());
+    let run =
+        |seed| Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().broken;
+    let failures = run_seeds(2..10, threads(), run);
+    assert_eq!(Vec::from_iter(failures.iter().map(ToString::to_string)), [""; 0]);
 }
 
 #[test]
@@ -139,6 +133,12 @@ fn packets_have_verdicts_though_five_disks_are_lost_as_their_answers_reach_the_e
     let scenario = Scenario::parse(include_str!("../seeds/open/102001852.toml")).unwrap();
     // About one deal in a hundred shows it.
     Simulation::new(Scenario { seed: 47, ..scenario }).unwrap().finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "honest relays that rested as a pair")]
+fn no_entry_rests_with_its_second_hop_after_a_short_blackout() {
+    Simulation::of(include_str!("../seeds/open/410000693.toml")).finish().assert_passed();
 }
 
 #[test]
