@@ -74,7 +74,7 @@ Tests of five doors have five seats, so that their shares stay. Those that count
 | Client: a forged newer epoch | The home is a liar, and no slot may be lost. It was 200 of 800 with two liars |
 | Client: directories' fetches | Counts only those on a connection of their own, since a try now asks for its delta |
 | Client: a repair slept through | One request for the directory and no stale upload, in place of one stale hello |
-| Client: a new term's home | Ten seats. No call stays open, and the home may change once more than there are terms, for the term that was running |
+| Client: a new term's home | Ten seats. Its calls end within two rounds, and the home may change once more than there are terms, for the term that was running |
 | Client: every seat replaced | The sleeper wakes when three of four are. The rest is the expected failure above |
 | Client: a trace beside silent witnesses; a hidden batch | The witnesses' requests and the relays' verdicts are lost on the way, so that gateways still work |
 | Source: a lock and a wipe | Looks for the end of the kept connection's session, since no call stays open |
@@ -90,10 +90,11 @@ Its bound on the total is looser, at 19 MB.
 
 | Test | Change |
 | --- | --- |
-| The checker's late verdicts | With a sound entry, a verdict is due only if some seat was sound in each round. Phones used to ask the entry itself |
+| The checker's late verdicts | With a sound entry, a verdict is due only if some seat was sound in each round. Phones used to ask the entry itself. A try that outlasts its wake has no deadline |
+| The busy entry | It must now pass, on 8 deals. It was expected to fail on one of 24 |
 | `tips_get_past_exits_that_fail_slices` | Now an expected failure. Seeds 12 to 17 give a p99 of 14, 8.3, 26, 14.5, 26 and 13 slots against a bound of 12. With doors they gave 11, 9.5, 25.5, 13.5, 25.5 and 15.5, so it had passed by its deal |
-| `tips_get_past_a_mix` | Four hostile relays and three seats' gateways, in place of five relays. With a fifth relay one deal gave a p99 of 12.5 |
+| `tips_get_past_a_mix` | Three seats' gateways join the five hostile relays. The p99 is then 12.5, so it is an expected failure |
 | Two skimmers | One deal of 588 now rests the second after 30 rounds, and is an expected failure. Whether gateways or the new deal did that is not known |
 | The choking entry | It stopped failing at 300 packets a second, since a line now has more room. It fails at 450 |
-| Seeds 16000392 and 102001852 | Dealt anew, they broke a promise, and are now expected failures. The first rests a pair on about half of 30 deals, with doors as with gateways |
+| Seeds 16000392 and 102001852 | Dealt anew, they broke a promise, and are now expected failures. The first rests a pair on about half of 30 deals, with doors as with gateways. The second passes again on its own deal, so its test runs deal 47, one of two in 200 that fail |
 | The store's model | A failed append may be found after a crash, if its write had stored all of it. A random case met that once |

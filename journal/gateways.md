@@ -118,7 +118,7 @@ Someone who had written none of it ran a network and tried to break it. The upgr
 | Found | How | The rule now |
 | --- | --- | --- |
 | Plain `GET`s from two addresses rested a sound entry in three rounds. Questions spent the allowance that the seat's packets need | Run | A relay keeps a separate allowance for questions |
-| Junk through three seats of nine, with bursts at the rest, rested a sound entry in 44 rounds | Run | *f* + 1 seats out of credit excuse the entry. It was over a third |
+| Junk through three seats of nine, with bursts at the rest, rested a sound entry in 44 rounds | Run | *f* + 1 seats out of credit excuse the entry. It was over a third. A hostile entry with two hostile seats now needs junk at one seat to be excused, and not at two |
 | If no listed URL worked, no change could be handed in, not even a new list | Run | Commands also ask each witness's own port |
 | A seat could send more by adding gateways between two divisions | Reading | It is held to its last share |
 | A hostile entry could fill about 5 GB of a gateway's memory | Reading | Credit is at most `max_batch`, and 4 MiB is kept for ended requests of one entry and round |
@@ -134,5 +134,6 @@ The simulator's overload test found one more. Rides come before a round's first 
 - **An entry that ignores a few packets** is judged only by loops, as before. Gateways could count what it leaves unanswered.
 - **The time** is asked of five seats at each start, which is most of a sleepy phone's 45 MB a month.
 - **Obstructors are weaker than they were.** A relay's `obstruct`, `strip` and `divert` also acted as doors, and no scenario yet pairs them with hostile gateways.
+- **Three of the fixes above have no test:** the excuse with nine seats, the bounds on a gateway's memory, and handing in a change past a wrong list.
 - **A flood of requests for many batches' trails** has no test. Nor has one caller spending a capped relay's month through gateways.
 - `coalition show` doesn't say which of a seat's gateways has failed, and doesn't check their keys. `new-gateway` ignores `--listen` and `--behind` on an existing folder.

@@ -1,6 +1,6 @@
 # A line that is nearly full lets small faults rest a relay
 
-Both are traced, and open. A model tester of the path's fixes found them, with six relays, rounds of two seconds, lines of 4 Mbit/s and 60 packets a second. That load is all confirmed without faults.
+Both are traced, and the second is open. A model tester of the path's fixes found them, with six relays, rounds of two seconds, lines of 4 Mbit/s and 60 packets a second. That load is all confirmed without faults.
 
 ## An outage of mailboxes
 

@@ -363,7 +363,7 @@ fn place(site: &Site) -> (Address, String) {
     (site.address.clone(), site.path.clone())
 }
 
-/// A site as `audit --witness` takes it, which needs no key.
+/// A site as `audit --witness` takes it, which for a bare address needs no key.
 pub fn shown(site: &Site) -> String {
     let is_bare = site.key.is_some() && site.path.is_empty();
     if is_bare { site.address.to_string() } else { site.to_string() }

@@ -8,7 +8,7 @@ use lanternwire_trial::{Behaviour, HostileRole};
 
 const SLOWEST: &str = "over 12 slots a piece at the p99:";
 
-/// A third of the relays are shared out among `behaviours`, or three seats in ten among those of gateways.
+/// A third of the relays are shared out among `behaviours`, and three seats in ten among those of gateways.
 fn misses(behaviours: &[&str]) -> Vec<String> {
     misses_on(12, behaviours)
 }
@@ -17,10 +17,15 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     let of_gateway = |one: &&str| one.strip_prefix("gateway ").map(str::to_owned);
     let gateways = behaviours.iter().filter_map(of_gateway).count();
     let seats = if gateways > 0 { 10 } else { 4 };
+    let mut relays = (5, behaviours.len() - gateways);
     let block = |one| {
         let (role, one, count) = match of_gateway(one) {
             Some(one) => ("gateway", one, 3 / gateways),
-            None => ("relay", one.to_string(), 5 / (behaviours.len() - gateways)),
+            None => {
+                let count = usize::div_ceil(relays.0, relays.1);
+                relays = (relays.0 - count, relays.1 - 1);
+                ("relay", one.to_string(), count)
+            }
         };
         format!(r#"{{ role = "{role}", behaviour = "{one}", count = {count} }}"#)
     };
@@ -39,7 +44,8 @@ fn misses_on(seed: u64, behaviours: &[&str]) -> Vec<String> {
     let share = report.carriage.hostile_placed_share;
     let figures = format!("{behaviours:?}: {slots:?}, {shown} shown, {share:.3} of places");
     println!("{figures}");
-    let holds = slots.p50 <= 3.0 && slots.p99 <= 24.0 && shown >= 48 && share <= 0.334;
+    assert!(shown >= 48 && share <= 0.334, "{figures}");
+    let holds = slots.p50 <= 3.0 && slots.p99 <= 24.0;
     let slowest = (slots.p99 > 12.0).then(|| format!("{SLOWEST} {figures}"));
     report.broken.into_iter().chain((!holds).then_some(figures)).chain(slowest).collect()
 }
@@ -125,5 +131,18 @@ tips_get_past! {
     tips_get_past_lies_about_the_date: ["gateway lie_about_time"],
     tips_get_past_lies_of_one_round: ["gateway shift_time"],
     tips_get_past_replayed_bulletins: ["gateway replay_time"],
-    tips_get_past_a_mix: ["keep_answers", "gateway shut_door", "gateway swallow", "fail_slice", "gateway lie_about_time"],
+}
+
+#[test]
+#[should_panic(expected = "the slowest tips took too many slots")]
+fn tips_get_past_a_mix() {
+    let misses = misses(&[
+        "keep_answers",
+        "gateway shut_door",
+        "gateway swallow",
+        "fail_slice",
+        "gateway lie_about_time",
+    ]);
+    assert!(misses.iter().all(|one| one.starts_with(SLOWEST)), "{misses:?}");
+    assert!(misses.is_empty(), "the slowest tips took too many slots: {misses:?}");
 }
