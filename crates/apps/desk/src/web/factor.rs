@@ -46,16 +46,13 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
         "confirm" => {
             let code = form.text("code");
-            let (codes, login) =
-                visit.with(move |desk, login, io| desk.confirm_factor(login, &code, io))?;
-            visit.memory().login = login;
+            let codes =
+                visit.renewing(move |desk, login, io| desk.confirm_factor(login, &code, io))?;
             (None, here.with(Flash::Codes(codes)))
         }
         "off" => {
             visit.check_with_code(form)?;
-            let login =
-                visit.with(|desk, login, io| desk.remove_factor(login, login.name(), io))?;
-            visit.memory().login = login;
+            visit.renew(|desk, login, io| desk.remove_factor(login, login.name(), io))?;
             (None, settings.saying("Your second factor is off."))
         }
         _ => (None, settings),

@@ -119,8 +119,7 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
         }
         "reset" => {
             visit.check_with_code(form)?;
-            let login = visit.with(move |desk, login, io| desk.remove_factor(login, &name, io))?;
-            visit.memory().login = login;
+            visit.renew(move |desk, login, io| desk.remove_factor(login, &name, io))?;
             "Their passphrase alone now signs them in, until they set up another."
         }
         verb @ ("require" | "waive") => {
@@ -138,9 +137,7 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
             let me = visit.memory().login.member.clone();
             let renewed = member(&me.name, false)?;
             hold(&visit.app.late).renew(&me, &renewed);
-            let login =
-                visit.with(move |desk, login, io| desk.change_passphrase(login, renewed, io))?;
-            visit.memory().login = login;
+            visit.renew(move |desk, login, io| desk.change_passphrase(login, renewed, io))?;
             "Your passphrase is changed."
         }
         _ => {

@@ -33,6 +33,8 @@ pub(super) struct Session {
     memory: Mutex<Memory>,
     /// How each form went. It is held while one acts.
     acted: Mutex<Recent<Outcome>>,
+    /// Held from reading the login until the desk has given its successor.
+    at_desk: Mutex<()>,
     /// How signing in went.
     arrival: Outcome,
 }
@@ -91,7 +93,7 @@ impl Session {
             offered,
             ticks,
         });
-        Arc::new(Self { memory, acted, arrival })
+        Arc::new(Self { memory, acted, at_desk: Mutex::default(), arrival })
     }
 
     /// Answers the form that signed in.
@@ -140,8 +142,27 @@ impl Visit {
         &self,
         work: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<R, Error> + Send + 'static,
     ) -> Result<R, Error> {
+        self.renewing(move |desk, login, io| Ok((work(desk, login, io)?, login.clone())))
+    }
+
+    /// For work that also gives a new login. No other request of the session can find the old one refused.
+    pub(super) fn renewing<R: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<(R, Login), Error> + Send + 'static,
+    ) -> Result<R, Error> {
+        let _turn = hold(&self.session.at_desk);
         let login = self.memory().login.clone();
-        self.app.service.with(move |desk, io| work(desk, &login, io))
+        let (done, login) = self.app.service.with(move |desk, io| work(desk, &login, io))?;
+        self.memory().login = login;
+        Ok(done)
+    }
+
+    /// The same, for work that gives nothing else.
+    pub(super) fn renew(
+        &self,
+        work: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<Login, Error> + Send + 'static,
+    ) -> Result<(), Error> {
+        self.renewing(move |desk, login, io| Ok(((), work(desk, login, io)?)))
     }
 
     /// Acts on a form once. If the same form comes again, it is answered as it was the first time.
@@ -182,7 +203,7 @@ impl Visit {
     pub(super) fn check_with_code(&self, form: &Fields) -> Result<(), Error> {
         self.check(form.get("current"))?;
         let code = Code::Once(form.text("code"));
-        let login = self.with(move |desk, login, io| {
+        self.renew(move |desk, login, io| {
             desk.signed_in(login)?;
             if login.by_last_spare {
                 Ok(login.clone())
@@ -190,7 +211,6 @@ impl Visit {
                 desk.check_code(login.clone(), &code, io)
             }
         })?;
-        self.memory().login = login;
         Ok(())
     }
 }
