@@ -55,3 +55,8 @@ neighbours would differ from run to run. One for each test would cost about an h
 - **A process for each test** repeats a run that tests once shared: about 5 core-minutes for the checker's 47 tests, and 1.4 for one overload.
 - **Pages against a simulated mailbox** were not built. In 30 s of the page tests the demo's servers had half of the CPU, Chromium 29%, and desks and phones 20%.
   So it would save about 25 core-minutes, or 50 s of the run. That is the next gain, once the mailbox's protocol has settled.
+
+## Measured
+
+The count above was too hopeful. With gateways, a clean clone took 19 minutes 18 seconds on 32 cores: 4 minutes of building, and then 15 for the Rust tests.
+The Python tests took 8.5 of those, with half of the CPU in their demos, and the simulations got only what was left. **The aim of 12 is missed.**
