@@ -17,6 +17,8 @@ const isLockScreen = (response) => new URL(response.url).pathname.endsWith("/log
 
 // What a press asks for, without the fields that differ between any two showings of a form.
 function meaning(button) {
+  // One whose form is not on the page asks for nothing.
+  if (!button.form) return button.id;
   const fields = new FormData(button.form, button);
   const names = ["thread", "verb", "question", "deletion", "theirs", "seen-reply", "notes", "reply"];
   const others = all("input:not([type=hidden])", button.form).filter(isField).map(({ value }) => value);
