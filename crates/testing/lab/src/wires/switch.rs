@@ -24,7 +24,7 @@ use tun_rs::SyncDevice;
 
 use super::Wiring;
 use super::packet::{Flows, Header};
-use super::tunnel::{Carried, Tunnel};
+use super::tunnel::{Carried, Tunnel, Unsent};
 
 /// A tick is this fraction of the round trip, within these bounds. Each waking costs as much as a packet.
 const TICKS_A_TRIP: u32 = 32;
@@ -95,6 +95,7 @@ struct Worker {
     /// By their times, and then in the order that they came.
     due: BTreeMap<(Duration, u64), Packet>,
     serial: u64,
+    unsent: Unsent,
     began: Instant,
     shared: Arc<Shared>,
     totals: Totals,
@@ -163,7 +164,7 @@ impl Switch {
             if let Some(tunnel) = shared.tunnel.as_ref().filter(|_| switch.threads.is_empty()) {
                 readable.add(&tunnel.socket, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
             }
-            let (workers, (due, serial, totals)) = (workers.clone(), Default::default());
+            let (workers, (due, serial, unsent, totals)) = (workers.clone(), Default::default());
             let worker = Worker {
                 ports,
                 readable,
@@ -171,6 +172,7 @@ impl Switch {
                 inbox,
                 due,
                 serial,
+                unsent,
                 began,
                 shared: shared.clone(),
                 totals,
@@ -206,6 +208,9 @@ impl Worker {
                     index => self.read(index as usize, &mut scratch),
                 };
             }
+            if let Some(tunnel) = &self.shared.tunnel {
+                self.totals.dropped += tunnel.flush(&mut self.unsent);
+            }
             self.deliver();
             if std::mem::replace(&mut second, turn.as_secs()) != second {
                 self.report(&mut cpu_ms, recorder);
@@ -240,23 +245,24 @@ impl Worker {
             let by_region = port.site.region_trips.get(route.site.region).copied();
             let of_hosts = by_region.unwrap_or_default().max(*server_trip);
             let delay_us = (left - now + (trip - of_hosts) / 2).as_micros() as u32;
-            let sent = tunnel.send(host, Carried { cost: bytes as u32, delay_us, frame });
-            self.totals.dropped += u64::from(sent.is_err());
+            let carried = Carried { cost: bytes as u32, delay_us, frame };
+            self.totals.dropped += tunnel.send(&mut self.unsent, host, carried);
         }
         true
     }
 
-    /// Takes a turn's packets from other hosts. Returns whether there may be more.
+    /// Takes a turn's datagrams from other hosts. Returns whether there may be more.
     fn read_tunnel(&mut self, scratch: &mut [u8]) -> bool {
         let Shared { routes, tunnel: Some(tunnel), .. } = &*self.shared else { return false };
         let now = self.began.elapsed();
         for _ in 0..TURN_PACKETS {
             let Ok(carried) = tunnel.receive(scratch) else { return false };
-            let Some(Carried { cost, delay_us, frame }) = carried else { continue };
-            let route = Header::destination(frame).and_then(|to| routes.get(super::place_of(to)));
-            if let Some(route) = route.filter(|route| route.far.is_none()) {
-                let at = now + Duration::from_micros(delay_us.into());
-                route.pass(&self.workers, at, cost as usize, frame);
+            for Carried { cost, delay_us, frame } in carried {
+                let to = Header::destination(frame).map(super::place_of);
+                if let Some(route) = to.and_then(|to| routes.get(to)).filter(|it| it.far.is_none()) {
+                    let at = now + Duration::from_micros(delay_us.into());
+                    route.pass(&self.workers, at, cost as usize, frame);
+                }
             }
         }
         true
