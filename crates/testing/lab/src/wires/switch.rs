@@ -137,7 +137,7 @@ impl Switch {
         tunnel: Option<Tunnel>,
         recorder: Recorder,
     ) -> Result<Self> {
-        let count = lanternwire_sim::threads().min(ports.len());
+        let count = lanternwire_sim::threads().min(ports.len() + usize::from(tunnel.is_some()));
         let (workers, inboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
         let route = |&(node, host): &(Node, usize)| Route {
             site: plan.site(node),
@@ -160,8 +160,10 @@ impl Switch {
             for (index, port) in (0..).zip(&ports) {
                 readable.add(&*port.device, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
             }
-            // One reader keeps the tunnel's packets in order.
-            if let Some(tunnel) = shared.tunnel.as_ref().filter(|_| switch.threads.is_empty()) {
+            // One reader keeps the tunnel's packets in order. The last thread has the fewest ports.
+            if let Some(tunnel) =
+                shared.tunnel.as_ref().filter(|_| switch.threads.len() + 1 == count)
+            {
                 readable.add(&tunnel.socket, EpollEvent::new(EpollFlags::EPOLLIN, TUNNEL))?;
             }
             let (workers, (due, serial, unsent, totals)) = (workers.clone(), Default::default());
@@ -259,7 +261,8 @@ impl Worker {
             let Ok(carried) = tunnel.receive(scratch) else { return false };
             for Carried { cost, delay_us, frame } in carried {
                 let to = Header::destination(frame).map(super::place_of);
-                if let Some(route) = to.and_then(|to| routes.get(to)).filter(|it| it.far.is_none()) {
+                if let Some(route) = to.and_then(|to| routes.get(to)).filter(|it| it.far.is_none())
+                {
                     let at = now + Duration::from_micros(delay_us.into());
                     route.pass(&self.workers, at, cost as usize, frame);
                 }

@@ -39,8 +39,9 @@ pub struct Unsent(BTreeMap<usize, (Vec<u8>, u64)>);
 impl Tunnel {
     /// `own` is this host's place in `hosts`.
     pub fn open(hosts: Vec<SocketAddr>, own: usize) -> Result<Self> {
-        // Hosts that are one machine's loopback addresses have the same port.
-        let ip = Some(hosts[own].ip()).filter(|ip| ip.is_loopback());
+        // Hosts that are one machine's loopback addresses have the same port. Among others, a host's own
+        // name often leads to loopback too.
+        let ip = hosts.iter().all(|host| host.ip().is_loopback()).then(|| hosts[own].ip());
         let socket =
             UdpSocket::bind((ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), hosts[own].port()))?;
         setsockopt(&socket, sockopt::RcvBufForce, &BUFFER_BYTES)?;
@@ -51,7 +52,8 @@ impl Tunnel {
 
     /// The packet leaves by the next [`flush`](Self::flush). Returns how many earlier ones were lost.
     pub fn send(&self, unsent: &mut Unsent, host: usize, carried: Carried) -> u64 {
-        let (Carried { cost, delay_us, frame }, next) = (carried, unsent.0.entry(host).or_default());
+        let (Carried { cost, delay_us, frame }, next) =
+            (carried, unsent.0.entry(host).or_default());
         let is_full = next.0.len() + frame.len() > SHARED_BYTES;
         let lost = if is_full { self.send_now(host, next) } else { 0 };
         next.0.extend([frame.len() as u32, cost, delay_us].map(u32::to_le_bytes).as_flattened());
