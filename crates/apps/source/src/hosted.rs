@@ -1,11 +1,12 @@
 //! A phone as its app runs it: on screen, for a while in the background, or not at all.
 //!
-//! Whether it is on the network follows only from the app's calls, the clock and its slots. No
+//! Whether it is on the network follows only from the app's calls and the clock. No
 //! message makes a run longer or shorter. Off the network it has no connection, and never wakes.
 
 use std::collections::BTreeSet;
 use std::sync::mpsc;
 
+use lanternwire_client::Pace;
 use lanternwire_machine::{Action, Awake, CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_node::Reach;
 use lanternwire_store::FileDisk;
@@ -16,6 +17,9 @@ pub struct Hosted {
     pub phone: Handset,
     /// It runs until it is suspended.
     pub is_resumed: bool,
+    /// Either gives it an active phone's slots while it is resumed.
+    pub is_on_screen: bool,
+    pub stays_active: bool,
     has_network: bool,
     runs: Vec<Run>,
     /// When it left the network, if it is off it.
@@ -42,6 +46,8 @@ impl Hosted {
         Self {
             phone,
             is_resumed,
+            is_on_screen: false,
+            stays_active: false,
             has_network,
             runs,
             left,
@@ -55,6 +61,14 @@ impl Hosted {
 
     pub fn is_running(&self) -> bool {
         self.has_network && (self.is_resumed || !self.runs.is_empty())
+    }
+
+    fn pace(&self) -> Pace {
+        match (self.is_resumed, self.runs.iter().map(|run| run.deadline).max()) {
+            (true, None) if !self.is_on_screen && !self.stays_active => Pace::Steady,
+            (true, _) => Pace::Active { until: None },
+            (false, until) => Pace::Active { until },
+        }
     }
 
     /// Begins a run, and answers once that is over.
@@ -136,23 +150,16 @@ impl Machine for Hosted {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        let (now, answer_time, mut wait) =
-            (io.now.steady, self.phone.answer_time(), self.longest_sleep);
-        // A packet whose answer is not waited for must go again.
-        let has_time = |run: &Run, slot: Steady| slot + answer_time <= run.deadline;
+        let (now, mut wait) = (io.now.steady, self.longest_sleep);
         let mut network_wait = Duration::MAX;
         if self.is_running() {
             self.join_network(io);
-            let may_send = self.is_resumed || self.runs.iter().any(|run| has_time(run, now));
-            network_wait = self.phone.use_network(may_send, io);
+            self.phone.set_pace(self.pace(), io);
+            network_wait = self.phone.use_network(io);
         }
         wait = wait.min(self.phone.keep_house(io));
         // A run waits for a network, since the system starts one just as that returns.
-        let lull = self.phone.lull();
-        let is_over = |run: &mut Run| {
-            now >= run.deadline || lull.is_some_and(|lull| !has_time(run, lull.next_slot))
-        };
-        let over = Vec::from_iter(self.runs.extract_if(.., is_over));
+        let over = Vec::from_iter(self.runs.extract_if(.., |run| now >= run.deadline));
         match self.is_running() {
             true => wait = wait.min(network_wait),
             false => self.leave_network(io),

@@ -107,13 +107,15 @@ impl Source {
     }
 
     /// Call it whenever the app comes on screen, used or not. From then until `save`, the phone
-    /// writes to its disk as one whose source is typing does.
+    /// sends at the faster pace, and writes to its disk as one whose source is typing does.
     pub fn on_screen(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.is_on_screen = true)?;
         self.on_screen_for(Duration::MAX)
     }
 
     /// Writes the vault and the outbox. Call it whenever the app leaves the screen, used or not.
     pub fn save(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.is_on_screen = false)?;
         self.with(Handset::save)
     }
 

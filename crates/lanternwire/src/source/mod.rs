@@ -226,6 +226,7 @@ fn open(home: &Path, route: Route) -> Result<Source> {
 
 fn online(home: &Path, output: Output) -> Result<Source> {
     let source = open(home, Route::Usual)?;
+    source.stay_active()?;
     if let Some(proxy) = source.status()?.proxy.filter(|_| !output.json) {
         eprintln!("{}", through(&proxy));
     }

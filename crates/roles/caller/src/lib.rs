@@ -12,13 +12,14 @@ mod seats;
 mod tries;
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use lanternwire_machine::{
     Action, CallId, Connection, Duration, Io, NodeId, Session, Steady, Timers,
 };
 use lanternwire_protocol::packet::Sent;
-use lanternwire_protocol::wire::{Answered, Request, Response, Status, TryKind};
+use lanternwire_protocol::wire::{Answered, Request, Response, Status};
 use lanternwire_protocol::{
     Acceptance, BatchId, Consensus, Group, Network, Ride, Roster, Round, Verdict, codec,
 };
@@ -32,7 +33,7 @@ use crate::tries::Try;
 /// The most seats that one packet calls. The last is only for its answer.
 pub const MOST_SEATS: usize = 5;
 
-/// The sessions from here on each belong to one try.
+/// The sessions from here on each belong to the tries of one lot.
 const OWN_SESSIONS: u64 = 1 << 32;
 
 /// All of one machine's tries. The host names each with a `K`, and drains [`Caller::report`] after
@@ -55,6 +56,8 @@ pub struct TryId(u64);
 struct Calls {
     last: u64,
     users: FxHashMap<CallId, TryId>,
+    /// By their lot, the session of the tries that have called another seat than their home, and how many they are.
+    sessions: FxHashMap<u64, (Session, u32)>,
 }
 
 /// What a try starts from.
@@ -73,6 +76,18 @@ pub struct Plan {
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
     pub is_waking: bool,
     pub ride: Option<Ride>,
+    pub rank: Rank,
+    /// A random number. Tries that share it call the same seats in the same order, on the same connections.
+    pub lot: u64,
+}
+
+/// Which packets give way to which, when an entry has too little room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    First,
+    /// A slot's second or third. It takes no for an answer, or a surge would multiply its connections.
+    Extra,
+    Ride,
 }
 
 /// What a try tells its host. Each try ends in one [`Report::Over`].
@@ -83,8 +98,9 @@ pub enum Report {
     Status(Status, Option<Steady>),
     /// The checked bulletins that a gateway has shown.
     Signed(Consensus),
-    /// The packet is to be built for this batch, and given to [`Caller::upload`].
-    Invited(BatchId, Roster, TryKind),
+    /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether that is in
+    /// another cascade than its lane's own.
+    Invited(BatchId, Roster, bool),
     Accepted(Accepted, Box<Acceptance>),
     /// A gateway says that the batch has stopped moving. The try goes on.
     Stopped,
@@ -202,11 +218,12 @@ struct Cx<'a, 'b> {
 }
 
 impl Cx<'_, '_> {
-    fn call(&mut self, way: &Way, sender: Sender, request: &Request) -> CallId {
+    fn call(&mut self, way: &Way, plan: &Plan, request: &Request) -> CallId {
         self.calls.last += 1;
         let call = CallId(self.calls.last);
         self.calls.users.insert(call, self.id);
-        let session = if way.is_kept { sender.session() } else { self.own_session() };
+        let session =
+            if way.is_kept { plan.sender.session() } else { self.calls.sessions[&plan.lot].0 };
         self.io.call(call, way.site.clone(), Connection::Shared(session), codec::encode(request));
         call
     }
@@ -216,11 +233,16 @@ impl Cx<'_, '_> {
         self.io.hang_up(call);
     }
 
-    fn own_session(&self) -> Session {
-        Session(OWN_SESSIONS + self.id.0)
+    fn join_session(&mut self, lot: u64) {
+        self.calls.sessions.entry(lot).or_insert((Session(OWN_SESSIONS + self.id.0), 0)).1 += 1;
     }
 
-    fn end_own_session(&mut self) {
-        self.io.actions.push(Action::EndSession(self.own_session()));
+    fn leave_session(&mut self, lot: u64) {
+        if let Entry::Occupied(mut shared) = self.calls.sessions.entry(lot) {
+            shared.get_mut().1 -= 1;
+            if shared.get().1 == 0 {
+                self.io.actions.push(Action::EndSession(shared.remove().0));
+            }
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use lanternwire_machine::{Rng, Session, Site};
 use lanternwire_protocol::{Digest, Roster};
-use rand::Rng as _;
+use rand::SeedableRng as _;
 use rand::seq::IteratorRandom as _;
 
 /// Whose connections a try may use.
@@ -35,8 +35,14 @@ impl Sender {
         Session(self.number.into())
     }
 
-    /// One that is not among the seats `called`, if there is any.
-    pub(crate) fn choose(&self, roster: &Roster, called: &[usize], rng: &mut Rng) -> Option<Way> {
+    /// One that is not among the seats `called`, if there is any. A try's `lot` gives one for each `turn`.
+    pub(crate) fn choose(
+        &self,
+        roster: &Roster,
+        called: &[usize],
+        (lot, turn): (u64, usize),
+    ) -> Option<Way> {
+        let rng = || Rng::seed_from_u64(lot ^ (turn as u64).rotate_right(8));
         // With the term in it, a phone's seat and site don't link one term to the next.
         let lots = self.home.map(|home| {
             let lots =
@@ -50,13 +56,13 @@ impl Sender {
         let seat = match home {
             Some(home) if is_first && !self.strays => home,
             Some(home) if is_first => {
-                others.filter(|seat| *seat != home).choose(rng).unwrap_or(home)
+                others.filter(|seat| *seat != home).choose(&mut rng()).unwrap_or(home)
             }
-            _ => others.choose(rng)?,
+            _ => others.choose(&mut rng())?,
         };
         let own_site = lots.filter(|_| home == Some(seat)).map(|[_, site]| site);
         let mut sites = roster.sites_of(&roster.seats[seat]);
-        let site = own_site.unwrap_or_else(|| rng.random::<u32>() as usize) % sites.len();
+        let site = own_site.unwrap_or_else(|| (lot >> 32) as usize) % sites.len();
         Some(Way { seat, site: sites.swap_remove(site), is_kept: home.is_none_or(|it| it == seat) })
     }
 }

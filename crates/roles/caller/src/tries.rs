@@ -10,7 +10,7 @@ use rand::Rng as _;
 
 use crate::checks::Receipted;
 use crate::seats::Way;
-use crate::{Accepted, Cx, End, MOST_SEATS, Plan, Report};
+use crate::{Accepted, Cx, End, MOST_SEATS, Plan, Rank, Report};
 
 /// After this much silence it also tries another seat.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -219,16 +219,18 @@ impl Try {
         let Some(placard) = placard.filter(is_its) else { return self.fail(line, cx) };
         match (placard.body.says, state) {
             (Says::Open(offer), State::Asking(_)) if self.is_current(news.as_ref()) => {
-                let kind = match self.plan.ride {
-                    Some(_) => TryKind::Ride,
-                    None if self.way(None, cx) == Some(batch) => TryKind::Own,
-                    None => TryKind::Moved,
+                let has_moved = self.plan.ride.is_some() || self.way(None, cx) != Some(batch);
+                let kind = match self.plan.rank {
+                    Rank::First if has_moved => TryKind::Moved,
+                    Rank::First => TryKind::Own,
+                    Rank::Extra => TryKind::Extra,
+                    Rank::Ride => TryKind::Ride,
                 };
                 let batch = BatchId { part: self.plan.group.part(offer.parts), ..batch };
                 self.leave_all(cx);
                 self.lines[line].state = State::Invited;
                 self.aim = Some(Aim { batch, kind });
-                (cx.report)(Report::Invited(batch, self.plan.roster.clone(), kind));
+                (cx.report)(Report::Invited(batch, self.plan.roster.clone(), has_moved));
                 None
             }
             (Says::Full, State::Open) if !self.is_taken() => Some(End::Full),
@@ -276,7 +278,7 @@ impl Try {
     fn send(&mut self, line: usize, request: &Request, cx: &mut Cx) {
         let (now, own) = (cx.io.now.steady, &mut self.lines[line]);
         own.call.take().into_iter().for_each(|call| cx.hang_up(call));
-        (own.call, own.asked) = (Some(cx.call(&own.way, self.plan.sender, request)), now);
+        (own.call, own.asked) = (Some(cx.call(&own.way, &self.plan, request)), now);
     }
 
     /// For all of its requests together a seat gets a second, or half of the time that the round has left, so
@@ -335,7 +337,8 @@ impl Try {
         let is_in_time = cx.io.now.steady + takes < self.plan.ends;
         self.due = Some(self.patience_ends(cx.io.now.steady));
         // Once an honest seat is busy, only hostile ones may have room, if a hostile entry so divides its credit.
-        let is_full = self.busy >= self.plan.roster.thresholds().some_honest;
+        let enough = self.plan.roster.thresholds().some_honest;
+        let is_full = self.busy >= if self.plan.rank == Rank::Extra { 1 } else { enough };
         match (is_in_time && !is_full).then(|| self.dial(MOST_SEATS - 1, cx)).flatten() {
             Some(line) if self.aim.is_none() => return self.ask_for_placard(line, None, cx),
             Some(line) => _ = self.hand_over(line, cx),
@@ -398,14 +401,18 @@ impl Try {
     /// one whose line is spent gets another turn: a small network's seat may have several gateways.
     fn dial(&mut self, most: usize, cx: &mut Cx) -> Option<usize> {
         (self.lines.len() < most).then_some(())?;
-        let Plan { sender, roster, .. } = &self.plan;
-        let mut choose = |is_out: &dyn Fn(&Line) -> bool| {
+        let Plan { sender, roster, lot, .. } = &self.plan;
+        let lots = (*lot, self.lines.len());
+        let choose = |is_out: &dyn Fn(&Line) -> bool| {
             let called = self.lines.iter().filter(|one| is_out(one)).map(|one| one.way.seat);
-            sender.choose(roster, &Vec::from_iter(called), cx.io.rng)
+            sender.choose(roster, &Vec::from_iter(called), lots)
         };
         let again = self.is_taken() || self.lines.len() < 2;
         let way = choose(&|_| true)
             .or_else(|| again.then(|| choose(&|one| one.state != State::Spent)).flatten())?;
+        if !way.is_kept && !self.has_left_home() {
+            cx.join_session(self.plan.lot);
+        }
         let (asked, state) = (cx.io.now.steady, State::Spent);
         self.lines.push(Line {
             way,
@@ -421,9 +428,13 @@ impl Try {
 
     pub fn hang_up(&mut self, cx: &mut Cx) {
         self.leave_all(cx);
-        if self.lines.iter().any(|one| !one.way.is_kept) {
-            cx.end_own_session();
+        if self.has_left_home() {
+            cx.leave_session(self.plan.lot);
         }
+    }
+
+    fn has_left_home(&self) -> bool {
+        self.lines.iter().any(|one| !one.way.is_kept)
     }
 
     fn leave_all(&mut self, cx: &mut Cx) {

@@ -14,6 +14,7 @@ use rand::Rng as _;
 use crate::clock::Clock;
 use crate::cohort::Cohort;
 use crate::rides::Allowance;
+use crate::visit::{Pace, Visit};
 use crate::{PhoneId, Slot};
 
 /// A host that falls further behind than this many rounds has been asleep.
@@ -27,6 +28,21 @@ const WAKING_SLOTS: u8 = 3;
 /// A phone leaves its home for a slot after this many full rounds in a row.
 const LONGEST_STAY: u8 = 8;
 
+/// The phone whose app may be active. A crowd's phones all run off screen.
+const ALONE: PhoneId = PhoneId(0);
+
+/// A slot whose phone is to call.
+pub struct Due {
+    pub slot: Slot,
+    pub at: Steady,
+    /// The number that gives its lanes.
+    pub lanes: u32,
+    /// Whether it has a packet for each of those, and not only for the first.
+    pub is_wide: bool,
+    /// Whether it is a wake's first, which has a ride that it needn't earn.
+    pub is_first: bool,
+}
+
 pub struct Calendar {
     cohorts: Vec<Cohort>,
     habits: Vec<Habit>,
@@ -39,6 +55,8 @@ pub struct Calendar {
     calls: Timers<(Slot, Steady)>,
     /// The slowest path that a phone has had, by which rounds are laid out ahead.
     slowest: Duration,
+    /// While the app of a phone that is alone is active, this gives its slots.
+    visit: Option<Visit>,
 }
 
 /// One phone's home seat, and what its calls have taught it.
@@ -74,7 +92,30 @@ impl Calendar {
             next_round: None,
             calls,
             slowest,
+            visit: None,
         }
+    }
+
+    /// An app that becomes active has woken.
+    pub fn set_pace(&mut self, pace: Pace, now: Steady) {
+        assert!(self.cohorts.len() == 1 || pace == Pace::Steady, "a crowd has no app");
+        match (pace, &mut self.visit) {
+            (Pace::Steady, _) => self.visit = None,
+            (Pace::Active { until }, Some(visit)) => visit.until = until,
+            (Pace::Active { until }, None) => {
+                self.visit = Some(Visit::new(now, until));
+                (self.calls, self.next_round) = Default::default();
+            }
+        }
+    }
+
+    pub fn visit(&self) -> Option<&Visit> {
+        self.visit.as_ref()
+    }
+
+    /// The time between its slots.
+    pub fn period(&self, params: &Params) -> u64 {
+        if self.visit.is_some() { params.active_rounds() } else { params.slot_rounds }
     }
 
     /// Takes the time that a call's first response took. One slow gateway can only double the last.
@@ -112,8 +153,18 @@ impl Calendar {
             && (matches!(end, End::Lost | End::Crowded | End::Unheard) || is_full && *full == 0);
     }
 
+    /// No seat has said anything. The path may be slower than was thought, as when handshakes wait for a
+    /// processor, and further calls would make that worse. So the phone grows more patient, up to a third of a round.
+    pub fn note_silence(&mut self, phone: PhoneId, params: &Params) {
+        let Habit { path_ms, earlier_ms, .. } = &mut self.habits[phone.0 as usize];
+        let doubled = (2 * u64::from(*path_ms)).clamp(params.round_ms / 8, params.round_ms / 3);
+        *path_ms = (doubled.min(u16::MAX.into()) as u16).max(*path_ms);
+        *earlier_ms = None;
+        self.slowest = self.slowest.max(self.path(phone));
+    }
+
     /// Notes a slot that the phone takes.
-    pub fn take(&mut self, Slot { round, phone }: Slot, rng: &mut Rng) {
+    pub fn take(&mut self, Slot { round, phone, .. }: Slot, rng: &mut Rng) {
         let (habit, round) = (&mut self.habits[phone.0 as usize], round.0 as u32);
         let is_recent =
             |last: u32| u64::from(last.abs_diff(round)) <= SLEPT_SLOTS * self.slot_rounds;
@@ -146,6 +197,12 @@ impl Calendar {
                 self.by_phase.entry(u64::from(cohort.phase) % slot_rounds).or_default().push(phone);
             }
         }
+        if let Some(visit) = &mut self.visit {
+            let (present, habit) = (clock.round(now), &self.habits[ALONE.0 as usize]);
+            let last = habit.last.map(|low| Round(present.0 >> 32 << 32 | u64::from(low)));
+            let lead = schedule.lead(Duration::from_millis(habit.path_ms.into()));
+            return visit.plan((clock, params), (last, lead), now, rng);
+        }
         let (current, last) = (clock.round(now), clock.round(now + schedule.lead(self.slowest)));
         let mut round = match self.next_round {
             Some(next) if (current - CATCH_UP..=last + CATCH_UP).contains(&next) => next,
@@ -156,12 +213,13 @@ impl Calendar {
         };
         while round <= last {
             let phones = self.by_phase.get(&(round.0 % slot_rounds)).into_iter().flatten();
-            let extra = self.hurried.iter().filter(|&&phone| self.is_extra(Slot { round, phone }));
+            let extra =
+                self.hurried.iter().filter(|&&phone| self.is_extra(Slot::first(round, phone)));
             for phone in phones.chain(extra).copied().collect::<Vec<_>>() {
                 let due = clock.at(round, rng.random_range(Schedule::SLOTS));
                 let lead = schedule.lead(self.path(phone));
                 let calls = Steady(due.0.saturating_sub(lead));
-                self.calls.set(calls, (Slot { round, phone }, due));
+                self.calls.set(calls, (Slot::first(round, phone), due));
             }
             round = round + 1;
         }
@@ -172,23 +230,43 @@ impl Calendar {
         self.cohorts[phone.0 as usize]
     }
 
-    /// Whether a slot is out of its phone's phase.
+    /// Whether a slot is one that only a hurried phone has.
     pub fn is_extra(&self, slot: Slot) -> bool {
         let phase = u64::from(self.cohort(slot.phone).phase);
-        phase % self.slot_rounds != slot.round.0 % self.slot_rounds
+        self.visit.is_none() && phase % self.slot_rounds != slot.round.0 % self.slot_rounds
     }
 
-    /// The next slot whose phone is to call, and when that slot is due.
-    pub fn pop(&mut self, now: Steady) -> Option<(Slot, Steady)> {
-        self.calls.pop(now)
+    /// The next slot whose phone is to call.
+    pub fn pop(
+        &mut self,
+        (clock, params): (&Clock, &Params),
+        now: Steady,
+        rng: &mut Rng,
+    ) -> Option<Due> {
+        if self.visit.is_none() {
+            let (slot, at) = self.calls.pop(now)?;
+            let lanes = self.cohort(slot.phone).lane;
+            return Some(Due { slot, at, lanes, is_wide: false, is_first: false });
+        }
+        self.wake(clock, params).filter(|calls| *calls <= now)?;
+        let visit = self.visit.as_mut()?;
+        let (at, turn) = (visit.due(clock)?, visit.take(params, rng)?);
+        let (slot, lanes) = (Slot::first(turn.round, ALONE), self.cohort(ALONE).lane);
+        let lanes = turn.lanes.unwrap_or(lanes);
+        Some(Due { slot, at, lanes, is_wide: true, is_first: turn.is_first })
     }
 
     pub fn wake(&self, clock: &Clock, params: &Params) -> Option<Steady> {
-        self.wake_for(self.next_round, clock, params)
+        let Some(visit) = &self.visit else { return self.wake_for(self.next_round, clock, params) };
+        let lead = params.schedule().lead(self.path(ALONE));
+        Some(Steady(visit.due(clock)?.0.saturating_sub(lead)))
     }
 
     /// Like [`Calendar::wake`], but it passes over the rounds that have no slot.
     pub fn next_slot(&self, clock: &Clock, params: &Params) -> Option<Steady> {
+        if let Some(visit) = &self.visit {
+            return self.wake(clock, params).or(visit.until);
+        }
         let has_slot = |round: &Round| {
             !self.hurried.is_empty() || self.by_phase.contains_key(&(round.0 % self.slot_rounds))
         };

@@ -72,15 +72,17 @@ impl Cargo {
     /// Readies it for its packet, given which mailboxes have a key for that round. Cover goes in
     /// place of what can't, since a phone that fell silent would show what it had. That is also so
     /// for a complaint in another cascade than its lane's own: a witness reads it, and would see that.
+    /// And it is so for a packet that is not its slot's only one in its batch.
     pub fn ready(
         &mut self,
-        has_moved: bool,
+        (is_alone, has_moved): (bool, bool),
         is_keyed: impl Fn(&MailboxId) -> bool,
         mailboxes: impl Iterator<Item = MailboxId>,
         rng: &mut Rng,
     ) -> Option<()> {
-        self.has_left =
-            is_keyed(&self.mailbox) && !(has_moved && self.purpose == Purpose::Complaint);
+        self.has_left = is_alone
+            && is_keyed(&self.mailbox)
+            && !(has_moved && self.purpose == Purpose::Complaint);
         self.was_shown |=
             self.has_left && self.query.is_some_and(|(it, _)| self.tag() == Some(it.tag));
         if !self.has_left {
@@ -103,7 +105,9 @@ mod tests {
         let mut leaves = |purpose, has_moved, keyed: u16| {
             let mut cargo = Cargo::new(MailboxId(2), purpose, &Payload::cover(rng));
             let real = cargo.payload.clone();
-            cargo.ready(has_moved, |one| one.0 == keyed, (0..3).map(MailboxId), rng).unwrap();
+            cargo
+                .ready((true, has_moved), |one| one.0 == keyed, (0..3).map(MailboxId), rng)
+                .unwrap();
             assert_eq!((cargo.payload == real, cargo.mailbox.0), (cargo.has_left, keyed));
             cargo.has_left
         };

@@ -56,6 +56,12 @@ impl Clock {
             micros(time.saturating_sub(self.time(now)).min(most)) - micros(early.min(most));
     }
 
+    /// One whose round 0 began at the steady clock's zero.
+    #[cfg(test)]
+    pub fn steady(round: Duration) -> Self {
+        Self { offset: 0, round }
+    }
+
     pub fn is_near(&self, other: &Self) -> bool {
         (self.offset - other.offset).abs() <= micros(2 * self.round / TOLERANCE)
     }

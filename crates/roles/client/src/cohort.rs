@@ -29,3 +29,11 @@ impl Cohort {
         }
     }
 }
+
+/// The groups of a slot's packets.
+pub fn of_slot(directory: &lanternwire_protocol::Directory, number: u32) -> Vec<Group> {
+    let (first, lanes) =
+        (Cohort { lane: number, phase: 0 }.group(&directory.params), directory.params.lanes);
+    let count = lanes.min(3).min(directory.cascades.len().max(1) as u16);
+    (0..count).map(|place| Group { lane: (first.lane + place) % lanes, ..first }).collect()
+}

@@ -14,11 +14,19 @@ use lanternwire_protocol::{
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PhoneId(pub u32);
 
-/// One phone's slot. It carries one payload, which may ride in a second packet.
+/// One of the up to three places in a phone's slot. It carries one payload, which may ride in a second packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Slot {
     pub round: Round,
     pub phone: PhoneId,
+    /// Counted from 0. A phone that runs all the time off screen has only that.
+    pub place: u8,
+}
+
+impl Slot {
+    pub fn first(round: Round, phone: PhoneId) -> Self {
+        Self { round, phone, place: 0 }
+    }
 }
 
 /// A phone's conversations, counted from 0.
@@ -50,7 +58,7 @@ pub struct MessageId {
 pub enum Event {
     /// A newer directory was checked. It comes before any event that names its batches.
     Directory(Roster),
-    /// An awake phone's slot came due. One `Confirmed` or `Unconfirmed` follows.
+    /// An awake phone's slot came due, and has this place. One `Confirmed` or `Unconfirmed` follows.
     Offered(Slot),
     /// The slot just offered carries this piece, of a tip or a blank.
     Piece(Slot, crate::PieceId),

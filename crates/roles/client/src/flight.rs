@@ -14,6 +14,7 @@ use lanternwire_protocol::{BatchId, MailboxId, Network, Roster, Round, Schedule,
 use rand::Rng as _;
 use rustc_hash::FxHashMap;
 
+use crate::Slot;
 use crate::cargo::{Cargo, Purpose};
 use crate::clock::Clock;
 use crate::inquiry::{Inquiries, is_sampled};
@@ -23,6 +24,9 @@ use crate::view::View;
 
 /// Packets built in one call, so that a host of many phones keeps reading its sockets.
 const BUILT_AT_ONCE: usize = 256;
+
+/// The most packets in a slot.
+const MOST_PLACES: u8 = 3;
 
 pub struct Flights {
     pub caller: Caller<Attempt>,
@@ -36,6 +40,8 @@ pub struct Flights {
 pub struct Flight {
     id: TryId,
     pub cargo: Cargo,
+    /// The cascade that its packet is for, once that is known.
+    cascade: Option<u16>,
     /// Whether its slot went to the outbox.
     pub has_piece: bool,
     /// Its packet, if that is such a slot's, and its phone is alone.
@@ -79,6 +85,7 @@ impl Flights {
         let flight = Flight {
             id,
             cargo,
+            cascade: None,
             has_piece,
             signed: None,
             overdue: None,
@@ -159,12 +166,17 @@ impl Flights {
         for (attempt, batch, roster, has_moved) in
             self.invited.drain(..self.invited.len().min(BUILT_AT_ONCE))
         {
-            let Some(Flight { id, cargo, .. }) = self.open.get_mut(&attempt) else {
+            // Two of a phone's pieces in one batch would double a broken mailbox's chance of finding it.
+            let sibling = |place| Attempt { slot: Slot { place, ..attempt.slot }, ..attempt };
+            let mut siblings = (0..MOST_PLACES).filter_map(|place| self.open.get(&sibling(place)));
+            let is_alone = !siblings.any(|one| one.cascade == Some(batch.cascade));
+            let Some(Flight { id, cargo, cascade, .. }) = self.open.get_mut(&attempt) else {
                 continue;
             };
+            *cascade = Some(batch.cascade);
             let key = |mailbox| view.keys.key(mailbox, roster.params.key_period(batch.round));
             let is_keyed = |mailbox: &MailboxId| key(*mailbox).is_some();
-            let ready = cargo.ready(has_moved, is_keyed, roster.mailbox_ids(), io.rng);
+            let ready = cargo.ready((is_alone, has_moved), is_keyed, roster.mailbox_ids(), io.rng);
             match ready.and_then(|()| key(cargo.mailbox)) {
                 Some(key) => leaving.push((*id, attempt, batch, roster, key)),
                 None => self.caller.end(*id, io),

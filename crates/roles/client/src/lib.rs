@@ -30,6 +30,7 @@ mod saved_flight;
 mod search;
 mod timekeeper;
 mod view;
+mod visit;
 
 pub use cohort::Cohort;
 pub use directories::{FILE as DIRECTORY_FILE, Unusable, voids};
@@ -42,8 +43,9 @@ pub use mail::{
 pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};
-pub use phones::{Config, Lull, Phones};
+pub use phones::{Config, Phones};
 pub use post::PACE;
 pub use rides::Allowance;
 pub use saved_flight::FILE as FLIGHT_FILE;
 pub use view::{KEYS_FILE, VERSION as KEYS_VERSION};
+pub use visit::Pace;

@@ -2,7 +2,7 @@
 //! See "Rides" in `docs/spec/phones.md`.
 //!
 //! Invariants: nothing inside an answer brings a ride on or calls one off, and a phone makes no more
-//! rides than it has had slots that needed none.
+//! rides than it has had wakes, and slots that needed none.
 
 use lanternwire_caller::End;
 use lanternwire_machine::{Duration, Rng, Steady};
@@ -10,6 +10,7 @@ use lanternwire_protocol::{Round, Schedule};
 use rand::Rng as _;
 
 use crate::Slot;
+use crate::calendar::Due;
 use crate::cargo::Spare;
 use crate::clock::Clock;
 
@@ -75,6 +76,13 @@ impl Allowance {
 pub struct Journey {
     pub due: Steady,
     pub spare: Spare,
+    /// The number that gives its slot's lanes, and the one that gives the seats which that calls after its home.
+    pub lanes: u32,
+    pub lot: u64,
+    /// Whether its next ride needs no allowance.
+    pub has_free_ride: bool,
+    /// Whether it will make no further ride.
+    is_done: bool,
     /// Its newest try, and whether an entry has signed for that.
     pub newest: u8,
     pub is_accepted: bool,
@@ -87,10 +95,27 @@ pub struct Journey {
 }
 
 impl Journey {
-    pub fn new(due: Steady, spare: Spare) -> Self {
+    pub fn new(due: &Due, lot: u64, spare: Spare) -> Self {
         let (newest, is_accepted, planned, open_tries, is_answered, is_confirmed) =
             Default::default();
-        Self { due, spare, newest, is_accepted, planned, open_tries, is_answered, is_confirmed }
+        Self {
+            due: due.at,
+            spare,
+            lanes: due.lanes,
+            lot,
+            has_free_ride: due.is_first,
+            is_done: false,
+            newest,
+            is_accepted,
+            planned,
+            open_tries,
+            is_answered,
+            is_confirmed,
+        }
+    }
+
+    pub fn forgo_rides(&mut self) {
+        (self.is_done, self.planned) = (true, None);
     }
 
     /// Notes how one of its tries has ended. Returns whether the slot has been answered without a ride.
@@ -111,7 +136,7 @@ impl Journey {
         (clock, now): (&Clock, Steady),
         rng: &mut Rng,
     ) -> Option<Steady> {
-        if self.is_answered || ride != self.newest || self.planned.is_some() {
+        if self.is_answered || self.is_done || ride != self.newest || self.planned.is_some() {
             return None;
         }
         let at = |ride, percent| {

@@ -52,7 +52,7 @@ impl SavedFlight {
         let found = saved.and_then(|(sent, acceptance)| {
             let roster = view.directories.all().find(|one| one.cascade(&sent.batch).is_ok())?;
             let receipt = checks.acceptance(&sent, &acceptance, roster)?;
-            let slot = Slot { round: sent.batch.round, phone: PhoneId(0) };
+            let slot = Slot::first(sent.batch.round, PhoneId(0));
             Some((slot, Accepted { sent, roster: roster.clone(), receipt }))
         });
         Ok(Self { on_disk, found, is_asking: false })

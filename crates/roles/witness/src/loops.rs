@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lanternwire_caller::{Accepted, Caller, End, Plan, Report, Sender, TryId};
+use lanternwire_caller::{Accepted, Caller, End, Plan, Rank, Report, Sender, TryId};
 use lanternwire_follower::Follower;
 use lanternwire_machine::{CallId, Disk, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
@@ -164,6 +164,8 @@ impl Loops {
                     sure_path,
                     is_waking: false,
                     ride: None,
+                    rank: Rank::First,
+                    lot: io.rng.random(),
                 };
                 let aim = Aim { round, epoch: plan.roster.epoch, cascade };
                 self.troubles.note_sent(aim);

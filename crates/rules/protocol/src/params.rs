@@ -19,7 +19,7 @@ pub struct Params {
     pub epoch_rounds: u64,
     /// How long before an epoch is due the authorities report.
     pub lead_rounds: u64,
-    /// A phone sends once in this many rounds.
+    /// A phone that runs all the time off screen sends once in this many rounds.
     pub slot_rounds: u64,
     /// Cohorts that share a round.
     pub lanes: u16,
@@ -211,6 +211,11 @@ impl Params {
     /// The bytes that its answer carries back, likewise.
     pub fn room_out(&self) -> usize {
         self.room_out.max(Self::LEAST_ROOM_OUT).into()
+    }
+
+    /// A phone whose app is on screen, or in a run, sends once in this many rounds.
+    pub fn active_rounds(&self) -> u64 {
+        self.slot_rounds.min(4)
     }
 
     pub fn round(&self) -> Duration {

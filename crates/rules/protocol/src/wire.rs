@@ -211,11 +211,13 @@ pub struct Upload {
 /// Why a packet goes through this cascade. It is its sender's word, and only decides who is refused first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TryKind {
-    /// A slot's first try, through its lane's own cascade.
+    /// The first try of a slot's first packet, through its lane's own cascade.
     Own,
     /// The same, through another, since that is closed.
     Moved,
     Ride,
+    /// The first try of a slot's second or third packet.
+    Extra,
 }
 
 /// What a relay can be asked about a batch.

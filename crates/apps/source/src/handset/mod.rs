@@ -494,7 +494,7 @@ impl Handset {
     }
 
     fn slot(&self) -> Duration {
-        self.roster().params.rounds(self.roster().params.slot_rounds)
+        self.phones.pace().0
     }
 
     fn take_events(&mut self, io: &mut Io) {
@@ -581,7 +581,7 @@ impl Machine for Handset {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.heed_wipe(io);
-        self.use_network(true, io).min(self.keep_house(io))
+        self.use_network(io).min(self.keep_house(io))
     }
 
     fn status(&self) -> serde_json::Value {

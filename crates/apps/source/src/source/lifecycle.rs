@@ -34,21 +34,27 @@ impl Source {
     /// includes `on_screen`.
     pub fn resume(&self) -> Result<(), SourceError> {
         self.afresh(|hosted, io| {
-            hosted.is_resumed = true;
+            (hosted.is_resumed, hosted.is_on_screen) = (true, true);
             hosted.phone.show(Duration::MAX, io);
         })
     }
 
-    /// Saves, closes every connection and stops waking. Call it whenever the app leaves the screen.
-    /// It doesn't lock the vault, or end a `run_for`.
+    /// Saves, and returns. The phone runs on for this long and then suspends, so a tip leaves though the app is
+    /// closed right after Send. Call it with 25 seconds whenever the app leaves the screen, used or not.
+    pub fn suspend_after(&self, milliseconds: u64) -> Result<(), SourceError> {
+        let time = Duration::from_millis(milliseconds).min(LONGEST_RUN);
+        self.afresh(move |hosted, io| drop(hosted.run_for(time, io)))?;
+        self.suspend()
+    }
+
+    /// Saves, closes every connection and stops waking. It doesn't lock the vault, or end a run.
     pub fn suspend(&self) -> Result<(), SourceError> {
         self.hosted(|hosted, _| hosted.is_resumed = false)?;
         self.save()
     }
 
     /// Runs the phone for the system's scheduler, and sends what is in the outbox, with no passphrase.
-    /// It returns by the deadline, or as soon as no further slot fits before that. Without a network
-    /// it waits for one, asleep.
+    /// It returns at the deadline, whatever is waiting. Without a network it waits for one, asleep.
     pub fn run_for(&self, milliseconds: u64) -> Result<Status, SourceError> {
         let time = Duration::from_millis(milliseconds).min(LONGEST_RUN);
         let over = self.afresh(move |hosted, io| hosted.run_for(time, io))?;
@@ -87,6 +93,12 @@ impl Source {
 }
 
 impl Source {
+    /// For a program that has no readers: sends as an app on screen does for as long as it runs, so that
+    /// its pace shows nothing of when it is used.
+    pub fn stay_active(&self) -> Result<(), SourceError> {
+        self.hosted(|hosted, _| hosted.stays_active = true)
+    }
+
     /// For a host whose folder another process may wipe: wakes often enough to see the request.
     pub fn watch_for_wipes(&self) -> Result<(), SourceError> {
         self.hosted(|hosted, _| hosted.longest_sleep = WIPE_CHECK)

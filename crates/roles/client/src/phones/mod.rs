@@ -22,7 +22,7 @@ use crate::rides::{Attempt, Journey};
 use crate::saved_flight::SavedFlight;
 use crate::search::{Omitted, Searches};
 use crate::view::View;
-use crate::{Cohort, Event, PhoneId, Refused, Slot};
+use crate::{Cohort, Event, Pace, PhoneId, Refused, Slot};
 
 const COHORTS_FILE: &str = "cohorts";
 
@@ -99,6 +99,7 @@ pub struct Phones {
 
 #[derive(Default, serde::Serialize)]
 struct Totals {
+    slots: u64,
     offered: u64,
     tries: u64,
     rides: u64,
@@ -127,8 +128,6 @@ mod lull;
 mod riding;
 mod slots;
 mod writing;
-
-pub use lull::Lull;
 
 impl Phones {
     /// The disk holds each phone's cohort, the newest directory and keys, and the outbox and
@@ -198,6 +197,19 @@ impl Phones {
     /// That is for the end of a test: a real phone that woke because it was busy would stand out.
     pub fn set_awake(&mut self, awake: impl FnMut(Slot, bool) -> bool + Send + 'static) {
         self.awake = Box::new(awake);
+    }
+
+    /// Says what the app of a phone that is alone is doing. One that becomes active has woken, so a host
+    /// whose phone leaves the network says [`Pace::Steady`] in between.
+    pub fn set_pace(&mut self, pace: Pace, now: Now) {
+        self.calendar.set_pace(pace, now.steady);
+    }
+
+    /// The time between a phone's slots, and the packets in each, at its present pace.
+    pub fn pace(&self) -> (Duration, usize) {
+        let (roster, is_active) = (self.view.newest(), self.calendar.visit().is_some());
+        let packets = if is_active { crate::cohort::of_slot(roster, 0).len() } else { 1 };
+        (roster.params.rounds(self.calendar.period(&roster.params)), packets)
     }
 
     /// Closes the connection that a phone keeps between its slots, as going to sleep does.
@@ -391,7 +403,8 @@ impl Machine for Phones {
             self.save_complaints(io);
             wakes.extend([self.searches.poll(io), self.exits.poll(io), self.ride_timers.wake()]);
             self.is_asking = wakes.iter().any(Option::is_some);
-            wakes.extend([self.flights.wake(), self.calendar.wake(&clock, self.view.params())]);
+            let slot = self.calendar.wake(&clock, self.view.params());
+            wakes.extend([self.flights.wake(), slot.filter(|_| !self.awaits_view(io.now.steady))]);
         }
         let longest = self.view.params().round() / 2;
         match wakes.into_iter().flatten().min().map(|wake| wake - io.now.steady) {

@@ -1,6 +1,6 @@
 //! A slot's tries: beginning each, and ending the slot once none is left.
 
-use lanternwire_caller::{Plan, Sender};
+use lanternwire_caller::{Plan, Rank, Sender};
 use lanternwire_machine::Io;
 use lanternwire_protocol::{Ride, Roster, Schedule};
 use rand::Rng as _;
@@ -8,6 +8,7 @@ use rand::Rng as _;
 use super::Phones;
 use crate::cargo::Cargo;
 use crate::clock::Clock;
+use crate::cohort::of_slot;
 use crate::mail::Context;
 use crate::post::reload;
 use crate::rides::Attempt;
@@ -23,7 +24,17 @@ impl Phones {
     ) {
         let (Attempt { slot, ride }, round, calendar) = (attempt, attempt.round(), &self.calendar);
         let Some(journey) = self.journeys.get_mut(&slot) else { return };
-        let (phone, group) = (slot.phone, calendar.cohort(slot.phone).group(&roster.params));
+        let (phone, groups) = (slot.phone, of_slot(&roster, journey.lanes));
+        let group = groups[usize::from(slot.place) % groups.len()];
+        let rank = match (slot.place, ride) {
+            (0, 0) => Rank::First,
+            // A wake's first packet decides whether it has sent anything.
+            (0, _) if journey.has_free_ride => Rank::First,
+            (_, 0) => Rank::Extra,
+            _ => Rank::Ride,
+        };
+        journey.has_free_ride &= ride == 0;
+        let lot = journey.lot.wrapping_add(ride.into());
         let (path, usual) = (calendar.path(phone), calendar.sender(phone));
         // Its home may be why the last try has brought nothing.
         let sender = Sender { strays: usual.strays || ride > 0, ..usual };
@@ -37,13 +48,14 @@ impl Phones {
         let ends = clock.at(round + 1, 0);
         let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
         let sure_path = calendar.sure_path(phone);
-        let plan = Plan { sender, roster, round, ends, group, sure_path, is_waking, ride };
+        let plan =
+            Plan { sender, roster, round, ends, group, sure_path, is_waking, ride, rank, lot };
         self.flights.begin(attempt, cargo, plan, io);
     }
 
     /// A try has failed or stopped.
     pub(super) fn plan_ride(&mut self, attempt: Attempt, io: &mut Io) -> Option<()> {
-        let (Slot { phone, round }, clock) = (attempt.slot, self.view.clock?);
+        let (Slot { phone, round, .. }, clock) = (attempt.slot, self.view.clock?);
         let last = Ride::last(self.view.directories.running_for(phone, round + 1)?);
         let lead = self.view.params().schedule().lead(self.calendar.path(phone));
         let journey = self.journeys.get_mut(&attempt.slot)?;
@@ -71,7 +83,8 @@ impl Phones {
         let (phone, round) = (attempt.slot.phone, attempt.round());
         let roster = self.view.directories.running_for(phone, round)?.clone();
         let is_open = attempt.ride <= Ride::last(&roster) && self.round <= round;
-        (is_open && self.calendar.rides(phone).spend()).then_some(())?;
+        let is_free = self.journeys.get(&attempt.slot)?.has_free_ride;
+        (is_open && (is_free || self.calendar.rides(phone).spend())).then_some(())?;
         let cargo = reload(&self.journeys.get(&attempt.slot)?.spare, context!(self, phone, io.rng));
         self.totals.rides += 1;
         self.begin_try((attempt, cargo), roster, clock, io);

@@ -1,13 +1,16 @@
 //! A slot from end to end: filling it, and acting on what its try brings back.
 
 use lanternwire_caller::{Accepted, End, Report};
-use lanternwire_machine::{CallId, Io};
-use lanternwire_protocol::wire::{Answered, Response, TryKind};
-use lanternwire_protocol::{HOPS, Hop, Schedule, Verdict, Vouchers};
+use lanternwire_machine::{CallId, Io, Steady};
+use lanternwire_protocol::wire::{Answered, Response};
+use lanternwire_protocol::{HOPS, Hop, Roster, Schedule, Verdict, Vouchers};
+use rand::Rng as _;
 
 use super::Phones;
+use crate::calendar::Due;
 use crate::cargo::Purpose;
 use crate::clock::Clock;
+use crate::cohort::of_slot;
 use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
@@ -15,36 +18,63 @@ use crate::post::Heard;
 use crate::rides::{Attempt, Journey};
 use crate::{Ending, Event, Slot};
 
+/// The rounds for which a wake's first slot waits for the cards to be current.
+const CARDS_AWAITED: u64 = 3;
+
 impl Phones {
     pub(super) fn begin_slots(&mut self, clock: &Clock, io: &mut Io) {
         let now = io.now.steady;
+        if self.awaits_view(now) {
+            return;
+        }
         self.calendar.advance(clock, self.view.params(), now, io.rng);
-        while let Some((slot, due)) = self.calendar.pop(now) {
-            let (Slot { round, phone }, busy) = (slot, self.post.is_busy(slot.phone));
+        while let Some(due) = self.calendar.pop((clock, self.view.params()), now, io.rng) {
+            let (slot, busy) = (due.slot, self.post.is_busy(due.slot.phone));
             if !busy && self.calendar.is_extra(slot) || !(self.awake)(slot, busy) {
                 continue;
             }
             self.view.freshen(now);
             // A clock that was set back far can bring a slot round again while it is in flight.
-            let running = self.view.directories.running_for(phone, round).cloned();
-            let Some(roster) = running.filter(|_| !self.journeys.contains_key(&slot)) else {
-                continue;
-            };
-            let (is_hurried, before) = (self.calendar.hurried.contains(&phone), self.events.len());
-            let Some(mut cargo) = self.post.load(slot, is_hurried, context!(self, phone, io.rng))
-            else {
-                continue;
-            };
-            // Every slot writes, or its timing would show where its packet is going.
-            if self.write_outbox(OutboxFile::slot, io).is_err() {
+            let running = self.view.directories.running_for(slot.phone, slot.round).cloned();
+            if let Some(roster) = running.filter(|_| !self.journeys.contains_key(&slot)) {
+                self.begin_slot(&due, roster, clock, io);
+            }
+        }
+    }
+
+    /// A wake's first slot may be its only one, so it waits until its packets could carry pieces.
+    pub(super) fn awaits_view(&self, now: Steady) -> bool {
+        let Some(visit) = self.calendar.visit().filter(|it| !it.has_sent()) else { return false };
+        let is_early = visit.age(now) < self.view.params().rounds(CARDS_AWAITED);
+        !self.ready() || is_early && !self.view.is_current()
+    }
+
+    fn begin_slot(&mut self, due: &Due, roster: Roster, clock: &Clock, io: &mut Io) {
+        let phone = due.slot.phone;
+        let places = if due.is_wide { of_slot(&roster, due.lanes).len() } else { 1 };
+        let (is_hurried, mut loaded) = (self.calendar.hurried.contains(&phone), Vec::new());
+        for slot in (0..places as u8).map(|place| Slot { place, ..due.slot }) {
+            let before = self.events.len();
+            let cargo = self.post.load(slot, is_hurried, context!(self, phone, io.rng));
+            let Some(cargo) = cargo else { break };
+            self.events.insert(before, Event::Offered(slot));
+            loaded.push((slot, cargo));
+        }
+        if loaded.is_empty() {
+            return;
+        }
+        // Every slot writes, or its timing would show where its packets are going.
+        let is_written = self.write_outbox(OutboxFile::slot, io).is_ok();
+        (self.totals.slots, self.unsaved) = (self.totals.slots + 1, true);
+        self.calendar.take(due.slot, io.rng);
+        let lot = io.rng.random();
+        for (slot, mut cargo) in loaded {
+            if !is_written {
                 cargo.hide_tag(io.rng);
             }
             self.totals.offered += 1;
-            self.unsaved = true;
-            self.events.insert(before, Event::Offered(slot));
-            self.calendar.take(slot, io.rng);
-            self.journeys.insert(slot, Journey::new(due, cargo.spare()));
-            self.begin_try((Attempt::first(slot), cargo), roster, clock, io);
+            self.journeys.insert(slot, Journey::new(due, lot, cargo.spare()));
+            self.begin_try((Attempt::first(slot), cargo), roster.clone(), clock, io);
         }
     }
 
@@ -90,9 +120,9 @@ impl Phones {
                 Report::Path(took) => self.calendar.note_path(slot.phone, took, self.view.params()),
                 Report::Status(status, asked) => self.view.hear(&status, asked, now),
                 Report::Signed(news) => self.view.hear_witnesses(&news, now),
-                Report::Invited(batch, roster, kind) => {
+                Report::Invited(batch, roster, has_moved) => {
                     self.calendar.note_invited(slot.phone);
-                    self.flights.invited(attempt, batch, roster, kind != TryKind::Own)
+                    self.flights.invited(attempt, batch, roster, has_moved)
                 }
                 Report::Accepted(Accepted { sent, .. }, acceptance) => {
                     self.totals.accepted += 1;
@@ -133,14 +163,19 @@ impl Phones {
     fn close(&mut self, attempt @ Attempt { slot, .. }: Attempt, end: End, io: &mut Io) {
         let Some(mut flight) = self.flights.remove(attempt) else { return };
         (self.totals.tries, self.unsaved) = (self.totals.tries + 1, true);
-        if attempt.ride == 0 {
+        // A slot's other packets meet the same seats, and are the first to find a network full.
+        if attempt.ride == 0 && slot.place == 0 {
             self.calendar.note_end(slot.phone, &end);
         }
-        if matches!(end, End::Unheard) {
+        if matches!(end, End::Unheard) && slot.place == 0 {
             self.view.note_unheard();
+            self.calendar.note_silence(slot.phone, self.view.params());
         }
+        let is_crowded_out = slot.place > 0 && matches!(end, End::Full | End::Crowded);
         let allowance = self.calendar.rides(slot.phone);
-        allowance.note_end(attempt, &end);
+        if slot.place == 0 {
+            allowance.note_end(attempt, &end);
+        }
         // Where answers take longer than a slot may ride, rides would only add to the load.
         let is_prompt = self.round <= slot.round + u64::from(Schedule::RIDE_ROUNDS);
         if self.journeys.get_mut(&slot).is_some_and(|journey| journey.note_end(&end)) && is_prompt {
@@ -171,6 +206,9 @@ impl Phones {
             ending,
             at: self.round,
         }));
+        if is_crowded_out {
+            self.journeys.entry(slot).and_modify(Journey::forgo_rides);
+        }
         self.plan_ride(attempt, io);
         self.end_slot(slot);
     }

@@ -157,7 +157,7 @@ impl Phones {
     /// Whether it has had few slots since it started. Most runs are short and end in a kill, so
     /// until then each answer is written down at once.
     pub fn is_new_run(&self) -> bool {
-        self.totals.offered <= NEW_RUN_SLOTS
+        self.totals.slots <= NEW_RUN_SLOTS
     }
 
     /// Counts the [`Event::Piece`](crate::Event::Piece)s of a phone that is alone, from a random

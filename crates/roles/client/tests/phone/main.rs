@@ -21,4 +21,5 @@ mod steering;
 mod time;
 mod verdicts;
 mod view;
+mod visits;
 mod waking;

@@ -42,8 +42,14 @@ impl Credit {
             _ if 2 * own < self.heaviest => paced.saturating_add(burst_of(self.packets) / 2),
             _ => paced,
         };
-        let has_room = self.taken < if kind == TryKind::Ride { most - most / 8 } else { most };
-        self.has_refused_slots |= !has_room && kind != TryKind::Ride;
+        let has_room = self.taken
+            < match kind {
+                TryKind::Own | TryKind::Moved => most,
+                // The burst is always left for slots' first packets, so these fill only what those don't use.
+                TryKind::Extra => most.saturating_sub(burst_of(self.packets)),
+                TryKind::Ride => most - most / 8,
+            };
+        self.has_refused_slots |= !has_room && matches!(kind, TryKind::Own | TryKind::Moved);
         self.callers = self.callers.saturating_add((has_room || kind != TryKind::Ride).into());
         if has_room {
             self.origins.insert(origin, own + 1);
@@ -89,6 +95,18 @@ mod tests {
         let credit = &mut Credit { packets: 800, ..Credit::default() };
         assert_eq!(admitted(credit, std::iter::repeat_n(0, 10_000), TryKind::Own), 400);
         assert_eq!(admitted(credit, 1..1000, TryKind::Own), burst_of(800) as usize);
+    }
+
+    #[test]
+    fn first_packets_all_get_in_and_the_others_fill_the_rest() {
+        let (credit, mut admitted) = (&mut Credit { packets: 1500, ..Credit::default() }, [0, 0]);
+        for call in 0..3600 {
+            let kind = if call % 3 == 0 { TryKind::Own } else { TryKind::Extra };
+            let is_admitted = credit.admit(Origin(call), kind, (call * 1500 / 3600) as u32);
+            admitted[usize::from(kind == TryKind::Extra)] += u32::from(is_admitted);
+        }
+        assert_eq!(admitted[0], 1200);
+        assert!(admitted[1] >= 295, "{admitted:?}");
     }
 
     #[test]

@@ -42,7 +42,7 @@ impl Fetches {
     /// Makes the calls that go with a slot, and returns how many.
     pub fn at(
         &mut self,
-        Slot { round, phone }: Slot,
+        Slot { round, phone, .. }: Slot,
         roster: &Roster,
         keys: [u8; 8],
         io: &mut Io,

@@ -101,7 +101,13 @@ impl Sources {
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
             ended_early: BTreeSet::new(),
-            waits: Waits::new(plan.params.round(), plan.params.slot_rounds),
+            waits: Waits::new(
+                plan.params.round(),
+                match plan.scenario.has_wakes() {
+                    true => plan.params.active_rounds(),
+                    false => plan.params.slot_rounds,
+                },
+            ),
             unanswered,
             part,
             threads: BTreeMap::new(),

@@ -18,7 +18,7 @@ pub struct Waits {
     /// The slots whose rides were answered later, and which their first tries may yet confirm.
     late_rides: BTreeSet<Slot>,
     /// When each slot came that has had neither answer.
-    waiting: BTreeMap<(PhoneId, Round), Steady>,
+    waiting: BTreeMap<(PhoneId, Round, u8), Steady>,
     /// For each slot whose wait is not yet known: the batch that took its first try.
     tries: BTreeMap<Slot, BatchKey>,
     /// And what became of its first ride.
@@ -36,7 +36,7 @@ impl Waits {
 
     pub fn offered(&mut self, slot: Slot, now: Steady, record: &mut Record) {
         record.slots.entry(slot.round).or_default().offered += 1;
-        self.waiting.insert((slot.phone, slot.round), now);
+        self.waiting.insert((slot.phone, slot.round, slot.place), now);
     }
 
     pub fn ride_due(&mut self, slot: Slot, is_made: bool) {
@@ -68,18 +68,20 @@ impl Waits {
         now: Steady,
         record: &mut Record,
     ) {
-        let Slot { phone, round } = slot;
+        let Slot { phone, round, place } = slot;
         match by_ride && wait >= self.gap {
             true => _ = self.late_rides.insert(slot),
             false => record.slots.entry(round).or_default().confirmed += 1,
         }
-        if self.waiting.remove(&(phone, round)).is_some() || self.overtaken.remove(&slot).is_some()
+        if self.waiting.remove(&(phone, round, place)).is_some()
+            || self.overtaken.remove(&slot).is_some()
         {
             self.add(slot, wait, record);
         }
-        let earlier = self.waiting.extract_if((phone, Round(0))..(phone, round), |_, _| true);
-        self.overtaken
-            .extend(earlier.map(|((_, round), came)| (Slot { round, phone }, now - came)));
+        let earlier = self.waiting.extract_if((phone, Round(0), 0)..(phone, round, 0), |_, _| true);
+        self.overtaken.extend(
+            earlier.map(|((_, round, place), came)| (Slot { round, phone, place }, now - came)),
+        );
     }
 
     /// Records the overtaken slots that are past any answer of their own in `round`, which all
@@ -95,7 +97,7 @@ impl Waits {
 
     /// The phones that still wait for a slot from before `end`.
     pub fn unanswered(&self, end: Round) -> BTreeSet<PhoneId> {
-        self.waiting.keys().filter(|(_, round)| *round < end).map(|(phone, _)| *phone).collect()
+        self.waiting.keys().filter(|(_, round, _)| *round < end).map(|(phone, ..)| *phone).collect()
     }
 
     fn add(&mut self, slot: Slot, wait: Duration, record: &mut Record) {
@@ -120,7 +122,7 @@ mod tests {
     /// round and its own time. Gives each slot's confirmations and wait.
     fn outcome(answers: &[(u64, u64)]) -> [(u64, Option<u32>); 3] {
         let (mut waits, mut record) = (Waits::new(Duration::from_millis(50), 1), Record::default());
-        let slot = |round| Slot { round: Round(round), phone: PhoneId(7) };
+        let slot = |round| Slot::first(Round(round), PhoneId(7));
         let at = |ms| Steady(Duration::from_millis(ms));
         (0..3).for_each(|round| waits.offered(slot(round), at(50 * round), &mut record));
         for &(round, ms) in answers {

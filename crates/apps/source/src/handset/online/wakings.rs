@@ -126,11 +126,10 @@ fn cold_runs(seconds: u64, delay_ms: u64) -> usize {
     carried
 }
 
-/// An hour is a whole number of slots, so a timer that misses a phone's slot once may do so every time.
 #[test]
-fn a_run_of_a_minute_from_a_cold_start_carries_a_packet_whenever_it_begins() {
-    for (seconds, least) in [(60, 24), (27, 8)] {
-        assert!(cold_runs(seconds, 300) >= least);
+fn a_short_run_from_a_cold_start_carries_a_packet_whenever_it_begins() {
+    for seconds in [60, 25, 15] {
+        assert_eq!(cold_runs(seconds, 300), 24);
     }
 }
 

@@ -14,7 +14,7 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lanternwire_client::{Config, Event, Mail, PhoneId, Phones};
+use lanternwire_client::{Config, Event, Mail, Pace, PhoneId, Phones};
 use lanternwire_crypto::HybridKey;
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine as _, Steady, Timers, Wall};
 use lanternwire_protocol::packet::Sent;
@@ -227,6 +227,8 @@ impl Wakes {
         let woken = Woken { wakes: 1, tips: has_fresh_tip.into(), ..Woken::default() };
         record.wakes.entry(at.as_secs()).or_default().merge(woken);
         let ends = Wall(began.0 + Duration::from_secs_f64(cast.plan.scenario.traffic.wake_s));
+        let until = Some(io.now.steady + ends.0.saturating_sub(io.now.wall.0));
+        wake.process.phone.set_pace(Pace::Active { until }, io.now);
         wake.term = Some(Term {
             second: at.as_secs(),
             ends,

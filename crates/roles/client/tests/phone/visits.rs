@@ -1,0 +1,113 @@
+//! The slots of a phone whose app is on screen, or in a background run.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternwire_client::{Event, Pace};
+use lanternwire_machine::{Connection, Duration};
+use lanternwire_protocol::wire::{Decline, Request, Response, Status, TryKind, Upload};
+use lanternwire_protocol::{Params, Round, codec};
+use lanternwire_world::{Fate, Handle};
+
+use crate::rig::{Phone, Rig, params};
+
+/// The default timing, with nine seats and six cascades.
+fn network() -> Rig {
+    let mut rig =
+        Rig::seated(Params { round_ms: 4000, slot_rounds: 12, lanes: 6, ..params() }, 9, 30);
+    let scout = rig.phones(1);
+    rig.until(40, "all are placed", |rig| rig.roster(scout).cascades.len() == 6);
+    rig.world.kill(scout);
+    rig
+}
+
+/// Starts a new phone, whose app will run for this long.
+fn wake(rig: &mut Rig, time: Duration) -> Handle<Phone> {
+    let phone = rig.add_phones(1);
+    rig.world.with(phone, |one, io| {
+        one.phones.set_pace(Pace::Active { until: Some(io.now.steady + time) }, io.now);
+    });
+    phone
+}
+
+fn uploads(rig: &Rig, phone: Handle<Phone>) -> Vec<Upload> {
+    let calls = rig.phone(phone).calls.iter();
+    let upload = |request| if let Request::Submit(upload) = request { Some(upload) } else { None };
+    calls.filter_map(|call| upload(codec::decode(&call.2).unwrap())).collect()
+}
+
+/// The cascades that it has used in each round.
+fn slots(rig: &Rig, phone: Handle<Phone>) -> BTreeMap<Round, BTreeSet<u16>> {
+    let mut slots = BTreeMap::<_, BTreeSet<_>>::new();
+    for Upload { batch, .. } in uploads(rig, phone) {
+        slots.entry(batch.round).or_default().insert(batch.cascade);
+    }
+    slots
+}
+
+const RUN: Duration = Duration::from_secs(25);
+
+#[test]
+fn every_run_of_25_seconds_has_six_packets_answered_whenever_it_begins() {
+    let mut rig = network();
+    for _ in 0..16 {
+        let phone = wake(&mut rig, RUN);
+        rig.world.run_for(RUN);
+        let slots = Vec::from_iter(slots(&rig, phone));
+        assert!(slots.iter().all(|(_, cascades)| cascades.len() == 3), "{slots:?}");
+        assert_eq!((slots.len(), slots[0].0 + 4), (2, slots[1].0));
+        assert_eq!((rig.phone(phone).waits().len(), rig.phone(phone).phones.in_flight()), (6, 0));
+        rig.world.kill(phone);
+        rig.world.run_for(Duration::from_millis(250));
+    }
+}
+
+#[test]
+fn an_app_that_comes_back_at_once_gets_no_earlier_slot() {
+    let mut rig = network();
+    let phone = wake(&mut rig, Duration::from_secs(3600));
+    for _ in 0..40 {
+        rig.run(1);
+        for pace in [Pace::Steady, Pace::Active { until: None }] {
+            rig.world.with(phone, |one, io| one.phones.set_pace(pace, io.now));
+        }
+    }
+    let rounds = Vec::from_iter(slots(&rig, phone).into_keys());
+    assert!(rounds.len() >= 8 && rounds.windows(2).all(|two| two[0] + 4 <= two[1]), "{rounds:?}");
+}
+
+#[test]
+fn a_slots_packets_share_one_further_connection_when_their_home_is_silent() {
+    let mut rig = network();
+    let phone = wake(&mut rig, Duration::from_secs(3600));
+    rig.until(8, "a slot", |rig| rig.phone(phone).waits().len() == 3);
+    let home = rig.node(crate::seats::home_of(&rig, phone));
+    rig.world
+        .watch(move |it| if it.from == phone.0 && it.to == home { Fate::Lose } else { Fate::Pass });
+    rig.world.with(phone, |one, _| one.calls.clear());
+    rig.until(8, "the next", |rig| rig.phone(phone).waits().len() == 6);
+    let calls =
+        rig.phone(phone).calls.iter().filter_map(|(site, connection, _)| match connection {
+            Connection::Shared(session) => Some((site.key, *session)),
+            _ => None,
+        });
+    assert_eq!(BTreeSet::from_iter(calls).len(), 2);
+}
+
+#[test]
+fn a_wakes_first_packet_rides_though_it_is_refused_and_the_others_take_no_for_an_answer() {
+    let mut rig = network();
+    let mut refused = None;
+    rig.lie(move |_, request| {
+        let Request::Submit(Upload { batch, .. }) = request else { return None };
+        (*refused.get_or_insert(batch.round) == batch.round).then(|| {
+            let status = Status { time_ms: batch.round.0 * 4000 + 2000, ..Status::default() };
+            Response::Declined(Decline::Busy, status)
+        })
+    });
+    let phone = wake(&mut rig, Duration::from_secs(16));
+    rig.run(4);
+    let count = |kind| uploads(&rig, phone).iter().filter(|one| one.kind == kind).count();
+    assert_eq!([TryKind::Extra, TryKind::Moved, TryKind::Ride].map(count), [2, 1, 0]);
+    let rode = |event: &Event| matches!(event, Event::Confirmed { by_ride: true, .. });
+    assert_eq!(rig.phone(phone).count(rode), 1);
+}
