@@ -13,6 +13,7 @@ import androidx.lifecycle.ProcessLifecycleOwner
 import androidx.work.Constraints
 import androidx.work.ExistingPeriodicWorkPolicy
 import androidx.work.NetworkType
+import androidx.work.OneTimeWorkRequestBuilder
 import androidx.work.PeriodicWorkRequestBuilder
 import androidx.work.WorkManager
 import androidx.work.Worker
@@ -21,6 +22,8 @@ import java.io.File
 import java.util.concurrent.Executors
 import java.util.concurrent.TimeUnit
 import lanternwire.Source
+
+private const val RUN_MS: ULong = 25_000u
 
 class NewsApp : Application() {
     val source: Source by lazy {
@@ -42,7 +45,9 @@ class NewsApp : Application() {
 
             override fun onStop(owner: LifecycleOwner) {
                 inTurn { source.lock() }
-                inTurn { source.suspend() }
+                inTurn { source.suspendAfter(RUN_MS) }
+                // Keeps the process alive meanwhile, whether or not a tip is waiting.
+                WorkManager.getInstance(this@NewsApp).enqueue(OneTimeWorkRequestBuilder<BackgroundRun>().build())
             }
         })
         getSystemService(ConnectivityManager::class.java).registerDefaultNetworkCallback(
@@ -64,7 +69,7 @@ class BackgroundRun(context: Context, parameters: WorkerParameters) : Worker(con
     private val app = context.applicationContext as NewsApp
 
     override fun doWork(): Result {
-        runCatching { app.source.runFor(60_000u) }
+        runCatching { app.source.runFor(RUN_MS) }
         return Result.success()
     }
 

@@ -12,6 +12,7 @@ final class Phone {
     let source: Source
 
     private static let task = "lanternwire.run"
+    private static let runMs: UInt64 = 25_000
     private let monitor = NWPathMonitor()
     // Calls block, and these must keep their order. A failed write shows in `status().problem`.
     private let queue = DispatchQueue(label: "lanternwire")
@@ -34,7 +35,7 @@ final class Phone {
         on(UIApplication.didBecomeActiveNotification) { [source] in try? source.resume() }
         on(UIApplication.didEnterBackgroundNotification) { [source] in
             try? source.lock()
-            try? source.suspend()
+            try? source.suspendAfter(milliseconds: Self.runMs)
             Self.schedule()
         }
     }
@@ -44,7 +45,8 @@ final class Phone {
             let time = ExtraTime()
             queue.async {
                 call()
-                DispatchQueue.main.async { time.end() }
+                // The phone runs on after the app has left the screen, whether or not a tip is waiting.
+                DispatchQueue.main.asyncAfter(deadline: .now() + .milliseconds(Int(Self.runMs))) { time.end() }
             }
         }
     }
@@ -59,7 +61,7 @@ final class Phone {
     private func run(_ task: BGTask) {
         Self.schedule()
         task.expirationHandler = { [source] in try? source.endRun() }
-        task.setTaskCompleted(success: (try? source.runFor(milliseconds: 27_000)) != nil)
+        task.setTaskCompleted(success: (try? source.runFor(milliseconds: Self.runMs)) != nil)
     }
 }
 

@@ -1,6 +1,6 @@
 """One background run of a phone, which needs no passphrase. Give it to cron or a systemd timer:
 
-17 * * * *  python3 background.py GENESIS FOLDER 60
+17 * * * *  python3 background.py GENESIS FOLDER 25
 """
 
 import sys

@@ -119,6 +119,16 @@ def test_background_runs_keep_their_deadlines_and_send_with_no_passphrase(app, d
         app.source.trace(1)
 
 
+def test_a_tip_leaves_though_its_app_leaves_the_screen_right_after_send(app, demo):
+    app.write("Written while parting")
+    app.source.lock()
+    app.source.network_changed(True)
+    app.source.suspend_after(100_000)
+    until(lambda: found(demo, "parting"))
+    app.source.end_run()
+    app.check_is_still()
+
+
 def test_a_run_outlasts_a_suspension_and_a_gap_in_the_network_and_ends_when_told(app):
     with ThreadPoolExecutor() as scheduler:
         run = scheduler.submit(app.source.run_for, 100_000)

@@ -22,7 +22,7 @@ FAILURES = (OSError, EOFError, Invalid, UnicodeError)
 
 NEWEST_DIRECTORY, KEYS = Request("directory", limit=4 << 20), Request("keys", limit=8 << 20)
 
-TryKind = IntEnum("TryKind", "OWN MOVED RIDE", start=0)
+TryKind = IntEnum("TryKind", "OWN MOVED RIDE EXTRA", start=0)
 
 
 @dataclass(frozen=True)

@@ -25,10 +25,20 @@ class PeriodicWorkRequest {
 
 external fun <W : Worker> PeriodicWorkRequestBuilder(every: Long, unit: TimeUnit): PeriodicWorkRequest.Builder
 
+class OneTimeWorkRequest {
+    interface Builder {
+        fun build(): OneTimeWorkRequest
+    }
+}
+
+external fun <W : Worker> OneTimeWorkRequestBuilder(): OneTimeWorkRequest.Builder
+
 class WorkManager {
     companion object {
         external fun getInstance(context: Context): WorkManager
     }
+
+    external fun enqueue(work: OneTimeWorkRequest)
 
     external fun enqueueUniquePeriodicWork(name: String, policy: ExistingPeriodicWorkPolicy, work: PeriodicWorkRequest)
 }

@@ -163,12 +163,16 @@ impl Calendar {
         self.slowest = self.slowest.max(self.path(phone));
     }
 
-    /// Notes a slot that the phone takes.
-    pub fn take(&mut self, Slot { round, phone, .. }: Slot, rng: &mut Rng) {
-        let (habit, round) = (&mut self.habits[phone.0 as usize], round.0 as u32);
+    fn has_slept(&self, Slot { round, phone, .. }: Slot) -> bool {
         let is_recent =
-            |last: u32| u64::from(last.abs_diff(round)) <= SLEPT_SLOTS * self.slot_rounds;
-        let has_slept = !habit.last.replace(round).is_some_and(is_recent);
+            |last: u32| u64::from(last.abs_diff(round.0 as u32)) <= SLEPT_SLOTS * self.slot_rounds;
+        !self.habits[phone.0 as usize].last.is_some_and(is_recent)
+    }
+
+    /// Notes a slot that the phone takes.
+    pub fn take(&mut self, slot: Slot, rng: &mut Rng) {
+        let (has_slept, habit) = (self.has_slept(slot), &mut self.habits[slot.phone.0 as usize]);
+        habit.last = Some(slot.round.0 as u32);
         if has_slept {
             habit.home = rng.random();
         }
@@ -245,8 +249,8 @@ impl Calendar {
     ) -> Option<Due> {
         if self.visit.is_none() {
             let (slot, at) = self.calls.pop(now)?;
-            let lanes = self.cohort(slot.phone).lane;
-            return Some(Due { slot, at, lanes, is_wide: false, is_first: false });
+            let (lanes, is_first) = (self.cohort(slot.phone).lane, self.has_slept(slot));
+            return Some(Due { slot, at, lanes, is_wide: false, is_first });
         }
         self.wake(clock, params).filter(|calls| *calls <= now)?;
         let visit = self.visit.as_mut()?;

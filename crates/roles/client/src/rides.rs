@@ -81,6 +81,8 @@ pub struct Journey {
     pub lot: u64,
     /// Whether its next ride needs no allowance.
     pub has_free_ride: bool,
+    /// Whether its phone is active.
+    pub is_wide: bool,
     /// Whether it will make no further ride.
     is_done: bool,
     /// Its newest try, and whether an entry has signed for that.
@@ -104,6 +106,7 @@ impl Journey {
             lanes: due.lanes,
             lot,
             has_free_ride: due.is_first,
+            is_wide: due.is_wide,
             is_done: false,
             newest,
             is_accepted,

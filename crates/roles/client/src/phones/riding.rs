@@ -28,8 +28,8 @@ impl Phones {
         let group = groups[usize::from(slot.place) % groups.len()];
         let rank = match (slot.place, ride) {
             (0, 0) => Rank::First,
-            // A wake's first packet decides whether it has sent anything.
-            (0, _) if journey.has_free_ride => Rank::First,
+            // A short wake may have no other slot.
+            (0, _) if journey.has_free_ride && journey.is_wide => Rank::First,
             (_, 0) => Rank::Extra,
             _ => Rank::Ride,
         };
