@@ -62,7 +62,7 @@ impl Sender {
         };
         let own_site = lots.filter(|_| home == Some(seat)).map(|[_, site]| site);
         let mut sites = roster.sites_of(&roster.seats[seat]);
-        let site = own_site.unwrap_or_else(|| (lot >> 32) as usize) % sites.len();
+        let site = own_site.unwrap_or((lot >> 32) as usize) % sites.len();
         Some(Way { seat, site: sites.swap_remove(site), is_kept: home.is_none_or(|it| it == seat) })
     }
 }
