@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use borsh::BorshDeserialize;
-use lanternwire_message::{Letter, LetterName, Order};
+use lanternwire_message::{Letter, LetterName, MAX_TEXT, Order};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut rest = bytes;
     let letters = std::iter::from_fn(|| Letter::deserialize(&mut rest).ok());
-    let letters = Vec::from_iter(letters.take(100));
+    let is_checked = |one: &Letter| one.reply.as_ref().is_none_or(|it| it.text.len() <= MAX_TEXT);
+    let letters = Vec::from_iter(letters.take_while(is_checked).take(100));
     let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
     let joined = slips.chunk_by(|one, next| one.1.name == next.1.name);
     let joined = joined.map(|slips| Letter::join(slips.iter().map(|(_, slip)| slip)).unwrap());

@@ -29,8 +29,10 @@ fn send(mask: &[u8]) -> usize {
     let (mut file, mut outbox) = open(mask, disk, rng);
     let mut left = 0;
     for slot in 0..12 {
-        let outcome = [Outcome::Stored, Outcome::Lost, Outcome::Refused(NodeId(rng.random()))];
-        if let Some(leaving) = outbox.next(|_| true) {
+        let period = lanternwire_protocol::Round(slot as u64 / 4);
+        let outcome =
+            [Outcome::Stored(period), Outcome::Lost, Outcome::Refused(NodeId(rng.random()))];
+        if let Some(leaving) = outbox.next(period, |_| true) {
             outbox.settle(leaving.id, outcome[slot % 3], rng);
             left += 1;
         }

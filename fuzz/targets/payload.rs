@@ -4,8 +4,9 @@
 
 use borsh::BorshDeserialize;
 use lanternwire_fuzz::assert_pads;
+use lanternwire_message::envelope::Content;
 use lanternwire_message::{
-    Answer, Assembly, Docket, Letter, MAX_WHOLE, Payload, Tag, ThreadKey, Tip, unpad,
+    Answer, Assembly, Docket, Letter, MAX_TEXT, MAX_WHOLE, Payload, Tag, ThreadKey, Tip, unpad,
 };
 use lanternwire_protocol::{Finding, Params};
 
@@ -15,6 +16,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     Payload::decode(bytes).inspect(|one| assert_pads(one, bytes));
     Answer::decode(bytes).inspect(|one| assert_pads(one, &bytes[SALT_LEN..]));
     unpad::<Tip>(bytes).inspect(|one| assert_pads(one, bytes));
+    Tip::decode(Content::Deflated, bytes).inspect(|tip| assert!(tip.text.len() <= MAX_TEXT));
     unpad::<Letter>(bytes).inspect(|one| assert_pads(one, bytes));
     if let Some(Answer::Found(lookup)) = Answer::decode(bytes) {
         let key = unpad::<ThreadKey>(&[0; 32]).unwrap().reply_key(0);

@@ -66,7 +66,11 @@ fn follow(mut bytes: &[u8]) -> usize {
             Step::TakeOver => phone.reader.change_desk(),
             Step::ForgetFormerDesk => phone.reader.forget_former_desk(),
         }
-        for reply in phone.letters(None, true).into_iter().filter_map(|letter| letter.reply) {
+        for reply in phone
+            .letters(None, true, &mut { usize::MAX })
+            .into_iter()
+            .filter_map(|letter| letter.reply)
+        {
             assert!(shown.insert(reply.id), "a reply was handed out twice");
         }
         phone.reader.tidy(params, now);

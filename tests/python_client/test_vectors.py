@@ -234,7 +234,7 @@ READING_KEY = hpke.x_wing_public_key(MESSAGES["reading_secret"])
 
 
 def unsealed(cells):
-    """What the desk finds inside a tip's cells, padding included, and its ciphertext's name."""
+    """What the desk finds inside a compressed tip's cells, and its ciphertext's name."""
     seed, pieces = MESSAGES["reading_secret"], list[bytes]()
     for cell in cells:
         context = hpke.curve_recipient(seed, cell.sealed[:32], envelopes.CELL_INFO + NEWSROOM)
@@ -246,9 +246,10 @@ def unsealed(cells):
     secret, pieces[0] = context.export(b"markers"), pieces[0][len(enc) :]
     assert all(piece.startswith(envelopes.marker(secret, at)) for at, piece in enumerate(pieces))
     unmasked = zip(pieces[0][16:], digest("count-mask", secret)[:16], strict=True)
-    assert [a ^ b for a, b in unmasked] == [len(pieces)] + [0] * 15
+    assert [a ^ b for a, b in unmasked] == [len(pieces), envelopes.DEFLATED] + [0] * 14
     body = b"".join(piece[16:] for piece in pieces[1:])
-    return context.open(body), digest("name", body)[:16]
+    tip = decode_padded(context.open(body), messages.Tip)
+    return replace(tip, text=messages.inflate(tip.text)), digest("name", body)[:16]
 
 
 def test_a_fresh_tip_holds_what_the_vectors_tip_does():
@@ -257,10 +258,20 @@ def test_a_fresh_tip_holds_what_the_vectors_tip_does():
     assert messages.find_nonce(KEY, NEWSROOM, MESSAGES["work_bits"]) == vector["nonce"]
     theirs = [decode(payload, messages.Payload) for payload in vector["payloads"]]
     assert unsealed(theirs)[1].hex() == vector["name"]
-    tip = messages.Tip(KEY, vector["nonce"], era, 0, [], vector["text"])
+    tip = messages.Tip(KEY, vector["nonce"], era, 0, [], vector["text"].encode())
     pieces = enumerate(envelopes.seal_tip(tip, READING_KEY, NEWSROOM))
     ours = [envelopes.cell(piece, at == 0, READING_KEY, NEWSROOM) for at, piece in pieces]
-    assert unsealed(ours)[0] == unsealed(theirs)[0]
+    assert unsealed(ours)[0] == unsealed(theirs)[0] == tip
+
+
+def test_a_compressed_letter_opens_and_no_text_expands_past_the_limit():
+    vector = MESSAGES["compressed_letter"]
+    posted = messages.read_letter(vector["bytes"]).posted
+    assert posted and posted.reply.text == vector["text"]
+    assert messages.inflate(messages.deflate(bytes(65536))) == bytes(65536)
+    for packed in (messages.deflate(bytes(65537)), messages.deflate(bytes(999))[:-2], b"\x07"):
+        with pytest.raises(Invalid):
+            messages.inflate(packed)
 
 
 def test_the_reads_match_and_the_first_ones_answer_holds_the_reply():

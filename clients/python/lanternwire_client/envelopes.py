@@ -1,15 +1,18 @@
 """Tips and blanks as pieces, and pieces as cells (docs/spec/messages.md)."""
 
 import os
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import SystemRandom
 
 from . import hpke
 from .codec import U64, digest, encode
-from .messages import Cell, Tip
+from .messages import Cell, Tip, deflate
 
 PIECE, MARKER, MOST_PIECES = 1152, 16, 64
 ROOM = PIECE - MARKER
+PLAIN, DEFLATED = 0, 2
+# The first pieces of an envelope, which give way to no cover.
+AT_ONCE = 4
 ENVELOPE_INFO, CELL_INFO = b"lanternwire/1/envelope", b"lanternwire/1/cell"
 
 
@@ -25,6 +28,7 @@ class Envelope:
     refusals: int = 0
     # The outbox's slots that it still lets pass.
     pause: int = 0
+    pressing: int = AT_ONCE
     padding: int = field(init=False)
 
     def __post_init__(self) -> None:
@@ -35,6 +39,7 @@ class Envelope:
     def note_stored(self) -> None:
         del self.pieces[0]
         self.is_opened, self.refusals = True, 0
+        self.pressing = max(self.pressing - 1, 0)
 
     def note_refusal(self) -> None:
         self.pause = SystemRandom().randint(0, 4 << min(self.refusals, 9))
@@ -45,7 +50,7 @@ def marker(secret: bytes, index: int) -> bytes:
     return digest("marker", secret, bytes([index]))[:MARKER]
 
 
-def seal(plain: bytes, reading_key: bytes, newsroom: bytes) -> list[bytes]:
+def seal(plain: bytes, reading_key: bytes, newsroom: bytes, content: int = PLAIN) -> list[bytes]:
     """The opener and the rest, without padding. With nothing to say, that is a blank's opener."""
     enc, context = hpke.x_wing_sender(reading_key, ENVELOPE_INFO + newsroom)
     body = context.seal(plain + bytes(-(len(plain) + 16) % ROOM)) if plain else b""
@@ -54,13 +59,17 @@ def seal(plain: bytes, reading_key: bytes, newsroom: bytes) -> list[bytes]:
         context.export(b"markers"),
     )
     mask = digest("count-mask", secret)[:16]
-    opener = enc + marker(secret, 0) + bytes([mask[0] ^ 1 + len(chunks)]) + mask[1:]
+    masked = bytes([mask[0] ^ 1 + len(chunks), mask[1] ^ content]) + mask[2:]
+    opener = enc + marker(secret, 0) + masked
     return [opener, *(marker(secret, at) + chunk for at, chunk in enumerate(chunks, 1))]
 
 
 def seal_tip(tip: Tip, reading_key: bytes, newsroom: bytes, stamp: int = 0) -> list[bytes]:
+    packed = deflate(tip.text)
+    content, text = (DEFLATED, packed) if len(packed) < len(tip.text) else (PLAIN, tip.text)
     # It has no former name or rank.
-    return seal(encode(tip) + encode(stamp, U64) + bytes(9), reading_key, newsroom)
+    plain = encode(replace(tip, text=text)) + encode(stamp, U64) + bytes(9)
+    return seal(plain, reading_key, newsroom, content)
 
 
 def cell(piece: bytes, is_opener: bool, reading_key: bytes, newsroom: bytes) -> Cell:

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import zlib
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -109,7 +110,22 @@ class Tip:
     era: U64
     number: U32
     seen: list[Annotated[bytes, 4]]
-    text: str
+    # UTF-8, or that compressed.
+    text: bytes
+
+
+def deflate(text: bytes) -> bytes:
+    return zlib.compress(text, 9, wbits=-zlib.MAX_WBITS)
+
+
+def inflate(packed: bytes) -> bytes:
+    stream = zlib.decompressobj(-zlib.MAX_WBITS)
+    try:
+        text = stream.decompress(packed, MAX_TEXT + 1)
+    except zlib.error as error:
+        raise Invalid("a compressed text is damaged") from error
+    require(stream.eof and len(text) <= MAX_TEXT, "a compressed text is cut short or too long")
+    return text
 
 
 def thread_key(restore_secret: bytes, mailbox: int, conversation: int) -> bytes:
@@ -154,3 +170,12 @@ class Posted:
 class Letter:
     posted: Posted | None
     opened: list[Annotated[bytes, 4]]
+
+
+def read_letter(data: bytes) -> Letter:
+    """From its slips' bytes. A first byte of 2 says that the text after the id is compressed."""
+    if data[:1] == b"\x02":
+        end = 21 + int.from_bytes(data[17:21], "little")
+        data = b"\x01" + data[1:17] + encode(inflate(data[21:end]), bytes) + data[end:]
+    letter: Letter = decode_padded(data, Letter)
+    return letter

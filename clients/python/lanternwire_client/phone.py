@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
 
 from . import envelopes
-from .codec import U16, U32, U64, Bytes16, Bytes32, Invalid, decode_padded, digest, encode, require
+from .codec import U16, U32, U64, Bytes16, Bytes32, Invalid, digest, encode, require
 from .documents import NewsroomCard
 from .envelopes import Envelope
 from .letters import NEWEST, PERIOD_SLOTS, Calendar, LetterName, ReplyKey, Slip
@@ -28,13 +28,14 @@ from .messages import (
     era_rounds,
     find_nonce,
     read_answer,
+    read_letter,
 )
 from .network import Network, random
 from .slots import Slots
 from .verdicts import ReceiptExhibit
 
 # The share of slots that go to newsrooms.
-PACE = 40 / 49
+LATER_PACE = 5 / 7
 # How often a chain is begun again, if it changes or a replica lags while it is read.
 WALKS = 3
 # How often a tip is sent, if the newsroom's card changes each time before it is stored.
@@ -197,6 +198,7 @@ class Phone:
         # The tips that it has had stored, by their stamps, and `None` for those that have expired.
         self.sent: dict[int, Unread | None] = {}
         # The salt of the table that last answered, for each desk that can be asked.
+        self._reads = 0
         self._salts: dict[int | None, tuple[int, int]] = {}
 
     async def send(self, text: str) -> ReceiptExhibit:
@@ -207,7 +209,7 @@ class Phone:
         await self._send_again()
         held = [reply.id[:4] for reply in thread.replies]
         seen = [name for name in held if name not in thread.unprinted][-MAX_SEEN:]
-        tip = Tip(thread.key, thread.nonce, self._era(), thread.tips, seen, text)
+        tip = Tip(thread.key, thread.nonce, self._era(), thread.tips, seen, text.encode())
         stamp = random.randrange(1, 1 << 64)
         if tip.number == 0:
             thread.heir = Addressee.of(self._own_card()).take_overs
@@ -312,7 +314,7 @@ class Phone:
             return True
         # A tag can't choose between former tables. The new desk can, once it has the thread's key.
         if thread.announced[0] != self._desk():
-            empty = Tip(thread.key, thread.nonce, self._era(), 0, [], "")
+            empty = Tip(thread.key, thread.nonce, self._era(), 0, [], b"")
             to = await self._store(empty, random.randrange(1, 1 << 64))
             thread.announced = to, int(self.network.now())
         has_had_time = salt[0] >= thread.announced[1] + DESK_PERIODS * self._period()
@@ -343,7 +345,7 @@ class Phone:
                 if not slip or slip.name != first.name:
                     return False
                 data += slip.data
-            letters[first.name], under = decode_padded(data, Letter), first.previous
+            letters[first.name], under = read_letter(data), first.previous
             if under in (NEWEST, *thread.letters, *letters):
                 break
             first = await self._read(under, 0, side, claim)
@@ -369,10 +371,12 @@ class Phone:
             built, _ = self._salts.get(side, (now, 0))
             dates = [*calendar.filed(built, now), calendar.period(now)]
             unspent = (date for date in dates if claim(key.tag(under, index, date)))
-            may_leave = random.random() < PACE and self.thread.mailbox in self._usable()
+            is_due = self._reads < envelopes.AT_ONCE or random.random() < LATER_PACE
+            may_leave = is_due and self.thread.mailbox in self._usable()
             if not may_leave or not (date := next(unspent, None)):
                 await self._cover()
                 continue
+            self._reads += 1
             tag = key.tag(under, index, date)
             sided = tag if side is None else tag[:15] + bytes([tag[15] & ~1 | side])
             answer = await self._fill(self.thread.mailbox, Read(sided))
@@ -390,7 +394,8 @@ class Phone:
     async def _pass_slot(self) -> None:
         """Waits for a slot, and fills it with the outbox's front piece if that wins the lot."""
         await self.slots.wait()
-        if random.random() >= PACE or not (envelope := self._front()):
+        envelope = self._front()
+        if not envelope or (not envelope.pressing and random.random() >= LATER_PACE):
             return await self._cover()
         card, name = self._card(envelope.mailbox), self._name(envelope.mailbox)
         piece, is_opener = envelope.pieces[0], not envelope.is_opened

@@ -3,7 +3,7 @@
 use lanternwire_machine::Rng;
 use lanternwire_message::envelope::Piece;
 use lanternwire_message::{Payload, Tag};
-use lanternwire_protocol::MailboxId;
+use lanternwire_protocol::{MailboxId, Round};
 
 use crate::outbox::Query;
 use crate::{PieceId, Slot};
@@ -17,6 +17,8 @@ pub struct Cargo {
     /// Whether the payload has been put in a packet, and whether an entry has signed for that.
     pub has_left: bool,
     pub is_accepted: bool,
+    /// That packet's.
+    pub round: Round,
     /// The tag that its piece has spent on this slot, and whether any packet has held that.
     pub query: Option<(Query, Slot)>,
     pub was_shown: bool,
@@ -45,6 +47,7 @@ impl Cargo {
             piece: None,
             has_left: false,
             is_accepted: false,
+            round: Round(0),
             query: None,
             was_shown: false,
         }
@@ -75,11 +78,12 @@ impl Cargo {
     /// And it is so for a packet that is not its slot's only one in its batch.
     pub fn ready(
         &mut self,
-        (is_alone, has_moved): (bool, bool),
+        (round, is_alone, has_moved): (Round, bool, bool),
         is_keyed: impl Fn(&MailboxId) -> bool,
         mailboxes: impl Iterator<Item = MailboxId>,
         rng: &mut Rng,
     ) -> Option<()> {
+        self.round = round;
         self.has_left = is_alone
             && is_keyed(&self.mailbox)
             && !(has_moved && self.purpose == Purpose::Complaint);
@@ -106,7 +110,7 @@ mod tests {
             let mut cargo = Cargo::new(MailboxId(2), purpose, &Payload::cover(rng));
             let real = cargo.payload.clone();
             cargo
-                .ready((true, has_moved), |one| one.0 == keyed, (0..3).map(MailboxId), rng)
+                .ready((Round(1), true, has_moved), |one| one.0 == keyed, (0..3).map(MailboxId), rng)
                 .unwrap();
             assert_eq!((cargo.payload == real, cargo.mailbox.0), (cargo.has_left, keyed));
             cargo.has_left

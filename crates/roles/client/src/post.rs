@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lanternwire_machine::{Disk, Rng};
 use lanternwire_message::envelope::Piece;
 use lanternwire_message::{Answer, Cell, Payload, Tag};
+use lanternwire_post::pool::Span;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Hop, MailboxId, NewsroomCard, NodeId, Params, Roster, Round, Vouchers};
 use lanternwire_store::Error;
@@ -19,9 +20,13 @@ use crate::outbox::{Leaving, Outbox, Outcome, PieceId};
 use crate::view::View;
 use crate::{Event, PhoneId, Slot, ThreadId};
 
-/// The share of slots without a complaint that carry a piece from the outbox: the newsrooms' share
+/// The share of packets without a complaint that carry a piece from the outbox: the newsrooms' share
 /// of a full network's mailboxes. The others go to witnesses.
 pub const PACE: f64 = 40.0 / 49.0;
+
+/// The same while an envelope's later pieces leave. They make up for its first, which give way to
+/// no cover, so that blanks keep the [`PACE`].
+pub const LATER_PACE: f64 = 5.0 / 7.0;
 
 /// The share of blanks' pieces that are openers: one over a blank's mean length.
 const OPENERS: f64 = 0.21;
@@ -52,6 +57,11 @@ pub enum Heard<'a> {
 /// The card that a cell for this newsroom is sealed to, if one may leave now.
 fn open_card<'a>(mailbox: MailboxId, cx: &Context<'a>) -> Option<&'a NewsroomCard> {
     cx.view.card(mailbox, cx.round).ok().filter(|_| cx.view.is_current() && cx.reaches(mailbox))
+}
+
+/// The start of the period whose pool gets the cells of a round's packets.
+fn period(round: Round, cx: &Context) -> Round {
+    Span::period(cx.founded(), round).from
 }
 
 /// A blank's newsroom, and whether it is to be stored.
@@ -143,7 +153,7 @@ impl Post {
         }
     }
 
-    /// Fills a slot. `None` if no mailbox has a key.
+    /// Fills one packet of a slot. `None` if no mailbox has a key.
     ///
     /// One lot says whether complaints win it, whatever the phone holds. So damage can't starve
     /// a tip, and the pace of a complaint can't show a witness that one is waiting.
@@ -163,16 +173,19 @@ impl Post {
         if let Some(Some(cargo)) = self.with_complaints(cx.phone, |held| held.load(has_won, cx)) {
             return Some(cargo);
         }
-        let is_urgent =
-            is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
-        let is_piece = lot < PACE || is_urgent;
+        let outbox = self.outboxes.get(&cx.phone);
+        let is_pressing = outbox.and_then(|one| one.is_pressing(|to| open_card(to, cx).is_some()));
+        let is_piece = is_pressing
+            .map_or(lot < PACE, |is_pressing| is_pressing || lot < LATER_PACE)
+            || is_hurried && outbox.is_some_and(Outbox::has_own_ready);
         let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
     fn load_piece(&mut self, slot: Slot, cx: &mut Context) -> Option<Cargo> {
         let outbox = self.outboxes.get_mut(&cx.phone);
-        let front = outbox.and_then(|one| one.next(|mailbox| open_card(mailbox, cx).is_some()));
+        let is_open = |mailbox| open_card(mailbox, cx).is_some();
+        let front = outbox.and_then(|one| one.next(period(slot.round, cx), is_open));
         let Leaving { id, mailbox, is_stored, piece, tip, query } =
             front.or_else(|| lone_blank(cx))?;
         self.outboxes.entry(cx.phone).and_modify(|one| one.tries = one.tries.wrapping_add(1));
@@ -208,7 +221,7 @@ impl Post {
             Purpose::Piece(id) => {
                 let outcome = match heard {
                     Heard::Answer(..) if answer().is_some_and(|it| it.is_stored()) => {
-                        Outcome::Stored
+                        Outcome::Stored(period(cargo.round, cx))
                     }
                     Heard::Answer(_, exit) | Heard::Refusal(exit) => Outcome::Refused(exit),
                     Heard::Nothing => Outcome::Lost,

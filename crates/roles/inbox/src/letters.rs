@@ -284,8 +284,9 @@ impl Thread {
         Letter::file(&letters, &self.expired.chain(&letters))
     }
 
+    /// Room is counted before compression, which would otherwise be done for each item that is shed.
     fn rows(&self) -> usize {
-        rows(&self.slips())
+        compose(&self.entries).iter().map(Letter::most_rows).sum()
     }
 }
 
@@ -360,7 +361,7 @@ mod tests {
     #[test]
     fn one_sources_phones_and_long_replies_crowd_out_no_short_thread() {
         let long = |id| Item::Reply {
-            reply: Reply::new(MessageId([id; 16]), &"x".repeat(9000)),
+            reply: Reply::new(MessageId([id; 16]), &lanternwire_message::dense_text(9000)),
             is_seen: false,
         };
         let mut all = letters([(2, 0, receipt(100)), (2, 0, reply(101, false))]);

@@ -37,7 +37,7 @@ impl Inbox {
             let taken =
                 begun.envelope.unseal().and_then(
                     |Unsealed { content, name, plain }| match content {
-                        Content::Tip => Tip::decode(&plain)
+                        Content::Tip | Content::Deflated => Tip::decode(content, &plain)
                             .map(|it| self.take_tip(it, name, begun.asked, Tip::LIFE)),
                         Content::Former => {
                             unpad(&plain).map(|it: Vec<u8>| self.take_former(&it, now))

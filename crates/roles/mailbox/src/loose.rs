@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_machine::Disk;
 use lanternwire_message::Cell;
 use lanternwire_post::pool::{PAGE_CELLS, Span};
-use lanternwire_protocol::{Params, Round};
+use lanternwire_protocol::{Params, Round, Schedule};
 use lanternwire_store::{Error, Journal};
 
 use crate::pool_file::Draft;
@@ -16,13 +16,16 @@ const NAME: &str = "cells";
 /// This many make a pool at once, without waiting for their period's end.
 const MAX_CELLS: usize = 100_000;
 
-/// How long after its end a period waits for the copies that peers have sent.
-const GRACE_ROUNDS: u64 = 1;
+/// How long after its end a period waits for its last slices, and for the copies that peers have sent.
+const GRACE_ROUNDS: u64 = 2;
+
+/// Later cells wait until no more can come, so that slow exits make only one further pool.
+const LATE_ROUNDS: u64 = Schedule::SLICE_ROUNDS + 1;
 
 /// The numbers that each round has for its writes.
 const ROUND_NUMBERS: u64 = 1 << 32;
 
-/// Cells, with a round of the period in which they were first stored.
+/// Cells, with a round of their packets' period.
 pub(crate) type Lot = (Round, Vec<Cell>);
 
 pub(crate) struct Loose {
@@ -37,6 +40,8 @@ pub(crate) struct Loose {
     periods: BTreeMap<Span, BTreeSet<Cell>>,
     /// The period in which the journal was last begun afresh, unless it holds cells that are in pools.
     begun: Option<Span>,
+    /// The periods that end by this round have had their grace.
+    closed: Round,
     /// Whether it opened without something that it had held.
     pub(crate) opened_short: bool,
 }
@@ -59,6 +64,7 @@ impl Loose {
             first_floor: None,
             periods,
             begun: None,
+            closed: Round(0),
         })
     }
 
@@ -102,8 +108,11 @@ impl Loose {
         self.periods.keys().next().map(|span| span.from)
     }
 
-    pub(crate) fn holds_some_of(&self, span: Span) -> bool {
+    /// Whether it makes this period's own pool within a round.
+    pub(crate) fn is_about_to_pool(&self, span: Span, now: Round) -> bool {
         self.periods.contains_key(&span)
+            && span.to > self.closed
+            && span.to + GRACE_ROUNDS <= now + 1
     }
 
     /// Makes a pool of each period that is over, or with `all` of every one.
@@ -115,14 +124,14 @@ impl Loose {
         all: bool,
     ) -> Result<(), Error> {
         let all = all || self.periods.values().map(BTreeSet::len).sum::<usize>() >= MAX_CELLS;
-        while let Some(mut period) = self.periods.first_entry()
-            && (all || period.key().to + GRACE_ROUNDS <= now)
-        {
+        let wait = |span: &Span| if span.to > self.closed { GRACE_ROUNDS } else { LATE_ROUNDS };
+        let due = self.periods.keys().copied().filter(|span| all || span.to + wait(span) <= now);
+        for span in Vec::from_iter(due) {
             // A late copy has mostly come in a peer's pool already. A further pool of it would have
             // the desk read all later ones again.
-            let span = *period.key();
-            period.get_mut().retain(|cell| !pools.has(disk, span, cell));
-            let (mut draft, cells) = (Draft::new("period"), Vec::from_iter(period.get()));
+            let cells = self.periods.entry(span).or_default();
+            cells.retain(|cell| !pools.has(disk, span, cell));
+            let (mut draft, cells) = (Draft::new("period"), Vec::from_iter(&*cells));
             let mut pages = cells
                 .chunks(PAGE_CELLS)
                 .map(|page| Vec::from_iter(page.iter().map(|cell| &cell.0[..])).concat());
@@ -130,10 +139,11 @@ impl Loose {
             let made = written.and_then(|()| draft.finish(disk, span));
             let made = made.inspect_err(|_| draft.abandon(disk)).map_err(disk_error)?;
             made.into_iter().for_each(|pool| pools.add(disk, pool));
-            period.remove();
+            self.periods.remove(&span);
             self.begun = None;
         }
         let period = Span::period(params, now - GRACE_ROUNDS);
+        self.closed = period.from;
         if self.begun != Some(period) {
             let segment = self.journal.roll(disk)?;
             let lots = self.periods.iter().map(|(at, it)| (at.from, it.iter().cloned().collect()));

@@ -1,17 +1,27 @@
 //! A replica's dealings with exits: slices in, deliveries out.
 
+use std::collections::BTreeMap;
+
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Io, NodeId};
-use lanternwire_message::{Answer, Payload};
+use lanternwire_message::{Answer, Cell, Payload};
+use lanternwire_post::pool::Span;
 use lanternwire_post::talk::Talk;
-use lanternwire_protocol::BatchId;
 use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::{BatchId, Round};
 use rand::Rng as _;
 
 use crate::backlog::Waiting;
 use crate::commit::Withheld;
-use crate::loose::Lot;
 use crate::{Replica, Waiter};
+
+/// What one period's slices have brought in a turn.
+#[derive(Default)]
+struct Brought {
+    cells: Vec<Cell>,
+    packets: usize,
+    owed: Vec<Withheld>,
+}
 
 impl Replica {
     /// Answers a witness that asks what became of a batch's slice.
@@ -21,12 +31,11 @@ impl Replica {
         }
     }
 
-    /// Opens a turn's worth of slices, and starts one commit for them all. The rest wait, as do
+    /// Opens a turn's worth of slices, and starts a commit for each period's. The rest wait, as do
     /// those that lack a directory, a key or the catch-up. Returns whether more can be opened.
     pub(crate) fn open_slices(&mut self, follower: &Follower, io: &mut Io) -> bool {
         let now = self.totals.round;
-        let (mut packets, mut latest) = (0, now);
-        let (mut cells, mut owed, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut periods, mut repeats) = (BTreeMap::<_, Brought>::new(), Vec::new());
         self.backlog.keep_time(self.totals.round, io.now.awake);
         let able = self.may_answer()
             && !self.is_unplaced
@@ -45,7 +54,9 @@ impl Replica {
             let turn = (&mut self.backlog, &mut spent);
             let next = self.intake.next(turn, follower, &self.keys, io, openable);
             let Some(Waiting { from: to, slice, opened, .. }) = next else { break };
-            let round = slice.receipt.body.batch.round;
+            // By its packet's round, so a phone knows that the pieces of one slot are pooled together.
+            let period = Span::period(&self.params, slice.receipt.body.batch.round).from;
+            let Brought { cells, packets, owed } = periods.entry(period).or_default();
             let answer = |payload, io: &mut Io| {
                 let (tag, cell) = match payload {
                     Payload::Cell { tag, cell } => (Some(tag), Some(cell)),
@@ -61,9 +72,9 @@ impl Replica {
             };
             match self.intake.take((to, &slice, opened), follower, &self.keys, io, answer) {
                 Ok(taken) => {
-                    let list = if taken.packets == 0 { &mut repeats } else { &mut owed };
+                    let list = if taken.packets == 0 { &mut repeats } else { owed };
                     list.push(Withheld { to, slice: taken.id, delivery: taken.message });
-                    (packets, latest) = (packets + taken.packets, latest.max(round));
+                    *packets += taken.packets;
                     if let Some(evidence) = self.receipts.keep(io.disk, slice.receipt) {
                         follower.tell_witnesses(&Message::Evidence(evidence), io);
                     }
@@ -71,16 +82,16 @@ impl Replica {
                 Err(_) => self.totals.refused_slices += 1,
             }
         }
-        if !owed.is_empty() {
-            // Sorted, so that no journal shows which slice or packet a cell came in.
-            cells.sort_unstable();
-            self.commit((latest, cells), packets, owed, io);
+        for (period, brought) in periods.into_iter().filter(|(_, it)| !it.owed.is_empty()) {
+            self.commit(period, brought, io);
         }
         repeats.into_iter().for_each(|again| self.commits.repeat(again, io));
         spent >= most
     }
 
-    fn commit(&mut self, (round, cells): Lot, packets: usize, owed: Vec<Withheld>, io: &mut Io) {
+    fn commit(&mut self, round: Round, Brought { mut cells, packets, owed }: Brought, io: &mut Io) {
+        // Sorted, so that no journal shows which slice or packet a cell came in.
+        cells.sort_unstable();
         let batches = owed.iter().map(|one| (one.slice.0.strand(), one.slice.0.round));
         let opened = Talk::Opened(batches.collect()).encode(&self.params, 0);
         self.peers.iter().for_each(|one| io.send(one.peer, opened.clone()));

@@ -48,6 +48,18 @@ impl Body {
         self.len() == 0
     }
 
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        [self.text.as_bytes(), &self.picture].concat()
+    }
+
+    /// `None` unless they are UTF-8, up to where any picture begins.
+    pub(crate) fn from_bytes(mut bytes: Vec<u8>) -> Option<Self> {
+        let end = str::from_utf8(&bytes).map_or_else(|bad| bad.valid_up_to(), str::len);
+        let (picture, mut text) = (bytes.split_off(end), String::from_utf8(bytes).ok()?);
+        text.shrink_to_fit();
+        matches!(picture[..], [] | [PICTURE_BEGINS, ..]).then_some(Self { text, picture })
+    }
+
     pub fn check(&self) -> Result<(), BadText> {
         check_len(self.len())
     }
@@ -99,15 +111,8 @@ impl BorshSerialize for Body {
 
 impl BorshDeserialize for Body {
     fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
-        let mut bytes = Vec::<u8>::deserialize_reader(from)?;
-        let end = str::from_utf8(&bytes).map_or_else(|bad| bad.valid_up_to(), str::len);
-        match (bytes.split_off(end), String::from_utf8(bytes)) {
-            (picture, Ok(mut text)) if matches!(picture[..], [] | [PICTURE_BEGINS, ..]) => {
-                text.shrink_to_fit();
-                Ok(Self { text, picture })
-            }
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "a text is not UTF-8")),
-        }
+        Self::from_bytes(Vec::deserialize_reader(from)?)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a text is not UTF-8"))
     }
 }
 

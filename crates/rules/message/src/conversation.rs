@@ -268,8 +268,14 @@ impl Conversation {
 
     /// The letters that have become whole, without any reply that was handed out before, or that the
     /// newsroom's card withdraws. If it `is_patient`, they wait for any short and older one that is on its way.
-    pub fn letters(&mut self, card: Option<&NewsroomCard>, is_patient: bool) -> Vec<Letter> {
-        let mut whole = self.reader.collect(is_patient);
+    /// Each takes from `room` what it expands by, and waits if that is too little.
+    pub fn letters(
+        &mut self,
+        card: Option<&NewsroomCard>,
+        is_patient: bool,
+        room: &mut usize,
+    ) -> Vec<Letter> {
+        let mut whole = self.reader.collect(is_patient, room);
         for (letter, _) in &mut whole {
             letter.reply.take_if(|reply| card.is_some_and(|it| Withdrawn::of(it).has(reply.id)));
         }

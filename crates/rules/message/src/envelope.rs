@@ -40,6 +40,8 @@ pub enum Content {
     Tip,
     /// A tip as an earlier release sealed it.
     Former,
+    /// A tip whose text is compressed.
+    Deflated,
 }
 
 /// The desk's end of an envelope whose opener it has read.

@@ -10,6 +10,7 @@ use lanternwire_crypto::aead;
 use lanternwire_protocol::{Round, codec};
 use zeroize::Zeroizing;
 
+use crate::packing::{deflate, inflate};
 use crate::payload::{short, unpad};
 use crate::{Answered, Earlier, Lookup, MessageId};
 
@@ -22,14 +23,22 @@ pub struct Letter {
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Reply {
+pub struct Reply<Text = String> {
     /// Chosen at random by the desk. It outlasts the name of the reply's letter.
     pub id: MessageId,
-    pub text: String,
+    pub text: Text,
     pub earlier: Earlier,
     /// When it was first posted, or 0 if that is not known.
     pub posted: Round,
     pub answers: Option<Answered>,
+}
+
+/// A letter's reply as it travels.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Packed {
+    None,
+    Plain(Reply),
+    Deflated(Reply<Vec<u8>>),
 }
 
 #[derive(
@@ -66,7 +75,7 @@ impl Letter {
         for (place, (letter, &name)) in letters.iter().zip(names).enumerate() {
             let under = if place + 1 == letters.len() { LetterName::NEWEST } else { name };
             let previous = place.checked_sub(1).map(|older| names[older]);
-            let whole = Zeroizing::new(codec::bare(letter));
+            let whole = letter.pack();
             let count = whole.len().div_ceil(Slip::ROOM);
             let count = u8::try_from(count).expect("a checked text and its receipts fit");
             slips.extend((0..count).zip(whole.chunks(Slip::ROOM)).map(|(index, bytes)| {
@@ -79,7 +88,38 @@ impl Letter {
     /// From all its slips, in order.
     pub fn join<'a>(slips: impl IntoIterator<Item = &'a Slip>) -> Option<Self> {
         let bytes = slips.into_iter().flat_map(|slip| &slip.bytes).copied();
-        unpad(&Zeroizing::new(Vec::from_iter(bytes)))
+        let (reply, read) = unpad(&Zeroizing::new(Vec::from_iter(bytes)))?;
+        let reply = match reply {
+            Packed::None => None,
+            Packed::Plain(reply) => Some(reply),
+            Packed::Deflated(reply) => {
+                Some(reply.with_text(String::from_utf8(inflate(&reply.text)?).ok()?))
+            }
+        };
+        Some(Self { reply, read })
+    }
+
+    /// The rows of a table that a copy of it takes if its text doesn't compress.
+    pub fn most_rows(&self) -> usize {
+        let len = borsh::object_length(self).expect("counting doesn't fail");
+        (0..len).step_by(Slip::ROOM).map(|at| Slip::rows_for(Slip::ROOM.min(len - at))).sum()
+    }
+
+    /// One that fits a slip gains nothing from being compressed.
+    fn pack(&self) -> Zeroizing<Vec<u8>> {
+        let plain = Zeroizing::new(codec::bare(self));
+        let long = self.reply.as_ref().filter(|_| plain.len() > Slip::ROOM);
+        match long.and_then(|reply| Some(reply.with_text(deflate(reply.text.as_bytes())?))) {
+            Some(reply) => Zeroizing::new(codec::bare(&(Packed::Deflated(reply), &self.read))),
+            None => plain,
+        }
+    }
+}
+
+impl<Text> Reply<Text> {
+    fn with_text<Other>(&self, text: Other) -> Reply<Other> {
+        let Self { id, posted, answers, .. } = *self;
+        Reply { id, text, earlier: self.earlier.clone(), posted, answers }
     }
 }
 
@@ -98,8 +138,8 @@ impl LetterName {
     /// The names of the letters that follow this one, oldest first. A thread's first follows the default.
     pub fn chain(mut self, letters: &[Letter]) -> Vec<Self> {
         let mut taken = BTreeSet::from([Self::NEWEST]);
-        let name = |letter| {
-            let bytes = Zeroizing::new(codec::bare(letter));
+        let name = |letter: &Letter| {
+            let bytes = letter.pack();
             let draw = |tries: u32| {
                 let parts: [&[u8]; 3] = [&self.0, &tries.to_le_bytes(), &bytes];
                 Self(MessageId(short("lanternwire/1/letter-name", &parts)).start())
@@ -123,7 +163,8 @@ impl Slip {
 
     /// Of a letter's first slip: the id of its reply. A phone that has shown that needs no more of it.
     pub fn reply_id(&self) -> Option<MessageId> {
-        Option::deserialize(&mut &self.bytes[..]).ok()?
+        let (kind, id) = <(u8, MessageId)>::deserialize(&mut &self.bytes[..]).ok()?;
+        (kind > 0).then_some(id)
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -139,7 +180,11 @@ impl Slip {
 
     /// The rows of a table that one sealed copy takes.
     pub fn rows(&self) -> usize {
-        (Self::HEADING_LEN + self.bytes.len() + aead::TAG_LEN).div_ceil(crate::table::ROW_LEN)
+        Self::rows_for(self.bytes.len())
+    }
+
+    fn rows_for(len: usize) -> usize {
+        (Self::HEADING_LEN + len + aead::TAG_LEN).div_ceil(crate::table::ROW_LEN)
     }
 }
 

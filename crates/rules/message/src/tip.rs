@@ -9,6 +9,7 @@ use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round};
 use zeroize::Zeroizing;
 
 use crate::envelope::{self, Content, PIECE_LEN, PIECE_ROOM, Piece, newsroom_info};
+use crate::packing::{deflate, inflate};
 use crate::payload::{short, unpad};
 use crate::{Body, Era, MessageId, ThreadKey};
 
@@ -21,9 +22,9 @@ const SENDING_ERAS: u64 = 4;
 /// What a desk adds to a card's serial, besides 1, if it lacks the key of the card that it replaces.
 pub const TAKE_OVER: u32 = 1 << 16;
 
-/// What the desk finds inside.
+/// What the desk finds inside. As it travels, its text may be compressed bytes.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Tip {
+pub struct Tip<Text = Body> {
     pub thread: ThreadKey,
     pub nonce: u64,
     /// Fixes its expiry, which no mailbox can change.
@@ -32,7 +33,7 @@ pub struct Tip {
     pub number: u32,
     pub seen: Seen,
     /// Empty in a tip that only tells the desk of its phone's series, and is never shown.
-    pub text: Body,
+    pub text: Text,
     /// 0, which is what padding reads as, if it is only ever sealed once.
     pub stamp: u64,
     /// The name of its first sealing, if an earlier release made that, with no stamp.
@@ -129,6 +130,14 @@ impl Seen {
     }
 }
 
+impl<Text> Tip<Text> {
+    fn with_text<Other>(&self, text: Other) -> Tip<Other> {
+        let Self { nonce, written, number, stamp, former, rank, waited, .. } = *self;
+        let (thread, seen) = (self.thread.clone(), self.seen.clone());
+        Tip { thread, nonce, written, number, seen, text, stamp, former, rank, waited }
+    }
+}
+
 impl Tip {
     /// The bits of a [`Tip::number`] that count. Those above them tell one phone from another.
     pub const COUNT_BITS: u32 = 16;
@@ -157,17 +166,24 @@ impl Tip {
     }
 
     pub(crate) fn seal(&self, params: &Params, card: &NewsroomCard, rng: &mut Rng) -> SealedTip {
-        let (bytes, name) =
-            envelope::seal(card, Content::Tip, self, rng).expect("a checked text fits an envelope");
+        let (content, text) = pack(&self.text);
+        let (bytes, name) = envelope::seal(card, content, &self.with_text(text), rng)
+            .expect("a checked text fits an envelope");
         let send_by = self.written.plus(SENDING_ERAS).start(params);
         SealedTip { id: self.former.unwrap_or(self.ids(name).0), send_by, bytes }
     }
 
     /// Reads what an envelope held. The caller checks [`Tip::written`] and [`Tip::work_bits`].
-    pub fn decode(padded: &[u8]) -> Option<Self> {
+    pub fn decode(content: Content, padded: &[u8]) -> Option<Self> {
         // Its sender may have left out more zeros than the padding has put back.
         let whole = Zeroizing::new([padded, &[0; PIECE_ROOM]].concat());
-        unpad(&whole).filter(|tip: &Self| tip.text.len() <= MAX_TEXT)
+        let mut tip: Tip<Vec<u8>> = unpad(&whole)?;
+        let text = match content {
+            Content::Tip => std::mem::take(&mut tip.text),
+            Content::Deflated => inflate(&tip.text)?,
+            Content::Former => return None,
+        };
+        Some(tip.with_text(Body::from_bytes(text).filter(|text| text.len() <= MAX_TEXT)?))
     }
 
     /// Opens a tip that a phone of formats 2 to 4 sealed, in no envelope.
@@ -178,7 +194,7 @@ impl Tip {
         sealed: &[u8],
     ) -> Option<Self> {
         let plain = Zeroizing::new(hpke::open_hybrid(key, &info(network, mailbox), sealed)?);
-        Self::decode(&plain)
+        Self::decode(Content::Tip, &plain)
     }
 
     /// Opens a tip that a phone of version 1 sealed, to an X25519 key.
@@ -218,13 +234,18 @@ impl SealedTip {
         self.written(params).plus(Era::LIFE).start(params)
     }
 
-    /// Its opener and the rest, without padding. None may be sent before the opener is `Stored`.
+    /// Its opener and the rest, without padding.
     pub fn pieces(&self) -> Vec<Piece> {
         let all = self.bytes.as_chunks::<PIECE_LEN>().0.iter().enumerate();
         all.map(|(index, bytes)| Piece { is_opener: index == 0, bytes: Box::new(*bytes) }).collect()
     }
 
-    /// The pieces that a text of `len` bytes takes before any reply has come, without padding.
+    /// The pieces that this text takes before any reply has come, without padding.
+    pub fn pieces_of(text: &Body) -> usize {
+        Self::pieces_for(pack(text).1.len())
+    }
+
+    /// The most pieces that a text of `len` bytes takes before any reply has come, without padding.
     pub fn pieces_for(len: usize) -> usize {
         (len + Self::OVERHEAD).div_ceil(PIECE_ROOM)
     }
@@ -234,6 +255,11 @@ impl SealedTip {
         let (bytes, _) = envelope::seal(card, Content::Former, &self.bytes, rng)?;
         Some(Self { bytes, ..*self })
     }
+}
+
+fn pack(text: &Body) -> (Content, Vec<u8>) {
+    let plain = text.to_bytes();
+    deflate(&plain).map_or((Content::Tip, plain), |packed| (Content::Deflated, packed))
 }
 
 fn info(network: &Digest, mailbox: MailboxId) -> Vec<u8> {
@@ -260,7 +286,11 @@ mod tests {
             Tip { thread, nonce, written, number, seen, text, stamp, former, rank, waited: 0 };
         let mut bytes = borsh::to_vec(&tip).unwrap();
         while bytes.pop() == Some(0) {
-            assert!(Tip::decode(&bytes) == Some(tip.clone()), "{} bytes", bytes.len());
+            assert!(
+                Tip::decode(Content::Tip, &bytes) == Some(tip.clone()),
+                "{} bytes",
+                bytes.len()
+            );
         }
     }
 }

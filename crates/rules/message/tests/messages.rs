@@ -45,7 +45,8 @@ impl Pair {
     }
 
     fn open(&self, sealed: &SealedTip) -> Tip {
-        Tip::decode(&self.assemble(&sealed.pieces()).unseal().unwrap().plain).unwrap()
+        let whole = self.assemble(&sealed.pieces()).unseal().unwrap();
+        Tip::decode(whole.content, &whole.plain).unwrap()
     }
 
     fn envelope(&self, opener: &Piece) -> Option<Envelope> {
@@ -90,7 +91,7 @@ fn letter(read: MessageId) -> Letter {
 fn tips_of_every_length_come_whole_out_of_their_cells_and_one_too_long_is_refused() {
     let mut pair = pair();
     for (len, count) in [(1, 2), (900, 2), (1043, 2), (1044, 3), (MAX_TEXT, 59)] {
-        let tip = pair.write(&"x".repeat(len)).unwrap();
+        let tip = pair.write(&dense_text(len)).unwrap();
         assert_eq!((tip.pieces().len(), SealedTip::pieces_for(len)), (count, count));
         let mut cells = Vec::from_iter(tip.pieces().iter().map(|piece| pair.cell(piece)));
         let payload = Payload::cell(cells[0].clone(), &mut pair.rng).encode();
@@ -98,10 +99,43 @@ fn tips_of_every_length_come_whole_out_of_their_cells_and_one_too_long_is_refuse
         cells.sort();
         let pieces = Cell::open_all(&pair.reading, &pair.card.network, pair.card.mailbox, &cells);
         let whole = pair.assemble(&Vec::from_iter(pieces.into_iter().flatten())).unseal().unwrap();
-        assert_eq!((whole.name, Tip::decode(&whole.plain).unwrap().text.len()), (tip.id, len));
+        assert_eq!(
+            (whole.name, Tip::decode(whole.content, &whole.plain).unwrap().text.len()),
+            (tip.id, len)
+        );
     }
     assert_eq!(pair.write(&"x".repeat(MAX_TEXT + 1)), Err(BadText::TooLong(MAX_TEXT + 1)));
     assert!(SealedTip::pieces_for(MAX_TEXT + 4 * Seen::MOST + 16) <= MAX_PIECES);
+}
+
+#[test]
+fn prose_is_compressed_in_tips_and_in_replies() {
+    let prose =
+        &include_str!("../../../../LICENSE").split_whitespace().collect::<Vec<_>>().join(" ");
+    let (mut pair, tip) = (pair(), &prose[..4000]);
+    let sealed = pair.write(tip).unwrap();
+    assert_eq!((sealed.pieces().len(), SealedTip::pieces_of(&tip.into())), (3, 3));
+    assert!(pair.open(&sealed).text == tip && SealedTip::pieces_for(tip.len()) == 5);
+
+    let letters = [Letter { reply: Some(Reply::new(sealed.id, &prose[..1000])), read: vec![] }];
+    let slips = Letter::file(&letters, &LetterName::default().chain(&letters));
+    assert_eq!((slips.len(), slips[0].1.reply_id()), (2, Some(sealed.id)));
+    assert_eq!(Letter::join(slips.iter().map(|(_, slip)| slip)).as_ref(), letters.first());
+}
+
+#[test]
+fn a_text_that_would_expand_past_the_limit_is_refused() {
+    for (len, opens) in [(MAX_TEXT, true), (MAX_TEXT + 1, false), (8 << 20, false)] {
+        let (mut pair, text) = (pair(), "x".repeat(len));
+        let heading = pair.phone.begin(Era(1), 1, &mut pair.rng);
+        let tip = pair.phone.seal(&pair.params, &pair.card, heading, &text, &mut pair.rng);
+        let whole = pair.assemble(&tip.pieces()).unseal().unwrap();
+        assert_eq!(Tip::decode(whole.content, &whole.plain).is_some(), opens);
+
+        let letters = [Letter { reply: Some(Reply::new(tip.id, &text)), read: vec![] }];
+        let slips = Letter::file(&letters, &[LetterName([1; 4])]);
+        assert_eq!(Letter::join(slips.iter().map(|(_, slip)| slip)).is_some(), opens);
+    }
 }
 
 #[test]
@@ -184,7 +218,7 @@ fn the_longest_letter_is_read_whole_by_way_of_a_newer_one() {
     let (mut pair, key) = (pair(), reply_key(1, 0));
     let reply = Reply {
         id: MessageId([6; 16]),
-        text: "x".repeat(MAX_TEXT),
+        text: dense_text(MAX_TEXT),
         earlier: Earlier::of([MessageId([5; 16]); Earlier::MOST]),
         posted: NOW,
         answers: Some(Answered::tip(1, MessageId([5; 16]))),
@@ -317,7 +351,7 @@ proptest! {
 #[test]
 fn the_stored_vectors_are_what_this_code_makes() {
     let mut pair = pair();
-    let text = TEXT.repeat(20);
+    let text = TEXT.repeat(20) + &dense_text(1100);
     let tip = pair.write(&text).unwrap();
     let opened = pair.open(&tip);
     let key = opened.thread.reply_key(0);
@@ -328,6 +362,9 @@ fn the_stored_vectors_are_what_this_code_makes() {
     let payloads: Vec<_> = (tip.pieces().iter())
         .map(|piece| hex::encode(Payload::cell(pair.cell(piece), &mut pair.rng).encode()))
         .collect();
+    let long =
+        [Letter { reply: Some(Reply::new(MessageId([4; 16]), &TEXT.repeat(20))), read: vec![] }];
+    let slips = Letter::file(&long, &LetterName::default().chain(&long));
     let rejected = ["05", "0001", &format!("03{}00000100ffff0000", "00".repeat(16))];
     assert!(rejected.iter().all(|bad| Payload::decode(&hex::decode(bad).unwrap()).is_none()));
     let Params { room_in, room_out, key_rounds, keep_rounds, slot_rounds, .. } = pair.params;
@@ -341,6 +378,7 @@ fn the_stored_vectors_are_what_this_code_makes() {
         "tip": { "text": text, "nonce": opened.nonce, "name": tip.id, "payloads": payloads },
         "reads": reads.map(|tag| hex::encode(Payload::Read(tag).encode())),
         "reply": { "text": "Thank you.", "id": MessageId([4; 16]), "answer": hex::encode(answer) },
+        "compressed_letter": { "text": TEXT.repeat(20), "bytes": hex::encode(&slips[0].1.bytes) },
         "rejected_payloads": rejected,
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/messages.json");

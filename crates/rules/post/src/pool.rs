@@ -1,4 +1,4 @@
-//! A pool: all the cells that a replica stored in a span of rounds, sorted bytewise, so that
+//! A pool: the cells that the packets of a span of rounds brought a replica, sorted bytewise, so that
 //! nothing says when in the span one came.
 //!
 //! A pool is named by its span and its cells. Replicas that hold the same cells therefore make the

@@ -459,7 +459,7 @@ impl Rig {
         if has_news {
             *conversation = phone;
         }
-        Some(conversation.letters(self.keys().card(self.mailbox), false))
+        Some(conversation.letters(self.keys().card(self.mailbox), false, &mut { usize::MAX }))
     }
 
     /// Tells the desk of a restored phone.

@@ -13,7 +13,7 @@ use lanternwire_desk::Service;
 use lanternwire_founding::Coalition;
 use lanternwire_mailbox::Mailbox;
 use lanternwire_message::envelope::{Piece, padded_len};
-use lanternwire_message::{Cell, Conversation};
+use lanternwire_message::{Cell, Conversation, dense_text};
 use lanternwire_node::Running;
 use lanternwire_post::pool::{PAGE_CELLS, Pool, Span, page_digest};
 use lanternwire_protocol::{NewsroomCard, Params, Round};
@@ -70,7 +70,7 @@ fn a_day(params: &Params, card: &NewsroomCard, rng: &mut Rng) -> Result<Vec<Cell
     let (mut cells, mut pieces) = (Vec::new(), Vec::new());
     for _ in 0..TIPS {
         let mut source = Conversation::new(&Secret(rng.random()), card.mailbox, 0);
-        pieces.extend(source.write(params, card, Round(0), &"tip ".repeat(500), rng)?.pieces());
+        pieces.extend(source.write(params, card, Round(0), &dense_text(2000), rng)?.pieces());
     }
     while cells.len() < PIECES {
         while pieces.len() < PAGE_CELLS {

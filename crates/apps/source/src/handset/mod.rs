@@ -274,6 +274,7 @@ impl Handset {
         let papers = Papers { tenure, ..papers };
         self.unlocked = Some(Unlocked { key, papers, noted, may_lack_changes });
         *self.phones.mail(ME) = mail;
+        self.phones.mail(ME).room = Some(self.spare());
         self.catch_up(io);
         self.phones.resume(ME, io);
         self.take_events(io);

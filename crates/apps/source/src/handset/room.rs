@@ -1,9 +1,9 @@
 //! Who gets the vault's bytes.
 //!
 //! A source's own writing stops early enough to leave room for the longest reply. Replies may then
-//! use all that is left: a reply's slips take no less room than its text will, so reads go on
-//! until the next slips themselves might not fit. If several replies' slips fill the vault before
-//! one is whole, the others give way to it.
+//! use all that is left: reads go on until the next slips themselves might not fit, and a whole reply
+//! stays compressed until its text does. If several replies' slips fill the vault before one is
+//! whole, the others give way to it.
 
 use lanternwire_message::MAX_TEXT;
 
@@ -46,9 +46,12 @@ impl Handset {
 
     /// Call it after anything that changes what the vault holds.
     pub(super) fn share_room(&mut self) {
-        while self.spare() == 0 && self.drop_an_extra().is_some() {}
+        let needs = self.phones.mail_of(ME).needs();
+        while self.spare() <= needs && self.drop_an_extra().is_some() {}
         while self.spare() == 0 && self.phones.mail(ME).drop_some_slips().is_some() {}
-        self.full = self.unlocked.is_some() && self.spare() == 0;
-        self.phones.mail(ME).hold_reads = self.full;
+        let spare = self.spare();
+        self.full = self.unlocked.is_some() && spare <= needs;
+        let mail = self.phones.mail(ME);
+        (mail.hold_reads, mail.room) = (self.full, Some(spare));
     }
 }

@@ -42,6 +42,9 @@ pub struct Mail {
     /// Set by a host that has no room for another reply.
     #[borsh(skip)]
     pub hold_reads: bool,
+    /// The bytes by which replies may expand, if the host has a limit.
+    #[borsh(skip)]
+    pub room: Option<usize>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -81,7 +84,7 @@ pub(crate) struct Context<'a> {
 
 impl<'a> Context<'a> {
     /// Dates keep the lengths with which the network was founded.
-    fn founded(&self) -> &'a Params {
+    pub fn founded(&self) -> &'a Params {
         &self.view.network.genesis().params
     }
 
@@ -122,6 +125,7 @@ impl Mail {
         opened: 0,
         allowances: BTreeMap::new(),
         hold_reads: false,
+        room: None,
     };
 
     pub(crate) fn threads(&self) -> usize {

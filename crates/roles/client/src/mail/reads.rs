@@ -97,6 +97,11 @@ impl Mail {
         self.threads.values().flat_map(|thread| &thread.reads.pending).map(|(label, _)| *label)
     }
 
+    /// The room that a whole reply waits for, or 0.
+    pub fn needs(&self) -> usize {
+        self.threads.values().map(|thread| thread.conversation.reader.needs()).max().unwrap_or(0)
+    }
+
     /// Makes room by giving up one of several conversations' part-fetched replies: those that have
     /// stalled, or else the smallest. The last is never given up, so some reply always becomes whole.
     pub fn drop_some_slips(&mut self) -> Option<()> {
@@ -139,7 +144,7 @@ impl Mail {
                 thread.read(self.allowances.entry(mailbox).or_default(), others, outbox, cx);
             }
             pending = others + thread.reads.pending.len();
-            thread.collect(id, pending > others && !self.hold_reads, outbox, cx);
+            thread.collect(id, (pending > others && !self.hold_reads, &mut self.room), outbox, cx);
         }
     }
 
@@ -172,13 +177,15 @@ impl Mail {
             // Its envelope now pauses, for longer each time, and nobody should wait for that.
             (look.tries, look.occasion) = (0, None);
         }
-        thread.collect(id, true, outbox, cx);
+        thread.collect(id, (true, &mut self.room), outbox, cx);
         Some(())
     }
 
     /// Hands out every whole letter, without waiting for older ones.
     pub(crate) fn collect(&mut self, outbox: &mut Outbox, cx: &mut Context) {
-        self.threads.iter_mut().for_each(|(id, thread)| thread.collect(*id, false, outbox, cx));
+        for (id, thread) in &mut self.threads {
+            thread.collect(*id, (false, &mut self.room), outbox, cx);
+        }
     }
 }
 
@@ -279,7 +286,13 @@ impl Thread {
         look.occasion.take_if(|_| is_done || !goes_on);
     }
 
-    fn collect(&mut self, id: ThreadId, is_patient: bool, outbox: &mut Outbox, cx: &mut Context) {
+    fn collect(
+        &mut self,
+        id: ThreadId,
+        (is_patient, room): (bool, &mut Option<usize>),
+        outbox: &mut Outbox,
+        cx: &mut Context,
+    ) {
         let is_served = self.conversation.reader.is_served();
         // Its letters have expired or been erased, unless the desk has lost its memory of this phone.
         // Looks wait only after a take-over, or for a desk that wouldn't have said that it is left out.
@@ -293,7 +306,7 @@ impl Thread {
             announcement.withdraw(outbox);
         }
         let card = cx.view.likely_card(self.conversation.mailbox(), cx.round);
-        for letter in self.conversation.letters(card, is_patient) {
+        for letter in self.conversation.letters(card, is_patient, room.get_or_insert(usize::MAX)) {
             self.open(id, letter, outbox, cx);
         }
     }

@@ -39,7 +39,7 @@ fn takes_letter(mail: &mut Mail, id: ThreadId, root: u8, key: &ThreadKey) -> boo
     let read =
         conversation.read(conversation.reader.wants()[0], (&params, now), Periods::Last).unwrap();
     conversation.take(&read, &Answer::Found(table.look_up(read.tag)), (&params, now));
-    conversation.letters(None, false) == letters
+    conversation.letters(None, false, &mut { usize::MAX }) == letters
 }
 
 #[test]

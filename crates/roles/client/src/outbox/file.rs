@@ -153,11 +153,11 @@ impl OutboxFile {
             let piece = Piece { is_opener: index == 0 && !header.is_opened, ..place.piece.clone() };
             let mut carried = Carried::new(place.query(header.label));
             carried.is_spent = !is_live;
-            Some(Some(Held { piece: Some(piece), place: Some(at.into()), is_out: false, carried }))
+            Some(Some(Held::with(Some(piece), Some(at.into()), carried)))
         };
         let pieces = entries.iter().enumerate().map(held).collect::<Option<_>>()?;
         let is_sound = u32::from(header.refusals) < REFUSALS;
-        is_sound.then_some(Envelope { header, pieces, mark: None, lapses: None, latest_day: None })
+        is_sound.then(|| Envelope::of(header, pieces))
     }
 
     /// The state, which spends the tag that is about to leave, and then the place that this has freed.

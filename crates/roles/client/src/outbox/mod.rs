@@ -46,7 +46,10 @@ const LOW: usize = MAX_PIECES;
 /// An envelope is dropped once it has been refused through this many exits in a row.
 const REFUSALS: u32 = 12;
 
-/// In slots.
+/// The first pieces of an envelope, which wait neither for its opener's answer nor for cover.
+const AT_ONCE: usize = 4;
+
+/// In packets.
 const LONGEST_PAUSE: u16 = 2048;
 
 /// The dropped envelopes that it remembers.
@@ -93,7 +96,8 @@ pub enum Course {
 /// What became of one try at a piece.
 #[derive(Clone, Copy)]
 pub enum Outcome {
-    Stored,
+    /// In a pool of the period that begins in this round.
+    Stored(Round),
     /// By the mailbox, or so this exit would have it seem.
     Refused(NodeId),
     Lost,
@@ -169,6 +173,10 @@ struct Envelope {
     lapses: Option<Round>,
     /// What the disk has instead: the day of the newest card that it would bear if it were a tip.
     latest_day: Option<u32>,
+    /// How many pieces, from its front, take the place of cover.
+    pressing: usize,
+    /// The period whose pool has its opener, if that was stored since the start.
+    opened_in: Round,
 }
 
 struct Held {
@@ -177,6 +185,9 @@ struct Held {
     /// Where the disk has it.
     place: Option<usize>,
     is_out: bool,
+    /// The period in which it was stored ahead of its opener. A desk looks for it only from the
+    /// opener's period on, so it is kept until that is known.
+    stored_in: Option<Round>,
     carried: Carried,
 }
 
@@ -217,7 +228,15 @@ impl Stub {
 
 impl Held {
     fn new(piece: Option<Piece>, rng: &mut Rng) -> Self {
-        Self { piece, place: None, is_out: false, carried: Carried::new(Query::random(rng)) }
+        Self::with(piece, None, Carried::new(Query::random(rng)))
+    }
+
+    fn with(piece: Option<Piece>, place: Option<usize>, carried: Carried) -> Self {
+        Self { piece, place, is_out: false, stored_in: None, carried }
+    }
+
+    fn is_to_go(&self) -> bool {
+        !self.is_out && self.stored_in.is_none()
     }
 }
 
@@ -238,7 +257,13 @@ impl Envelope {
         let (label, front) = (Label(rng.random()), rng.random());
         let (is_opened, refusals, exits, pause) = Default::default();
         let header = Header { label, mailbox, front, is_stored, is_opened, refusals, exits, pause };
-        Self { header, pieces, mark: None, lapses: Some(lapses), latest_day: None }
+        Self { lapses: Some(lapses), ..Self::of(header, pieces) }
+    }
+
+    fn of(header: Header, pieces: VecDeque<Option<Held>>) -> Self {
+        let pressing = if header.is_opened { 0 } else { AT_ONCE };
+        let (mark, lapses, latest_day, opened_in) = Default::default();
+        Self { header, pieces, mark, lapses, latest_day, pressing, opened_in }
     }
 
     fn len(&self) -> usize {
@@ -265,10 +290,45 @@ impl Envelope {
         self.tip().map(|mark| mark.stub.real_from(self.header.front))
     }
 
-    /// The first piece that is not in flight. A desk finds the rest by the opener, so that goes alone.
+    /// The first piece that is to go. An opener that has been refused goes alone, or a broken mailbox
+    /// would draw several packets with each refusal.
     fn next(&self) -> Option<usize> {
-        let open = if self.header.is_opened { self.len() } else { 1 };
-        self.pieces.iter().take(open).position(|one| one.as_ref().is_some_and(|held| !held.is_out))
+        let open = match self.header {
+            Header { is_opened: true, .. } => self.len(),
+            Header { refusals: 0, .. } => AT_ONCE,
+            _ => 1,
+        };
+        self.pieces.iter().take(open).position(|one| one.as_ref().is_some_and(Held::is_to_go))
+    }
+
+    /// Has each piece go again that a desk would miss if the opener were in this period's pool.
+    fn open_in(&mut self, period: Round) {
+        for held in self.pieces.iter_mut().flatten() {
+            held.stored_in.take_if(|stored| *stored < period);
+        }
+    }
+
+    /// Notes that a piece has been stored, and erases those that a desk will find. Returns how many.
+    fn store(&mut self, at: usize, period: Round) -> u32 {
+        let header = &mut self.header;
+        self.pieces[at]
+            .iter_mut()
+            .for_each(|held| held.stored_in = held.stored_in.max(Some(period)));
+        match (header.is_opened, at) {
+            (true, _) => {}
+            (false, 0) => (header.is_opened, self.opened_in) = (true, period),
+            (false, _) => return 0,
+        }
+        (header.refusals, header.exits, header.pause) = (0, 0, 0);
+        self.open_in(self.opened_in);
+        let stored =
+            self.pieces.iter_mut().filter_map(|it| it.take_if(|it| it.stored_in.is_some()));
+        let erased = stored.count() as u32;
+        while self.pieces.pop_front_if(|one| one.is_none()).is_some() {
+            self.header.front = self.header.front.wrapping_sub(1);
+            self.pressing = self.pressing.saturating_sub(1);
+        }
+        erased
     }
 }
 
@@ -469,20 +529,29 @@ impl Outbox {
         self.queue.iter().any(|one| one.header.pause == 0 && is_ready(one))
     }
 
-    /// Fills a slot with the front piece, of those whose newsrooms are open.
-    pub fn next(&mut self, is_open: impl Fn(MailboxId) -> bool) -> Option<Leaving> {
-        let mut front = None;
-        for envelope in &mut self.queue {
-            if envelope.header.pause > 0 {
-                envelope.header.pause -= 1;
-            } else if front.is_none()
-                && is_open(envelope.header.mailbox)
-                && !envelope.is_stale(self.oldest_lapse)
-            {
-                front = envelope.next().map(|at| (envelope, at));
-            }
+    /// The envelope and the place of the front piece, of those whose newsrooms are open.
+    fn front(&self, is_open: impl Fn(MailboxId) -> bool) -> Option<(usize, usize)> {
+        self.queue.iter().enumerate().find_map(|(place, one)| {
+            let Header { pause, mailbox, .. } = one.header;
+            let may_go = pause == 0 && is_open(mailbox) && !one.is_stale(self.oldest_lapse);
+            Some((place, may_go.then(|| one.next())??))
+        })
+    }
+
+    /// Whether the front piece, if there is one, takes the place of cover.
+    pub fn is_pressing(&self, is_open: impl Fn(MailboxId) -> bool) -> Option<bool> {
+        self.front(is_open).map(|(place, at)| at < self.queue[place].pressing)
+    }
+
+    /// Fills a packet of this `period` with the front piece.
+    pub fn next(&mut self, period: Round, is_open: impl Fn(MailboxId) -> bool) -> Option<Leaving> {
+        let front = self.front(is_open);
+        self.queue.iter_mut().for_each(|one| one.header.pause = one.header.pause.saturating_sub(1));
+        let (place, at) = front?;
+        if at == 0 {
+            self.queue[place].open_in(period);
         }
-        let (Envelope { header, pieces, mark, .. }, at) = front?;
+        let Envelope { header, pieces, mark, .. } = &mut self.queue[place];
         let id = PieceId { label: header.label, number: header.front.wrapping_sub(at as u8) };
         let held = pieces[at].as_mut()?;
         held.is_out = true;
@@ -514,13 +583,8 @@ impl Outbox {
                     self.drop_where(|one| one.header.label == id.label);
                 }
             }
-            Outcome::Stored => {
-                (pieces[at], self.gone) = (None, self.gone.saturating_add(1));
-                (header.is_opened, header.refusals, header.exits, header.pause) = (true, 0, 0, 0);
-                while pieces.front().is_some_and(Option::is_none) {
-                    pieces.pop_front();
-                    header.front = header.front.wrapping_sub(1);
-                }
+            Outcome::Stored(period) => {
+                self.gone = self.gone.saturating_add(self.queue[place].store(at, period));
                 self.queue.retain(|one| one.len() > 0);
             }
         }

@@ -9,6 +9,8 @@ use super::*;
 use crate::{PhoneId, ThreadId};
 
 const NEWSROOM: MailboxId = MailboxId(1);
+const PERIOD: Round = Round(48);
+const STORED: Outcome = Outcome::Stored(PERIOD);
 
 struct Bench {
     outbox: Outbox,
@@ -71,11 +73,20 @@ impl Bench {
 
     fn slot(&mut self, outcome: Outcome) -> Leaving {
         self.stock();
-        let leaving = self.outbox.next(|_| true).unwrap();
+        let leaving = self.outbox.next(PERIOD, |_| true).unwrap();
         leaving.query.inspect(|query| self.outbox.land(query.label, true));
         self.outbox.settle(leaving.id, outcome, &mut self.rng);
         self.stock();
         leaving
+    }
+
+    /// The three packets of a slot.
+    fn three(&mut self, period: Round) -> [PieceId; 3] {
+        [(); 3].map(|()| self.outbox.next(period, |_| true).unwrap().id)
+    }
+
+    fn settle(&mut self, id: PieceId, outcome: Outcome) {
+        self.outbox.settle(id, outcome, &mut self.rng);
     }
 
     fn read(&mut self, mailbox: MailboxId) -> Query {
@@ -101,9 +112,9 @@ impl Bench {
 fn a_tip_goes_ahead_of_blanks_and_of_an_earlier_tips_padding() {
     for seed in 0..20 {
         let mut bench = Bench::new(seed);
-        bench.slot(Outcome::Stored);
+        bench.slot(STORED);
         let (first, second) = (bench.add(0, 3), bench.add(1, 5));
-        let sent = Vec::from_iter((0..8).map(|_| bench.slot(Outcome::Stored).piece.unwrap()));
+        let sent = Vec::from_iter((0..8).map(|_| bench.slot(STORED).piece.unwrap()));
         assert!(sent == [first.1, second.1].concat());
         assert_eq!(bench.outbox.follow(id(0), &first.0), Course::Stored);
         assert_eq!(bench.outbox.follow(id(1), &second.0), Course::Stored);
@@ -111,17 +122,73 @@ fn a_tip_goes_ahead_of_blanks_and_of_an_earlier_tips_padding() {
 }
 
 #[test]
-fn nothing_of_an_envelope_leaves_before_its_opener_is_stored() {
+fn three_pieces_leave_together_and_are_stored_whatever_the_order_of_their_answers() {
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        let mut bench = Bench::new(1);
+        let (stub, _) = bench.add(0, 3);
+        let sent = bench.three(PERIOD);
+        for at in order {
+            assert!(matches!(bench.outbox.follow(id(0), &stub), Course::Leaving { .. }));
+            bench.settle(sent[at], STORED);
+        }
+        assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
+    }
+}
+
+#[test]
+fn pieces_that_were_stored_ahead_of_their_opener_go_with_it_again_unless_it_joins_their_period() {
+    for (period, restarts) in [(PERIOD, false), (PERIOD, true), (PERIOD + 48, false)] {
+        let mut bench = Bench::new(1);
+        let (stub, _) = bench.add(0, 3);
+        let sent = bench.three(PERIOD);
+        sent.into_iter().zip([Outcome::Lost, STORED, STORED]).for_each(|(a, b)| bench.settle(a, b));
+        bench.save();
+        if restarts {
+            bench.restart();
+        }
+        let again = Vec::from_iter(bench.three(period).into_iter().filter(|it| stub.holds(*it)));
+        assert_eq!(again, sent[..if period == PERIOD && !restarts { 1 } else { 3 }]);
+        again.into_iter().for_each(|piece| bench.settle(piece, Outcome::Stored(period)));
+        assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
+    }
+}
+
+#[test]
+fn a_tip_is_not_stored_while_a_piece_is_only_in_a_period_before_its_openers() {
     let mut bench = Bench::new(1);
     let (stub, _) = bench.add(0, 3);
-    let opener = bench.outbox.next(|_| true).unwrap().id;
-    assert!(stub.holds(opener) && !stub.holds(bench.outbox.next(|_| true).unwrap().id));
-    bench.outbox.settle(opener, Outcome::Stored, &mut bench.rng);
-    let [second, third] = [(); 2].map(|()| bench.outbox.next(|_| true).unwrap().id);
-    bench.outbox.settle(third, Outcome::Stored, &mut bench.rng);
+    let ([opener, second, third], next) = (bench.three(PERIOD), PERIOD + 48);
+    bench.settle(second, STORED);
+    bench.settle(opener, Outcome::Stored(next));
+    bench.settle(third, STORED);
     assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: true });
-    bench.outbox.settle(second, Outcome::Stored, &mut bench.rng);
-    assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
+    assert_eq!(bench.three(next)[..2], [second, third]);
+}
+
+#[test]
+fn a_mailbox_that_refuses_only_openers_draws_one_packet_with_each_refusal_and_ends_no_pause() {
+    let mut bench = Bench::new(1);
+    let (stub, _) = bench.add(0, 3);
+    let [opener, second, third] = bench.three(PERIOD);
+    bench.settle(opener, Outcome::Refused(NodeId([0; 32])));
+    [second, third].into_iter().for_each(|piece| bench.settle(piece, STORED));
+    assert_eq!(bench.outbox.queue[0].header.refusals, 1);
+    bench.outbox.hurry();
+    assert_eq!(bench.three(PERIOD + 48).map(|piece| stub.holds(piece)), [true, false, false]);
+}
+
+#[test]
+fn blanks_whose_first_four_pieces_give_way_to_no_cover_keep_the_pace() {
+    let (mut bench, mut packets) = (Bench::new(1), 0.0);
+    for _ in 0..20_000 {
+        let is_pressing = bench.outbox.is_pressing(|_| true).unwrap();
+        packets += if is_pressing { 1.0 } else { 1.0 / crate::LATER_PACE };
+        bench.slot(STORED);
+    }
+    assert!((20_000.0 / packets - crate::PACE).abs() < 0.006, "{packets}");
+    bench.add(0, 6);
+    let mut pressing = || (bench.outbox.is_pressing(|_| true).unwrap(), bench.slot(STORED)).0;
+    assert_eq!([(); 6].map(|()| pressing()), [true, true, true, true, false, false]);
 }
 
 #[test]
@@ -129,7 +196,7 @@ fn a_tip_that_has_no_room_waits_and_follows() {
     let mut bench = Bench::new(1);
     let tips = [0, 1, 2, 3, 4].map(|number| bench.add(number, 60));
     assert!(bench.outbox.len() <= CAPACITY && bench.outbox.arriving.len() == 1);
-    let sent = Vec::from_iter((0..300).map(|_| bench.slot(Outcome::Stored).piece.unwrap()));
+    let sent = Vec::from_iter((0..300).map(|_| bench.slot(STORED).piece.unwrap()));
     assert!(sent == tips.map(|(_, pieces)| pieces).concat());
 }
 
@@ -151,7 +218,7 @@ fn a_withdrawn_tip_is_not_taken_for_stored_if_the_vault_forgets_the_withdrawal()
     let (stub, _) = bench.add(0, 2);
     bench.save();
     bench.outbox.withdraw(stub.label);
-    assert!(!stub.holds(bench.slot(Outcome::Stored).id));
+    assert!(!stub.holds(bench.slot(STORED).id));
     bench.write_until_cut(false, 99);
     bench.restart();
     assert_eq!(bench.outbox.follow(id(0), &stub), Course::Dropped { opened: false });
@@ -168,7 +235,7 @@ fn a_refused_envelope_lets_ever_more_pass_and_twelve_exits_drop_it_but_one_exit_
             let mut passed = 0;
             loop {
                 bench.stock();
-                let piece = bench.outbox.next(|_| true).unwrap().id;
+                let piece = bench.outbox.next(PERIOD, |_| true).unwrap().id;
                 if stub.holds(piece) {
                     bench.outbox.settle(
                         piece,
@@ -177,7 +244,7 @@ fn a_refused_envelope_lets_ever_more_pass_and_twelve_exits_drop_it_but_one_exit_
                     );
                     break gaps.push(passed);
                 }
-                bench.outbox.settle(piece, Outcome::Stored, &mut bench.rng);
+                bench.outbox.settle(piece, STORED, &mut bench.rng);
                 passed += 1;
             }
         }
@@ -215,7 +282,7 @@ fn no_power_cut_loses_a_saved_tip_or_has_an_unsent_one_taken_for_stored() {
         for step in 0..80 {
             let is_beat = step < 8 && bench.rng.random_ratio(3, 4);
             if !is_beat {
-                stored.extend(bench.slot(Outcome::Stored).piece);
+                stored.extend(bench.slot(STORED).piece);
             }
             let changes =
                 if bench.rng.random_ratio(1, 5) { bench.rng.random_range(0..8) } else { 99 };
@@ -256,7 +323,7 @@ fn a_stored_piece_is_erased_from_the_disk() {
         file.chunks(2048).any(|place| place.starts_with(&*pieces[0].bytes))
     };
     assert!(is_on_disk(&mut bench));
-    bench.slot(Outcome::Stored);
+    bench.slot(STORED);
     assert!(!bench.write_until_cut(false, 99) && !is_on_disk(&mut bench));
 }
 
@@ -273,7 +340,7 @@ fn a_tip_and_an_equally_long_stored_blank_give_the_same_pieces_and_the_same_byte
         let slot = |slot: u8| {
             let refusal = Outcome::Refused(NodeId([slot; 32]));
             let Leaving { id, mailbox, is_stored, piece, query, .. } =
-                bench.slot([Outcome::Stored, refusal, Outcome::Lost][usize::from(slot % 3)]);
+                bench.slot([STORED, refusal, Outcome::Lost][usize::from(slot % 3)]);
             bench.write_until_cut(false, 99);
             let file = bench.disk.read(FILE, 0, 130 * 4096).unwrap();
             (id, mailbox, is_stored, piece, query, Digest::of("test", &[&file]))
@@ -322,7 +389,7 @@ fn no_tag_leaves_twice_through_power_cuts_failed_writes_and_a_rotten_state() {
                 6..12 => is_cut = bench.write_until_cut(true, changes),
                 _ => {
                     bench.stock();
-                    let Leaving { id, query, .. } = bench.outbox.next(|_| true).unwrap();
+                    let Leaving { id, query, .. } = bench.outbox.next(PERIOD, |_| true).unwrap();
                     is_cut = bench.write_until_cut(false, changes);
                     if let Some(Query { tag, label }) = query {
                         assert!(is_cut || !left.contains(&tag), "seed {seed}, step {step}");
@@ -331,7 +398,7 @@ fn no_tag_leaves_twice_through_power_cuts_failed_writes_and_a_rotten_state() {
                     }
                     bench.outbox.settle(
                         id,
-                        [Outcome::Stored, Outcome::Lost][step as usize % 2],
+                        [STORED, Outcome::Lost][step as usize % 2],
                         &mut bench.rng,
                     );
                 }
@@ -363,14 +430,14 @@ fn a_read_waits_for_the_vault_and_then_outlasts_a_restart() {
     let mut bench = Bench::new(1);
     let label =
         bench.outbox.add_read(MailboxId(2), Query::random(&mut bench.rng).tag, &mut bench.rng);
-    assert!((0..5).all(|_| bench.slot(Outcome::Stored).mailbox == NEWSROOM));
+    assert!((0..5).all(|_| bench.slot(STORED).mailbox == NEWSROOM));
     bench.outbox.release_reads();
     bench.stock();
     bench.save();
     bench.restart();
     let Leaving { mailbox, query, .. } = bench.slot(Outcome::Lost);
     assert_eq!((mailbox, query.unwrap().label), (MailboxId(2), label));
-    assert!(bench.slot(Outcome::Stored).query.is_none() && !bench.outbox.follow_read(label));
+    assert!(bench.slot(STORED).query.is_none() && !bench.outbox.follow_read(label));
 }
 
 #[test]
@@ -378,7 +445,7 @@ fn a_new_tip_goes_ahead_of_reads_and_carries_those_for_its_newsroom() {
     let mut bench = Bench::new(1);
     let (other, own) = (bench.read(MailboxId(2)), bench.read(NEWSROOM));
     let (stub, _) = bench.add(0, 2);
-    let [first, second, third] = [(); 3].map(|()| bench.slot(Outcome::Stored));
+    let [first, second, third] = [(); 3].map(|()| bench.slot(STORED));
     assert!(stub.holds(first.id) && stub.holds(second.id));
     assert_eq!((first.query, third.query, third.mailbox), (Some(own), Some(other), MailboxId(2)));
 }
@@ -401,11 +468,11 @@ fn a_released_outbox_keeps_its_tip_through_a_power_cut_at_any_write_on_a_full_di
         bench.restart();
         for number in 1..=4 {
             assert_eq!(bench.outbox.follow(id(0), &stub), Course::Leaving { opened: number > 1 });
-            assert_eq!(*bench.slot(Outcome::Stored).piece.unwrap().bytes, [number; 1152]);
+            assert_eq!(*bench.slot(STORED).piece.unwrap().bytes, [number; 1152]);
         }
         bench.save();
         bench.restart();
-        let mut blanks = (0..300).filter_map(|_| bench.slot(Outcome::Stored).piece);
+        let mut blanks = (0..300).filter_map(|_| bench.slot(STORED).piece);
         assert!(blanks.all(|piece| *piece.bytes != [0; 1152]));
         assert_eq!(bench.outbox.follow(id(0), &stub), Course::Stored);
     }

@@ -8,6 +8,7 @@ use lanternwire_adversary::relay::{Behaviour, Plan};
 use lanternwire_client::{Ending, Event, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
+use lanternwire_message::dense_text;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{
     Finding, Group, Hop, Order, Params, Responses, Round, ToGateway, Verdict, codec,
@@ -309,7 +310,7 @@ fn a_source_a_complainer_and_an_idle_phone_make_the_same_calls() {
             }
             Fate::Pass
         });
-        rig.send(phones[0], &"tip ".repeat(2000));
+        rig.send(phones[0], &dense_text(8000));
         rig.run(40);
         assert!(rig.phone(phones[0]).states().contains(&State::Stored));
         complained += phones.iter().filter(|phone| convicted(rig.phone(**phone))).count();

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use lanternwire_client::{Ending, Event, Refused, State};
-use lanternwire_message::{BadText, MAX_TEXT};
+use lanternwire_message::{BadText, MAX_TEXT, dense_text};
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{MailboxId, Params, codec};
 use lanternwire_world::Fate;
@@ -15,7 +15,8 @@ use crate::rig::{ME, Rig, params};
 fn the_longest_tip_and_reply_arrive_exactly_through_every_state() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
-    let mut text = "<b>\x1b[2J\0=1+1\r\nمرحبا 你好 👩‍👩‍👧".repeat(1000);
+    let mut text = "<b>\x1b[2J\0=1+1\r\nمرحبا 你好 👩‍👩‍👧".repeat(100);
+    text += &dense_text(55_000);
     text += &"\0".repeat(MAX_TEXT - text.len());
     rig.send(phone, &text);
     rig.until(200, "the tip arrives", |rig| rig.texts() == [&*text]);
@@ -113,7 +114,7 @@ fn a_phone_that_slept_13_days_gets_its_reply_once() {
 fn a_locked_phone_finishes_sending_and_takes_no_reply_until_it_is_unlocked() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);
-    let id = rig.send(phone, &"six pieces ".repeat(300));
+    let id = rig.send(phone, &dense_text(3300));
     let stored = rig.world.with(phone, |one, _| {
         let stored = one.phones.mail(ME).clone();
         one.phones.lock(ME);
@@ -157,16 +158,19 @@ fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires_unless_i
         let mut rig = Rig::new(Params { keep_rounds: 600, list_rounds: 30, ..params() }, 5);
         let phone = rig.phones(1);
         let carried = |rig: &Rig| rig.phone(phone).count(|one| matches!(one, Event::Carries(..)));
-        rig.send(phone, &"ten pieces ".repeat(900));
+        rig.send(phone, &dense_text(9900));
         rig.until(30, "a second piece leaves", |rig| !is_opened || carried(rig) == 2);
         rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
+        let is_refusal =
+            |one: &Event| matches!(one, Event::Ended { ending: Ending::SliceFailed, .. });
+        rig.until(30, "one is refused", |rig| rig.phone(phone).count(is_refusal) > 0);
+        let first = carried(&rig);
         rig.until(750, "it ends", |rig| rig.phone(phone).states().len() > 2);
-        assert!((5..=16).contains(&carried(&rig)), "{}", carried(&rig));
+        let (again, most) = (carried(&rig) - first, if is_opened { 14 } else { 15 });
+        assert!(first <= 4 && (4..=most).contains(&again), "{first} and {again}");
         let phone = rig.phone(phone);
         assert_eq!(phone.states(), [State::Queued, State::Accepted, end]);
-        assert!(
-            phone.count(|e| matches!(e, Event::Ended { ending: Ending::SliceFailed, .. })) >= 5
-        );
+        assert!(phone.count(is_refusal) >= 5);
         assert_eq!(phone.count(|event| matches!(event, Event::Complained { .. })), 0);
     }
 }

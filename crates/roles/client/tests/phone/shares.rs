@@ -1,6 +1,7 @@
 //! What a tip loses to complaints, to slots that carried only cover, and to a failed slice.
 
 use lanternwire_client::{Event, State};
+use lanternwire_message::dense_text;
 use lanternwire_protocol::wire::{Decline, Response, Status};
 use lanternwire_protocol::{Params, codec};
 use lanternwire_world::{Fate, Handle, Via};
@@ -24,7 +25,7 @@ fn complaints_leave_a_tip_half_of_the_slots() {
         });
         rig.until(60, "four complaints", |rig| rig.phone(phone).phones.complaints() == 4);
         rig.world.watch(|_| Fate::Pass);
-        rig.send(phone, &"tip ".repeat(2000));
+        rig.send(phone, &dense_text(8000));
         let is_stored = |rig: &Rig| rig.phone(phone).states().contains(&State::Stored);
         let is_alone = |rig: &Rig| rig.phone(phone).phones.complaints() == 0;
         let offered = |rig: &Rig| rig.phone(phone).count(|one| matches!(one, Event::Offered(_)));
@@ -55,7 +56,7 @@ fn a_piece_that_was_left_behind_must_win_each_later_slot_and_never_backs_off() {
         let slots =
             rig.phone(phone).all(|e| if let Event::Offered(one) = e { Some(*one) } else { None });
         let phase = slots[0].round.0 % 6;
-        rig.send(phone, &"tip ".repeat(500));
+        rig.send(phone, &dense_text(2000));
         let accepted = |rig: &Rig| rig.phone(phone).states().contains(&State::Accepted);
         rig.until(30, "a first piece", |rig| sent_before == 0 || accepted(rig));
         rig.lie(move |_, request| {

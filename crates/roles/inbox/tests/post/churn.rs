@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 use lanternwire_inbox::{DeskKeys, Event, Inbox, Posted};
 use lanternwire_machine::{Disk, Duration, Rng};
 use lanternwire_message::{
-    Conversation, Era, Heading, MessageId, Payload, Periods, Reply, Side, ThreadKey, take_overs,
+    Conversation, Era, Heading, MessageId, Payload, Periods, Reply, Side, ThreadKey, dense_text,
+    take_overs,
 };
 use lanternwire_protocol::Params;
 use lanternwire_rig::newsroom::{MAILBOX, Rig};
@@ -114,7 +115,7 @@ impl Churn {
         let (mut conversation, now) = (self.rig.conversation(), self.rig.round());
         let heading = conversation.begin(Era::of(&self.rig.params, now), 0, &mut self.rng);
         let text =
-            format!("{} {}", conversation.thread(), "x".repeat(self.rng.random_range(0..3000)));
+            format!("{} {}", conversation.thread(), dense_text(self.rng.random_range(0..3000)));
         self.phones.push(Phone {
             conversation,
             heading,
@@ -400,7 +401,11 @@ impl Churn {
             let answers = self.rig.ask(replica, &[Payload::Read(read.tag.on(Side::Present))]);
             phone.take(&read, &answers.expect("the replica answers")[0], now);
         }
-        phone.letters(None, false).into_iter().filter_map(|letter| Some(letter.reply?.id)).collect()
+        phone
+            .letters(None, false, &mut { usize::MAX })
+            .into_iter()
+            .filter_map(|letter| Some(letter.reply?.id))
+            .collect()
     }
 
     /// One replica stays away while the desk is unlocked this often, so many rounds apart.

@@ -2,7 +2,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lanternwire_machine::{Disk, Duration, Peer};
-use lanternwire_message::{Answer, Payload};
+use lanternwire_message::{Answer, Payload, dense_text};
 use lanternwire_post::talk::{Cursor, Talk};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
@@ -345,7 +345,7 @@ fn a_slice_costs_the_same_messages_however_many_of_its_packets_are_cells() {
     let observe = |cells: usize| {
         let (mut rig, _desk) = newsroom();
         let mut conversation = rig.conversation();
-        let tip = rig.write(&mut conversation, &"x".repeat(20_000));
+        let tip = rig.write(&mut conversation, &dense_text(20_000));
         let mut payloads = rig.cells(&tip);
         payloads[cells..].fill(Payload::Loop);
         let (seen, witness) = (Rc::new(RefCell::new(Vec::new())), rig.witness.0);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::{Disk, Input, Machine};
 use lanternwire_message::envelope::Piece;
-use lanternwire_message::{Cell, MAX_TEXT, MessageId, Payload, SealedTip};
+use lanternwire_message::{Cell, MAX_TEXT, MessageId, Payload, SealedTip, dense_text};
 use lanternwire_post::pool::{Listed, Pool, Span};
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::{Params, Round};
@@ -73,13 +73,29 @@ fn cells_of(rig: &mut Rig, pieces: &[Piece]) -> Vec<Cell> {
 }
 
 #[test]
-fn an_open_desk_shows_a_tip_three_rounds_after_its_period_and_not_before_that_ends() {
+fn an_open_desk_shows_a_tip_four_rounds_after_its_period_and_not_before_that_ends() {
     let (mut rig, desk) = newsroom_with(Params::default());
     send(&mut rig, 0, "tip");
     run_to(&mut rig, 48);
     assert!(desk.shown().is_empty());
-    rig.run(3);
+    rig.run(4);
     assert_eq!(desk.shown(), ["tip"]);
+}
+
+/// The desk is locked between the two, so it has no earlier pool in memory.
+#[test]
+fn a_tip_is_shown_whose_opener_comes_after_its_period_has_been_pooled_and_read() {
+    let (mut rig, desk) = newsroom_with(Params::default());
+    let tip = sealed(&mut rig, &dense_text(2000));
+    let cells = rig.cells(&tip);
+    run_to(&mut rig, 47);
+    let late = rig.slice(&cells[..1]);
+    assert!(rig.confirms(0, &cells[1..]));
+    run_to(&mut rig, 53);
+    assert!(rig.offer_from(rig.exit, 1, &late.slice).is_some());
+    desk.unlock(&mut rig, 4);
+    run_to(&mut rig, 102);
+    assert_eq!(desk.shown(), [dense_text(2000)]);
 }
 
 #[test]
@@ -149,7 +165,7 @@ fn replicas_that_hold_the_same_cells_copy_no_pool() {
 fn a_tip_whose_opener_turns_up_long_after_its_other_pieces_is_shown() {
     for wait in [4, 60, 300] {
         let (mut rig, desk) = newsroom_with(brisk());
-        let pieces = sealed(&mut rig, &"x".repeat(5000)).pieces();
+        let pieces = sealed(&mut rig, &dense_text(5000)).pieces();
         let (mut cells, first) = (cells_of(&mut rig, &pieces), rig.round());
         rig.run(30);
         let now = rig.round();
@@ -189,12 +205,12 @@ fn what_a_desk_fetches_after_a_late_pool_does_not_show_whether_that_held_a_tip()
 #[test]
 fn a_pool_that_is_too_large_for_memory_gives_its_tips_and_leaves_no_file() {
     let (mut rig, desk) = newsroom_with(Params::default());
-    let pieces = sealed(&mut rig, &"x".repeat(60_000)).pieces();
+    let pieces = sealed(&mut rig, &dense_text(60_000)).pieces();
     let (mut cells, now) = (cells_of(&mut rig, &pieces), rig.round());
     cells.extend(noise(&mut rig, 33_000));
     hand(&mut rig, 0, now, cells);
     rig.run(52);
-    assert_eq!(desk.shown(), ["x".repeat(60_000)]);
+    assert_eq!(desk.shown(), [dense_text(60_000)]);
     assert!(rig.world.disk(desk.node).bytes_used() < 300_000);
 }
 
@@ -202,7 +218,7 @@ fn a_pool_that_is_too_large_for_memory_gives_its_tips_and_leaves_no_file() {
 fn a_pool_that_each_replica_holds_with_another_page_damaged_is_mended_on_all() {
     let (mut rig, desk) = newsroom_with(brisk());
     rig.world.kill(desk.node);
-    let pieces = sealed(&mut rig, &"x".repeat(60_000)).pieces();
+    let pieces = sealed(&mut rig, &dense_text(60_000)).pieces();
     let (mut cells, now) = (cells_of(&mut rig, &pieces), rig.round());
     cells.extend(noise(&mut rig, 1500));
     hand(&mut rig, 0, now, cells);
@@ -214,7 +230,7 @@ fn a_pool_that_each_replica_holds_with_another_page_damaged_is_mended_on_all() {
     }
     rig.world.start(desk.node).unwrap();
     rig.run(30);
-    assert_eq!(desk.shown(), ["x".repeat(60_000)]);
+    assert_eq!(desk.shown(), [dense_text(60_000)]);
     assert!(rig.world.status(rig.replicas[0])["problems"].to_string().contains("damaged"));
 }
 
@@ -346,7 +362,7 @@ fn an_interrupted_sync_resumes_without_fetching_again() {
     rig.world.kill(desk.node);
     let mut stored = 0;
     for turn in 0..200 {
-        stored += send(&mut rig, turn % 3, &"x".repeat(3000)).len() * Cell::LEN;
+        stored += send(&mut rig, turn % 3, &dense_text(3000)).len() * Cell::LEN;
         rig.run(1);
     }
     let slow = rig.params.round() / 4;
@@ -368,7 +384,7 @@ fn an_interrupted_sync_resumes_without_fetching_again() {
 /// Long envelopes that lack their last pieces, which take the most of a desk's memory for a cell.
 fn flood(rig: &mut Rig, envelopes: usize) {
     for _ in 0..envelopes {
-        let pieces = sealed(rig, &"junk".repeat(MAX_TEXT / 4)).pieces();
+        let pieces = sealed(rig, &dense_text(MAX_TEXT)).pieces();
         let (cells, round) = (cells_of(rig, &pieces[..pieces.len() - 1]), rig.round());
         (0..3).for_each(|replica| hand(rig, replica, round, cells.clone()));
     }

@@ -4,6 +4,7 @@
 use std::time::Instant;
 
 use lanternwire_crypto::{Rng, Secret};
+use lanternwire_message::dense_text;
 use lanternwire_message::*;
 use lanternwire_protocol::{Params, Round};
 use rand::{Rng as _, SeedableRng};
@@ -16,7 +17,7 @@ fn a_table_is_built_well_within_its_period() {
     let (params, rng) = (Params::default(), &mut Rng::seed_from_u64(1));
     for (replies, receipts) in [(0, 0), (450, 3000), (4000, 30_000), (12_000, 30_000)] {
         let phone = |number| {
-            let text = "x".repeat(rng.random_range(1..800));
+            let text = dense_text(rng.random_range(1..800));
             let reply = (number < replies).then(|| Reply::new(MessageId::random(rng), &text));
             let slips =
                 Letter::file(&[Letter { reply, read: vec![[0; 4]] }], &[LetterName([1; 4])]);
@@ -40,7 +41,7 @@ fn replies_that_the_largest_table_has_no_room_for_stay_queued_until_it_has() {
     rig.run(4);
     let tips = desk.tips();
     for tip in &tips {
-        let reply = Reply::new(MessageId::random(&mut rig.rng), &"x".repeat(MAX_TEXT));
+        let reply = Reply::new(MessageId::random(&mut rig.rng), &dense_text(MAX_TEXT));
         rig.world.with(desk.node, |reader, _| reader.inbox.reply(&tip.thread, reply).unwrap());
     }
     rig.run(period_rounds(&rig.params) + 4);

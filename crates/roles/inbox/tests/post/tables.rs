@@ -7,7 +7,8 @@ use std::rc::Rc;
 use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::{Input, Machine};
 use lanternwire_message::{
-    Answer, Date, Filed, Letter, LetterName, MessageId, Payload, Reply, Side, Tag, period_rounds,
+    Answer, Date, Filed, Letter, LetterName, MessageId, Payload, Reply, Side, Tag, dense_text,
+    period_rounds,
 };
 use lanternwire_post::edition::Edition;
 use lanternwire_post::talk::Talk;
@@ -49,7 +50,7 @@ fn an_open_desks_links_are_the_same_whether_or_not_it_replies() {
             Fate::Pass
         });
         for id in 0..replies {
-            let reply = Reply::new(MessageId([id; 16]), &"x".repeat(1000));
+            let reply = Reply::new(MessageId([id; 16]), &dense_text(1000));
             rig.world.with(desk.node, |reader, _| reader.inbox.reply(&thread, reply).unwrap());
         }
         rig.run(2 * period_rounds(&rig.params));

@@ -25,6 +25,9 @@ pub struct Reader {
     chains: BTreeMap<Side, Chain>,
     letters: BTreeMap<LetterName, Known>,
     spent: Spent,
+    /// The room that a whole letter waits for.
+    #[borsh(skip)]
+    needs: usize,
 }
 
 /// One desk's letters.
@@ -101,6 +104,10 @@ impl Chain {
 impl Known {
     fn is_whole(&self) -> bool {
         self.slips.len() == usize::from(self.count)
+    }
+
+    fn held(&self) -> usize {
+        self.slips.values().map(|slip| slip.bytes.len()).sum()
     }
 
     fn is_long(&self) -> bool {
@@ -328,9 +335,10 @@ impl Reader {
     }
 
     /// Hands out the letters that are whole, oldest first. If it `is_patient`, they wait for any
-    /// short and older one that is on its way.
-    pub(crate) fn collect(&mut self, is_patient: bool) -> Vec<(Letter, Era)> {
+    /// short and older one that is on its way. They also wait for the `room` by which they expand.
+    pub(crate) fn collect(&mut self, is_patient: bool, room: &mut usize) -> Vec<(Letter, Era)> {
         let mut whole = Vec::new();
+        self.needs = 0;
         // The present desk may have erased what the former one's table still has.
         let is_asking = self.chains.get(&Side::Present).is_some_and(|it| it.doubted.is_some());
         'chains: for (side, chain) in self.chains.iter().rev() {
@@ -339,9 +347,16 @@ impl Reader {
                 match self.letters.get_mut(&name) {
                     Some(known) if known.count > 0 && must_wait => break 'chains,
                     Some(known) if known.is_whole() => {
-                        let (slips, era) = (std::mem::take(&mut known.slips), known.era);
-                        known.count = 0;
-                        whole.extend(Letter::join(slips.values()).map(|letter| (letter, era)));
+                        let letter = Letter::join(known.slips.values());
+                        let reply = letter.as_ref().and_then(|letter| letter.reply.as_ref());
+                        let growth =
+                            reply.map_or(0, |it| it.text.len().saturating_sub(known.held()));
+                        if growth > *room {
+                            self.needs = growth;
+                            break 'chains;
+                        }
+                        (*room, known.count, known.slips) = (*room - growth, 0, BTreeMap::new());
+                        whole.extend(letter.map(|letter| (letter, known.era)));
                     }
                     Some(known) if known.is_long() => {}
                     _ if is_patient && !chain.missed.contains(&name) => break 'chains,
@@ -396,8 +411,12 @@ impl Reader {
 
     /// The bytes that it holds of letters that are yet to be handed out.
     pub fn held(&self) -> usize {
-        let slips = self.letters.values().flat_map(|known| known.slips.values());
-        slips.map(|slip| slip.bytes.len()).sum()
+        self.letters.values().map(Known::held).sum()
+    }
+
+    /// The room for want of which a whole letter was last held back, or 0.
+    pub fn needs(&self) -> usize {
+        self.needs
     }
 
     /// Gives them up. They are fetched again.

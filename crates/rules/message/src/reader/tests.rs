@@ -1,3 +1,4 @@
+use crate::dense_text;
 use lanternwire_crypto::{Rng, Secret};
 use rand::{Rng as _, SeedableRng};
 
@@ -23,7 +24,7 @@ impl Bench {
     }
 
     fn write(&mut self, place: usize, len: usize) {
-        let reply = Reply::new(MessageId::random(&mut self.rng), &"x".repeat(len));
+        let reply = Reply::new(MessageId::random(&mut self.rng), &dense_text(len));
         self.letters.insert(place, Letter { reply: Some(reply), read: Vec::new() });
     }
 
@@ -77,7 +78,13 @@ fn every_letter_comes_through_losses_lagging_replicas_feigned_misses_and_renamin
                     5 => {}
                     fate => drop(bench.answer(&read, if fate == 4 { 2 } else { 0 }, fate == 3)),
                 }
-                shown.extend(bench.reader.collect(true).into_iter().map(|(letter, _)| letter));
+                shown.extend(
+                    bench
+                        .reader
+                        .collect(true, &mut { usize::MAX })
+                        .into_iter()
+                        .map(|(letter, _)| letter),
+                );
                 bench.reader.tidy(&bench.params, bench.now);
             }
         }
@@ -127,7 +134,7 @@ fn a_table_that_was_dated_ahead_makes_no_later_one_look_stale() {
         bench.reader.look(Side::Present, bench.now);
         let read = bench.reads()[0];
         bench.answer(&read, 0, false);
-        assert_eq!(bench.reader.collect(true).len(), 1);
+        assert_eq!(bench.reader.collect(true, &mut { usize::MAX }).len(), 1);
     }
 }
 

@@ -91,9 +91,12 @@ impl Phone {
     }
 
     pub fn write(&mut self, to: MailboxId, packets: usize, io: &mut Io) {
-        let fits = |len: &usize| SealedTip::pieces_for(*len) >= packets;
+        let fits = |len: &usize| {
+            SealedTip::pieces_for(*len) >= packets
+                && SealedTip::pieces_of(&lanternwire_message::dense_text(*len).into()) >= packets
+        };
         let len = (1..).step_by(100).find(fits).expect("a longer text takes more packets");
-        let tip = self.phones.send_tip(ME, to, &"x".repeat(len), io);
+        let tip = self.phones.send_tip(ME, to, &lanternwire_message::dense_text(len), io);
         self.threads.push(tip.expect("the newsroom is open").thread);
         if self.flaw == Some(Flaw::Hurries) {
             self.phones.hurry(ME);

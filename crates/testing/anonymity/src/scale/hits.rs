@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use lanternwire_crypto::Secret;
 use lanternwire_machine::Rng;
 use lanternwire_message::{
-    Date, Letter, LetterName, Lookup, MessageId, Reply, Table, Tag, ThreadKey,
+    Date, Letter, LetterName, Lookup, MessageId, Reply, Table, Tag, ThreadKey, dense_text,
 };
 use lanternwire_protocol::{Params, Round};
 use rand::seq::SliceRandom;
@@ -37,7 +37,7 @@ fn guess(seed: u64, reseals: bool) -> Score {
     let (params, round, rng) = (Params::default(), Round(1), &mut Rng::seed_from_u64(seed));
     let (mut phones, mut tags, mut rows) = (Vec::new(), Vec::new(), 0);
     while rows < Table::capacity(TABLE_LEN) * 99 / 100 {
-        let text = "x".repeat(rng.random_range(1..1000));
+        let text = dense_text(rng.random_range(1..1000));
         let reply = rng.random_bool(0.2).then(|| Reply::new(MessageId::random(rng), &text));
         let (key, letters) = (
             ThreadKey(Secret(rng.random())).reply_key(0),

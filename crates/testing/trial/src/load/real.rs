@@ -53,7 +53,7 @@ impl Writer {
                 // A slot that the phone missed counts, and so does an extra one while settling.
                 let passed = (now - open.written).div_duration_f64(plan.slot_period()).round();
                 let text = writing::text(plan, MessageId::Tip(self.number));
-                let pieces = SealedTip::pieces_for(text.len()) as f64;
+                let pieces = SealedTip::pieces_of(&text.into()) as f64;
                 record.tip_slots.add_exact((100.0 * passed.max(open.slots.into()) / pieces) as u32);
                 self.open = None;
             }

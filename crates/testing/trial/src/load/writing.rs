@@ -40,7 +40,9 @@ impl Tips {
         const STEPS: u32 = 1000;
         let traffic = &plan.scenario.traffic;
         let at = |step| length(traffic.tip_bytes, (f64::from(step) + 0.5) / f64::from(STEPS));
-        let pieces: usize = (0..STEPS).map(|step| SealedTip::pieces_for(at(step))).sum();
+        let rng = &mut plan.rng("lengths");
+        let pieces = |step| SealedTip::pieces_of(&filled(String::new(), at(step), rng).into());
+        let pieces: usize = (0..STEPS).map(pieces).sum();
         // Where phones wake, the tips are theirs.
         let tip_share = if plan.scenario.has_wakes() { 0.0 } else { traffic.tip_share };
         let per_packet = tip_share * f64::from(STEPS) / pieces as f64;
@@ -96,9 +98,13 @@ pub fn text(plan: &Plan, id: MessageId) -> String {
         (MessageId::Tip(_), bytes) => bytes,
         (MessageId::Reply(_), bytes) => bytes.map(|bound| bound.min(LONGEST_REPLY)),
     };
-    let mut text = id.to_string();
+    let text = id.to_string();
     let mut rng = plan.rng(&text);
     let len = length(bytes, rng.random()).max(text.len());
+    filled(text, len, &mut rng)
+}
+
+fn filled(mut text: String, len: usize, rng: &mut Rng) -> String {
     text.push(' ');
     text.push_str(FILLER);
     text.truncate(text.floor_char_boundary(len));

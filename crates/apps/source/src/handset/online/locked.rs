@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use lanternwire_machine::{DiskChange, WatchedDisk};
+use lanternwire_message::dense_text;
 
 use super::*;
 
@@ -66,7 +67,7 @@ impl Rig {
 
 #[test]
 fn short_runs_with_no_passphrase_deliver_a_tip_whose_app_was_killed_after_send() {
-    for (text, is_online) in [("short".to_owned(), true), ("long ".repeat(8000), false)] {
+    for (text, is_online) in [("short".to_owned(), true), (dense_text(40_000), false)] {
         let mut rig = Rig::new(Params { slot_rounds: 12, keep_rounds: 600 * ERA, ..params() });
         rig.set_offline(!is_online);
         rig.send(&text);
@@ -75,7 +76,7 @@ fn short_runs_with_no_passphrase_deliver_a_tip_whose_app_was_killed_after_send()
         assert!(rig.tips().is_empty());
         rig.set_offline(false);
         // Each run has time for one slot, and ends in a power cut.
-        let pieces = lanternwire_message::SealedTip::pieces_for(text.len());
+        let pieces = lanternwire_message::SealedTip::pieces_of(&(&text).into());
         let runs = (1..=10 + 4 * pieces).find(|_| {
             rig.world.start(rig.phone).unwrap();
             rig.run(16);
@@ -123,7 +124,7 @@ fn a_tip_whose_outbox_is_lost_or_put_back_arrives_once() {
         let mut rig = Rig::new(params());
         rig.with(Handset::save).unwrap();
         let old = rig.world.disk(rig.phone).read("outbox", 0, 130 * 4096).unwrap();
-        rig.send(&"x".repeat(9000));
+        rig.send(&dense_text(9000));
         rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
         rig.stop();
         let disk = rig.world.disk(rig.phone);
@@ -172,7 +173,7 @@ fn a_locked_phone_makes_the_same_writes_for_each_piece_of_a_tip_as_for_a_blanks(
     let [tip, blanks] = [true, false].map(|has_tip| {
         let mut rig = Rig::new(params());
         if has_tip {
-            rig.send(&"x".repeat(60_000));
+            rig.send(&dense_text(60_000));
         }
         let (phone, writes) = rig.meter();
         rig.run(20);
@@ -240,7 +241,7 @@ fn a_phone_on_screen_writes_840_kb_a_minute_and_keeps_a_short_tip_within_three_s
 fn a_phone_that_starts_afresh_for_each_slot_stores_900_bytes_in_five_slots_and_seldom_over_17() {
     let mut rig = Rig::new(Params { slot_rounds: 12, keep_rounds: 6000 * ERA, ..params() });
     let mut slots = Vec::from_iter((0..40).map(|_| {
-        let thread = rig.send(&"x".repeat(900));
+        let thread = rig.send(&dense_text(900));
         rig.stop();
         let slots = (1..60).find(|_| {
             rig.world.start(rig.phone).unwrap();

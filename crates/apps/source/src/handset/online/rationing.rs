@@ -1,6 +1,7 @@
 //! How many reads a phone sends, and which need its source's word.
 
 use lanternwire_client::Addressee;
+use lanternwire_message::dense_text;
 
 use super::tables::Reads;
 use super::*;
@@ -80,7 +81,7 @@ fn lost_answers_draw_no_more_reads_than_the_allowance() {
 #[test]
 fn a_reply_of_over_ten_slips_waits_for_its_source_and_holds_up_no_later_one() {
     let (mut rig, _) = with_a_tip();
-    let (ten, eleven) = ("x".repeat(4400), "y".repeat(4600));
+    let (ten, eleven) = (dense_text(4400), dense_text(4600));
     [&ten, &eleven, "short"].into_iter().for_each(|text| rig.answer(0, text));
     rig.unlock();
     rig.run(80);

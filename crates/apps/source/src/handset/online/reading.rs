@@ -1,6 +1,6 @@
 //! Looking for replies, and when a look is over.
 
-use lanternwire_message::{Answered, Earlier};
+use lanternwire_message::{Answered, Earlier, dense_text};
 
 use super::*;
 
@@ -61,14 +61,25 @@ fn reply(after: u8, text: &str) -> Reply {
 
 #[test]
 fn five_long_replies_all_arrive_though_the_vault_holds_only_three() {
+    five_replies_all_arrive(&dense_text(64_000));
+}
+
+#[test]
+fn so_do_five_that_expand_from_one_slip_each() {
+    five_replies_all_arrive(&"x".repeat(64_000));
+}
+
+fn five_replies_all_arrive(text: &str) {
     let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
     (0..5).for_each(|tip| rig.deliver(&format!("tip {tip}")));
     rig.lock();
-    (0..5).for_each(|tip| rig.answer(tip, &"x".repeat(64_000)));
+    (0..5).for_each(|tip| rig.answer(tip, text));
     rig.unlock();
     for _ in 0..1500 {
         rig.run(1);
         rig.agree();
+        let stored = rig.phone().contents().map(|it| borsh::object_length(&it).unwrap());
+        assert!(stored <= Some(crate::vault::CAPACITY));
         if !rig.phone().phones.is_busy(ME) {
             rig.with(|phone, _| phone.check_now());
         }
@@ -88,7 +99,7 @@ fn a_look_outlasts_any_number_of_lost_reads_that_have_slips_between_them() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     rig.lock();
-    let long = "x".repeat(10_000);
+    let long = dense_text(10_000);
     rig.answer(0, &long);
     rig.unlock();
     rig.look();
@@ -127,7 +138,7 @@ fn a_phone_that_calls_before_its_round_gets_its_reply() {
     });
     rig.lock();
     rig.run(20);
-    let long = "x".repeat(20_000);
+    let long = dense_text(20_000);
     rig.answer(0, &long);
     rig.unlock();
     assert!(rig.look().is_empty());
@@ -139,7 +150,7 @@ fn a_phone_that_calls_before_its_round_gets_its_reply() {
 fn the_pieces_of_an_expired_reply_hide_no_later_one() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
-    rig.answer(0, &"old ".repeat(2000));
+    rig.answer(0, &dense_text(8000));
     rig.with(|phone, _| phone.check_now());
     while rig.pieces() == 0 {
         rig.run(1);
@@ -148,7 +159,7 @@ fn the_pieces_of_an_expired_reply_hide_no_later_one() {
     rig.run(8 * ERA);
     rig.start();
     assert!(rig.look().is_empty() && rig.thread(0).looked);
-    let new = "new ".repeat(400);
+    let new = dense_text(1600);
     rig.answer(0, &new);
     assert!(rig.look() == [new]);
 }
@@ -294,13 +305,13 @@ fn that_look_does_not_count_if_the_newsrooms_card_has_lapsed() {
 fn the_longest_reply_fits_after_a_source_with_no_network_has_used_all_the_room_offered() {
     let mut rig = Rig::new(Params { keep_rounds: 60 * ERA, ..params() });
     rig.set_offline(true);
-    rig.send(&"a".repeat(50_000));
+    rig.send(&dense_text(50_000));
     (0..6).for_each(|_| _ = rig.send("short"));
     rig.send(&"b".repeat(rig.phone().room_for(None)));
     rig.set_offline(false);
     rig.until(300, "all arrive", |rig| rig.tips().len() == 8);
-    let longest = "r".repeat(crate::MAX_TEXT);
-    let first = rig.tips().iter().position(|text| text.starts_with('a')).unwrap();
+    let longest = dense_text(crate::MAX_TEXT);
+    let first = rig.tips().iter().position(|text| text.len() == 50_000).unwrap();
     rig.answer(first, &longest);
     rig.look();
     rig.agree();
@@ -310,7 +321,7 @@ fn the_longest_reply_fits_after_a_source_with_no_network_has_used_all_the_room_o
 #[test]
 fn a_new_tip_may_take_all_the_room_offered_and_no_more() {
     let mut rig = Rig::new(params());
-    rig.send(&"a".repeat(60_000));
+    rig.send(&dense_text(60_000));
     let (room, place) = (rig.phone().room_for(None), crate::drafts::Place::Tip { newsroom: 1 });
     rig.with(|phone, _| phone.check_room(place, &"b".repeat(room + 1).into())).unwrap_err();
     rig.send(&"b".repeat(room));

@@ -176,7 +176,7 @@ impl Rig {
             let (thread, text) = (ThreadKey(Secret([1; 32])), text.to_owned());
             let (nonce, written, number, seen, stamp, former) = Default::default();
             let shown = Message::new(if is_cleared { "" } else { &text }, Progress::Stored);
-            let plain = codec::bare(&Tip {
+            let plain = codec::bare(&Tip::<lanternwire_message::Body> {
                 thread,
                 nonce,
                 written,

@@ -1,6 +1,7 @@
 //! Tips through replaced keys, lost networks and locks.
 
 use lanternwire_inbox::DeskKeys;
+use lanternwire_message::dense_text;
 
 use super::*;
 
@@ -276,7 +277,7 @@ fn the_source_is_told_of_a_tip_that_expires_unopened_and_clearing_hides_that_at_
 #[test]
 fn a_source_who_comes_back_gets_the_reply_first_and_a_tip_that_was_read_does_not_go_again() {
     let mut rig = Rig::new(params());
-    rig.deliver(&"x".repeat(5000));
+    rig.deliver(&dense_text(5000));
     rig.stop();
     let tip = rig.shown.borrow()[0].clone();
     rig.world.with(rig.desk, |desk, _| desk.0.mark_read(&tip.thread, tip.id));
@@ -386,8 +387,8 @@ fn endless_new_cards_send_an_unread_tip_again_only_three_times_however_its_phone
 
 #[test]
 fn nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving() {
-    let text = "x".repeat(20_000);
-    let whole = lanternwire_message::SealedTip::pieces_for(text.len());
+    let text = dense_text(20_000);
+    let whole = lanternwire_message::SealedTip::pieces_of(&(&text).into());
     for restarts in [false, true] {
         let mut rig = Rig::new(long_days());
         rig.send(&text);
@@ -416,7 +417,7 @@ fn nor_do_they_start_a_long_tip_over_more_often_or_keep_it_from_arriving() {
 fn a_tip_that_is_finished_after_lost_disks_is_not_called_stored_in_part() {
     for cards in [0, 2, 3] {
         let mut rig = Rig::new(long_days());
-        rig.send(&"x".repeat(60_000));
+        rig.send(&dense_text(60_000));
         rig.until(20, "it sets out", |rig| rig.state() == Progress::Accepted);
         rig.pieces_over_cards(cards);
         rig.run(6);

@@ -1,5 +1,7 @@
 //! Tips that are written with no network, on a phone that has been away for months.
 
+use lanternwire_message::dense_text;
+
 use super::*;
 
 /// The stopped phone is offline for so many eras, and its source then writes. Unless its date
@@ -255,7 +257,7 @@ fn half_sent_before_a_sleep(eras: u64, was_online: bool) -> Rig {
         rig.set_offline(true);
         rig.start();
     }
-    rig.send(&"long ".repeat(6000));
+    rig.send(&dense_text(30_000));
     rig.run(2);
     rig.restart_online();
     rig.until(60, "some pieces are stored", |rig| rig.phone().answered >= 8);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_message::{Date, Filed, LetterName};
+use lanternwire_message::{Date, Filed, LetterName, dense_text};
 use lanternwire_protocol::{Digest, Round};
 
 use super::*;
@@ -180,7 +180,7 @@ fn replies_of_a_desk_that_was_taken_over_and_of_its_successor_all_arrive() {
         let mut rig = Rig::new(params());
         rig.deliver("tip");
         rig.lock();
-        let old = ["old".to_owned(), "older ".repeat(200)];
+        let old = ["old".to_owned(), dense_text(1200)];
         old.iter().for_each(|text| rig.answer(0, text));
         rig.world.kill(rig.desk);
         rig.take_over();
@@ -328,7 +328,7 @@ fn a_phone_that_is_restored_after_a_take_over_gets_the_former_desks_replies() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
     rig.lock();
-    let old = ["first".to_owned(), "second ".repeat(200)];
+    let old = ["first".to_owned(), dense_text(1400)];
     old.iter().for_each(|text| rig.answer(0, text));
     rig.change_desk();
     rig.unlock();

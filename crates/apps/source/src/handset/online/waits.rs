@@ -1,5 +1,7 @@
 //! How long a tip and a reply take, at the default settings.
 
+use lanternwire_message::dense_text;
+
 use super::*;
 
 const TRIALS: usize = 60;
@@ -65,7 +67,7 @@ fn nine_hundred_bytes_go_from_an_open_app_to_an_open_desk_in_six_minutes() {
         (0..TRIALS).map(|earlier| {
             rig.with(|phone, io| phone.delete(ThreadId(earlier as u32), io)).unwrap();
             rig.pause();
-            rig.send(&"x".repeat(900));
+            rig.send(&dense_text(900));
             rig.minutes(0.05, |rig| rig.tips().len() == earlier + 2)
         }),
     );
@@ -83,7 +85,7 @@ fn a_thousand_bytes_reach_an_open_app_in_eight_minutes_and_seldom_over_twelve() 
             rig.until(200, "it arrives", |rig| rig.tips().len() == earlier + 2);
             rig.pause();
             let thread = rig.shown.borrow()[earlier + 1].thread.clone();
-            let reply = Reply::new(Default::default(), &"x".repeat(1000));
+            let reply = Reply::new(Default::default(), &dense_text(1000));
             rig.world.with(rig.desk, |desk, _| desk.0.reply(&thread, reply).unwrap());
             rig.minutes(0.05, |rig| rig.replies().len() == 1)
         }),
@@ -138,7 +140,7 @@ fn with_the_desk_14_days_away_and_40_percent_lost_they_take_six_and_seldom_over_
     let mut rig = usual();
     rig.run(100);
     rig.stop();
-    rig.answer(0, &"x".repeat(1000));
+    rig.answer(0, &dense_text(1000));
     rig.world.kill(rig.desk);
     rig.run(14 * DAY);
     rig.world.start(rig.phone).unwrap();

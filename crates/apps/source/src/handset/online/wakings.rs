@@ -1,6 +1,7 @@
 //! How often a phone that is off screen wakes, with the default rounds and slots.
 
 use lanternwire_machine::{Input, Machine, Steady};
+use lanternwire_message::dense_text;
 
 use super::*;
 use crate::hosted::Hosted;
@@ -141,7 +142,7 @@ fn so_it_does_on_a_path_that_takes_four_seconds() {
 #[test]
 fn runs_of_a_process_that_is_kept_send_a_tip_however_long_it_sleeps_between_them() {
     for seconds in [133, 160, 1000] {
-        let (mut rig, app) = app(Some(&"x".repeat(3000)), false);
+        let (mut rig, app) = app(Some(&dense_text(3000)), false);
         let pieces = |rig: &Rig| rig.world.get(app).unwrap().0.phone.phones.pieces_tried();
         let (before, mut slots) = (pieces(&rig), 0);
         while slots < 12 {

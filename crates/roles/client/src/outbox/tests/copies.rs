@@ -74,10 +74,10 @@ impl Bench {
             } else {
                 if let Some(Leaving { id, query, .. }) = flying {
                     query.inspect(|query| self.outbox.land(query.label, true));
-                    self.outbox.settle(id, Outcome::Stored, &mut self.rng);
+                    self.outbox.settle(id, STORED, &mut self.rng);
                 }
                 self.stock();
-                flying = self.outbox.next(|_| true);
+                flying = self.outbox.next(PERIOD, |_| true);
                 self.watch(OutboxFile::slot, seen);
             }
         }
