@@ -11,8 +11,6 @@ from .messages import Cell, Tip, deflate
 PIECE, MARKER, MOST_PIECES = 1152, 16, 64
 ROOM = PIECE - MARKER
 PLAIN, DEFLATED = 0, 2
-# The first pieces of an envelope, which give way to no cover.
-AT_ONCE = 4
 ENVELOPE_INFO, CELL_INFO = b"lanternwire/1/envelope", b"lanternwire/1/cell"
 
 
@@ -28,7 +26,6 @@ class Envelope:
     refusals: int = 0
     # The outbox's slots that it still lets pass.
     pause: int = 0
-    pressing: int = AT_ONCE
     padding: int = field(init=False)
 
     def __post_init__(self) -> None:
@@ -39,7 +36,6 @@ class Envelope:
     def note_stored(self) -> None:
         del self.pieces[0]
         self.is_opened, self.refusals = True, 0
-        self.pressing = max(self.pressing - 1, 0)
 
     def note_refusal(self) -> None:
         self.pause = SystemRandom().randint(0, 4 << min(self.refusals, 9))

@@ -35,7 +35,7 @@ from .slots import Slots
 from .verdicts import ReceiptExhibit
 
 # The share of slots that go to newsrooms.
-LATER_PACE = 5 / 7
+PACE = 40 / 49
 # How often a chain is begun again, if it changes or a replica lags while it is read.
 WALKS = 3
 # How often a tip is sent, if the newsroom's card changes each time before it is stored.
@@ -198,7 +198,6 @@ class Phone:
         # The tips that it has had stored, by their stamps, and `None` for those that have expired.
         self.sent: dict[int, Unread | None] = {}
         # The salt of the table that last answered, for each desk that can be asked.
-        self._reads = 0
         self._salts: dict[int | None, tuple[int, int]] = {}
 
     async def send(self, text: str) -> ReceiptExhibit:
@@ -371,12 +370,10 @@ class Phone:
             built, _ = self._salts.get(side, (now, 0))
             dates = [*calendar.filed(built, now), calendar.period(now)]
             unspent = (date for date in dates if claim(key.tag(under, index, date)))
-            is_due = self._reads < envelopes.AT_ONCE or random.random() < LATER_PACE
-            may_leave = is_due and self.thread.mailbox in self._usable()
+            may_leave = random.random() < PACE and self.thread.mailbox in self._usable()
             if not may_leave or not (date := next(unspent, None)):
                 await self._cover()
                 continue
-            self._reads += 1
             tag = key.tag(under, index, date)
             sided = tag if side is None else tag[:15] + bytes([tag[15] & ~1 | side])
             answer = await self._fill(self.thread.mailbox, Read(sided))
@@ -394,8 +391,7 @@ class Phone:
     async def _pass_slot(self) -> None:
         """Waits for a slot, and fills it with the outbox's front piece if that wins the lot."""
         await self.slots.wait()
-        envelope = self._front()
-        if not envelope or (not envelope.pressing and random.random() >= LATER_PACE):
+        if random.random() >= PACE or not (envelope := self._front()):
             return await self._cover()
         card, name = self._card(envelope.mailbox), self._name(envelope.mailbox)
         piece, is_opener = envelope.pieces[0], not envelope.is_opened

@@ -24,10 +24,6 @@ use crate::{Event, PhoneId, Slot, ThreadId};
 /// of a full network's mailboxes. The others go to witnesses.
 pub const PACE: f64 = 40.0 / 49.0;
 
-/// The same while an envelope's later pieces leave. They make up for its first, which give way to
-/// no cover, so that blanks keep the [`PACE`].
-pub const LATER_PACE: f64 = 5.0 / 7.0;
-
 /// The share of blanks' pieces that are openers: one over a blank's mean length.
 const OPENERS: f64 = 0.21;
 
@@ -173,11 +169,9 @@ impl Post {
         if let Some(Some(cargo)) = self.with_complaints(cx.phone, |held| held.load(has_won, cx)) {
             return Some(cargo);
         }
-        let outbox = self.outboxes.get(&cx.phone);
-        let is_pressing = outbox.and_then(|one| one.is_pressing(|to| open_card(to, cx).is_some()));
-        let is_piece = is_pressing
-            .map_or(lot < PACE, |is_pressing| is_pressing || lot < LATER_PACE)
-            || is_hurried && outbox.is_some_and(Outbox::has_own_ready);
+        let is_urgent =
+            is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
+        let is_piece = lot < PACE || is_urgent;
         let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }

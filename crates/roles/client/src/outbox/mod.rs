@@ -46,7 +46,7 @@ const LOW: usize = MAX_PIECES;
 /// An envelope is dropped once it has been refused through this many exits in a row.
 const REFUSALS: u32 = 12;
 
-/// The first pieces of an envelope, which wait neither for its opener's answer nor for cover.
+/// The first pieces of an envelope, which don't wait for its opener's answer.
 const AT_ONCE: usize = 4;
 
 /// In packets.
@@ -173,8 +173,6 @@ struct Envelope {
     lapses: Option<Round>,
     /// What the disk has instead: the day of the newest card that it would bear if it were a tip.
     latest_day: Option<u32>,
-    /// How many pieces, from its front, take the place of cover.
-    pressing: usize,
     /// The period whose pool has its opener, if that was stored since the start.
     opened_in: Round,
 }
@@ -261,9 +259,8 @@ impl Envelope {
     }
 
     fn of(header: Header, pieces: VecDeque<Option<Held>>) -> Self {
-        let pressing = if header.is_opened { 0 } else { AT_ONCE };
         let (mark, lapses, latest_day, opened_in) = Default::default();
-        Self { header, pieces, mark, lapses, latest_day, pressing, opened_in }
+        Self { header, pieces, mark, lapses, latest_day, opened_in }
     }
 
     fn len(&self) -> usize {
@@ -326,7 +323,6 @@ impl Envelope {
         let erased = stored.count() as u32;
         while self.pieces.pop_front_if(|one| one.is_none()).is_some() {
             self.header.front = self.header.front.wrapping_sub(1);
-            self.pressing = self.pressing.saturating_sub(1);
         }
         erased
     }
@@ -536,11 +532,6 @@ impl Outbox {
             let may_go = pause == 0 && is_open(mailbox) && !one.is_stale(self.oldest_lapse);
             Some((place, may_go.then(|| one.next())??))
         })
-    }
-
-    /// Whether the front piece, if there is one, takes the place of cover.
-    pub fn is_pressing(&self, is_open: impl Fn(MailboxId) -> bool) -> Option<bool> {
-        self.front(is_open).map(|(place, at)| at < self.queue[place].pressing)
     }
 
     /// Fills a packet of this `period` with the front piece.

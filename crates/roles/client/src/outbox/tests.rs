@@ -178,20 +178,6 @@ fn a_mailbox_that_refuses_only_openers_draws_one_packet_with_each_refusal_and_en
 }
 
 #[test]
-fn blanks_whose_first_four_pieces_give_way_to_no_cover_keep_the_pace() {
-    let (mut bench, mut packets) = (Bench::new(1), 0.0);
-    for _ in 0..20_000 {
-        let is_pressing = bench.outbox.is_pressing(|_| true).unwrap();
-        packets += if is_pressing { 1.0 } else { 1.0 / crate::LATER_PACE };
-        bench.slot(STORED);
-    }
-    assert!((20_000.0 / packets - crate::PACE).abs() < 0.006, "{packets}");
-    bench.add(0, 6);
-    let mut pressing = || (bench.outbox.is_pressing(|_| true).unwrap(), bench.slot(STORED)).0;
-    assert_eq!([(); 6].map(|()| pressing()), [true, true, true, true, false, false]);
-}
-
-#[test]
 fn a_tip_that_has_no_room_waits_and_follows() {
     let mut bench = Bench::new(1);
     let tips = [0, 1, 2, 3, 4].map(|number| bench.add(number, 60));
