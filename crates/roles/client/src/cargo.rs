@@ -110,7 +110,12 @@ mod tests {
             let mut cargo = Cargo::new(MailboxId(2), purpose, &Payload::cover(rng));
             let real = cargo.payload.clone();
             cargo
-                .ready((Round(1), true, has_moved), |one| one.0 == keyed, (0..3).map(MailboxId), rng)
+                .ready(
+                    (Round(1), true, has_moved),
+                    |one| one.0 == keyed,
+                    (0..3).map(MailboxId),
+                    rng,
+                )
                 .unwrap();
             assert_eq!((cargo.payload == real, cargo.mailbox.0), (cargo.has_left, keyed));
             cargo.has_left

@@ -176,7 +176,12 @@ impl Flights {
             *cascade = Some(batch.cascade);
             let key = |mailbox| view.keys.key(mailbox, roster.params.key_period(batch.round));
             let is_keyed = |mailbox: &MailboxId| key(*mailbox).is_some();
-            let ready = cargo.ready((batch.round, is_alone, has_moved), is_keyed, roster.mailbox_ids(), io.rng);
+            let ready = cargo.ready(
+                (batch.round, is_alone, has_moved),
+                is_keyed,
+                roster.mailbox_ids(),
+                io.rng,
+            );
             match ready.and_then(|()| key(cargo.mailbox)) {
                 Some(key) => leaving.push((*id, attempt, batch, roster, key)),
                 None => self.caller.end(*id, io),

@@ -20,7 +20,7 @@ use crate::outbox::{Leaving, Outbox, Outcome, PieceId};
 use crate::view::View;
 use crate::{Event, PhoneId, Slot, ThreadId};
 
-/// The share of packets without a complaint that carry a piece from the outbox: the newsrooms' share
+/// Off screen, the share of slots without a complaint that carry a piece from the outbox: the newsrooms' share
 /// of a full network's mailboxes. The others go to witnesses.
 pub const PACE: f64 = 40.0 / 49.0;
 
@@ -153,7 +153,15 @@ impl Post {
     ///
     /// One lot says whether complaints win it, whatever the phone holds. So damage can't starve
     /// a tip, and the pace of a complaint can't show a witness that one is waiting.
-    pub fn load(&mut self, slot: Slot, is_hurried: bool, cx: &mut Context) -> Option<Cargo> {
+    ///
+    /// An active phone's slot `is_wide`, and has no cover, so that a tip's pieces leave together. If
+    /// only some envelopes displaced cover, the lack of it would show them.
+    pub fn load(
+        &mut self,
+        slot: Slot,
+        (is_wide, is_hurried): (bool, bool),
+        cx: &mut Context,
+    ) -> Option<Cargo> {
         let keyed = cx.view.reachable();
         if keyed.iter().all(|mailbox| cx.avoided.contains(mailbox)) {
             cx.avoided = &[];
@@ -171,7 +179,7 @@ impl Post {
         }
         let is_urgent =
             is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
-        let is_piece = lot < PACE || is_urgent;
+        let is_piece = is_wide || lot < PACE || is_urgent;
         let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }

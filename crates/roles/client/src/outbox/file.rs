@@ -171,6 +171,17 @@ impl OutboxFile {
         self.write_pieces(outbox, 1, disk, rng)
     }
 
+    /// The same for an active phone, whose slots free three places each.
+    pub fn wide_slot(
+        &mut self,
+        outbox: &mut Outbox,
+        disk: &mut dyn Disk,
+        rng: &mut Rng,
+    ) -> Result<(), Error> {
+        self.write_state(outbox, disk, rng)?;
+        self.write_pieces(outbox, PIECES_A_BEAT, disk, rng)
+    }
+
     /// Some pieces and then the state, so that a short tip is on disk in one beat.
     pub fn beat(
         &mut self,

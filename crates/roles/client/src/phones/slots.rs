@@ -55,7 +55,8 @@ impl Phones {
         let (is_hurried, mut loaded) = (self.calendar.hurried.contains(&phone), Vec::new());
         for slot in (0..places as u8).map(|place| Slot { place, ..due.slot }) {
             let before = self.events.len();
-            let cargo = self.post.load(slot, is_hurried, context!(self, phone, io.rng));
+            let cargo =
+                self.post.load(slot, (due.is_wide, is_hurried), context!(self, phone, io.rng));
             let Some(cargo) = cargo else { break };
             self.events.insert(before, Event::Offered(slot));
             loaded.push((slot, cargo));
@@ -64,7 +65,8 @@ impl Phones {
             return;
         }
         // Every slot writes, or its timing would show where its packets are going.
-        let is_written = self.write_outbox(OutboxFile::slot, io).is_ok();
+        let write = if due.is_wide { OutboxFile::wide_slot } else { OutboxFile::slot };
+        let is_written = self.write_outbox(write, io).is_ok();
         (self.totals.slots, self.unsaved) = (self.totals.slots + 1, true);
         self.calendar.take(due.slot, io.rng);
         let lot = io.rng.random();

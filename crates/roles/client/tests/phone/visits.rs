@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternwire_client::{Event, Pace};
+use lanternwire_client::{Event, Pace, State};
 use lanternwire_machine::{Connection, Duration};
+use lanternwire_message::dense_text;
 use lanternwire_protocol::wire::{Decline, Request, Response, Status, TryKind, Upload};
 use lanternwire_protocol::{Params, Round, codec};
 use lanternwire_world::{Fate, Handle};
@@ -110,4 +111,23 @@ fn a_wakes_first_packet_rides_though_it_is_refused_and_the_others_take_no_for_an
     assert_eq!([TryKind::Extra, TryKind::Moved, TryKind::Ride].map(count), [2, 1, 0]);
     let rode = |event: &Event| matches!(event, Event::Confirmed { by_ride: true, .. });
     assert_eq!(rig.phone(phone).count(rode), 1);
+}
+
+/// Thirteen slots pass the end of a period.
+#[test]
+fn three_pieces_always_leave_in_one_slot_and_the_desk_finds_them() {
+    let mut rig = network();
+    let phone = wake(&mut rig, Duration::from_secs(3600));
+    rig.until(8, "a slot", |rig| rig.phone(phone).waits().len() == 3);
+    for tip in 0..13 {
+        rig.world.with(phone, |one, _| one.events.clear());
+        rig.send(phone, &dense_text(2000 + tip));
+        rig.until(7, "it is stored", |rig| rig.phone(phone).states().contains(&State::Stored));
+        let rounds = rig.phone(phone).events.iter().filter_map(|event| match event {
+            Event::Carries(slot, _) => Some(slot.round),
+            _ => None,
+        });
+        assert!(matches!(Vec::from_iter(rounds)[..], [a, b, c] if a == b && b == c), "tip {tip}");
+    }
+    rig.until(60, "all are shown", |rig| rig.texts().len() == 13);
 }
