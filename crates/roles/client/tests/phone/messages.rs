@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use lanternwire_client::{Ending, Event, Refused, State};
+use lanternwire_client::{Ending, Event, Label, Refused, State};
 use lanternwire_message::{BadText, MAX_TEXT, dense_text};
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{MailboxId, Params, codec};
@@ -163,11 +163,15 @@ fn resends_to_a_dead_mailbox_back_off_and_the_tip_fails_when_it_expires_unless_i
         rig.replicas.clone().into_iter().for_each(|replica| rig.world.kill(replica));
         let is_refusal =
             |one: &Event| matches!(one, Event::Ended { ending: Ending::SliceFailed, .. });
-        rig.until(30, "one is refused", |rig| rig.phone(phone).count(is_refusal) > 0);
-        let first = carried(&rig);
         rig.until(750, "it ends", |rig| rig.phone(phone).states().len() > 2);
-        let (again, most) = (carried(&rig) - first, if is_opened { 14 } else { 15 });
-        assert!(first <= 4 && (4..=most).contains(&again), "{first} and {again}");
+        // An opener that the mailbox no longer keeps is sealed again, and that envelope backs off afresh.
+        let labels = rig.phone(phone).events.windows(2).filter_map(|two| match two {
+            [Event::Piece(_, piece), Event::Carries(..)] => Some(piece.label),
+            _ => None,
+        });
+        let tries = Vec::from_iter(Vec::from_iter(labels).chunk_by(Label::eq).map(<[_]>::len));
+        assert!(tries[0] >= 5 && tries.iter().all(|count| *count <= 16), "{tries:?}");
+        assert!(tries.len() <= 1 + usize::from(is_opened), "{tries:?}");
         let phone = rig.phone(phone);
         assert_eq!(phone.states(), [State::Queued, State::Accepted, end]);
         assert!(phone.count(is_refusal) >= 5);
