@@ -14,7 +14,7 @@ import pytest
 from lanternwire_client import tries, wire
 from lanternwire_client.codec import encode
 from lanternwire_client.documents import Certified, Delta, read_genesis
-from lanternwire_client.lanes import Group, cascade_order, route
+from lanternwire_client.lanes import Group, cascades_of, route
 from lanternwire_client.messages import Nothing, Payload, cover, read_answer
 from lanternwire_client.network import Network
 from lanternwire_client.packet import packet_digest
@@ -272,26 +272,25 @@ def directory_of(count):
 
 
 @pytest.mark.parametrize("count", [2, 5, 12])
-def test_lanes_land_evenly_and_each_has_every_cascade_in_its_order(count):
+def test_lanes_and_their_understudies_land_evenly(count):
     directory = directory_of(count)
-    orders = [cascade_order(directory, Group(lane, 0), 100) for lane in range(count)]
-    for choices in [*orders, *zip(*orders, strict=True)]:
+    both = [cascades_of(directory, Group(lane, 0), 100) for lane in range(count)]
+    for choices in zip(*both, strict=True):
         assert sorted(choices) == list(range(count))
-    assert cascade_order(directory, Group(0, 0), 112)[0] in orders[0][1:][-2:]
+    assert all(own != understudy for own, understudy in both)
 
 
-def test_a_listed_cascades_groups_move_on_part_by_part():
+def test_a_listed_cascades_lane_moves_to_its_understudy_and_no_further():
     directory = directory_of(12)
-    own = route(directory, Group(0, 0), 100, None)
+    own, understudy = cascades_of(directory, Group(0, 0), 100)
 
     def routes(*said):
-        listings = [Listing(3, at, closed.to_bytes(2, "little"), n) for at, closed, n in said]
+        listings = [Listing(3, at, closed.to_bytes(2, "little"), 1) for at, closed in said]
         news = Bulletins([Bulletin(0, 3, [listing]) for listing in listings])
-        return [route(directory, Group(0, index), 100, news) for index in range(6)]
+        return {route(directory, Group(0, index), 100, news) for index in range(6)}
 
-    listed = (100, 1 << own, 2)
-    a, b, c, d, e, f = routes(listed, listed)
-    assert own != a == b == c != d == e == f != own
-    for other in [(100, 0, 2), (100, 1 << own, 3), (101, 1 << own, 2)]:
-        assert routes(listed, other) == [own] * 6
-    assert routes((100, 0xFFF, 2)) == [own] * 6
+    listed = (100, 1 << own)
+    assert routes(listed, listed) == {understudy}
+    for other in [(100, 0), (101, 1 << own)]:
+        assert routes(listed, other) == {own}
+    assert routes((100, 1 << own | 1 << understudy)) == {own}

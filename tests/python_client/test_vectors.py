@@ -17,7 +17,7 @@ from lanternwire_client.codec import (
     encode,
 )
 from lanternwire_client.documents import Certified, read_genesis
-from lanternwire_client.lanes import Group, Ride, cascade_order, ride_cascade
+from lanternwire_client.lanes import Group, Ride, cascades_of, ride_cascade
 from lanternwire_client.merkle import Absence, Path, commit
 from lanternwire_client.packet import HOPS, BatchId, Damaged, Layer, Sent
 from lanternwire_client.phone import Thread
@@ -122,17 +122,18 @@ def test_a_batchs_part_shares_its_cascades_number(case):
 
 
 @pytest.mark.parametrize("case", LANES["orders"])
-def test_each_group_has_its_order_of_cascades(case):
+def test_each_group_has_its_cascade_and_its_understudy(case):
     params = SimpleNamespace(lanes=case["lanes"], slot_rounds=case["slot_rounds"])
     directory: Any = SimpleNamespace(seed=case["seed"], params=params)
     directory.cascades = range(case["cascades"])
-    own = Group.of(case["lane"], case["lanes"])
-    orders = [cascade_order(directory, Group(own.lane, index), case["round"]) for index in range(6)]
+    own = Group.of(case["number"])
+    assert [[one.lane, one.index] for one in Group.of_slot(directory, case["number"])] == case["slot"]
+    orders = [[*cascades_of(directory, Group(own.lane, index), case["round"])] for index in range(6)]
     assert (orders, own.index) == (case["by_group"], case["group"])
     news = set(case["closed"]), set(case["troubled"])
     for rounds, by_draw in enumerate(case["rides"], 1):
         rides = (Ride(rounds, draw) for draw in range(len(by_draw)))
-        taken = [ride_cascade(directory, own.lane, case["round"], ride, *news) for ride in rides]
+        taken = [ride_cascade(directory, own, case["round"], ride, *news) for ride in rides]
         assert taken == by_draw
 
 

@@ -2,6 +2,7 @@
 
 import struct
 from dataclasses import dataclass
+from math import ceil
 
 from .codec import U8, U16, U32, U64, Invalid, digest, encode
 from .documents import Directory
@@ -9,6 +10,7 @@ from .packet import GROUPS
 from .placards import Bulletins
 
 RIDE_ROUNDS = 2
+LANES = 61_440
 
 
 @dataclass(frozen=True)
@@ -19,8 +21,20 @@ class Group:
     index: U8
 
     @staticmethod
-    def of(drawn: int, lanes: int) -> "Group":
-        return Group(drawn % lanes, drawn // lanes % GROUPS)
+    def of(number: int) -> "Group":
+        return Group(number % LANES, number // LANES % GROUPS)
+
+    @staticmethod
+    def of_slot(directory: Directory, number: int) -> list["Group"]:
+        """The groups of a slot's packets, which go through different cascades."""
+        first, lanes = Group.of(number), directory.params.lanes
+        is_usual = lanes % 3 == 0 and LANES % lanes == 0
+        every, third = (LANES, LANES // 3) if is_usual else (lanes, (lanes + 1) // 3)
+        by_place = {_place(directory, first): first}
+        for nth in (1, 2):
+            group = Group((first.lane + nth * third) % every, first.index)
+            by_place.setdefault(_place(directory, group), group)
+        return list(by_place.values())
 
 
 @dataclass(frozen=True)
@@ -29,50 +43,34 @@ class Ride:
     draw: U32
 
 
-def _turn(directory: Directory, round: int) -> int:
-    return sum(divmod(round, directory.params.slot_rounds))
+def _ring(directory: Directory, round: int) -> list[int]:
+    """The cascades, from lane 0's on."""
+    prefix, numbers = directory.seed + encode(0, U64), range(len(directory.cascades))
+    ring = sorted(numbers, key=lambda number: digest("cascade-ring", prefix, encode(number, U16)))
+    turn = sum(divmod(round, directory.params.slot_rounds)) % len(ring)
+    return ring[turn:] + ring[:turn]
 
 
-def _shuffle(directory: Directory, label: str, salt: int) -> list[int]:
-    prefix, numbers = directory.seed + encode(salt, U64), range(len(directory.cascades))
-    return sorted(numbers, key=lambda number: digest(label, prefix, encode(number, U16)))
-
-
-def _by_lanes(directory: Directory, round: int) -> tuple[list[int], list[int]]:
-    """The cascades that are avoided for having a lane more, and the others that have any."""
+def _place(directory: Directory, group: Group) -> int:
     count, lanes = len(directory.cascades), directory.params.lanes
-    ring, turn = _shuffle(directory, "cascade-ring", 0), _turn(directory, round)
-    used = [ring[(turn + at) % count] for at in range(min(count, lanes))]
-    heavy = lanes % count if count < lanes and 4 * (lanes % count) <= 3 * count else 0
-    return used[:heavy], used[heavy:]
+    index = group.index if lanes > count else 0
+    return (group.lane % lanes * GROUPS + index) * count // (lanes * GROUPS)
 
 
-def cascade_order(directory: Directory, group: Group, round: int) -> list[int]:
-    """The lane's own cascade, and then those that the group takes if that is closed."""
-    count = len(directory.cascades)
-    ring = _shuffle(directory, "cascade-ring", 0)
-    steps = _shuffle(directory, "cascade-steps", round)
-    steps.sort(key=lambda step: 0 if step == 0 else 2 if step in (1, count - 1) else 1)
-    turning = count - 3 if count > 4 else count - 1
-    first = 1 + group.index * turning // GROUPS
-    steps[1 : 1 + turning] = steps[first : 1 + turning] + steps[1:first]
-    start = group.lane + _turn(directory, round)
-    return [ring[(start + step) % count] for step in steps]
+def cascades_of(directory: Directory, group: Group, round: int) -> tuple[int, int]:
+    """The group's own cascade, and its understudy."""
+    count, lanes = len(directory.cascades), directory.params.lanes
+    draw = int.from_bytes(digest("understudy", directory.seed, encode(round, U64))[:2], "little")
+    own = group.lane % lanes % ceil(lanes / 3) % ceil(lanes / count)
+    step = 1 + (draw + own) % max(count // 3 - 1, 1)
+    ring, place = _ring(directory, round), _place(directory, group)
+    return ring[place], ring[(place + step) % count]
 
 
 def route(directory: Directory, group: Group, round: int, news: Bulletins | None) -> int:
-    """The first cascade in the group's order that the bulletins don't list, or else its own."""
-    if news and (parts := news.parts(directory.epoch, round)):
-        # The groups that would have shared a batch stay together.
-        together = GROUPS // parts
-        first = Group(group.lane, group.index // together * together)
-        order = cascade_order(directory, first, round)
-        heavy = _by_lanes(directory, round)[0]
-        light = [cascade for cascade in order[1:-2] if cascade not in heavy]
-        for cascade in order[:1] + light[:1] + order:
-            if not news.lists(directory.epoch, round, cascade):
-                return cascade
-    return cascade_order(directory, group, round)[0]
+    """The first of those two that the bulletins don't list, or else its own."""
+    both = cascades_of(directory, group, round)
+    return min(both, key=lambda one: bool(news and news.lists(directory.epoch, round, one)))
 
 
 def way(
@@ -84,24 +82,30 @@ def way(
     epoch, cascades = directory.epoch, range(len(directory.cascades))
     closed = {one for one in cascades if news and news.lists(epoch, round, one)}
     troubled = {one for one in cascades if news and news.warns_of(epoch, round, one)}
-    if (cascade := ride_cascade(directory, group.lane, round, ride, closed, troubled)) is None:
+    if (cascade := ride_cascade(directory, group, round, ride, closed, troubled)) is None:
         raise Invalid("that directory has no cascade for a ride")
     return cascade
 
 
 def ride_rounds(directory: Directory) -> int:
     """In how many rounds after its own a slot may ride."""
-    most = RIDE_ROUNDS if len(directory.cascades) > 1 else 0
-    return min(most, directory.params.lanes, directory.params.slot_rounds - 1)
+    count = len(directory.cascades)
+    most = 1 if directory.params.lanes < count else RIDE_ROUNDS
+    return min(most, directory.params.slot_rounds - 1) if count > 1 else 0
 
 
 def ride_cascade(
-    directory: Directory, lane: int, round: int, ride: Ride, closed: set[int], troubled: set[int]
+    directory: Directory, group: Group, round: int, ride: Ride, closed: set[int], troubled: set[int]
 ) -> int | None:
     """The cascade that takes a ride in this round, given what the bulletins say."""
-    own = cascade_order(directory, Group(lane, 0), round - ride.rounds)[0]
-    others = [cascade for some in _by_lanes(directory, round) for cascade in some if cascade != own]
-    avoided = [one for one in others if one in troubled - closed][: (len(others) + 1) // 3]
+    if ride.rounds > ride_rounds(directory):
+        return None
+    ring, own = _ring(directory, round), cascades_of(directory, group, round - ride.rounds)[0]
+    used = min(directory.params.lanes, len(ring))
+    others = [one for nth in range(used) if (one := ring[nth * len(ring) // used]) != own]
+    harm = {one: 2 if one in closed else int(one in troubled) for one in others}
+    worst = sorted(others, key=lambda one: -harm[one])
+    avoided = worst[: (len(others) + 1) // 3] if used == len(ring) else []
     numbers = struct.unpack("<16H", digest("ride", encode(ride.draw, U32)))
     picks = [others[number % len(others)] for number in numbers if others]
-    return min(picks, key=lambda one: (one in closed, one in avoided), default=None)
+    return min(picks, key=lambda one: harm[one] if one in avoided else 0, default=None)

@@ -58,7 +58,7 @@ class Slots:
         if has_slept:
             self._home = random.getrandbits(64)
             self._kept.close()
-        group = Group.of(self.lane, certified.directory.params.lanes)
+        group = Group.of(self.lane)
         habits = self._home, self._waking > 0, self.strays
         plan = Plan(certified, self.round, group, mailbox, chain([payload], again), *habits)
         journey = Journey(self.network, self._kept, self.rides, self._note_end)

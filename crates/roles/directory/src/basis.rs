@@ -180,6 +180,7 @@ fn refused(item: &Item) -> BadBasis {
             "a piece of evidence"
         }
         Item::Dispute(_) | Item::Setback(_) => "a dispute or a setback",
+        Item::Demand(_) => "a count of packets",
         Item::Change(_) => "a change to the coalition",
     })
 }

@@ -26,6 +26,9 @@ pub enum Item {
     Dispute(Signed<Dispute>),
     Setback(Signed<Setback>),
     Loss(Loss),
+    /// The packets that phones offer the whole network in a round, as the reporting seat reckons them.
+    /// No pool holds one.
+    Demand(u32),
 }
 
 /// Enough witnesses' word to include an honest one's, that a batch missed a step's limit. It cuts
@@ -76,6 +79,7 @@ pub enum Subject {
     Charter,
     /// By the seat's root.
     Gateways(NodeId),
+    Demand,
 }
 
 impl Item {
@@ -132,6 +136,7 @@ impl Ledger {
             Item::Late(late) => self.rulebook.late_subject(self, late.signer, &late.body),
             Item::Dispute(one) => self.quarrel(&one.body).map(|_| Subject::Dispute(one.signer)),
             Item::Setback(one) => self.pleader(&one.body).map(Subject::Setback),
+            Item::Demand(_) => self.rulebook.rules().has_sixth_layout().then_some(Subject::Demand),
             Item::Loss(loss) => {
                 let Seen { batch, missing } = loss.seen.first()?.body;
                 let [near, far] = missing.link();
@@ -164,6 +169,8 @@ impl Ledger {
             Item::Late(late) => late.check().is_ok(),
             Item::Dispute(dispute) => self.is_by_relay(dispute),
             Item::Setback(setback) => self.is_by_relay(setback),
+            // The report's own signature covers it.
+            Item::Demand(_) => true,
             Item::Loss(Loss { seen, heirs }) => {
                 let roster = seen.first().and_then(|one| self.roster_of(one.body.batch.epoch));
                 roster.is_some_and(|roster| check_reports(roster, seen, heirs).is_ok())

@@ -252,6 +252,13 @@ impl Liaison {
         }
     }
 
+    /// Tells its authority how many packets the seat's gateways were offered in a round.
+    pub fn note_demand(&self, (round, packets): (Round, u32), io: &mut Io) {
+        if let Some(own) = self.own_authority() {
+            io.send(own, Talk::Demand(round, packets).to_message());
+        }
+    }
+
     /// Takes a dispute, to be passed on once both its ends have pinged.
     pub fn note_dispute(&mut self, dispute: Signed<Dispute>) {
         let Clerk { pool, ledger, .. } = &self.clerk;

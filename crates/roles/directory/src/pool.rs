@@ -77,7 +77,8 @@ impl Pool {
         // The sender's clock may be in the next round already.
         let is_early =
             item.silence().zip(self.round).is_some_and(|(one, now)| one.batch.round > now + 1);
-        let Some(subject) = ledger.subject(&item).filter(|_| !is_early) else {
+        let Some(subject) = ledger.subject(&item).filter(|it| !is_early && *it != Subject::Demand)
+        else {
             return Unwanted::Idle;
         };
         if subject.may_void() {

@@ -7,7 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_founding::SeedSignature;
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Certified, Change, Digest, Epoch, Signed, Version, Withdrawal, codec};
+use lanternwire_protocol::{
+    Certified, Change, Digest, Epoch, Round, Signed, Version, Withdrawal, codec,
+};
 
 use crate::{Basis, Bits, Document, Item};
 
@@ -41,6 +43,9 @@ pub enum Talk {
     WantSecond(Box<Change>),
     /// An authority's own signature on that.
     Second(Box<Signed<Withdrawal>>),
+
+    /// From a witness to its own authority: the packets that the seat's gateways were offered in a round.
+    Demand(Round, u32),
 }
 
 /// Sent regularly between authorities, and between each witness and each authority.

@@ -9,8 +9,10 @@
 //! | `service` | Gives each request to the part that serves it. A witness embeds this |
 //! | `entries` | Passes packets to the cascades' entries, and their responses back |
 //! | `forwards` | Puts a request to a relay or the witness, once for all who ask it |
+//! | `demand` | Counts the packets that it is offered, for the seats to set the width by |
 //! | `downloads` | Sends long responses, with addresses taking turns |
 
+mod demand;
 mod downloads;
 mod entries;
 mod forwards;
@@ -18,12 +20,13 @@ mod service;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId, Now};
-use lanternwire_protocol::wire::Decline;
+use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Epoch, GatewayCertificate, Identity, Network, Round, Signed, bulk, codec,
+    Epoch, FromGateway, GatewayCertificate, Identity, Network, Round, Signed, bulk, codec,
 };
 use serde::{Deserialize, Serialize};
 
+pub use demand::Demand;
 pub use service::{Caller, Service, Totals};
 
 const UNCERTIFIED: &str = "The key that certified it holds no seat, so no other server lets it in. \
@@ -149,6 +152,12 @@ impl Machine for Gateway {
 
     fn poll(&mut self, io: &mut Io) -> Duration {
         self.now = io.now;
+        if let Some((round, packets)) = self.service.demand.count(false, &self.follower, io.now)
+            && let Some(seat) = self.seat()
+        {
+            let said = Message::FromGateway(FromGateway::Demand(round, packets));
+            io.send(seat.witness, codec::encode(&said));
+        }
         self.follower.poll(io).min(self.service.poll(&mut self.follower, io))
     }
 

@@ -8,6 +8,7 @@ use lanternwire_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::demand::Demand;
 use crate::downloads::{Download, Downloads};
 use crate::entries::{Entries, Wish, present};
 use crate::forwards::Forwards;
@@ -24,6 +25,7 @@ pub struct Service {
     downloads: Downloads,
     is_draining: bool,
     totals: Totals,
+    pub demand: Demand,
 }
 
 /// A request's sender.
@@ -58,8 +60,8 @@ pub(crate) struct Cx<'a, 'b> {
 impl Service {
     /// A witness needs no `certificate`, since the directory lists its key.
     pub fn new(identity: Identity, certificate: Option<Signed<GatewayCertificate>>) -> Self {
-        let (entries, forwards, downloads, is_draining, totals) = Default::default();
-        Self { identity, certificate, entries, forwards, downloads, is_draining, totals }
+        let (entries, forwards, downloads, is_draining, totals, demand) = Default::default();
+        Self { identity, certificate, entries, forwards, downloads, is_draining, totals, demand }
     }
 
     /// Sends new callers to other gateways, and finishes the requests that it holds.
@@ -112,7 +114,10 @@ impl Service {
             Ok(Request::Offer { round, cascade }) => {
                 self.entries.take(caller, Wish::Offer(round, cascade), cx)
             }
-            Ok(Request::Submit(upload)) => self.entries.take(caller, Wish::Submit(upload), cx),
+            Ok(Request::Submit(upload)) => {
+                self.demand.note_packet();
+                self.entries.take(caller, Wish::Submit(upload), cx)
+            }
             Ok(Request::Collect { batch, packet }) => {
                 self.entries.take(caller, Wish::Collect(batch, packet), cx)
             }

@@ -279,6 +279,7 @@ impl Relay {
             FromGateway::WantCredit(batch)
             | FromGateway::Requests(batch, _)
             | FromGateway::OutOfCredit(batch, _) => batch.first(),
+            FromGateway::Demand(..) => return,
             FromGateway::Forward { number, request, .. } => {
                 let Ok(Request::Ask { batch, question, .. }) = codec::decode(&request) else {
                     cx.node.totals.bad_messages += 1;

@@ -257,6 +257,9 @@ impl Machine for Witness {
             self.charges.review(&mut self.station, io);
         }
         self.station.liaison.hear_of(self.station.follower.newest(), io);
+        if let Some(demand) = self.gateway.demand.count(true, &self.station.follower, io.now) {
+            self.station.liaison.note_demand(demand, io);
+        }
         // The duties come first, so that what they find goes to the authority in the same call.
         let waits = [
             self.do_duties(io),

@@ -12,8 +12,8 @@ use lanternwire_machine::{CallId, Disk, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_protocol::packet::{Damage, Route, Sent, build_all};
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{
-    BatchId, Digest, GROUPS, Group, HOPS, MailboxId, Network, Order, Receipt, Return, Roster,
-    Round, Schedule, Signed, codec,
+    BatchId, Digest, Group, HOPS, MailboxId, Network, Order, Receipt, Return, Roster, Round,
+    Schedule, Signed, codec,
 };
 use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 use rand::{Rng as _, SeedableRng as _};
@@ -73,7 +73,7 @@ struct Planned {
     time: Duration,
     cascade: u16,
     /// Those whose own cascade it is.
-    lanes: Vec<u16>,
+    groups: Vec<Group>,
 }
 
 struct Loop {
@@ -139,7 +139,7 @@ impl Loops {
             signs = self.review(station, io);
         }
         for _ in 0..CASCADES_A_POLL {
-            let Some(Planned { cascade, lanes, .. }) = self.plan.pop_if(|one| one.time <= time)
+            let Some(Planned { cascade, groups, .. }) = self.plan.pop_if(|one| one.time <= time)
             else {
                 break;
             };
@@ -147,12 +147,11 @@ impl Loops {
             let Some([entry, ..]) = roster.cascades.get(usize::from(cascade)) else { continue };
             let ends = io.now.steady + follower.clock().until(round + 1, io.now);
             for _ in 0..self.wanted(roster).min(most) {
-                let Some(&lane) = lanes.choose(io.rng) else { break };
+                let Some(&group) = groups.choose(io.rng) else { break };
                 self.service.count(round, entry.id, Stage::Due);
                 if !is_open {
                     continue;
                 }
-                let group = Group { lane, index: io.rng.random_range(0..GROUPS) };
                 let (roster, sure_path) = (roster.clone(), Duration::ZERO);
                 let sender = Sender { number: 0, home: None, strays: false };
                 let plan = Plan {
@@ -196,12 +195,12 @@ impl Loops {
         let planned = |cascade| Planned {
             time: start + io.rng.random_range(slots.clone()),
             cascade,
-            lanes: Vec::new(),
+            groups: Vec::new(),
         };
         self.plan = (0..roster.cascades.len() as u16).map(planned).collect();
         if let Some(order) = Order::new(roster, round) {
-            for lane in 0..roster.params.lanes {
-                self.plan[usize::from(order.cascade(Group { lane, index: 0 }, 0))].lanes.push(lane);
+            for group in order.groups() {
+                self.plan[usize::from(order.own(group))].groups.push(group);
             }
         }
         self.plan.sort_unstable_by_key(|one| std::cmp::Reverse((one.time, one.cascade)));

@@ -37,6 +37,11 @@ impl Witness {
                 let id = self.forwarded.open(from, number);
                 self.port.receive(id, Origin(origin), &request, station, io);
             }
+            Message::FromGateway(FromGateway::Demand(round, packets))
+                if station.is_own_gateway(from) =>
+            {
+                self.gateway.demand.hear(from, round, packets)
+            }
             Message::Ping(ping) if accounts.allow(from, Spending::Pings, station) => {
                 station.answer_ping(from, &ping, self.bulletins.last.clone(), &self.loops, io);
                 station.liaison.heard(from, *ping, io);

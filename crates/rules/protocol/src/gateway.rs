@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{BatchId, Digest, Directory, NodeId, Placard, Seat, Signed};
+use crate::{BatchId, Digest, Directory, NodeId, Placard, Round, Seat, Signed};
 
 crate::statements!(GatewayCertificate => "gateway");
 
@@ -43,6 +43,8 @@ pub enum FromGateway {
     /// An encoded [`Request`](crate::wire::Request), for its own seat's witness or for a relay. Only the
     /// witness is given an `origin`, by which callers take turns.
     Forward { number: u64, origin: u64, request: Bytes },
+    /// To its own seat's witness: the packets that it was offered in a round, taken or not.
+    Demand(Round, u32),
 }
 
 /// From an entry.

@@ -32,6 +32,7 @@ mod step;
 mod thresholds;
 mod trail;
 mod version;
+mod width;
 pub mod wire;
 
 pub use bulletin::*;
@@ -64,3 +65,4 @@ pub use step::Step;
 pub use thresholds::*;
 pub use trail::*;
 pub use version::*;
+pub use width::MAX_LANES;

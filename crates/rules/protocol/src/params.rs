@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Round, Rules, Schedule, Share};
+use crate::{MAX_LANES, Round, Rules, Schedule, Share};
 
 /// Set in a charter and repeated in each directory. Every period is counted in rounds, because
 /// an epoch can run over for days.
@@ -21,7 +21,7 @@ pub struct Params {
     pub lead_rounds: u64,
     /// A phone that runs all the time off screen sends once in this many rounds.
     pub slot_rounds: u64,
-    /// Cohorts that share a round.
+    /// The width: cohorts that share a round. A charter gives the first, and then it follows the load.
     pub lanes: u16,
     /// As stated. Packets go by [`Params::room_in`].
     pub room_in: u16,
@@ -44,7 +44,8 @@ pub struct Params {
     /// The least line that a relay must have, in bytes a second each way. Rules 1 and 2 can't state
     /// one, and have the default.
     pub least_line: u64,
-    /// The chance that a phone has a blank stored. Rules 1 to 4 can't state one, and store all.
+    /// The chance that a phone has a blank stored, with these `lanes`. Rules 1 to 4 can't state one, and
+    /// store all.
     pub stored_share: Share,
 }
 
@@ -168,7 +169,7 @@ impl Params {
             ("epoch_rounds", self.epoch_rounds, Self::LEAST_EPOCH_ROUNDS, 1_000_000),
             ("lead_rounds", self.lead_rounds, 2, self.epoch_rounds / 2),
             ("slot_rounds", self.slot_rounds, 1, 1_000_000),
-            ("lanes", self.lanes.into(), 1, 10_000),
+            ("lanes", self.lanes.into(), 1, MAX_LANES.into()),
             ("room_in", self.room_in.into(), 400, 4000),
             ("room_out", self.room_out.into(), 250, 4000),
             ("max_batch", self.max_batch.into(), 16, 200_000),

@@ -190,12 +190,14 @@ impl Roster {
         Params { epoch_rounds: self.term_rounds(), ..self.params }
     }
 
-    /// Those of the next directory that today's rules make, unless a charter changes them. Earlier
-    /// releases had no noise, so their coalitions have never chosen to do without it.
+    /// Those of a charter that changes none, whatever the width is now. Earlier releases had no noise, so
+    /// their coalitions have never chosen to do without it.
     pub fn next_settings(&self) -> Params {
+        let Params { lanes, stored_share, .. } = self.charter.params;
+        let settings = Params { lanes, stored_share, ..self.settings() };
         match self.epoch > Epoch(0) && !self.params.rules.has_fifth_layout() {
-            true => Params { relay_loops: Params::WITH_NOISE, ..self.settings() },
-            false => self.settings(),
+            true => Params { relay_loops: Params::WITH_NOISE, ..settings },
+            false => settings,
         }
     }
 

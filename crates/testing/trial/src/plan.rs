@@ -166,6 +166,11 @@ impl Plan {
         if self.params.slot_rounds < Schedule::DELIVERY_ROUNDS { 3 } else { 1 }
     }
 
+    /// Whether the width follows the load, or every cascade stays in use.
+    pub fn follows_load(&self) -> bool {
+        !is_small_model(&self.scenario)
+    }
+
     /// Servers have forgotten the directory of a phone that has slept for longer.
     pub fn longest_sleep_for_a_delta(&self) -> Duration {
         self.params.rounds(DIRECTORIES_HELD * self.params.epoch_rounds)
@@ -260,20 +265,19 @@ impl Plan {
 fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     let (sizes, usual) = (&scenario.network, Params::default());
     let lanes = sizes.relays / HOPS as u32;
-    let (traffic, in_round) = (&scenario.traffic, |rate| rate * sizes.round_ms as f64 / 1000.0);
-    let longest_period = (f64::from(traffic.phones) / in_round(scenario.peak_rate())) as u64;
-    let of_wakes = |wakes_per_s| wakes_per_s * traffic.wake_s / WAKE_SECONDS_A_PACKET;
-    let peak_round = in_round(scenario.peak_rate() + of_wakes(scenario.peak_wakes()));
+    let longest_period = f64::from(scenario.traffic.phones)
+        / packets_in_a_round(scenario, (scenario.peak_rate(), 0.0));
+    let [first_round, peak_round] = first_and_peak_rounds(scenario);
     let loops = sizes.authorities * u32::from(usual.witness_loops);
     let batch = (LANES_IN_A_BATCH * peak_round / f64::from(lanes)).clamp(2000.0, 190_000.0);
-    let healthy_batch = in_round(traffic.rate + of_wakes(traffic.wakes_per_s)) / f64::from(lanes);
+    let healthy_batch = first_round / f64::from(lanes);
     let lines = scenario.lines.iter().map(|line| line.mbit_s);
     let line = scenario.limits.and_then(|limits| limits.relay_mbit_s).or(lines.reduce(f64::min));
     let chosen = Params {
         round_ms: sizes.round_ms,
         epoch_rounds: sizes.epoch_rounds,
         lead_rounds: usual.lead_rounds.min(sizes.epoch_rounds / 3),
-        slot_rounds: longest_period.clamp(1, usual.slot_rounds),
+        slot_rounds: (longest_period as u64).clamp(1, usual.slot_rounds),
         lanes: lanes as u16,
         max_batch: batch as u32 + loops,
         least_line: line.map_or(usual.least_line, |mbit_s| (mbit_s * 1e6 / 8.0) as u64),
@@ -285,7 +289,29 @@ fn params(scenario: &Scenario) -> Result<Params, BadScenario> {
     chosen.check()?;
     let mut table = toml::Table::try_from(chosen).expect("checked parameters are small numbers");
     table.extend(scenario.params.clone());
-    let params: Params = table.try_into()?;
+    let mut params: Params = table.try_into()?;
     params.check()?;
+    if !is_small_model(scenario) && !scenario.params.contains_key("lanes") {
+        params.lanes = Params::LEAST_LANES;
+        params.lanes = params.lanes_for(first_round as u32, lanes as usize);
+    }
     Ok(params)
+}
+
+/// Whether it stands for a larger load than it has: even its peak would not fill a batch in each cascade.
+fn is_small_model(scenario: &Scenario) -> bool {
+    let cascades = (scenario.network.relays / HOPS as u32).max(Params::LEAST_LANES.into());
+    let [_, peak] = first_and_peak_rounds(scenario);
+    !scenario.has_wakes() && peak < f64::from(cascades * Params::FULL_BATCH)
+}
+
+fn first_and_peak_rounds(scenario: &Scenario) -> [f64; 2] {
+    let first = (scenario.traffic.rate, scenario.traffic.wakes_per_s);
+    [first, (scenario.peak_rate(), scenario.peak_wakes())]
+        .map(|it| packets_in_a_round(scenario, it))
+}
+
+fn packets_in_a_round(scenario: &Scenario, (rate, wakes_per_s): (f64, f64)) -> f64 {
+    let of_wakes = wakes_per_s * scenario.traffic.wake_s / WAKE_SECONDS_A_PACKET;
+    (rate + of_wakes) * scenario.network.round_ms as f64 / 1000.0
 }

@@ -181,7 +181,9 @@ impl Stage {
             let authority = HostileAuthority::open(config, plan, io)?;
             return self.cued(authority, block, HostileAuthority::set_rounds);
         }
-        self.tend(Authority::open(config, io)?, move |authority, stage, _, _| {
+        self.tend(Authority::open(config, io)?, move |authority, stage, now, _| {
+            let has_load = stage.cue.time(now.wall).is_some();
+            authority.keep_width(!has_load || !stage.cast.plan.follows_load());
             let status = authority.status();
             let times = status["agreement_ms"].as_object().into_iter().flatten();
             let time = |(epoch, ms): (&String, &Value)| {

@@ -6,7 +6,7 @@ use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, N
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{
-    MailboxId, Network, NewsroomCard, Receipt, Roster, Round, Signed, codec,
+    Group, MailboxId, Network, NewsroomCard, Receipt, Roster, Round, Signed, codec,
 };
 use lanternwire_store::snapshot;
 use rustc_hash::FxHashMap;
@@ -208,7 +208,7 @@ impl Phones {
     /// The time between a phone's slots, and the packets in each, at its present pace.
     pub fn pace(&self) -> (Duration, usize) {
         let (roster, is_active) = (self.view.newest(), self.calendar.visit().is_some());
-        let packets = if is_active { crate::cohort::of_slot(roster, 0).len() } else { 1 };
+        let packets = if is_active { Group::of_slot(roster, 0).len() } else { 1 };
         (roster.params.rounds(self.calendar.period(&roster.params)), packets)
     }
 

@@ -2,13 +2,12 @@
 
 use lanternwire_caller::{Plan, Rank, Sender};
 use lanternwire_machine::Io;
-use lanternwire_protocol::{Ride, Roster, Schedule};
+use lanternwire_protocol::{Group, Ride, Roster, Schedule};
 use rand::Rng as _;
 
 use super::Phones;
 use crate::cargo::Cargo;
 use crate::clock::Clock;
-use crate::cohort::of_slot;
 use crate::mail::Context;
 use crate::post::reload;
 use crate::rides::Attempt;
@@ -24,7 +23,7 @@ impl Phones {
     ) {
         let (Attempt { slot, ride }, round, calendar) = (attempt, attempt.round(), &self.calendar);
         let Some(journey) = self.journeys.get_mut(&slot) else { return };
-        let (phone, groups) = (slot.phone, of_slot(&roster, journey.lanes));
+        let (phone, groups) = (slot.phone, Group::of_slot(&roster, journey.lanes));
         let group = groups[usize::from(slot.place) % groups.len()];
         let rank = match (slot.place, ride) {
             (0, 0) => Rank::First,

@@ -3,14 +3,13 @@
 use lanternwire_caller::{Accepted, End, Report};
 use lanternwire_machine::{CallId, Io, Steady};
 use lanternwire_protocol::wire::{Answered, Response};
-use lanternwire_protocol::{HOPS, Hop, Roster, Schedule, Verdict, Vouchers};
+use lanternwire_protocol::{Group, HOPS, Hop, Roster, Schedule, Verdict, Vouchers};
 use rand::Rng as _;
 
 use super::Phones;
 use crate::calendar::Due;
 use crate::cargo::Purpose;
 use crate::clock::Clock;
-use crate::cohort::of_slot;
 use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
@@ -51,7 +50,7 @@ impl Phones {
 
     fn begin_slot(&mut self, due: &Due, roster: Roster, clock: &Clock, io: &mut Io) {
         let phone = due.slot.phone;
-        let places = if due.is_wide { of_slot(&roster, due.lanes).len() } else { 1 };
+        let places = if due.is_wide { Group::of_slot(&roster, due.lanes).len() } else { 1 };
         let (is_hurried, mut loaded) = (self.calendar.hurried.contains(&phone), Vec::new());
         for slot in (0..places as u8).map(|place| Slot { place, ..due.slot }) {
             let before = self.events.len();

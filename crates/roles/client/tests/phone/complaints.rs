@@ -360,7 +360,7 @@ fn a_complaint_does_not_ride_past_a_cascade_that_witnesses_list_as_closed() {
     rig.world.with(phone, |one, _| {
         one.events.clear();
         one.phones.set_awake(move |slot, _| {
-            Order::new(&roster, slot.round).unwrap().cascade(Group::default(), 0) == closed
+            Order::new(&roster, slot.round).unwrap().own(Group::default()) == closed
         });
     });
     rig.run(40);

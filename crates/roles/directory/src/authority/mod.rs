@@ -2,6 +2,7 @@
 //!
 //! It has no public port, and admits only the authorities and witnesses that its newest document names.
 
+mod gauge;
 mod keys;
 mod pledge;
 mod receiving;
@@ -116,6 +117,12 @@ impl Authority {
     pub fn with_witness_at(mut self, public: Option<Address>) -> Self {
         self.clerk.search.own_witness = public.map(|at| (at, false));
         self
+    }
+
+    /// Whether it asks for the width to stay as it is. The lab needs that until its load begins, and for
+    /// small models of large networks. No server does this. See `journal/the-width.md`.
+    pub fn keep_width(&mut self, keeps: bool) {
+        self.reporting.gauge.is_off = keeps;
     }
 
     pub fn ledger(&self) -> &Ledger {

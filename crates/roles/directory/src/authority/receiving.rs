@@ -47,6 +47,11 @@ impl Authority {
                 self.agreement.seal.take_certificate(&certified);
                 self.clerk.search.learn(*certified, &self.clerk.ledger);
             }
+            (Some(Talk::Demand(round, own)), _) if Some(from) == self.own_witness() => {
+                // Phones share themselves evenly among the seats that answer.
+                let all = own.saturating_mul(self.clerk.in_touch(io.now).count() as u32);
+                self.reporting.gauge.note(round, all, self.clerk.ledger.roster());
+            }
             (Some(Talk::WantSecond(change)), None)
                 if self.clerk.budget.take(from, Work::Reports, Budget::HEAVY) =>
             {

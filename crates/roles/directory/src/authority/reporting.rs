@@ -5,8 +5,8 @@
 //! relays therefore leave the old epoch running, and don't replace it with an empty one. Changes
 //! need documents too, so see [`Reporting::sees_enough`] for what one that waits stands in for.
 //!
-//! It reports before the next draw is due only for a repair. That takes a quorum of reports like
-//! any epoch, so the liars can neither bring one about nor hold one back.
+//! It reports before the next draw is due only for a repair or another width. That takes a quorum of reports
+//! like any epoch, so the liars can neither bring one about nor hold one back.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -15,6 +15,7 @@ use std::time::Duration;
 use lanternwire_machine::{Now, Steady};
 use lanternwire_protocol::{Change, Epoch, HOPS, NodeId, Round};
 
+use super::gauge::Gauge;
 use crate::build::{due, is_damaged, notice_rounds};
 use crate::clerk::{Clerk, tick};
 use crate::item::Subject;
@@ -47,6 +48,7 @@ pub struct Reporting {
     /// The round of its last report, and how many proofs and changes that held.
     made: Option<(Round, usize)>,
     look: Look,
+    pub gauge: Gauge,
     pub holdup: Option<Holdup>,
     /// By its witness's last word, most of the placed relays hold no later directory.
     pub is_borne_out: bool,
@@ -63,6 +65,7 @@ struct Look {
     /// The placed relays that were neither live nor gone.
     missing: usize,
     wants_repair: bool,
+    wants_width: bool,
 }
 
 /// Why it isn't reporting.
@@ -97,7 +100,8 @@ pub fn earliest_report_round(ledger: &Ledger) -> Round {
 impl Reporting {
     pub fn next_epoch(&mut self) {
         let Self { quorum_since, watched, .. } = *self;
-        *self = Self { quorum_since, watched, ..Self::default() };
+        let gauge = std::mem::take(&mut self.gauge);
+        *self = Self { quorum_since, watched, gauge, ..Self::default() };
     }
 
     pub fn hear(&mut self, clerk: &Clerk, [live, gone]: &[Bits; 2], now: Now) {
@@ -139,7 +143,12 @@ impl Reporting {
         // Relays that fail together are missed over the course of a round, and the first report
         // should leave them all out.
         let wants_repair = is_found && (missing <= self.look.missing || found > 1);
-        self.look = Look { round, disputes, gone, found, missing, wants_repair };
+        // Only as a round begins, which leaves the most time for agreement.
+        let wants_width = match is_again {
+            true => self.look.wants_width,
+            false => is_allowed && self.gauge.wants_epoch(clerk.ledger.roster(), round),
+        };
+        self.look = Look { round, disputes, gone, found, missing, wants_repair, wants_width };
     }
 
     fn is_accounted_for(&self, relay: NodeId) -> bool {
@@ -149,6 +158,8 @@ impl Reporting {
     fn report(&self, clerk: &Clerk, now: Now) -> Vec<Item> {
         let mut items = clerk.pool.report(|relay| self.live.contains(&relay));
         items.extend(clerk.next_charter(now).map(|next| Item::Change(next.change.clone())));
+        let demand = clerk.pool.round.and_then(|now| self.gauge.demand(clerk.ledger.roster(), now));
+        items.extend(demand.map(Item::Demand));
         items
     }
 
@@ -206,7 +217,8 @@ impl Reporting {
     ) -> Result<(), Holdup> {
         let ledger = &clerk.ledger;
         let is_time = round >= report_round(ledger)
-            || round >= earliest_report_round(ledger) && (joined || self.look.wants_repair);
+            || round >= earliest_report_round(ledger)
+                && (joined || self.look.wants_repair || self.look.wants_width);
         let witness = ledger.roster().seats[usize::from(seat)].body.witness;
         let watched = clerk.contact(witness, now).is_some();
         let enough = self.sees_enough(clerk);

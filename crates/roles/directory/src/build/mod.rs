@@ -11,6 +11,7 @@ mod ration;
 mod repair;
 mod rests;
 mod sanctions;
+mod width;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -83,6 +84,9 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     }
 
     changes::apply(ledger, checked, &grounds.items, &mut directory, &mut record);
+    if directory.params.rules.has_sixth_layout() {
+        width::apply(last, checked.basis(), &mut directory);
+    }
     directory.record = record.digest(directory.params.rules);
     Document { certified: Certified { directory, signatures: Vec::new() }, record }
 }

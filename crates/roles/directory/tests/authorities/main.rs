@@ -27,4 +27,5 @@ mod tip_line;
 mod unplaced;
 mod vetting;
 mod waiting;
+mod width;
 mod withdrawals;

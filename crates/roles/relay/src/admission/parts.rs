@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use lanternwire_machine::Duration;
-use lanternwire_protocol::{GROUPS, Group, HOPS, Order, Round};
+use lanternwire_protocol::{GROUPS, HOPS, Order, Round};
 
 use super::Admission;
 use crate::node::Cx;
@@ -15,6 +15,8 @@ use crate::node::Cx;
 /// them. So a shorter flood leaves every phone a third of its lane.
 const LOAD_ROUNDS: u64 = 8;
 const QUICK_PARTS: usize = 3;
+
+const LANE: usize = GROUPS as usize;
 
 /// About how long after its slot a packet reaches the entry.
 const UPLOAD: Duration = Duration::from_millis(300);
@@ -37,9 +39,9 @@ impl LaneLoad {
         self.rounds.push_front((round, load));
     }
 
-    /// The most parts of `least` packets that these lanes will fill, within `room`. `running` is what
+    /// The most parts of `least` packets that so many groups will fill, within `room`. `running` is what
     /// the round before seems to be bringing, and counts only if it shows a change.
-    fn parts(&self, running: Option<usize>, lanes: usize, room: usize, least: usize) -> u8 {
+    fn parts(&self, running: Option<usize>, groups: usize, room: usize, least: usize) -> u8 {
         let last = self.last();
         let load = running.filter(|load| load.abs_diff(last) > last / 4).unwrap_or(last);
         // A small dip changes nothing either, since a phone builds its packet for the parts that it last saw.
@@ -47,7 +49,7 @@ impl LaneLoad {
         let load = near.fold(load, usize::max);
         let lasting = self.rounds.iter().map(|(_, load)| *load).min();
         let lasting = lasting.filter(|_| self.rounds.len() as u64 == LOAD_ROUNDS).unwrap_or(0);
-        let packets = room.min(lanes * load.min(lasting.max(QUICK_PARTS * least)));
+        let packets = room.min(groups * load.min(lasting.max(QUICK_PARTS * least)) / LANE);
         let fits =
             |parts: &u8| GROUPS.is_multiple_of(*parts) && packets / usize::from(*parts) >= least;
         (1..=GROUPS).rfind(fits).unwrap_or(1)
@@ -57,8 +59,8 @@ impl LaneLoad {
 impl Admission {
     /// The parts to offer in a round that has this room.
     pub(super) fn parts(&self, round: Round, room: usize, cx: &Cx) -> u8 {
-        let (running, lanes) = (self.lane_load(round - 1, cx), self.own_lanes(round).len());
-        cx.node.room.lane.parts(running, lanes, room, cx.node.part_packets)
+        let (running, groups) = (self.lane_load(round - 1, cx), self.own_groups(round));
+        cx.node.room.lane.parts(running, groups, room, cx.node.part_packets)
     }
 
     /// Once a round. The other hops go by what they have carried, so that a new entry has something to go by.
@@ -68,7 +70,7 @@ impl Admission {
             let added = HOPS * roster.params.noise_for(roster.mailbox_count().into());
             let packets = cx.node.room.carried_in(last - 1)?.saturating_sub(added);
             let is_later_hop = self.entry.is_none() && self.runs(last - 1);
-            packets.checked_div(self.own_lanes(last - 1).len()).filter(|_| is_later_hop)
+            (LANE * packets).checked_div(self.own_groups(last - 1)).filter(|_| is_later_hop)
         };
         if let Some(load) = self.lane_load(last, cx).or_else(carried) {
             cx.node.room.lane.note(last, load);
@@ -78,7 +80,7 @@ impl Admission {
     /// What each of this entry's own lanes has brought in a round, or will have at its pace so far.
     /// Rides and the lanes of closed cascades go elsewhere next time, so they are left out.
     fn lane_load(&self, round: Round, cx: &Cx) -> Option<usize> {
-        let (packets, own) = (self.entry.as_ref()?.own_packets(round)?, self.own_lanes(round));
+        let (packets, own) = (self.entry.as_ref()?.own_packets(round)?, self.own_groups(round));
         let (params, time) = (cx.params(), cx.node.follower.clock().time(cx.io.now));
         let slots = params.schedule().slots();
         let first = params.rounds(round.0)
@@ -87,15 +89,15 @@ impl Admission {
             + params.schedule().bundling() / 2;
         let so_far = time.saturating_sub(first).div_duration_f64(slots.end - slots.start).min(1.0);
         let is_telling = so_far >= 0.5 && self.board.parts(round) > Some(0);
-        ((f64::from(packets) / so_far) as usize).checked_div(own.len()).filter(|_| is_telling)
+        ((f64::from(packets) * LANE as f64 / so_far) as usize)
+            .checked_div(own)
+            .filter(|_| is_telling)
     }
 
-    /// The lanes that this cascade has in a round if none is closed.
-    fn own_lanes(&self, round: Round) -> Vec<u16> {
-        let Some(order) = Order::new(&self.place.roster, round) else { return Vec::new() };
-        let is_own =
-            |lane: &u16| order.cascade(Group { lane: *lane, index: 0 }, 0) == self.place.cascade;
-        (0..self.place.roster.params.lanes).filter(is_own).collect()
+    /// How many groups this cascade has in a round if none is closed.
+    fn own_groups(&self, round: Round) -> usize {
+        let order = Order::new(&self.place.roster, round);
+        order.map_or(0, |order| order.groups_of(self.place.cascade).count())
     }
 }
 
@@ -111,21 +113,21 @@ mod tests {
 
     #[test]
     fn the_round_after_a_change_of_load_follows_it_and_a_rough_count_changes_nothing() {
-        let parts = |last, running| after(&[last]).parts(Some(running), 1, usize::MAX, 2600);
+        let parts = |last, running| after(&[last]).parts(Some(running), LANE, usize::MAX, 2600);
         assert_eq!([parts(2700, 8000), parts(8000, 7300), parts(8000, 5300)], [3, 3, 2]);
-        assert_eq!(after(&[8000, 7600]).parts(None, 1, usize::MAX, 2600), 3);
+        assert_eq!(after(&[8000, 7600]).parts(None, LANE, usize::MAX, 2600), 3);
     }
 
     #[test]
     fn a_flood_of_under_eight_rounds_leaves_each_phone_a_third_of_its_lane() {
         let loads = [[2700; 8], [20_000; 8]].concat();
-        let parts = |rounds| after(&loads[..rounds]).parts(Some(20_000), 1, usize::MAX, 2600);
+        let parts = |rounds| after(&loads[..rounds]).parts(Some(20_000), LANE, usize::MAX, 2600);
         assert_eq!([8, 15, 16].map(parts), [3, 3, 6]);
     }
 
     #[test]
     fn parts_follow_the_lanes_of_their_own_round_and_its_room() {
-        let parts = |(lanes, room)| after(&[8000]).parts(None, lanes, room, 2600);
+        let parts = |(lanes, room)| after(&[8000]).parts(None, lanes * LANE, room, 2600);
         assert_eq!([(2, 24_000), (1, 24_000), (0, 24_000), (2, 6000)].map(parts), [6, 3, 1, 2]);
     }
 }

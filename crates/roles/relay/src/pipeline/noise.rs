@@ -7,7 +7,7 @@
 use lanternwire_crypto::Rng;
 use lanternwire_message::Payload;
 use lanternwire_protocol::packet::{Route, Sent, build_all};
-use lanternwire_protocol::{BatchId, Consensus, Group, KeyRing, Order, Params, Roster};
+use lanternwire_protocol::{BatchId, Consensus, KeyRing, Order, Params, Roster};
 use rand::seq::IndexedRandom;
 
 use super::loops::routes;
@@ -37,7 +37,7 @@ pub fn derive(
 /// A lane's own cascade counts even if it is listed, since a phone may not have been shown that.
 fn is_in_use(roster: &Roster, batch: &BatchId, news: Option<&Consensus>) -> bool {
     let Some(order) = Order::new(roster, batch.round) else { return false };
-    (0..roster.params.lanes).flat_map(Group::all_of).any(|group| {
-        [order.cascade(group, 0), order.route(roster, group, news).cascade].contains(&batch.cascade)
+    order.groups().any(|group| {
+        [order.own(group), order.route(roster, group, news).cascade].contains(&batch.cascade)
     })
 }

@@ -26,7 +26,7 @@ fn added(rig: &mut Rig, rounds: u32) -> BTreeMap<BatchId, u32> {
 }
 
 fn is_the_lanes_own(roster: &Roster, batch: &BatchId) -> bool {
-    Order::new(roster, batch.round).unwrap().cascade(Default::default(), 0) == batch.cascade
+    Order::new(roster, batch.round).unwrap().own(Default::default()) == batch.cascade
 }
 
 #[test]

@@ -7,8 +7,8 @@ use lanternwire_message::{Answer, Filing, Payload};
 use lanternwire_protocol::packet::{Route, Sent, build_all, packet_len};
 use lanternwire_protocol::wire::{Question, Request, TryKind, Upload};
 use lanternwire_protocol::{
-    Acceptance, BatchId, Cascade, Group, HOPS, Hop, MailboxId, Omission, Opening, Order, Proof,
-    Roster, Round, codec,
+    Acceptance, BatchId, Cascade, HOPS, Hop, MailboxId, Omission, Opening, Order, Proof, Roster,
+    Round, codec,
 };
 use rand::Rng as _;
 
@@ -197,11 +197,8 @@ impl Mob {
     /// Whether this cascade is now some lane's own.
     fn has_lane(&self, cascade: u16, io: &Io) -> bool {
         let round = self.round(io.now);
-        let (roster, group) = (self.running(round), |lane| Group { lane, index: 0 });
-        let is_its = |order: Order| {
-            (0..roster.params.lanes).any(|lane| order.cascade(group(lane), 0) == cascade)
-        };
-        Order::new(roster, round).is_some_and(is_its)
+        let order = Order::new(self.running(round), round);
+        order.is_some_and(|order| order.groups_of(cascade).next().is_some())
     }
 }
 

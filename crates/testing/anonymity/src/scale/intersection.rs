@@ -5,7 +5,7 @@ use lanternwire_client::{Cohort, MOST_SEATS};
 use lanternwire_directory::place;
 use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Digest, Directory, Order, Params, Roster, Round};
+use lanternwire_protocol::{Digest, Directory, Group, Order, Params, Roster, Round};
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
@@ -238,10 +238,9 @@ impl Model {
         phone: &Phone,
         rng: &mut Rng,
     ) -> Option<[u16; 3]> {
-        let group = Cohort { lane: phone.lane, phase: 0 }.group(&term.params);
+        let group = Group::of(phone.lane);
         let count = term.cascades.len() as u16;
-        let cascade =
-            if self.cohorts { order.cascade(group, 0) } else { rng.random_range(0..count) };
+        let cascade = if self.cohorts { order.own(group) } else { rng.random_range(0..count) };
         let entry = &term.cascades[usize::from(cascade)][0];
         let is_refused = self.refusing && is_hostile(entry) && rng.random_ratio(3, 4);
         let ride = if self.riding && is_hostile(entry) { rng.random_range(1..count) } else { 0 };

@@ -50,7 +50,8 @@ fn measure(effort: Effort, how: &str, can_trouble: Power) -> Row {
                 |ride| Order::new(&directory, round + u64::from(ride)).expect("it has cascades");
             let orders = Vec::from_iter((0..=Ride::last(&directory)).map(order));
             for (lane, allowance) in (0..).zip(&mut phones) {
-                let own = orders[0].cascade(Group { lane, index: 0 }, 0);
+                let group = Group { lane, index: 0 };
+                let own = orders[0].own(group);
                 let (mut last, mut saved) = (own, *allowance);
                 // A slot that rides earns nothing, so the enemy waits until it can have both.
                 if health(own) == Health::Sound || !(saved.spend() && saved.spend()) {
@@ -58,9 +59,10 @@ fn measure(effort: Effort, how: &str, can_trouble: Power) -> Row {
                 } else {
                     for (rounds, order) in (1..).zip(&orders[1..]) {
                         if health(last) == Health::Troubled && allowance.spend() {
-                            let from = order.for_rides(&directory, lane, rounds);
                             let ride = Ride { rounds, draw: rng.random() };
-                            last = ride.choose(&from, health).expect("it has cascades");
+                            last = order
+                                .ride(&directory, (group, ride), health)
+                                .expect("it has cascades");
                         }
                     }
                 }

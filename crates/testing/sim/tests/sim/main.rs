@@ -33,3 +33,4 @@ mod time;
 mod tip_slots;
 mod waivers;
 mod wakes;
+mod width;

@@ -92,6 +92,7 @@ impl Observer {
                         Some(Charge { batch: batch.into(), hop, kind, is_keyless: false })
                     }
                     Item::Descriptor(_)
+                    | Item::Demand(_)
                     | Item::Change(_)
                     | Item::Lapse(_)
                     | Item::Late(_)

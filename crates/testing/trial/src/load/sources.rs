@@ -12,7 +12,7 @@ use lanternwire_client::{
 use lanternwire_machine::{Action, CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Digest, Receipt, Round, Schedule, Signed};
+use lanternwire_protocol::{Digest, Group, Receipt, Round, Schedule, Signed};
 use rand::seq::IndexedRandom as _;
 
 use super::fetches::Fetches;
@@ -84,8 +84,10 @@ impl Sources {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
                 let own = own_lane(lane, lanes, (node.index, plan.phone_nodes), plan.spread());
-                let group = Cohort { lane: phase.swap_bytes(), phase }.group(&plan.params).index;
-                Cohort { lane: own + lanes * u32::from(group), phase }
+                // The rest of the number stays random, for its group and for any greater width.
+                let (rest, all) = (phase.swap_bytes() / 2, u32::from(Group::LANES));
+                let within = own + lanes * (rest % all % (all / lanes));
+                Cohort { lane: within + rest / all * all, phase }
             };
             let part =
                 Part::Crowd(Box::new(Tips::new(plan)), Fetches::new(Sleep::new(plan, node)).into());

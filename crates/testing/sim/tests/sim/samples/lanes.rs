@@ -1,7 +1,6 @@
 //! `vectors/lanes.json` is what this code makes. After a deliberate change, `UPDATE_VECTORS=1`
 //! writes it anew.
 
-use lanternwire_client::Cohort;
 use lanternwire_protocol::{
     BatchId, Certified, Digest, Epoch, GROUPS, Group, Health, Offer, Order, Ride, Round, codec,
 };
@@ -23,18 +22,17 @@ fn offer(parts: u8) -> Value {
     })
 }
 
-fn order(count: usize) -> Value {
+fn order((count, lanes): (usize, u16)) -> Value {
     let sampled = wire::unhex(&wire::stored()["directories"][0]);
     let mut directory = codec::decode::<Certified>(&sampled).unwrap().directory;
     directory.cascades = vec![directory.cascades[0].clone(); count];
     (directory.seed, directory.params.lanes, directory.params.slot_rounds) =
-        (Digest([5; 32]), 7, 12);
-    let (cohort, round) = (Cohort { lane: 1000 + 10 * count as u32, phase: 0 }, Round(100));
+        (Digest([5; 32]), lanes, 12);
+    let (number, round) = (1_000_003 * count as u32 + u32::from(lanes), Round(100));
     let order = Order::new(&directory, round).unwrap();
-    let own = cohort.group(&directory.params);
-    let of = |index| {
-        (0..count).map(|step| order.cascade(Group { index, ..own }, step)).collect::<Value>()
-    };
+    let own = Group::of(number);
+    let both = |group| json!([order.own(group), order.understudy(group)]);
+    let slot = Group::of_slot(&directory, number).into_iter();
     let (closed, troubled) = ([3], [0, 2, 4, 5, 6, 8, 9, 11]);
     let health = |cascade| match troubled.contains(&cascade) {
         _ if closed.contains(&cascade) => Health::Closed,
@@ -42,8 +40,8 @@ fn order(count: usize) -> Value {
         false => Health::Sound,
     };
     let by_draw = |rounds| {
-        let from = order.for_rides(&directory, own.lane, rounds);
-        (0..8).map(|draw| Ride { rounds, draw }.choose(&from, health)).collect::<Value>()
+        let ride = |draw| order.ride(&directory, (own, Ride { rounds, draw }), health);
+        (0..8).map(ride).collect::<Value>()
     };
     json!({
         "seed": directory.seed,
@@ -51,9 +49,10 @@ fn order(count: usize) -> Value {
         "lanes": directory.params.lanes,
         "slot_rounds": directory.params.slot_rounds,
         "round": round,
-        "lane": cohort.lane,
+        "number": number,
+        "slot": slot.map(|group| json!([group.lane, group.index])).collect::<Value>(),
         "group": own.index,
-        "by_group": (0..GROUPS).map(of).collect::<Value>(),
+        "by_group": Group::all_of(own.lane).map(both).collect::<Value>(),
         "closed": closed,
         "troubled": troubled,
         "rides": ([1, 2].map(by_draw)),
@@ -65,7 +64,7 @@ fn the_vectors_for_parts_and_groups_hold() {
     let made = json!({
         "batches": ([(0, 0), (59, 1), (8191, 5)].map(batch)),
         "offers": ([0, 1, 2, 3, 6, 7].map(offer)),
-        "orders": ([1, 2, 4, 5, 12].map(order)),
+        "orders": ([(1, 3), (2, 3), (4, 1), (4, 2), (5, 7), (12, 3), (12, 12), (14, 48)].map(order)),
     });
     let file = format!("{VECTORS}/lanes.json");
     if std::env::var_os("UPDATE_VECTORS").is_some() {

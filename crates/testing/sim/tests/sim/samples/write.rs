@@ -104,6 +104,7 @@ impl Samples {
             Message::Waiver(batch, Step::DELIVERED),
             Message::Unrecorded(batch),
             Message::FromGateway(FromGateway::OutOfCredit(batch, 40)),
+            Message::FromGateway(FromGateway::Demand(batch.round, 40)),
             Message::FromGateway(FromGateway::Forward {
                 number: 7,
                 origin: 9,
@@ -163,6 +164,7 @@ impl Samples {
         let talks = [
             Talk::WantSecond(Box::new(Change::Withdrawal { signed, invitations })),
             Talk::Second(Box::new(withdrawal)),
+            Talk::Demand(batch.round, 40),
             Talk::WantDocuments(batch.epoch),
             Talk::WantBasis(batch.directory),
             Talk::Basis(basis),
