@@ -17,7 +17,7 @@ fn waking(duration_s: u32, traffic: &str, more: &str) -> Simulation {
         duration_s = {duration_s}
         network = {{ relays = 10, authorities = 1, newsrooms = 2, round_ms = 1000, epoch_rounds = 10 }}
         traffic = {{ phones = 1000, rate = 1, {traffic} }}
-        params = {{ witness_loops = 1, relay_loops = 0, slot_rounds = 1 }}
+        params = {{ witness_loops = 1, relay_loops = 0, slot_rounds = 1, lanes = 2 }}
         {more}"#
     ))
 }
