@@ -42,6 +42,15 @@ impl Counted {
         Self { stream, counts, own: None, closes_last: false }
     }
 
+    /// Whether the other end has closed it, and left nothing to read.
+    #[cfg(feature = "server")]
+    pub fn has_ended(&self) -> bool {
+        match socket2::SockRef::from(&self.stream).peek(&mut [std::mem::MaybeUninit::uninit()]) {
+            Ok(len) => len == 0,
+            Err(error) => !crate::net::would_block(&error),
+        }
+    }
+
     fn all_counts(&self) -> impl Iterator<Item = &Arc<Counts>> {
         self.own.iter().chain([&self.counts])
     }

@@ -34,6 +34,7 @@ mod public;
 mod reach;
 mod segments;
 mod strain;
+mod thread;
 mod workers;
 
 pub use ask::{ask, ask_meeting, ask_unpinned, connect};

@@ -9,16 +9,14 @@ pub mod trust;
 
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::thread::JoinHandle;
+use std::time::Duration;
 
 use bytes::Bytes;
-use lanternwire_forget::wiping;
 use lanternwire_machine::{Address, Awake, CallId, Connection, Input, Session, Site, Steady, lock};
 use lanternwire_transport::http::Target;
 use mio::Waker;
 use rustc_hash::FxHashMap;
 use tokio::runtime::{self, Runtime};
-use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
 pub use self::channel::{Channel, Heard};
@@ -26,6 +24,7 @@ pub use self::dial::Dialler;
 use crate::net::Net;
 use crate::proxy::Isolation;
 use crate::reach::{Contact, Failure, Reach};
+use crate::thread::Thread;
 
 pub struct Calls {
     calls: FxHashMap<CallId, Call>,
@@ -205,10 +204,10 @@ impl Calls {
     /// `None` if the node is offline, or the system gives it no thread.
     fn runtime(&mut self, net: &Net) -> Option<runtime::Handle> {
         if self.thread.is_none() && !net.options.offline {
-            let started = Thread::start();
+            let started = Thread::start("calls", Duration::ZERO);
             self.thread = started.inspect_err(|why| tracing::warn!("can't make calls: {why}")).ok();
         }
-        self.thread.as_ref().map(|thread| thread.runtime.clone())
+        self.thread.as_ref().map(|thread| thread.tasks.runtime.clone())
     }
 
     /// What a new call's task gives its news to.
@@ -296,33 +295,7 @@ impl Shared {
     }
 }
 
-/// Dropping it ends every task.
-struct Thread {
-    runtime: runtime::Handle,
-    running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
-}
-
 /// One that runs on the thread that asks it to.
 pub fn new_runtime() -> io::Result<Runtime> {
     runtime::Builder::new_current_thread().enable_all().build()
-}
-
-impl Thread {
-    fn start() -> io::Result<Self> {
-        let (runtime, (stop, stopped)) = (new_runtime()?, oneshot::channel());
-        let handle = runtime.handle().clone();
-        let work = Box::new(move || drop(runtime.block_on(stopped)));
-        let thread = std::thread::Builder::new().name("calls".into()).spawn(|| wiping(work))?;
-        Ok(Self { runtime: handle, running: Some((stop, thread)) })
-    }
-}
-
-impl Drop for Thread {
-    fn drop(&mut self) {
-        if let Some((stop, thread)) = self.running.take() {
-            drop(stop);
-            // A panic on it has already been printed.
-            thread.join().ok();
-        }
-    }
 }

@@ -249,7 +249,12 @@ impl Ledger {
         if let Stage::Reading = request.stage {
             (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
             if std::mem::take(&mut self.wakes_node) {
-                self.node.wake().ok();
+                // It is woken once this thread has read the rest of its turn's requests.
+                let node = self.node.clone();
+                tokio::spawn(async move {
+                    tokio::task::yield_now().await;
+                    node.wake().ok();
+                });
             }
             if let Some(displaced) = self.waiting.push(request.origin, id) {
                 self.cut(displaced, Refusal::TooFrequent);

@@ -28,8 +28,6 @@ use crate::net::Net;
 
 /// Requests given to the machine in one turn.
 const TURN_REQUESTS: usize = 256;
-/// After a turn that had requests, the next ones gather for this long, so that one waking serves many.
-const GATHERING: Duration = Duration::from_millis(1);
 
 /// How the public port presents itself, and who stands in front of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,8 +61,8 @@ pub struct Public {
     responses: Vec<(RequestId, Bytes, bool)>,
     /// Long last responses that wait for the shaper, so that downloads leave the line to links.
     held: Held<(RequestId, Bytes)>,
-    /// How soon it must look for requests again, if they are not to wake it.
-    next_look: Option<Duration>,
+    /// Whether the last turn left requests waiting.
+    has_waiting: bool,
     #[cfg(feature = "server")]
     server: server::Threads,
 }
@@ -77,8 +75,8 @@ impl Public {
         let ledger = Arc::new(Mutex::new(Ledger::new(&net.options, net.sockets(), waker)));
         let server =
             server::Threads::start(listener, &net.options, ledger.clone(), counts.clone())?;
-        let (responses, held, next_look) = Default::default();
-        Ok(Self { address, ledger, counts, responses, held, next_look, server })
+        let (responses, held, has_waiting) = Default::default();
+        Ok(Self { address, ledger, counts, responses, held, has_waiting, server })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -105,7 +103,7 @@ impl Public {
     /// How long until it has work that no event will announce.
     pub fn idle_for(&self, net: &Net) -> Duration {
         let held = self.held.wakes_at(&net.shaper).map(|at| at.saturating_sub(net.line_time()));
-        let look = self.next_look.filter(|_| net.may_send());
+        let look = (self.has_waiting && net.may_send()).then_some(Duration::ZERO);
         held.into_iter().chain(look).min().unwrap_or(Duration::MAX)
     }
 
@@ -143,11 +141,9 @@ impl Public {
         let most = if net.may_send() { TURN_REQUESTS } else { 0 };
         let before = net.inputs.len();
         net.inputs.extend(std::iter::from_fn(|| ledger.next_request()).take(most));
-        let taken = net.inputs.len() - before;
-        net.traffic.requests += taken as u64;
-        self.next_look =
-            ledger.has_waiting().then_some(Duration::ZERO).or((taken > 0).then_some(GATHERING));
-        ledger.wakes_node = self.next_look.is_none();
+        net.traffic.requests += (net.inputs.len() - before) as u64;
+        self.has_waiting = ledger.has_waiting();
+        ledger.wakes_node = !self.has_waiting;
         let wakers = ledger.set_budget(net.cap.left(&net.traffic));
         drop(ledger);
         wakers.into_iter().for_each(std::task::Waker::wake);

@@ -100,13 +100,18 @@ impl Certificates {
         Ok(Some(Self { shown, config: config.into(), challenge }.into()))
     }
 
-    /// `None` if the caller was an ACME server, which wants only the handshake.
+    /// The costly part waits for `turn`. `None` if that says no, if the caller has gone by then, or if it
+    /// was an ACME server, which wants only the handshake.
     pub async fn shake(
         &self,
         stream: Counted,
         send_buffer: usize,
+        turn: impl Future<Output = bool>,
     ) -> io::Result<Option<Box<TlsStream<Counted>>>> {
         let begun = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        if !turn.await || begun.io.has_ended() {
+            return Ok(None);
+        }
         if let Some(challenge) = &self.challenge
             && rustls_acme::is_tls_alpn_challenge(&begun.client_hello())
         {

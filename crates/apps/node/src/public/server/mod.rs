@@ -5,37 +5,35 @@
 
 pub mod certificate;
 mod exchange;
+mod handshakes;
+mod share;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
-use lanternwire_machine::{FairQueue, lock};
+use lanternwire_machine::lock;
 use lanternwire_transport::http::Routes;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::{self, Runtime};
 use tokio::sync::watch;
 
 use self::certificate::Certificates;
+use self::share::{Place, Worker};
 use super::ledger::{ConnectionId, Ledger};
 use crate::counted::{Counted, Counts};
+use crate::thread::Thread;
 use crate::{Error, Options};
 
 /// With more, the machine's own share of each request would be the limit.
 const MOST_THREADS: usize = 8;
-
-/// Connections that may wait for their handshakes, and how many begin in one turn.
-const MOST_WAITING: usize = 1024;
-const TURN_HANDSHAKES: usize = 64;
 
 /// What a request's headers may take, and the requests that one connection may have open.
 const HEADER_BYTES: u32 = 16 << 10;
@@ -49,7 +47,7 @@ pub const GRACE: Duration = Duration::from_millis(500);
 /// Dropping it closes every connection.
 pub struct Threads {
     server: Arc<Server>,
-    runtime: Option<Runtime>,
+    _threads: Vec<Thread>,
 }
 
 struct Server {
@@ -60,6 +58,7 @@ struct Server {
     /// `None` for plain HTTP.
     certificates: Option<Arc<Certificates>>,
     http: auto::Builder<TokioExecutor>,
+    workers: Vec<Arc<Worker>>,
     is_closing: watch::Sender<bool>,
 }
 
@@ -83,10 +82,10 @@ impl Threads {
         #[cfg(target_os = "linux")]
         SockRef::from(&listener).set_tcp_notsent_lowat(SEND_BUFFER as u32)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads((cores - 1).clamp(1, MOST_THREADS)).thread_name("https");
-        let runtime = builder.enable_all().build()?;
-        let entered = runtime.enter();
+        let start = |_| Thread::start("https", options.turn());
+        let threads = (0..(cores - 1).clamp(1, MOST_THREADS)).map(start);
+        let threads = threads.collect::<io::Result<Vec<_>>>()?;
+        let entered = threads[0].tasks.runtime.enter();
         let mut http = auto::Builder::new(TokioExecutor::new());
         http.http1().max_buf_size(SEND_BUFFER);
         http.http2()
@@ -102,12 +101,13 @@ impl Threads {
             counts,
             certificates: Certificates::start(options)?,
             http,
+            workers: threads.iter().map(|one| Worker::start(one.tasks.clone())).collect(),
             is_closing: watch::Sender::new(false),
         });
-        runtime.spawn(server.clone().accept(TcpListener::from_std(listener.into())?));
-        runtime.spawn(server.clone().sweep());
+        tokio::spawn(server.clone().accept(TcpListener::from_std(listener.into())?));
+        tokio::spawn(server.clone().sweep());
         drop(entered);
-        Ok(Self { server, runtime: Some(runtime) })
+        Ok(Self { server, _threads: threads })
     }
 
     pub fn close(&self) {
@@ -116,12 +116,6 @@ impl Threads {
 
     pub fn certificate_left_ms(&self) -> Option<u64> {
         Some(self.server.certificates.as_ref()?.time_left()?.as_millis() as u64)
-    }
-}
-
-impl Drop for Threads {
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(|runtime| runtime.shutdown_timeout(GRACE));
     }
 }
 
@@ -141,49 +135,32 @@ impl Server {
         self.options.https.proxies.iter().any(|proxy| proxy.contains(&address.to_canonical()))
     }
 
-    /// Accepting is cheap and a handshake is not. So when the threads fall behind, connections wait
-    /// here, where addresses take turns, and not in the kernel, where a flood would be first.
+    /// Connections never wait in the kernel, where a flood would be first. A closing port still takes
+    /// those that have come.
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut waiting = FairQueue::new(MOST_WAITING, MOST_WAITING);
-        let mut closing = pin!(self.closing());
-        let (mut listener, mut is_closing) = (Some(listener), false);
-        while listener.is_some() || !waiting.is_empty() {
-            let failure = std::future::poll_fn(|context| {
-                let Some(open) = &listener else { return Poll::Ready(None) };
-                is_closing = is_closing || closing.as_mut().poll(context).is_ready();
-                for _ in 0..2 * TURN_HANDSHAKES {
-                    let (stream, address) = match open.poll_accept(context) {
-                        Poll::Ready(Ok(accepted)) => accepted,
-                        Poll::Ready(Err(error)) => return Poll::Ready(Some(error)),
-                        Poll::Pending if is_closing => {
-                            return Poll::Ready(listener.take().and(None));
-                        }
-                        Poll::Pending if waiting.is_empty() => return Poll::Pending,
-                        Poll::Pending => break,
-                    };
-                    let origin = self.options.origins.of(address);
-                    if waiting.push(origin, (stream, address)).is_some() {
-                        lock(&self.ledger).count_shed();
-                    }
-                }
-                Poll::Ready(None)
-            });
-            let failure = failure.await;
-            for (_, (stream, address)) in
-                std::iter::from_fn(|| waiting.pop(|_| true)).take(TURN_HANDSHAKES)
-            {
-                self.take(stream, address);
-            }
-            if let Some(error) = failure.filter(|it| it.kind() != io::ErrorKind::ConnectionAborted)
-            {
-                tracing::warn!("can't accept a public connection: {error}");
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
+        // The thread may have been resting when the port was closed, and must look once more.
+        let mut closing = pin!(async {
+            self.closing().await;
             tokio::task::yield_now().await;
+        });
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                accepted = listener.accept() => accepted,
+                () = &mut closing => return,
+            };
+            match accepted.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
+                Ok((stream, address)) => self.take(stream, address),
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                Err(error) => {
+                    tracing::warn!("can't accept a public connection: {error}");
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            }
         }
     }
 
-    fn take(self: &Arc<Self>, stream: TcpStream, address: SocketAddr) {
+    fn take(self: &Arc<Self>, stream: std::net::TcpStream, address: SocketAddr) {
         let is_proxy = self.is_proxy(address.ip());
         if self.certificates.is_none() && !is_proxy {
             self.counts.malformed.fetch_add(1, Relaxed);
@@ -192,16 +169,15 @@ impl Server {
         if is_proxy {
             SockRef::from(&stream).set_linger(None).ok();
         }
-        let mut stream = Counted::new(stream, self.counts.clone());
-        stream.closes_last = !is_proxy;
         let origin = (!is_proxy).then(|| self.options.origins.of(address));
         let (id, closed) = lock(&self.ledger).connect(origin);
         let caller = Arc::new(Caller { server: self.clone(), id, address, is_proxy });
-        tokio::spawn(async move {
+        let place = Place::among(&self.workers, is_proxy);
+        place.worker.tasks.runtime.clone().spawn(async move {
             tokio::select! {
                 biased;
                 _ = closed => {}
-                () = caller.serve(stream) => {}
+                () = caller.serve(stream, place) => {}
             }
             lock(&caller.server.ledger).disconnect(id);
         });
@@ -209,12 +185,23 @@ impl Server {
 }
 
 impl Caller {
-    async fn serve(self: &Arc<Self>, stream: Counted) {
+    async fn serve(self: &Arc<Self>, stream: std::net::TcpStream, mut place: Place) {
+        let Ok(stream) = TcpStream::from_std(stream) else { return };
+        let mut stream = Counted::new(stream, self.server.counts.clone());
+        stream.closes_last = !self.is_proxy;
         let Some(certificates) = &self.server.certificates else {
             return Box::pin(self.speak(stream)).await;
         };
+        let turn = async {
+            let goes = place.worker.handshakes.wait(self.server.options.origins.of(self.address));
+            let goes = goes.await;
+            (!goes).then(|| lock(&self.server.ledger).count_shed());
+            goes
+        };
         // Each is boxed, so that a connection never holds room for both.
-        match Box::pin(certificates.shake(stream, SEND_BUFFER)).await {
+        let shaken = Box::pin(certificates.shake(stream, SEND_BUFFER, turn)).await;
+        place.settle();
+        match shaken {
             Ok(Some(stream)) => Box::pin(self.speak(stream)).await,
             Err(why) if why.kind() == io::ErrorKind::InvalidData => {
                 self.server.counts.malformed.fetch_add(1, Relaxed);
