@@ -1,15 +1,18 @@
 //! The connection that some calls share to one site, and a request on it.
+//!
+//! HTTP/2 goes straight to `h2`. Through hyper each request would pass two more tasks, and their channels.
 
 use std::io::{self, ErrorKind};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper::client::conn::{http1, http2};
-use hyper::header::{CONTENT_TYPE, HOST, USER_AGENT};
+use hyper::client::conn::http1;
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HOST, USER_AGENT};
 use hyper::{Method, Request, Response};
 use hyper_util::rt::TokioIo;
 use lanternwire_machine::{Site, lock};
@@ -25,6 +28,9 @@ use crate::proxy::Isolation;
 /// The most that a response's headers may take.
 const HEADER_BYTES: u32 = 16 << 10;
 
+/// What may be on its way in answer to one request, and to all of a connection's.
+const WINDOWS: [u32; 2] = [2 << 20, 5 << 20];
+
 /// A response's progress is reported once this much of it has come.
 const LONG: usize = 1024;
 
@@ -35,10 +41,11 @@ pub struct Channel {
     is_pinned: bool,
     isolation: Isolation,
     /// Held while connecting, so that calls that begin together share the result.
-    multiplexed: tokio::sync::Mutex<Option<http2::SendRequest<Full<Bytes>>>>,
+    multiplexed: tokio::sync::Mutex<Option<h2::client::SendRequest<Bytes>>>,
     /// Where the server speaks only HTTP/1.1, each call at a time needs a connection.
     idle: Mutex<Vec<http1::SendRequest<Full<Bytes>>>>,
-    tasks: Arc<Mutex<JoinSet<()>>>,
+    /// One for each connection.
+    tasks: Mutex<JoinSet<()>>,
     progress: Mutex<Progress>,
     counts: Arc<Counts>,
     /// How much of those has been taken.
@@ -47,7 +54,12 @@ pub struct Channel {
 
 enum Sender {
     One(http1::SendRequest<Full<Bytes>>),
-    Two(http2::SendRequest<Full<Bytes>>),
+    Two(h2::client::SendRequest<Bytes>),
+}
+
+enum Body {
+    One(Incoming),
+    Two(h2::RecvStream),
 }
 
 /// What a request brings.
@@ -57,16 +69,18 @@ pub enum Heard {
     Part(usize),
 }
 
-/// Runs hyper's tasks for as long as their channel lives.
-#[derive(Clone)]
-struct Tasks(Weak<Mutex<JoinSet<()>>>);
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Tasks {
-    fn execute(&self, task: F) {
-        if let Some(tasks) = self.0.upgrade() {
-            let mut tasks = lock(&tasks);
-            while tasks.try_join_next().is_some() {}
-            tasks.spawn(async { drop(task.await) });
+impl Body {
+    async fn next(&mut self) -> io::Result<Option<Bytes>> {
+        match self {
+            Self::One(body) => {
+                let frame = body.frame().await.transpose().map_err(io::Error::other)?;
+                Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
+            }
+            Self::Two(body) => {
+                let data = body.data().await.transpose().map_err(io::Error::other)?;
+                data.iter().for_each(|data| _ = body.flow_control().release_capacity(data.len()));
+                Ok(data)
+            }
         }
     }
 }
@@ -128,8 +142,7 @@ impl Channel {
         let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
         http::check_head(head.status.as_u16(), content_type).map_err(io::Error::other)?;
         let mut reader = Reader::new(limit);
-        while let Some(frame) = body.frame().await {
-            let data = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
+        while let Some(data) = body.next().await? {
             let mut input = &data[..];
             let invalid = |why| io::Error::new(ErrorKind::InvalidData, why);
             while let Some(response) = reader.next(&mut input).map_err(invalid)? {
@@ -147,31 +160,43 @@ impl Channel {
         Ok(())
     }
 
-    async fn send(&self, sender: &mut Sender, target: &Target) -> io::Result<Response<Incoming>> {
+    async fn send(&self, sender: &mut Sender, target: &Target) -> io::Result<Response<Body>> {
         let (host, path) = (self.site.authority(), format!("{}{}", self.site.path, target.path));
         let mut request = Request::builder().header(USER_AGENT, http::USER_AGENT);
-        if target.body.is_some() {
+        if let Some(body) = &target.body {
             request = request.method(Method::POST).header(CONTENT_TYPE, http::MEDIA_TYPE);
+            request = request.header(CONTENT_LENGTH, body.len());
         }
-        let request = match sender {
-            Sender::One(_) => request.uri(path).header(HOST, host),
-            Sender::Two(_) => request.uri(format!("https://{host}{path}")),
-        };
-        let body = Full::new(target.body.clone().unwrap_or_default());
-        let request = request.body(body).map_err(io::Error::other)?;
         match sender {
-            Sender::One(sender) => sender.send_request(request).await,
-            Sender::Two(sender) => sender.send_request(request).await,
+            Sender::One(sender) => {
+                let body = Full::new(target.body.clone().unwrap_or_default());
+                let request = request.uri(path).header(HOST, host).body(body);
+                let response = sender.send_request(request.map_err(io::Error::other)?).await;
+                Ok(response.map_err(io::Error::other)?.map(Body::One))
+            }
+            Sender::Two(sender) => {
+                let request = request.uri(format!("https://{host}{path}")).body(());
+                let request = request.map_err(io::Error::other)?;
+                let response = async {
+                    let (response, mut stream) =
+                        sender.send_request(request, target.body.is_none())?;
+                    target.body.iter().try_for_each(|body| stream.send_data(body.clone(), true))?;
+                    response.await
+                };
+                Ok(response.await.map_err(io::Error::other)?.map(Body::Two))
+            }
         }
-        .map_err(io::Error::other)
     }
 
     /// With whether it was opened for this call. Without `trusts_idle` it takes no idle HTTP/1.1
     /// connection, since they are closed together.
     async fn sender(&self, trusts_idle: bool) -> io::Result<(Sender, bool)> {
         let mut multiplexed = self.multiplexed.lock().await;
-        if let Some(sender) = multiplexed.as_ref().filter(|sender| !sender.is_closed()) {
-            return Ok((Sender::Two(sender.clone()), false));
+        // A new handle has no request waiting, so it is ready unless its connection takes no more.
+        if let Some(mut sender) = multiplexed.clone()
+            && let Poll::Ready(Ok(())) = sender.poll_ready(&mut Context::from_waker(Waker::noop()))
+        {
+            return Ok((Sender::Two(sender), false));
         }
         lock(&self.idle).retain(|sender| trusts_idle && sender.is_ready());
         if let Some(sender) = lock(&self.idle).pop() {
@@ -186,7 +211,6 @@ impl Channel {
     }
 
     async fn connect(&self) -> io::Result<Sender> {
-        use hyper::rt::Executor;
         let Self { dialler, site, .. } = self;
         let config = dialler.config(site.key.is_some())?;
         let stream = dialler.connect(&site.address, self.isolation, &self.progress).await?;
@@ -194,19 +218,30 @@ impl Channel {
         stream.own = Some(self.counts.clone());
         let stream = trust::shake(config, site, self.is_pinned, stream).await?;
         let is_multiplexed = stream.get_ref().1.alpn_protocol() == Some(ALPN[0]);
-        let (stream, tasks) = (TokioIo::new(Box::new(stream)), Tasks(Arc::downgrade(&self.tasks)));
+        let stream = Box::new(stream);
         if is_multiplexed {
-            let mut builder = http2::Builder::new(tasks.clone());
-            let opened = builder.max_header_list_size(HEADER_BYTES).handshake(stream);
+            let mut builder = h2::client::Builder::new();
+            builder.max_header_list_size(HEADER_BYTES).enable_push(false);
+            builder.initial_window_size(WINDOWS[0]).initial_connection_window_size(WINDOWS[1]);
+            // Until the server has given its own limit, the least that the RFC recommends.
+            let opened = builder.initial_max_send_streams(100).handshake(stream);
             let (sender, connection) = opened.await.map_err(io::Error::other)?;
-            tasks.execute(connection);
+            self.keep(connection);
             Ok(Sender::Two(sender))
         } else {
             let mut builder = http1::Builder::new();
-            let opened = builder.max_buf_size(4 * HEADER_BYTES as usize).handshake(stream);
-            let (sender, connection) = opened.await.map_err(io::Error::other)?;
-            tasks.execute(connection);
+            let opened = builder.max_buf_size(4 * HEADER_BYTES as usize);
+            let (sender, connection) =
+                opened.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+            self.keep(connection);
             Ok(Sender::One(sender))
         }
+    }
+
+    /// Runs a connection for as long as this channel lives.
+    fn keep(&self, connection: impl Future + Send + 'static) {
+        let mut tasks = lock(&self.tasks);
+        while tasks.try_join_next().is_some() {}
+        tasks.spawn(async { drop(connection.await) });
     }
 }
