@@ -3,6 +3,7 @@
 mod answers;
 mod floods;
 mod instances;
+mod memory;
 mod questions;
 mod rig;
 mod uploads;
