@@ -42,6 +42,29 @@ fn a_flood_of_connections_from_one_address_costs_only_that_address_any() {
     assert!(sent() < with_handshakes * 5 / 4, "some had to connect again");
 }
 
+/// The hello and the end of its connection arrive together, as they do at a gateway that is behind.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_hello_is_not_answered_once_its_caller_has_gone() {
+    let server = Probe::start(gateway());
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let config = rustls::ClientConfig::builder_with_provider(provider);
+    let config = config.with_safe_default_protocol_versions().unwrap();
+    let config =
+        config.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+    let caller = rustls::ClientConnection::new(config.into(), "localhost".try_into().unwrap());
+    let mut hello = Vec::new();
+    caller.unwrap().write_tls(&mut hello).unwrap();
+    let is_answered = |has_gone: bool| {
+        let mut stream = connect(&server, 2);
+        socket2::SockRef::from(&stream).set_tcp_cork(has_gone).unwrap();
+        stream.write_all(&hello).unwrap();
+        has_gone.then(|| stream.shutdown(std::net::Shutdown::Write).unwrap());
+        matches!(stream.read(&mut [0]), Ok(1))
+    };
+    assert_eq!([false, true].map(is_answered), [true, false]);
+}
+
 #[test]
 fn one_address_may_hold_most_of_a_port_that_nobody_else_wants() {
     let (server, carrier) = (small(64), phone_at(2));
