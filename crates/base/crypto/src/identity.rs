@@ -6,11 +6,11 @@
 use std::cell::RefCell;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
+use crate::library::{self, SigningKey};
 use crate::x25519::number;
 use crate::{Digest, Rng};
 
@@ -26,7 +26,7 @@ thread_local! {
 
 /// A signing key. Clones share one copy, which is wiped when the last is dropped.
 #[derive(Clone)]
-pub struct Identity(Arc<(Zeroizing<[u8; 32]>, Ed25519KeyPair)>);
+pub struct Identity(Arc<(Zeroizing<[u8; 32]>, SigningKey)>);
 
 crate::hex32::hex32! {
     /// The public half of an [`Identity`].
@@ -63,7 +63,7 @@ impl Identity {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed");
+        let pair = SigningKey::new(&seed);
         Self(Arc::new((Zeroizing::new(seed), pair)))
     }
 
@@ -73,11 +73,11 @@ impl Identity {
     }
 
     pub fn id(&self) -> NodeId {
-        NodeId(self.0.1.public_key().as_ref().try_into().expect("Ed25519 keys are 32 bytes"))
+        NodeId(self.0.1.public())
     }
 
     pub fn sign(&self, digest: &Digest) -> Signature {
-        Signature(self.0.1.sign(&digest.0).as_ref().try_into().expect("signatures are 64 bytes"))
+        Signature(self.0.1.sign(&digest.0))
     }
 }
 
@@ -103,8 +103,7 @@ impl NodeId {
         if GOOD.with_borrow(|good| *good.place(signature) == claim) {
             return true;
         }
-        let key = UnparsedPublicKey::new(&ED25519, &self.0);
-        let is_good = key.verify(&digest.0, &signature.0).is_ok();
+        let is_good = library::verify(&self.0, &digest.0, &signature.0);
         if is_good {
             GOOD.with_borrow(|good| *good.place(signature) = claim);
         }

@@ -8,6 +8,9 @@ mod hex32;
 pub mod hpke;
 mod hybrid;
 mod identity;
+#[cfg_attr(not(feature = "pure-rust"), path = "library/aws_lc.rs")]
+#[cfg_attr(feature = "pure-rust", path = "library/pure_rust.rs")]
+mod library;
 pub mod merkle;
 mod mlkem;
 mod secret;

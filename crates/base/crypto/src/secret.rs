@@ -16,7 +16,7 @@ impl Drop for Secret {
 
 impl PartialEq for Secret {
     fn eq(&self, other: &Self) -> bool {
-        aws_lc_rs::constant_time::verify_slices_are_equal(&self.0, &other.0).is_ok()
+        subtle::ConstantTimeEq::ct_eq(&self.0[..], &other.0).into()
     }
 }
 

@@ -3,12 +3,15 @@
 //! Both work on any [`Disk`]: [`FileDisk`] in production and
 //! [`MemoryDisk`] in tests and simulations. The formats are in `docs/spec/storage.md`.
 
+#[cfg(unix)]
 mod file_disk;
+#[cfg(unix)]
 mod folder;
 mod journal;
 mod memory_disk;
 mod segment;
 pub mod snapshot;
+#[cfg(unix)]
 mod times;
 mod write_behind;
 
@@ -16,7 +19,9 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use lanternwire_machine::Disk;
 
+#[cfg(unix)]
 pub use file_disk::FileDisk;
+#[cfg(unix)]
 pub use folder::{Access, Folder};
 pub use journal::{Journal, Position};
 pub use memory_disk::MemoryDisk;
@@ -53,9 +58,10 @@ pub enum Error {
 impl Error {
     /// Whether the file's contents are at fault: they fail a check, or lie on a bad sector.
     pub fn is_damage(&self) -> bool {
-        use nix::errno::Errno::{self, EBADMSG, EIO};
         match self {
+            #[cfg(unix)]
             Self::Disk { cause, .. } => {
+                use nix::errno::Errno::{self, EBADMSG, EIO};
                 matches!(cause.raw_os_error().map(Errno::from_raw), Some(EIO | EBADMSG))
             }
             other => matches!(other, Self::Damaged { .. }),

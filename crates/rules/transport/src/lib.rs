@@ -6,6 +6,7 @@ mod gauge;
 mod glut;
 pub mod http;
 pub mod path;
+pub mod reach;
 pub mod shaper;
 pub mod share;
 mod throughput;

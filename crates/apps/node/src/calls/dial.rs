@@ -140,7 +140,7 @@ impl Dialler {
                 Ok(None) => return Err(failure.unwrap_or(ErrorKind::NotFound.into())),
                 Ok(Some(ended)) => match ended? {
                     Ok(connected) => return Ok(connected),
-                    Err(error) if failure.is_some() && Failure::is_no_route(&error) => {}
+                    Err(error) if failure.is_some() && crate::reach::is_no_route(&error) => {}
                     Err(error) => failure = Some(error),
                 },
             }

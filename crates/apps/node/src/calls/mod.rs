@@ -264,7 +264,7 @@ impl Calls {
         let is_silent = channel.heard() == call.heard;
         if !call.is_answered {
             let reached = channel.reached();
-            let failure = error.map_or(reached, |error| Failure::of(&error, reached));
+            let failure = error.map_or(reached, |error| crate::reach::failure_of(&error, reached));
             self.contact.failed(failure);
             if is_silent || failure == Failure::Foreign {
                 channel.doubt();

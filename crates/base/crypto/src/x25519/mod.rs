@@ -10,11 +10,11 @@ mod tests;
 
 use std::sync::Arc;
 
-use aws_lc_rs::agreement::{PrivateKey, UnparsedPublicKey, X25519, agree};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use rand::Rng as _;
 
 use self::batch::Engine;
+use crate::library::AgreementKey;
 use crate::{Rng, Secret};
 
 /// An X25519 secret key. Clones share one copy, which is wiped when the last is dropped.
@@ -23,7 +23,7 @@ pub struct MixSecret(Arc<Pair>);
 
 struct Pair {
     scalar: Secret,
-    parsed: PrivateKey,
+    parsed: AgreementKey,
     public: MixKey,
 }
 
@@ -46,9 +46,8 @@ impl MixSecret {
     }
 
     pub fn from_bytes(bytes: [u8; 32]) -> Self {
-        let parsed = PrivateKey::from_private_key(&X25519, &bytes).expect("any 32 bytes are a key");
-        let public = parsed.compute_public_key().expect("a key has a public half");
-        let public = MixKey(public.as_ref().try_into().expect("X25519 keys are 32 bytes"));
+        let parsed = AgreementKey::new(&bytes);
+        let public = MixKey(parsed.public());
         Self(Arc::new(Pair { scalar: Secret(bytes), parsed, public }))
     }
 
@@ -65,9 +64,7 @@ impl MixSecret {
         if peer.has_low_order() {
             return Secret::default();
         }
-        let keep = |shared: &[u8]| shared.try_into().map(Secret).map_err(drop);
-        agree(&self.0.parsed, UnparsedPublicKey::new(&X25519, &peer.0), (), keep)
-            .expect("only points of low order are refused")
+        self.0.parsed.agree(&peer.0)
     }
 
     /// The shared secret with each peer.
