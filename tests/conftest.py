@@ -12,7 +12,11 @@ from pathlib import Path
 import pytest
 
 from newsroom import Newsroom
-from support import PROGRAM
+from support import PROGRAM, ROOT
+
+# A program from the Debian package has none beside it.
+if (package := ROOT / "target/web/package").is_dir():
+    os.environ["LANTERNWIRE_WEB_PACKAGE"] = str(package)
 
 LONGEST_FIRST = ["coalition/", "acts/", "browser/", "bindings/", "commands/"]
 # The most tests of one file that go to a worker together, in the folders whose tests are slow.

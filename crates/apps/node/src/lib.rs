@@ -13,6 +13,8 @@ mod counted;
 mod dashboard;
 pub mod files;
 mod frame;
+#[cfg(feature = "coalition")]
+mod front;
 mod handle;
 mod hindrance;
 mod home;
@@ -38,6 +40,8 @@ mod thread;
 mod workers;
 
 pub use ask::{ask, ask_meeting, ask_unpinned, connect};
+#[cfg(feature = "coalition")]
+pub use front::plain_front;
 pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups, on_stop_signal};
 pub use home::{Home, Role, Settings};
 pub use lanternwire_transport::Limits;

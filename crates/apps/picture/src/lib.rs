@@ -70,6 +70,12 @@ pub fn safe_copy(sent: &[u8]) -> Result<Vec<u8>, BadPicture> {
 }
 
 impl Picture {
+    /// Takes back what [`prepare`] made in another of a browser's workers.
+    #[cfg(target_family = "wasm")]
+    pub fn from_prepared(jpeg: Vec<u8>) -> Result<Self, BadPicture> {
+        Ok(Self { size: measure(&jpeg)?, jpeg })
+    }
+
     pub fn jpeg(&self) -> &[u8] {
         &self.jpeg
     }

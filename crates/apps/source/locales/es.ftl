@@ -13,6 +13,9 @@ failure = No ha funcionado
 
 welcome = Cuéntale algo a una redacción sin decir quién eres.
 cover = Este teléfono envía paquetes todo el tiempo, y son iguales escribas o no. Quien vigile puede ver que tienes Lanternwire, pero no que lo usas.
+close = Cerrar
+site-sees = Este sitio, y cualquier script que contenga, puede saber que abriste estas pantallas y durante cuánto tiempo. No puede leerlas, salvo que haya modificado este programa. No uses un dispositivo del trabajo ni una cuenta de este sitio.
+site-storage = Tus conversaciones se guardan solo en este navegador. Una ventana privada las pierde al cerrarse, y también se pierden al borrar los datos de este sitio. Algunos navegadores lo hacen tras una semana sin visitas. Después de enviar, quédate en este sitio hasta que tu mensaje esté guardado, y anota su frase de recuperación para poder seguir recibiendo respuestas.
 begin = Obtener una frase de acceso nueva
 enter-words = O escribe tus seis palabras
 unlock-advice = Si alguna vez esta página se bloquea mientras escribes, desbloquéala antes de detener el programa para comprobar que tu texto se envió o se guardó.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use lanternwire_client::Unusable;
-use lanternwire_node::{Failure, Reach, Regained};
+use lanternwire_transport::reach::{Failure, Reach, Regained};
 
 /// How long a phone that has just started waits for its first answer before it blames anything.
 const FIRST_ANSWER: Duration = Duration::from_secs(3);

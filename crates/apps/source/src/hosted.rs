@@ -8,9 +8,9 @@ use std::sync::mpsc;
 
 use lanternwire_client::Pace;
 use lanternwire_machine::{Action, Awake, CallId, Duration, Input, Io, Machine, Steady};
-use lanternwire_node::Reach;
-use lanternwire_store::FileDisk;
+use lanternwire_transport::reach::Reach;
 
+use crate::platform::FileDisk;
 use crate::{Connection, Handset, SourceError, Status};
 
 pub struct Hosted {

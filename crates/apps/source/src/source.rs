@@ -6,18 +6,18 @@
 
 mod evidence;
 mod lifecycle;
+#[cfg(unix)]
+mod process;
+#[cfg(target_family = "wasm")]
+pub(crate) mod worker;
 
-use std::panic::resume_unwind;
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use lanternwire_client::ThreadId;
-use lanternwire_forget::wiping;
 use lanternwire_machine::Io;
 use lanternwire_message::{Body, Conversation};
-use lanternwire_node::{Handle, Node, Options, Running, files};
-use lanternwire_protocol::{GenesisFile, MailboxId, Network};
-use lanternwire_store::FileDisk;
+use lanternwire_protocol::{MailboxId, Network};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
 use zeroize::Zeroizing;
@@ -28,37 +28,20 @@ use crate::drafts::Place;
 use crate::handset::forget;
 use crate::hosted::Hosted;
 use crate::phrase::{Seed, check_generated, normalised, spellings};
+use crate::platform::{self, Running, leaving_no_trace};
 use crate::vault::Key;
-use crate::{Draft, Handset, Newsroom, Route, SourceError, Status, Thread, Trace};
+use crate::{Draft, Handset, Newsroom, SourceError, Status, Thread, Trace};
 
 /// A running phone. Dropping it stops it, and writes the vault if that may have changed.
 #[cfg_attr(feature = "bindings", derive(uniffi::Object))]
 pub struct Source {
     network: Network,
     proxy: Option<String>,
-    node: Running<Hosted>,
+    node: Running,
 }
 
 #[cfg_attr(feature = "bindings", uniffi::export)]
 impl Source {
-    /// Starts the phone that lives in `folder`, locked. `genesis` is the file that the app ships.
-    /// If the environment names a proxy, or the phone has used one, it connects only through that.
-    #[cfg_attr(feature = "bindings", uniffi::constructor)]
-    pub fn open(folder: String, genesis: Vec<u8>) -> Result<Self, SourceError> {
-        Self::open_with(folder, &genesis, Route::Usual)
-    }
-
-    /// Starts a phone that connects only through `proxy`, such as `socks5h://127.0.0.1:9050` or
-    /// `http://NAME:PASSWORD@HOST:PORT`. It is remembered until `forget_proxy`.
-    #[cfg_attr(feature = "bindings", uniffi::constructor)]
-    pub fn open_through(
-        folder: String,
-        genesis: Vec<u8>,
-        proxy: String,
-    ) -> Result<Self, SourceError> {
-        Self::open_with(folder, &genesis, route_through(&proxy)?)
-    }
-
     pub fn status(&self) -> Result<Status, SourceError> {
         let reach = self.node.reach().map_err(SourceError::system)?;
         let status = self.hosted(move |hosted, io| hosted.report(reach, io.now.awake))?;
@@ -230,39 +213,6 @@ impl Source {
         self.with(|phone, _| Ok(phone.room_without_drafts().min(crate::MAX_TEXT) as u32))
     }
 
-    pub fn open_with(folder: String, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
-        Self::open_on(FileDisk::open(folder).map_err(SourceError::system)?, genesis, route)
-    }
-
-    /// For a caller that has locked the folder itself.
-    pub fn open_on(disk: FileDisk, genesis: &[u8], route: Route) -> Result<Self, SourceError> {
-        Self::spawn(disk, genesis, route, true)
-    }
-
-    fn spawn(
-        mut disk: FileDisk,
-        genesis: &[u8],
-        route: Route,
-        is_resumed: bool,
-    ) -> Result<Self, SourceError> {
-        let bad = |cause: &dyn std::fmt::Display| SourceError::Genesis(cause.to_string());
-        let signed: GenesisFile = files::decode_value(genesis).map_err(|cause| bad(&cause))?;
-        let network = signed.verify().map_err(|cause| bad(&cause))?;
-        let (offline, proxy) = (matches!(route, Route::Offline), route.settle(&mut disk)?);
-        let options = Options {
-            offline,
-            proxy,
-            small_segments: true,
-            sleeps: true,
-            ..Options::new(&network)
-        };
-        let (proxy, own) = (options.proxy.as_ref().map(ToString::to_string), network.clone());
-        let folder = Some(disk.clone());
-        let host = move |phone| Hosted::new(phone, is_resumed, folder);
-        let node = Node::spawn(options, disk, move |io| Handset::open(own, io).map(host));
-        Ok(Self { network, proxy, node: node.map_err(SourceError::system)? })
-    }
-
     /// Like [`Source::send`], with or without a picture.
     pub fn send_body(&self, newsroom: u16, text: Body) -> Result<u32, SourceError> {
         let thread = self.queue_tip(newsroom, text)?;
@@ -326,44 +276,25 @@ impl Source {
 
     /// Like [`Source::trace`], and gives up after `limit`.
     pub fn trace_within(&self, thread: u32, limit: Duration) -> Result<Trace, SourceError> {
-        let asked = self.hosted(move |hosted, _| match hosted.is_running() {
-            true => hosted.phone.trace(id(thread)),
-            false => Err(SourceError::UNCONNECTED),
-        })?;
-        let why = match asked?.recv_timeout(limit) {
-            Ok(Some(trace)) => return Ok(trace),
-            Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
-            Err(RecvTimeoutError::Disconnected) => "it was called off by a lock or a deletion",
-            Ok(None) => {
-                "no relay or witness gave a record of that batch; they keep one for two hours"
-            }
-        };
-        Err(SourceError::NoTrace(why))
+        traced(self.ask_trace(thread)?.recv_timeout(limit))
     }
 
-    /// For a program that does nothing else: on SIGINT, SIGTERM or SIGHUP, writes the vault and exits.
-    pub fn exit_on_signal(&self) -> Result<(), SourceError> {
-        let exit = |node: &Handle<Hosted>| {
-            let saved = matches!(node.with(|hosted, io| hosted.phone.stop(io)), Ok(Ok(())));
-            std::process::exit(i32::from(!saved));
-        };
-        self.node.stop_on_signal(exit).map_err(SourceError::system)
+    fn ask_trace(&self, thread: u32) -> Result<Receiver<Option<Trace>>, SourceError> {
+        self.hosted(move |hosted, _| match hosted.is_running() {
+            true => hosted.phone.trace(id(thread)),
+            false => Err(SourceError::UNCONNECTED),
+        })?
     }
 
     /// If the disk has only just failed, the message is on its way all the same.
+    #[cfg(unix)]
     pub(crate) fn await_message(&self) -> Result<(), SourceError> {
-        self.await_kept().map_err(|error| match error {
-            SourceError::NotKept(why) => SourceError::SentNotKept(why),
-            other => other,
-        })
+        self.await_kept().map_err(once_sent)
     }
 
+    #[cfg(unix)]
     fn await_kept(&self) -> Result<(), SourceError> {
-        // A wipe leaves it unanswered.
-        let answer = self.with(|phone, _| Ok(phone.when_kept()))?.recv();
-        answer
-            .map_err(|_| SourceError::Locked)?
-            .map_or(Ok(()), |why| Err(SourceError::NotKept(why)))
+        kept(self.with(|phone, _| Ok(phone.when_kept()))?.recv().ok())
     }
 
     /// Like `mark_seen`, but by a number of `arrivals`, so that a clearing since the screen was
@@ -421,7 +352,7 @@ impl Source {
         work: fn(&mut Handset, Key, &mut Io) -> Result<(), SourceError>,
     ) -> Result<(), SourceError> {
         leaving_no_trace(|| {
-            let key = Key::derive(letters, self.with(|phone, _| Ok(phone.salt()))?);
+            let key = platform::key(letters, self.with(|phone, _| Ok(phone.salt()))?);
             self.and_forget(move |phone, io| match phone.closings() == closings {
                 true => work(phone, key, io),
                 false => Err(SourceError::Locked),
@@ -436,7 +367,7 @@ impl Source {
             self.with(move |phone, _| Ok((phone.likely_card(mailbox)?, phone.roster().clone())))?;
         conversation.address(&roster);
         if let Some(card) = card {
-            conversation.work(&card, u64::MAX);
+            conversation.work(&card, platform::TRIES_AT_ONCE);
         }
         Ok(conversation)
     }
@@ -455,17 +386,26 @@ impl Drop for Source {
     }
 }
 
-/// Works with keys on a thread of its own, whose stack is then wiped. The caller's may be too small
-/// for that.
-fn leaving_no_trace<R: Send>(work: impl FnOnce() -> R + Send) -> R {
-    let wiped = || wiping(Box::new(work));
-    std::thread::scope(|scope| scope.spawn(wiped).join())
-        .unwrap_or_else(|panic| resume_unwind(panic))
+/// What the phone's word on a write comes to. A wipe leaves that unanswered.
+fn kept(answer: Option<Option<String>>) -> Result<(), SourceError> {
+    answer.ok_or(SourceError::Locked)?.map_or(Ok(()), |why| Err(SourceError::NotKept(why)))
 }
 
-fn route_through(proxy: &str) -> Result<Route, SourceError> {
-    let bad = |why| SourceError::Proxy(format!("the proxy's address can't be used: {why}"));
-    proxy.parse().map(Route::Through).map_err(bad)
+fn once_sent(error: SourceError) -> SourceError {
+    match error {
+        SourceError::NotKept(why) => SourceError::SentNotKept(why),
+        other => other,
+    }
+}
+
+fn traced(answer: Result<Option<Trace>, RecvTimeoutError>) -> Result<Trace, SourceError> {
+    let why = match answer {
+        Ok(Some(trace)) => return Ok(trace),
+        Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
+        Err(RecvTimeoutError::Disconnected) => "it was called off by a lock or a deletion",
+        Ok(None) => "no relay or witness gave a record of that batch; they keep one for two hours",
+    };
+    Err(SourceError::NoTrace(why))
 }
 
 /// People count conversations from 1.
@@ -481,6 +421,7 @@ pub(crate) mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::Route;
 
     pub(crate) fn offline() -> (Source, tempfile::TempDir) {
         let (spec, folder) =

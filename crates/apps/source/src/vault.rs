@@ -53,7 +53,7 @@ pub struct Vault {
 }
 
 /// What a passphrase gives with one salt.
-pub struct Key(Secret, Salt);
+pub struct Key(pub Secret, pub Salt);
 
 /// Cuts a [`Notch`] in a nonce, or undoes one.
 pub fn notched(mut nonce: Nonce, depth: u8) -> Nonce {

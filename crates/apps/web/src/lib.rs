@@ -7,12 +7,16 @@
 pub mod inert;
 mod language;
 mod page;
+#[cfg(unix)]
 mod private;
+#[cfg(unix)]
 mod server;
 mod session;
 
 pub use language::{Language, Piece};
-pub use page::{asset, locked_page, page, signed_in_page, text, unrecorded};
+pub use page::{asset, base_assets, locked_page, page, signed_in_page, text, unrecorded};
+#[cfg(unix)]
 pub use private::Private;
+#[cfg(unix)]
 pub use server::{Error, Server, harden};
 pub use session::Sessions;

@@ -1,5 +1,6 @@
 //! The frame of every page, and the one way to put what a person wrote into it.
 
+use axum::Router;
 use axum::http::header;
 use axum::routing::{MethodRouter, get};
 use maud::{DOCTYPE, Markup, html};
@@ -104,6 +105,13 @@ pub fn text(text: &str) -> Markup {
             }
         }
     }
+}
+
+/// The style sheet and the icon that every page names.
+pub fn base_assets() -> Router {
+    Router::new()
+        .route("/base.css", asset("text/css", include_str!("base.css")))
+        .route("/icon.svg", asset("image/svg+xml", include_str!("icon.svg")))
 }
 
 /// A route for a file compiled into the program.

@@ -18,7 +18,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::sync::Semaphore;
 
-use crate::asset;
+use crate::base_assets;
 
 /// The connections that a loopback port serves at once, and how long one may wait with no request.
 const CONNECTIONS: usize = 256;
@@ -96,10 +96,7 @@ impl Server {
 
 /// Adds `/base.css`, `/icon.svg` and the security headers. A public page needs only this.
 pub fn harden(routes: Router) -> Router {
-    routes
-        .route("/base.css", asset("text/css", include_str!("base.css")))
-        .route("/icon.svg", asset("image/svg+xml", include_str!("icon.svg")))
-        .layer(middleware::map_response(add_headers))
+    routes.merge(base_assets()).layer(middleware::map_response(add_headers))
 }
 
 const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; \

@@ -8,6 +8,7 @@ mod file_disk;
 #[cfg(unix)]
 mod folder;
 mod journal;
+#[cfg(unix)]
 mod memory_disk;
 mod segment;
 pub mod snapshot;
@@ -24,6 +25,7 @@ pub use file_disk::FileDisk;
 #[cfg(unix)]
 pub use folder::{Access, Folder};
 pub use journal::{Journal, Position};
+#[cfg(unix)]
 pub use memory_disk::MemoryDisk;
 pub use write_behind::{Contents, Overlay, WriteBehind};
 

@@ -4,6 +4,7 @@
 
 mod desk;
 mod fleet;
+mod site;
 
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -18,6 +19,7 @@ use rand::SeedableRng;
 
 use self::desk::Desk;
 use self::fleet::{Fleet, Stopped};
+use self::site::NewsSite;
 use crate::server::Process;
 
 const NEWSROOM: &str = "The Example Herald";
@@ -37,6 +39,9 @@ pub struct Args {
     /// Print one line of JSON when the round trip is done, and the story on standard error
     #[arg(long)]
     json: bool,
+    /// The package for browsers, for the example news site [default: where bindings/build-web leaves it]
+    #[arg(long, value_name = "FOLDER", env = "LANTERNWIRE_WEB_PACKAGE")]
+    web_package: Option<PathBuf>,
 }
 
 /// What the demo did, and how to use the network that it left running.
@@ -53,11 +58,14 @@ struct Summary {
     desk_name: &'static str,
     desk_passphrase: String,
     status_url: String,
+    /// `None` without the package for browsers.
+    news_site: Option<String>,
 }
 
 struct Demo {
     folder: PathBuf,
     fleet: Fleet,
+    site: Option<NewsSite>,
     start: Instant,
     json: bool,
 }
@@ -80,8 +88,8 @@ impl Args {
         };
         let fleet =
             Fleet::new(&folder).with_context(|| format!("can't use {}", folder.display()))?;
-        let mut demo = Demo { folder, fleet, start: Instant::now(), json: self.json };
-        let summary = demo.play()?;
+        let mut demo = Demo { folder, fleet, site: None, start: Instant::now(), json: self.json };
+        let summary = demo.play(self.web_package.or_else(site::built_package))?;
         if self.json {
             println!("{}", serde_json::to_string(&summary)?);
         }
@@ -120,9 +128,11 @@ impl Demo {
         self.say(format!("[{:4.1} s] {text}", self.start.elapsed().as_secs_f64()));
     }
 
-    fn play(&mut self) -> Result<Summary> {
+    fn play(&mut self, web_package: Option<PathBuf>) -> Result<Summary> {
         let local = self.start_servers()?;
         let genesis = self.folder.join(Home::GENESIS);
+        let serve = |package: PathBuf| NewsSite::start(&package, &local.coalition.network);
+        self.site = web_package.map(serve).transpose()?;
         let desk = Desk::start(&self.folder, &local.coalition, &mut self.fleet)?;
         self.start_page(&genesis)?;
         let phone = self.folder.join("phone");
@@ -184,6 +194,7 @@ impl Demo {
             desk_name: desk::NAME,
             desk_passphrase: desk.passphrase,
             status_url: format!("http://{}/", page.expect("a witness has a page")),
+            news_site: self.site.as_ref().map(|site| site.url.clone()),
         })
     }
 
@@ -234,8 +245,11 @@ impl Demo {
 impl Summary {
     fn pages(&self) -> String {
         let Self { source_url, desk_url, desk_name, desk_passphrase, status_url, .. } = self;
+        let news_site =
+            self.news_site.as_deref().unwrap_or("needs bindings/build-web to be run first");
         format!(
-            "\n  Source's page   {source_url}\
+            "\n  News site       {news_site}\
+             \n  Source's page   {source_url}\
              \n  Desk            {desk_url}  as {desk_name}, with: {desk_passphrase}\
              \n  Status page     {status_url}\n"
         )

@@ -16,10 +16,10 @@ use lanternwire_client::{
     Addressee, Config, Ending, Event, MessageId, PhoneId, Phones, Refused, Slot, ThreadId, voids,
 };
 use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
-use lanternwire_node::Reach;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{MailboxId, Network, Roster, Schedule};
 use lanternwire_store::Error;
+use lanternwire_transport::reach::Reach;
 use rand::SeedableRng;
 
 use self::first_listings::FirstListings;

@@ -24,6 +24,19 @@ impl Handset {
         self.phones.set_pace(pace, io.now);
     }
 
+    /// Takes one short step towards sealing what is unsealed, if there is one to take.
+    #[cfg(target_family = "wasm")]
+    pub(crate) fn seal_next(&mut self, io: &mut Io) -> bool {
+        self.phones.seal_next(ME, io)
+    }
+
+    /// Whether a message of an open vault has yet to be sealed.
+    #[cfg(target_family = "wasm")]
+    pub(crate) fn has_unsealed(&self) -> bool {
+        let mut messages = self.threads().into_iter().flatten().flat_map(|one| one.messages);
+        messages.any(|one| one.hindrance.as_deref() == Some(super::UNSEALED))
+    }
+
     /// A trace would otherwise be made wherever the phone next had a network.
     pub(crate) fn leave_network(&mut self, io: &mut Io) {
         self.withdraw_traces(io);

@@ -5,11 +5,11 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use lanternwire_client::Refused;
 use maud::Markup;
-use tokio::task::block_in_place;
 
 use super::editor::{Showing, Which};
 use super::entry::{Typed, void_words};
 use super::{Notice, Once, Reply, Shared, SignedIn, Words, go, held, views};
+use crate::platform::page::{self as platform, block_in_place};
 use crate::{SourceError, Thread};
 
 type Screen = Result<Markup, SourceError>;
@@ -134,7 +134,9 @@ pub async fn show_phrase(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Scre
 
 pub async fn phrase(visit: SignedIn, Path(id): Path<u32>, Form(typed): Form<Typed>) -> Response {
     let (source, screen) = (&visit.page.source, format!("phrase-{id}"));
-    if let Err(why) = block_in_place(|| source.unlock(typed.phrase.clone())) {
+    let keys = platform::keys_for(source, &typed.phrase).await;
+    if let Err(why) = keys.and_then(|_keys| block_in_place(|| source.unlock(typed.phrase.clone())))
+    {
         return visit.page.refuse_words(why, typed.phrase, &screen);
     }
     visit.leave(source.restore_phrase(id).map(|phrase| Once::Phrase(id, phrase)), &screen)
@@ -148,7 +150,7 @@ pub async fn show_receipts(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Sc
 }
 
 pub async fn receipts(visit: SignedIn, Path(id): Path<u32>) -> Response {
-    let trace = block_in_place(|| visit.page.source.trace(id));
+    let trace = platform::trace(&visit.page.source, id).await;
     visit.leave(trace.map(|trace| Once::Receipts(id, trace)), &format!("receipts-{id}"))
 }
 

@@ -15,7 +15,6 @@ use lanternwire_crypto::Digest;
 use lanternwire_protocol::codec;
 use maud::Markup;
 use serde::Deserialize;
-use tokio::task::block_in_place;
 
 use super::pictures::{self, Attached, Attachments, Owner};
 use super::returned::{Returned, is_blank};
@@ -23,6 +22,7 @@ use super::unfinished::{self, Unfinished};
 use super::{Notice, Page, Reply, Shared, SignedIn, Tone, Words, go, held, views};
 use crate::choice::Choice;
 use crate::drafts::MAX_DRAFTS;
+use crate::platform::page::{self as platform, block_in_place};
 use crate::{Draft, Progress, SourceError, Thread};
 
 /// Past this many showings, the oldest can only hand in a draft, and only while signed in.
@@ -536,6 +536,7 @@ pub async fn submit(
     let outcome = block_in_place(|| act(&page, &written, &headers));
     // A lock doesn't wait for a draft or a message to reach the disk.
     if written.then == Then::Lock || locks(&uri) {
+        platform::sealed(&page.source).await?;
         page.lock()?;
     }
     let Outcome { next, notice, draft, seen, has_sent } = outcome?;
@@ -548,6 +549,7 @@ pub async fn submit(
             false => page.await_draft(draft),
         }
     });
+    let kept = kept.and(platform::stored(&page.source).await.map_err(Notice::refused));
     Ok(match (notice, kept) {
         (None, Ok(())) => go(&next),
         (Some(notice), Ok(())) => page.say(notice, &next),

@@ -7,10 +7,10 @@ use axum::extract::{Form, State};
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use maud::Markup;
-use tokio::task::block_in_place;
 
 use super::{Notice, Page, Reply, Session, Shared, Words, go, held, views};
 use crate::phrase::normalised;
+use crate::platform::page::{self as platform, block_in_place};
 use crate::{SourceError, new_passphrase};
 
 /// The forms that work without signing in, and whose failures the lock screen shows.
@@ -46,6 +46,7 @@ pub async fn show_words(State(page): Shared, t: Words, headers: HeaderMap) -> Re
 }
 
 pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Typed>) -> Reply {
+    let _keys = platform::keys_for(&page.source, &typed.phrase).await?;
     block_in_place(|| {
         let _door = held(&page.door);
         let Some(Session::Choosing(words)) = page.sessions.get(&headers) else {
@@ -71,6 +72,7 @@ pub async fn start(State(page): Shared, headers: HeaderMap, Form(typed): Form<Ty
 }
 
 pub async fn unlock(State(page): Shared, Form(typed): Form<Typed>) -> Reply {
+    let _keys = platform::keys_for(&page.source, &typed.phrase).await?;
     block_in_place(|| {
         let _door = held(&page.door);
         match page.source.unlock(typed.phrase.clone()) {
@@ -96,6 +98,7 @@ fn sign_in(page: &Page) -> Response {
 }
 
 pub async fn lock(State(page): Shared) -> Reply {
+    platform::sealed(&page.source).await?;
     page.lock().map(|()| go(""))
 }
 

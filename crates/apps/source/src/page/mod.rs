@@ -1,4 +1,5 @@
-//! The phone-sized page that `lanternwire source serve` puts on loopback.
+//! The phone-sized page that `lanternwire source serve` puts on loopback, and that a browser's worker
+//! gives to a site's frame.
 //!
 //! The vault is open only while some browser is signed in, so it locks itself when left alone.
 //! Every form is answered with a redirect, so a browser's history holds nothing that was typed, and
@@ -16,8 +17,8 @@ mod views;
 mod words;
 
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError, Weak};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, TryLockError};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, Request, State};
@@ -27,16 +28,15 @@ use axum::middleware::{from_fn_with_state, map_request, map_response_with_state}
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use lanternwire_web::{Language, Sessions, asset};
-use tokio::task::block_in_place;
+use web_time::Instant;
 use zeroize::Zeroizing;
 
 use self::editor::Editors;
 use self::sending::Sends;
 use self::words::{Say, Words};
 use crate::drafts::MAX_DRAFT;
+use crate::platform::page::{self as platform, block_in_place};
 use crate::{Source, SourceError, Trace};
-
-const IDLE_CHECK: Duration = Duration::from_millis(500);
 
 /// Mistyped words wait this long for the screen that shows them again.
 const MISTYPED_FOR: Duration = Duration::from_secs(30);
@@ -130,7 +130,7 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         language,
     });
     let watched = Arc::downgrade(&page);
-    std::thread::spawn(move || lock_when_idle(&watched));
+    platform::watch(move || watched.upgrade().map(|page| lock_if_idle(&page)).is_some());
     let unless_sending = || from_fn_with_state(page.clone(), sending::guard);
     Router::new()
         .route("/", get(conversation::home).layer(unless_sending()))
@@ -156,10 +156,10 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/clear-{id}", get(conversation::ask_clear).post(conversation::clear))
         .route("/delete-{id}", get(conversation::ask_delete).post(conversation::delete))
         .fallback(StatusCode::NOT_FOUND)
+        .layer(map_response_with_state(page.clone(), once_stored))
         .layer(map_response_with_state(page.clone(), put_in_words))
         .layer(map_request(move |request: Request| {
-            // So a phone whose page is only looked at writes as one that is unlocked does.
-            block_in_place(|| source.on_screen_for(idle_limit)).ok();
+            platform::note_request(&source, idle_limit);
             std::future::ready(request)
         }))
         .route("/draft", post(editor::autosave))
@@ -171,27 +171,28 @@ pub fn routes(source: Arc<Source>, idle_limit: Duration) -> Router {
         .route("/live-{id}", get(conversation::live_thread).layer(unless_sending()))
         .route("/source.css", asset("text/css", include_str!("source.css")))
         .route("/source.js", asset("text/javascript", include_str!("source.js")))
+        .layer(map_response_with_state(page.clone(), once_stored))
         .layer(DefaultBodyLimit::max(MAX_FORM))
         .with_state(page.clone())
         .merge(page.sessions.clone().routes_in(move |headers| page.language(headers)))
 }
 
 /// It also signs out of a vault that has been wiped from outside.
-fn lock_when_idle(page: &Weak<Page>) {
-    while let Some(page) = page.upgrade() {
-        let door = held(&page.door);
-        let unlocked = page.source.status().is_ok_and(|status| status.unlocked);
-        if unlocked != page.sessions.any(Session::is_signed_in) {
-            page.sessions.retain(|session| !session.is_signed_in());
-            if let Some(mut editors) = page.editors_if_free() {
-                page.close_vault(&mut editors).ok();
-            }
+fn lock_if_idle(page: &Page) {
+    let _door = held(&page.door);
+    let unlocked = page.source.status().is_ok_and(|status| status.unlocked);
+    if unlocked != page.sessions.any(Session::is_signed_in) {
+        page.sessions.retain(|session| !session.is_signed_in());
+        if let Some(mut editors) = page.editors_if_free() {
+            page.close_vault(&mut editors).ok();
         }
-        held(&page.mistyped).take_if(|mistyped| mistyped.at.elapsed() > MISTYPED_FOR);
-        drop(door);
-        drop(page);
-        std::thread::sleep(IDLE_CHECK);
     }
+    held(&page.mistyped).take_if(|mistyped| mistyped.at.elapsed() > MISTYPED_FOR);
+}
+
+/// No response confirms what is not stored yet.
+async fn once_stored(State(page): Shared, response: Response) -> Reply {
+    platform::stored(&page.source).await.map(|()| response)
 }
 
 fn held<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -3,7 +3,7 @@
 //! Its text can't be handed back, so the browser must not let go of it. The answer has no content,
 //! which leaves the screen as it is. A frame on that screen then says why, with no script.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
@@ -11,6 +11,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::IntoResponse;
 use http_body_util::BodyExt;
+use web_time::Instant;
 
 use super::{MAX_FORM, Reply, Shared, SignedIn, Words, held, views};
 

@@ -9,11 +9,11 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use maud::Markup;
-use tokio::task::block_in_place;
 
 use super::{Reply, Shared, SignedIn, Words, go, held, oversized, views};
 use crate::choice::Choice;
 use crate::drafts::MAX_DRAFTS;
+use crate::platform::page::{self as platform, block_in_place};
 use crate::{BadPicture, MAX_FILE, Picture, SourceError};
 
 /// What a form adds to its file.
@@ -81,7 +81,8 @@ pub async fn attach(
         Some(form) => file_in(form, &headers).await.ok_or(BadPicture::Unknown),
         None => Err(BadPicture::LargeFile(MAX_FILE >> 20)),
     };
-    block_in_place(|| match file.map_err(SourceError::from).and_then(Picture::prepare) {
+    let picture = async { platform::picture(file?).await }.await;
+    block_in_place(|| match picture {
         Ok(picture) => {
             let mut editors = held(&page.editors);
             // A lock or a wipe may have come meanwhile.

@@ -19,6 +19,9 @@ use super::words::{LANGUAGES, Words};
 use super::{Notice, Tone};
 use crate::{Connection, Status};
 
+/// The screens are in a frame on a news site, and the vault is in the browser's storage.
+const IN_SITE: bool = cfg!(target_family = "wasm");
+
 #[derive(Clone, Copy, PartialEq)]
 enum Frame<'a> {
     /// It shows nothing secret. Each of these names where its back arrow leads, if it has one.
@@ -54,6 +57,7 @@ fn screen(t: Words, heading: impl maud::Render, frame: Frame, body: Markup) -> M
                     Frame::Editing => (then("lock", &t.say("lock"), "")),
                     _ => {}
                 }
+                @if IN_SITE { button #close .back type="button" aria-label=(t.say("close")) { "×" } }
             }
             @if !warning.is_empty() { p #machine-translated .muted.small { (warning) } }
             (body)

@@ -8,7 +8,7 @@ use crate::SourceError;
 /// A picture that was made afresh from a file's pixels. Nothing else can be sent as one.
 #[derive(Clone, Debug)]
 #[cfg_attr(feature = "bindings", derive(uniffi::Object))]
-pub struct Picture(lanternwire_picture::Picture);
+pub struct Picture(pub(super) lanternwire_picture::Picture);
 
 /// What a source needs in order to send larger files by another channel.
 #[derive(Clone, serde::Serialize)]

@@ -1,35 +1,18 @@
 //! The calls with which an app says when its phone runs. See `docs/guides/apps.md`.
 
-use std::sync::mpsc;
 use std::time::Duration;
 
 use lanternwire_machine::Io;
-use lanternwire_store::FileDisk;
 
-use super::{Source, route_through};
+use super::Source;
 use crate::hosted::Hosted;
-use crate::{Listener, Route, SourceError, Status, events};
+use crate::{SourceError, Status};
 
 /// A longer run is cut to this.
 const LONGEST_RUN: Duration = Duration::from_secs(86_400);
 
-/// Well within the time for which `wipe_folder` waits.
-const WIPE_CHECK: Duration = Duration::from_millis(500);
-
 #[cfg_attr(feature = "bindings", uniffi::export)]
 impl Source {
-    /// Like `open`, or `open_through` if there is a `proxy`, but it makes no connection until `resume`
-    /// or `run_for`. An app that the system may start in the background opens its phone so.
-    #[cfg_attr(feature = "bindings", uniffi::constructor)]
-    pub fn open_suspended(
-        folder: String,
-        genesis: Vec<u8>,
-        proxy: Option<String>,
-    ) -> Result<Self, SourceError> {
-        let route = proxy.as_deref().map_or(Ok(Route::Usual), route_through)?;
-        Self::spawn(FileDisk::open(folder).map_err(SourceError::system)?, &genesis, route, false)
-    }
-
     /// Runs the phone until `suspend`. Call it whenever the app comes on screen, used or not. It
     /// includes `on_screen`.
     pub fn resume(&self) -> Result<(), SourceError> {
@@ -73,23 +56,6 @@ impl Source {
         self.node.forget_network().map_err(SourceError::system)?;
         self.hosted(move |hosted, io| hosted.change_network(available, io))
     }
-
-    /// Tells `listener` of every change from now on, in place of any other. The first events say
-    /// that everything has changed.
-    pub fn listen(&self, listener: Box<dyn Listener>) -> Result<(), SourceError> {
-        let ((watcher, nudges), node) = (mpsc::sync_channel(1), self.node.handle());
-        let watch = move || events::watch(&node, &nudges, listener);
-        std::thread::Builder::new()
-            .name("events".into())
-            .spawn(watch)
-            .map_err(SourceError::system)?;
-        self.hosted(|hosted, _| hosted.watcher = Some(watcher))
-    }
-
-    /// Lets go of the listener, which may still be told of what has changed already.
-    pub fn stop_listening(&self) -> Result<(), SourceError> {
-        self.hosted(|hosted, _| hosted.watcher = None)
-    }
 }
 
 impl Source {
@@ -97,11 +63,6 @@ impl Source {
     /// its pace shows nothing of when it is used.
     pub fn stay_active(&self) -> Result<(), SourceError> {
         self.hosted(|hosted, _| hosted.stays_active = true)
-    }
-
-    /// For a host whose folder another process may wipe: wakes often enough to see the request.
-    pub fn watch_for_wipes(&self) -> Result<(), SourceError> {
-        self.hosted(|hosted, _| hosted.longest_sleep = WIPE_CHECK)
     }
 
     /// A phone that is off the network may come back on another.

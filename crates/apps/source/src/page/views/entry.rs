@@ -2,13 +2,14 @@
 
 use maud::{Markup, html};
 
-use super::{Frame, Notice, Words, health, languages, phrase_field, screen, told, words};
+use super::{Frame, IN_SITE, Notice, Words, health, languages, phrase_field, screen, told, words};
 use crate::Status;
 
 pub fn locked(t: Words, status: &Status, typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         h2.lead { (t.say("welcome")) }
         p.muted { (t.say("cover")) }
+        @if IN_SITE { p #site-sees .notice.warn.small { (t.say("site-sees")) } }
         (health(t, &Status { unlocked: false, ..status.clone() }))
         form method="post" action="./begin" { button.primary.wide { (t.say("begin")) } }
         form.card method="post" action="./unlock" {
@@ -25,6 +26,7 @@ pub fn locked(t: Words, status: &Status, typed: &str, notice: Option<Notice>) ->
 pub fn start(t: Words, passphrase: &str, typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         p { (t.say("passphrase-advice")) }
+        @if IN_SITE { p #site-storage .notice.warn.small { (t.say("site-storage")) } }
         (words(passphrase))
         form method="post" action="./start" {
             (told(t, notice.as_ref(), false))
