@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from PIL import Image
 from playwright.sync_api import BrowserType, Error, Frame, FrameLocator, Page, expect
 
 from terminal import Demo
@@ -15,8 +16,10 @@ PHONE = {"width": 390, "height": 780}
 
 
 @contextmanager
-def reading(chromium: BrowserType, profile: Path, demo: Demo, **options: Any) -> Iterator[Page]:
-    """The front page. The whole browser is closed afterwards, and any error fails the test."""
+def reading(
+    chromium: BrowserType, profile: Path, demo: Demo, error: str = "", **options: Any
+) -> Iterator[Page]:
+    """The front page. The whole browser is closed afterwards, and any other error fails the test."""
     assert demo["news_site"], "run bindings/build-web first"
     errors = list[Error]()
     program, options = shutil.which("chromium"), {"viewport": PHONE, **options}
@@ -26,7 +29,7 @@ def reading(chromium: BrowserType, profile: Path, demo: Demo, **options: Any) ->
         browser.on("console", lambda message: print(message.text))
         browser.pages[0].goto(demo["news_site"])
         yield browser.pages[0]
-    assert errors == []
+    assert [one for one in errors if not error or error not in one.message] == []
 
 
 def frame_of(page: Page) -> Frame:
@@ -80,7 +83,36 @@ def write(screen: FrameLocator, demo: Demo, text: str) -> None:
     screen.locator("#text").fill(text)
 
 
+def attach(screen: FrameLocator, file: Path) -> None:
+    press(screen, "Add a picture")
+    screen.locator("#file").set_input_files(file)
+    press(screen, "Show what would be sent")
+
+
 def expect_stored(screen: FrameLocator, seconds: int = 60) -> None:
     expect(screen.locator("article.mine").last).to_have_attribute(
         "data-state", re.compile("stored|read"), timeout=seconds * 1000
     )
+
+
+def picture_file(folder: Path) -> Path:
+    """Red on the left, and white on the right."""
+    picture = Image.new("RGB", (320, 200), "white")
+    picture.paste("red", (0, 0, 160, 200))
+    picture.save(folder / "ledger.png")
+    return folder / "ledger.png"
+
+
+def stored_blocks(frame: Frame) -> dict[str, int]:
+    """The length of each of the phone's files."""
+    lengths: dict[str, int] = frame.evaluate(
+        """async () => {
+          const got = (it) => new Promise((then) => (it.onsuccess = () => then(it.result)));
+          const database = await got(indexedDB.open("lanternwire"));
+          const blocks = await got(database.transaction("blocks").objectStore("blocks").getAll());
+          const lengths = {};
+          for (const { file, bytes } of blocks) lengths[file] = (lengths[file] ?? 0) + bytes.length;
+          return lengths;
+        }"""
+    )
+    return lengths
