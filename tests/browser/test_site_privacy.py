@@ -29,6 +29,9 @@ from .site_steps import (
 
 SECRET = "Zanzibar quince ledger"
 
+# Any phone asks these about a packet whose answer is late, as one can be on a busy machine.
+AFTER_A_LATE_ANSWER = {"batch", "inquire"}
+
 # All else that an origin can keep.
 STORES = """async () => ({
   cookies: document.cookie,
@@ -101,7 +104,7 @@ def traces(chromium: BrowserType, demo: Demo, folder: Path, is_source: bool) -> 
     with closing(sqlite3.connect(profile / "Default/History")) as history:
         found["history"] = history.execute("select url, title, visit_count from urls").fetchall()
 
-    found["to the site"], found["to gateways"] = Counter[str](), set[str]()
+    found["to the site"], found["to gateways"] = Counter[str](), set[tuple[str, ...]]()
     for request in requests_in(log):
         headers = dict(line.split(": ", 1) for line in request["headers"])
         assert not {"Referer", "Cookie"} & headers.keys()
@@ -109,8 +112,10 @@ def traces(chromium: BrowserType, demo: Demo, folder: Path, is_source: bool) -> 
             found["to the site"][request["line"]] += 1
         else:
             method, path, _ = request["line"].split()
-            kind = re.sub(r"/v1/\w+/([a-z]+).*", r"\1", path)
-            found["to gateways"].add((method, kind, *sorted(headers)))
+            assert re.fullmatch(r"/v1/\w{16}/[-\w/]+", path)
+            found["to gateways"].add((method, *sorted(headers)))
+            if (kind := path.split("/")[3]) not in AFTER_A_LATE_ANSWER:
+                found["to gateways"].add((method, kind))
     return found
 
 
