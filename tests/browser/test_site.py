@@ -66,7 +66,7 @@ def test_a_tip_with_a_picture_is_answered_while_the_browser_is_closed(
     assert desk.locator("article.source .text").text_content() == text
     expect(desk.locator(".picture img")).to_have_js_property("naturalWidth", 320)
     shown = Image.open(io.BytesIO(desk.locator(".picture img").screenshot())).convert("L")
-    assert shown.crop((20, 20, 40, 40)).getextrema() < (100, 0), "its left is red"
+    assert shown.getpixel((20, 20)) == pytest.approx(76, abs=8), "its left is red"
 
     with reading(chromium, tmp_path / "profile", demo) as page:
         screen = unlock(page, passphrase)

@@ -12,6 +12,7 @@ failure = That didn't work
 welcome = Tell a newsroom something, without saying who you are.
 cover = This phone sends packets all the time, and they look the same whether or not you write. Anyone who watches can see that you have Lanternwire, but not that you use it.
 close = Close
+site-cover = Every reader's browser sends packets while this site is open, and they look the same whether or not you write. Anyone who watches the network sees only a reader.
 site-sees = This site, and any script on it, can tell that you opened these screens and for how long. It can't read them, unless it has changed this program. Don't use a work device, or an account on this site.
 site-storage = Your conversations are kept only in this browser. A private window loses them when it closes, and so does clearing this site's data. Some browsers do that after a week without a visit. After sending, stay on this site until your message is stored, and write down its restore phrase so that you can still get replies.
 begin = Get a new passphrase

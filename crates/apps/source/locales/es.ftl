@@ -14,6 +14,7 @@ failure = No ha funcionado
 welcome = Cuéntale algo a una redacción sin decir quién eres.
 cover = Este teléfono envía paquetes todo el tiempo, y son iguales escribas o no. Quien vigile puede ver que tienes Lanternwire, pero no que lo usas.
 close = Cerrar
+site-cover = El navegador de cada lector envía paquetes mientras este sitio está abierto, y son iguales escribas o no. Quien vigile la red solo ve a un lector más.
 site-sees = Este sitio, y cualquier script que contenga, puede saber que abriste estas pantallas y durante cuánto tiempo. No puede leerlas, salvo que haya modificado este programa. No uses un dispositivo del trabajo ni una cuenta de este sitio.
 site-storage = Tus conversaciones se guardan solo en este navegador. Una ventana privada las pierde al cerrarse, y también se pierden al borrar los datos de este sitio. Algunos navegadores lo hacen tras una semana sin visitas. Después de enviar, quédate en este sitio hasta que tu mensaje esté guardado, y anota su frase de recuperación para poder seguir recibiendo respuestas.
 begin = Obtener una frase de acceso nueva

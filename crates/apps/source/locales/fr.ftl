@@ -14,6 +14,7 @@ failure = Cela n’a pas fonctionné
 welcome = Informez une rédaction sans dire qui vous êtes.
 cover = Ce téléphone envoie des paquets en permanence, identiques que vous écriviez ou non. Un observateur peut voir que vous avez Lanternwire, mais pas que vous l’utilisez.
 close = Fermer
+site-cover = Le navigateur de chaque lecteur envoie des paquets tant que ce site est ouvert, identiques que vous écriviez ou non. Un observateur du réseau ne voit qu’un lecteur.
 site-sees = Ce site, et tout script qu’il contient, peut savoir que vous avez ouvert ces écrans et pendant combien de temps. Il ne peut pas les lire, sauf s’il a modifié ce programme. N’utilisez ni un appareil professionnel ni un compte sur ce site.
 site-storage = Vos conversations ne sont conservées que dans ce navigateur. Une fenêtre privée les perd à sa fermeture, tout comme l’effacement des données de ce site. Certains navigateurs le font après une semaine sans visite. Après l’envoi, restez sur ce site jusqu’à ce que votre message soit déposé, et notez sa phrase de restauration pour pouvoir encore recevoir les réponses.
 begin = Obtenir une nouvelle phrase secrète

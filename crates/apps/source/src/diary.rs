@@ -25,12 +25,13 @@ const PAGE: usize = 4096;
 const PLAIN: usize = PAGE - size_of::<Nonce>() - aead::TAG_LEN;
 
 /// Each has a page. At the default settings they last over two hours, as long as relays keep a trail.
-const TRIES: usize = 128;
+/// A browser has less room, and both its rings are shorter.
+const TRIES: usize = if cfg!(target_family = "wasm") { 32 } else { 128 };
 const TRIES_LEN: usize = TRIES * PAGE;
 
 /// A marker, a round and a lookup. So many last a phone that never sleeps for 11 days.
 const ANSWER: usize = 512;
-const ANSWERS_LEN: usize = 16_384 * ANSWER;
+const ANSWERS_LEN: usize = ANSWER * if cfg!(target_family = "wasm") { 512 } else { 16_384 };
 
 pub const LEN: usize = TRIES_LEN + ANSWERS_LEN;
 

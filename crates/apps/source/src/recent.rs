@@ -29,7 +29,7 @@ pub const FILE: &str = "recent";
 const PAGE: usize = 8 << 10;
 
 /// More than the beats in a slot, at the default settings.
-const PLACES: usize = 64;
+const PLACES: usize = if cfg!(target_family = "wasm") { 32 } else { 64 };
 const PAGES: usize = 2 * PLACES;
 
 const PLAIN: usize = PAGE - size_of::<Nonce>() - aead::TAG_LEN;

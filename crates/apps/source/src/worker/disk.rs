@@ -9,6 +9,8 @@ use std::ops::Range;
 
 use lanternwire_machine::Disk;
 
+use crate::vault::SPARE;
+
 /// What a beat writes of the vault's changes.
 const BLOCK: usize = 8 << 10;
 
@@ -34,6 +36,10 @@ impl BlockDisk {
     }
 
     fn touch(&mut self, name: &str, bytes: Range<usize>) {
+        // It is for a write that fails half way, which no transaction does.
+        if name == SPARE {
+            return;
+        }
         let first = bytes.start / BLOCK;
         let blocks = first..bytes.end.div_ceil(BLOCK).max(first + 1);
         self.touched.extend(blocks.map(|index| (name.to_owned(), index)));

@@ -8,7 +8,7 @@ use crate::Status;
 pub fn locked(t: Words, status: &Status, typed: &str, notice: Option<Notice>) -> Markup {
     let body = html! {
         h2.lead { (t.say("welcome")) }
-        p.muted { (t.say("cover")) }
+        p.muted { @if IN_SITE { (t.say("site-cover")) } @else { (t.say("cover")) } }
         @if IN_SITE { p #site-sees .notice.warn.small { (t.say("site-sees")) } }
         (health(t, &Status { unlocked: false, ..status.clone() }))
         form method="post" action="./begin" { button.primary.wide { (t.say("begin")) } }
