@@ -79,17 +79,22 @@ def test_a_tip_with_a_picture_is_answered_while_the_browser_is_closed(
 def test_a_confirmed_tip_leaves_at_the_next_visit_without_its_passphrase(
     page: Page, demo: Demo, desk: Page
 ) -> None:
-    screen = open_screens(page)
-    start(screen)
-    write(screen, demo, "Sent with no network")
-    page.context.set_offline(True)
+    passphrase = start(open_screens(page))
+    write(screens(page), demo, "Sent with no network")
+    settings = page.request.get(frame_of(page).url.replace("frame.html", "settings.json")).json()
+    astray = {"gateways": dict.fromkeys(settings["gateways"], demo["news_site"])}
+    press(screens(page), "Lock")
+    expect(screens(page).locator("#phrase")).to_be_visible()
+    page.route("**/settings.json", lambda route: route.fulfill(json=astray))
+    page.reload()
+
+    screen = unlock(page, passphrase)
+    screen.locator("a.draft").click()
     press(screen, "Send")
     expect(screen.locator("article.mine")).to_have_attribute("data-state", "queued")
-    page.wait_for_timeout(5000)
-    expect(desk.locator("#threads li", has_text="Sent with no network")).to_have_count(0)
     tab = page.context.new_page()
     page.close()
-    tab.context.set_offline(False)
+    expect(desk.locator("#threads li", has_text="Sent with no network")).to_have_count(0)
     tab.goto(demo["news_site"])
     expect(desk.locator("#threads li", has_text="Sent with no network")).to_have_count(1)
 
