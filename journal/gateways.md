@@ -130,7 +130,6 @@ The simulator's overload test found one more. Rides come before a round's first 
 - **`Full` ends a try.** Two flooded seats and two hostile ones lose four ninths of an entry's loops, and only two seats report it. Letting loops go on after `Full` would stop that, but
   an entry could then starve five seats' phones unseen. Counting a seat as short only once it has spent its credit is the better lead.
 - **Seed 410000693,** the one failure in 1,000 fresh seeds, rests two sound entries some rounds after a blackout. A guess: only a gateway can dial its link to an entry, and does so late.
-- **Swallowers cost 1.7%.** A seat that shows a true placard is found out only after the upload, so a late slot has time for one more seat or none. Untried: hedging to two seats at once when time is short, and beginning a ride at a seat that the slot has not called.
 - **An entry that ignores a few packets** is judged only by loops, as before. Gateways could count what it leaves unanswered.
 - **The time** is asked of five seats at each start, which is most of a sleepy phone's 45 MB a month.
 - **Obstructors are weaker than they were.** A relay's `obstruct`, `strip` and `divert` also acted as doors, and no scenario yet pairs them with hostile gateways.

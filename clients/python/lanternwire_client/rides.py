@@ -15,6 +15,8 @@ from .tries import EARLY_ROUNDS, Carried, Plan, Try, wait
 MOST_SAVED = CALM_SLOTS = 4
 # In a round: when slots fall, when a ride does while an answer may yet come, and at the latest.
 SLOTS, RIDES, LAST_RIDE = (0.15, 0.75), (0.65, 0.75), 0.9
+# When a ride falls if the entry has shown no sign of having the packet.
+EARLY_RIDES = 0.25, 0.45
 
 
 def lead(path: float) -> float:
@@ -94,7 +96,10 @@ class Journey:
         def has_failed() -> bool:
             return one not in self._open or one.has_stopped
 
-        await self._wait(one.plan.round + 1 + random.uniform(*RIDES) + path / 2, has_failed)
+        closes = one.plan.round + 1 + path / 2
+        await self._wait(closes + random.uniform(*EARLY_RIDES), has_failed)
+        if one.is_taken:
+            await self._wait(closes + random.uniform(*RIDES), has_failed)
         if one.is_accepted:
             await self._wait(slot + last + 1, has_failed)
         now = self.network.now() + lead(path)
@@ -102,7 +107,8 @@ class Journey:
         ride = next((ride for ride in rides if now <= slot + ride + LAST_RIDE), None)
         if not ride:
             return None
-        await self._wait(slot + ride + random.uniform(*RIDES if self._open else SLOTS) - lead(path))
+        moments = SLOTS if not self._open else RIDES if one.is_taken else EARLY_RIDES
+        await self._wait(slot + ride + random.uniform(*moments) - lead(path))
         return None if self._carried else ride
 
     async def _wait(self, until: float, done: Callable[[], object] = bool) -> None:

@@ -28,8 +28,8 @@ MOST_SEATS, MOST_PRELIMINARIES, EARLY_ROUNDS = 5, 4, 4
 FIRST_SLOT, GIVEN_UP_BY, COLLECTED_FROM, OVERDUE_FROM = 0.15, 3, 7, 8.25
 # The rounds for which a gateway holds a request.
 HOLDING = 2.5
-# In seconds: the silence after which another seat is tried too, and a gateway's longest gathering.
-PATIENCE, BUNDLING = 1, 0.25
+# In seconds: the silence after which another seat is tried too, and the bounds of a gathering.
+PATIENCE, BUNDLING, STEP = 1, 0.25, 0.08
 
 
 @dataclass(frozen=True)
@@ -108,6 +108,10 @@ class Try:
         return self.is_full or not self._taken and (self._busy > 0 or not self.has_heard)
 
     @property
+    def is_taken(self) -> bool:
+        return self._taken
+
+    @property
     def is_accepted(self) -> bool:
         return bool(self._acceptance)
 
@@ -159,8 +163,9 @@ class Try:
         return max(start + share, now + self._least_patience())
 
     def _least_patience(self) -> float:
-        bundling = min(1 / 16, BUNDLING / self.network.round_seconds) if self.sent else 0
-        return 2 * (self.network.sure_path + bundling)
+        seconds, slots_left = self.network.round_seconds, self.plan.round + 0.75 - self.network.now()
+        bundling = max(min(1 / 16, BUNDLING / seconds, slots_left), min(1 / 50, STEP / seconds))
+        return 2 * (self.network.sure_path + (bundling if self.sent else 0))
 
     async def _collect(self) -> None:
         """Waits for the answer, and asks another seat if the request breaks or brings none."""

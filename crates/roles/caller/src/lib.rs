@@ -101,6 +101,8 @@ pub enum Report {
     /// The packet is to be built for this batch, and given to [`Caller::upload`]. With whether that is in
     /// another cascade than its lane's own.
     Invited(BatchId, Roster, bool),
+    /// The entry has shown that it has the packet.
+    Taken,
     Accepted(Accepted, Box<Acceptance>),
     /// A gateway says that the batch has stopped moving. The try goes on.
     Stopped,

@@ -254,7 +254,7 @@ impl Try {
         self.sent = Some(sent.into());
         let line = self.lines.iter().position(|one| one.state == State::Invited)?;
         self.hand_over(line, cx);
-        self.due = self.due.max(Some(cx.io.now.steady + self.least_patience()));
+        self.due = self.due.max(Some(cx.io.now.steady + self.least_patience(cx.io.now.steady)));
         None
     }
 
@@ -289,12 +289,16 @@ impl Try {
         let first_slot =
             (ends.0 + self.schedule().slots().start).saturating_sub(roster.params.round());
         let from = now.max(Steady(first_slot));
-        (from + PATIENCE.min((*ends - from) / 2)).max(now + self.least_patience())
+        (from + PATIENCE.min((*ends - from) / 2)).max(now + self.least_patience(now))
     }
 
     /// What its next request may take: the path and, for an upload, the gateway's bundle and its link.
-    fn least_patience(&self) -> Duration {
-        2 * (self.plan.sure_path + self.schedule().bundling() * u32::from(self.aim.is_some()))
+    /// No bundle waits past the last slot.
+    fn least_patience(&self, now: Steady) -> Duration {
+        let (Plan { ends, roster, sure_path, .. }, schedule) = (&self.plan, self.schedule());
+        let slots_left = (*ends - now).saturating_sub(roster.params.round() - schedule.slots().end);
+        let bundling = slots_left.min(schedule.bundling()).max(schedule.step());
+        2 * (*sure_path + bundling * u32::from(self.aim.is_some()))
     }
 
     fn accept(&mut self, line: usize, acceptance: Box<Acceptance>, cx: &mut Cx) -> Option<End> {
@@ -312,6 +316,7 @@ impl Try {
     /// The entry has the packet.
     fn wait(&mut self, cx: &mut Cx) -> Option<End> {
         if self.packet.take().is_some() {
+            (cx.report)(Report::Taken);
             self.due = Some(self.at(Schedule::COLLECTED_FROM) + self.scatter(cx));
         }
         None
@@ -352,7 +357,7 @@ impl Try {
     fn given_up_at(&self) -> Steady {
         let open =
             self.lines.iter().filter(|one| one.state == State::Open && !one.has_told_time[1]);
-        let held_for = self.schedule().holding() + self.least_patience();
+        let held_for = self.schedule().holding() + self.least_patience(Steady::default());
         open.map(|one| one.asked + held_for).fold(self.at(Schedule::GIVEN_UP_BY), Ord::max)
     }
 

@@ -72,6 +72,15 @@ impl Allowance {
     }
 }
 
+/// What an entry has shown of a try.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    #[default]
+    Nothing,
+    Token,
+    Receipt,
+}
+
 /// Where a slot stands, over all of its tries.
 pub struct Journey {
     pub due: Steady,
@@ -85,9 +94,9 @@ pub struct Journey {
     pub is_wide: bool,
     /// Whether it will make no further ride.
     is_done: bool,
-    /// Its newest try, and whether an entry has signed for that.
+    /// Its newest try, and how far that has got.
     pub newest: u8,
-    pub is_accepted: bool,
+    pub reached: Stage,
     /// The ride that it will make, and when its phone calls for that.
     pub planned: Option<(u8, Steady)>,
     pub open_tries: u8,
@@ -98,8 +107,7 @@ pub struct Journey {
 
 impl Journey {
     pub fn new(due: &Due, lot: u64, spare: Spare) -> Self {
-        let (newest, is_accepted, planned, open_tries, is_answered, is_confirmed) =
-            Default::default();
+        let (newest, reached, planned, open_tries, is_answered, is_confirmed) = Default::default();
         Self {
             due: due.at,
             spare,
@@ -109,7 +117,7 @@ impl Journey {
             is_wide: due.is_wide,
             is_done: false,
             newest,
-            is_accepted,
+            reached,
             planned,
             open_tries,
             is_answered,
@@ -146,8 +154,13 @@ impl Journey {
             Steady(clock.at(Attempt { slot, ride }.round(), percent).0.saturating_sub(lead))
         };
         let next = (ride + 1..=last).find(|next| now <= at(*next, Schedule::LAST_RIDE))?;
-        // A batch leaves when its round ends, so waiting for a late answer costs nothing.
-        let moments = if self.open_tries > 0 { Schedule::RIDES } else { Schedule::SLOTS };
+        // A batch leaves when its round ends, so waiting for a late answer costs nothing. But a packet that
+        // has not reached its entry has met bad seats, and its ride needs the time to pass them.
+        let moments = match (self.open_tries, self.reached) {
+            (0, _) => Schedule::SLOTS,
+            (_, Stage::Nothing) => Schedule::EARLY_RIDES,
+            _ => Schedule::RIDES,
+        };
         let calls = at(next, rng.random_range(moments)).max(now);
         self.planned = Some((next, calls));
         Some(calls)

@@ -328,6 +328,7 @@ impl Loops {
                     });
                 }
                 Report::Stopped
+                | Report::Taken
                 | Report::Path(_)
                 | Report::Status(..)
                 | Report::Signed(_)

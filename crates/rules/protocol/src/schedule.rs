@@ -42,6 +42,8 @@ impl Schedule {
     /// When in a round, in percent, a phone rides if its first answer may yet come, and at the latest.
     pub const RIDES: Range<u32> = 65..75;
     pub const LAST_RIDE: u32 = 90;
+    /// When it rides if its entry has shown no sign of having the packet.
+    pub const EARLY_RIDES: Range<u32> = 25..45;
     /// A phone on a slow path may call this many rounds before its own.
     pub const EARLY_ROUNDS: u64 = 4;
     /// A bulletin that an honest server shows is under this many rounds old.

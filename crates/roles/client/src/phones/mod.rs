@@ -18,7 +18,7 @@ use crate::inquiry::Inquiries;
 use crate::outage::Outages;
 use crate::outbox::OutboxFile;
 use crate::post::Post;
-use crate::rides::{Attempt, Journey};
+use crate::rides::{Attempt, Journey, Stage};
 use crate::saved_flight::SavedFlight;
 use crate::search::{Omitted, Searches};
 use crate::view::View;
@@ -77,8 +77,8 @@ pub struct Phones {
     flights: Flights,
     /// The slots that are not over. Never iterated.
     journeys: FxHashMap<Slot, Journey>,
-    /// When each ride begins, and when each try should have its receipt.
-    ride_timers: Timers<Attempt>,
+    /// When each ride begins, and when each try should have reached a stage.
+    ride_timers: Timers<(Attempt, Stage)>,
     inquiries: Inquiries,
     searches: Searches,
     exits: ExitChecks,

@@ -10,7 +10,7 @@ use crate::cargo::Cargo;
 use crate::clock::Clock;
 use crate::mail::Context;
 use crate::post::reload;
-use crate::rides::Attempt;
+use crate::rides::{Attempt, Stage};
 use crate::{Event, Slot};
 
 impl Phones {
@@ -37,11 +37,15 @@ impl Phones {
         let (path, usual) = (calendar.path(phone), calendar.sender(phone));
         // Its home may be why the last try has brought nothing.
         let sender = Sender { strays: usual.strays || ride > 0, ..usual };
-        journey.is_accepted = false;
+        journey.reached = Stage::Nothing;
         journey.open_tries += 1;
         if ride < Ride::last(&roster) {
-            let overdue = clock.at(round + 1, io.rng.random_range(Schedule::RIDES));
-            self.ride_timers.set(overdue + path / 2, attempt);
+            for (stage, moments) in
+                [(Stage::Token, Schedule::EARLY_RIDES), (Stage::Receipt, Schedule::RIDES)]
+            {
+                let overdue = clock.at(round + 1, io.rng.random_range(moments));
+                self.ride_timers.set(overdue + path / 2, (attempt, stage));
+            }
         }
         let is_waking = calendar.is_waking(phone);
         let ends = clock.at(round + 1, 0);
@@ -52,6 +56,11 @@ impl Phones {
         self.flights.begin(attempt, cargo, plan, io);
     }
 
+    pub(super) fn note_stage(&mut self, attempt: Attempt, stage: Stage) {
+        let newest = self.journeys.get_mut(&attempt.slot).filter(|one| one.newest == attempt.ride);
+        newest.into_iter().for_each(|journey| journey.reached = journey.reached.max(stage));
+    }
+
     /// A try has failed or stopped.
     pub(super) fn plan_ride(&mut self, attempt: Attempt, io: &mut Io) -> Option<()> {
         let (Slot { phone, round, .. }, clock) = (attempt.slot, self.view.clock?);
@@ -59,12 +68,14 @@ impl Phones {
         let lead = self.view.params().schedule().lead(self.calendar.path(phone));
         let journey = self.journeys.get_mut(&attempt.slot)?;
         let calls = journey.plan(attempt, (last, lead), (&clock, io.now.steady), io.rng)?;
-        self.ride_timers.set(calls, attempt);
+        self.ride_timers.set(calls, (attempt, Stage::Nothing));
         Some(())
     }
 
     pub(super) fn mind_rides(&mut self, clock: &Clock, io: &mut Io) {
-        while let Some(attempt @ Attempt { slot, .. }) = self.ride_timers.pop(io.now.steady) {
+        while let Some((attempt @ Attempt { slot, .. }, stage)) =
+            self.ride_timers.pop(io.now.steady)
+        {
             let Some(journey) = self.journeys.get_mut(&slot) else { continue };
             if let Some((ride, _)) = journey.planned.take_if(|(_, calls)| *calls <= io.now.steady) {
                 // A slot that wanted a ride earns none, even if it can't have it.
@@ -72,7 +83,7 @@ impl Phones {
                 let is_made = self.ride(Attempt { slot, ride }, clock, io).is_some();
                 self.events.push(Event::RideDue { slot, is_made });
                 self.end_slot(slot);
-            } else if !journey.is_accepted {
+            } else if journey.reached < stage {
                 self.plan_ride(attempt, io);
             }
         }

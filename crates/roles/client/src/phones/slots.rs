@@ -14,7 +14,7 @@ use crate::flight::Flight;
 use crate::mail::Context;
 use crate::outbox::OutboxFile;
 use crate::post::Heard;
-use crate::rides::{Attempt, Journey};
+use crate::rides::{Attempt, Journey, Stage};
 use crate::{Ending, Event, Slot};
 
 /// The rounds for which a wake's first slot waits for the cards to be current.
@@ -130,13 +130,12 @@ impl Phones {
                     let signed =
                         self.saved_flight.as_ref().map(|_| (sent.clone(), acceptance.clone()));
                     self.events.push(Event::Accepted { slot, sent, acceptance });
-                    let newest =
-                        self.journeys.get_mut(&slot).filter(|one| one.newest == attempt.ride);
-                    newest.into_iter().for_each(|journey| journey.is_accepted = true);
+                    self.note_stage(attempt, Stage::Receipt);
                     let Some(flight) = self.flights.get(attempt) else { continue };
                     flight.signed = signed.filter(|_| flight.has_piece);
                     self.post.accepted(&mut flight.cargo, context!(self, slot.phone, io.rng));
                 }
+                Report::Taken => self.note_stage(attempt, Stage::Token),
                 Report::Stopped => _ = self.plan_ride(attempt, io),
                 Report::Overdue(accepted, has_call, seats) => {
                     self.events.push(Event::Overdue { sent: accepted.sent.clone(), seats });
