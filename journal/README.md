@@ -135,6 +135,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [What the lab records, and what it takes on trust](lab-record.md)
 - [Running the lab on many machines without a channel for commands](lab-across-machines.md)
 - [Phones that wake, and what doors give them](wakes-in-the-lab.md)
+- [A slot at each wake](a-slot-at-each-wake.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)

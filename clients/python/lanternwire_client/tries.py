@@ -163,7 +163,10 @@ class Try:
         return max(start + share, now + self._least_patience())
 
     def _least_patience(self) -> float:
-        seconds, slots_left = self.network.round_seconds, self.plan.round + 0.75 - self.network.now()
+        seconds, slots_left = (
+            self.network.round_seconds,
+            self.plan.round + 0.75 - self.network.now(),
+        )
         bundling = max(min(1 / 16, BUNDLING / seconds, slots_left), min(1 / 50, STEP / seconds))
         return 2 * (self.network.sure_path + (bundling if self.sent else 0))
 
