@@ -23,7 +23,7 @@ pub fn pass(watch: &mut Stopwatch, rng: &mut Rng) {
         endpoint: Endpoint { peers: "localhost:1".parse().unwrap(), public_port: 2 },
     });
     let mailbox = HybridSecret::from_seed(rng.random());
-    let (batch, key) = (BatchId::default(), &mailbox.public());
+    let (batch, key) = (BatchId::default(), &mailbox.public().curve());
     let route = Route { batch, first: 0, relays: &relays, mailboxes: 49, mailbox: MAILBOX, key };
     let layer =
         |hop: Hop| Layer { batch, hop, mix_key: secrets[hop.index()].public(), mailboxes: 49 };

@@ -223,8 +223,15 @@ CERTIFIED = record(
     ),
     signatures=many(record(seat=U8, signature=fixed(64))),
 )
+
+
+def layer_key(reader: Reader) -> bytes:
+    """An X25519 key after its mark, or at the end of an earlier release's X-Wing key."""
+    return reader.take(32 if reader.take(2) == b"\xff\xff" else 1214)[-32:]
+
+
 MAILBOX_KEY = signed(
-    "mailbox-key", network=DIGEST, mailbox=U16, period=U64, serial=U32, key=fixed(1216)
+    "mailbox-key", network=DIGEST, mailbox=U16, period=U64, serial=U32, key=layer_key
 )
 BUNDLE = record(
     keys=many(MAILBOX_KEY),
@@ -318,16 +325,23 @@ VERDICT = choice(
         heirs=many(SEAT),
     ),
 )
-STATUS = record(time_ms=U64, epoch=U64, keys=fixed(8))
+NAME = fixed(8)
+STATUS = record(time_ms=U64, epoch=U64, keys=NAME)
 LISTINGS = many(record(epoch=U64, round=U64, closed=blob, parts=U8))
-BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, troubled=blob)
+BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, troubled=blob, keys=NAME)
 BULLETINS = many(BULLETIN)
 PLACARD = signed(
     "placard", batch=BATCH, says=choice(Open=record(parts=U8, room=U32), Closed=None, Full=None)
 )
 RESPONSE = choice(
     Status=STATUS,
-    Present=record(status=STATUS, epoch=U64, bulletins=BULLETINS, placard=maybe(PLACARD)),
+    Present=record(
+        status=STATUS,
+        epoch=U64,
+        bulletins=BULLETINS,
+        placard=maybe(PLACARD),
+        catalogue=maybe(record(directory=NAME, periods=many(NAME), cards=many(NAME))),
+    ),
     Time=record(
         reading=signed("reading", network=DIGEST, nonce=fixed(16), status=STATUS),
         certificate=maybe(signed("gateway", network=DIGEST, gateway=KEY)),

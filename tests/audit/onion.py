@@ -117,7 +117,7 @@ def bound_secret(salt: bytes, inner_digest: bytes) -> bytes:
 
 def mailbox_layer(batch: bytes, mailbox: int, key: bytes) -> Layer:
     info = b"lanternwire/1/mailbox" + batch + struct.pack("<H", mailbox)
-    return curve_layer(key[1184:], os.urandom(32), info)
+    return curve_layer(key, os.urandom(32), info)
 
 
 def hybrid_layer(key: bytes, info: bytes) -> Layer:

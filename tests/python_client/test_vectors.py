@@ -152,6 +152,8 @@ def test_each_request_has_the_path_of_its_vector():
     posts = [wire.submit_request(upload), wire.time_request(b"\5" * 16)]
     gets = [wire.KEYS, wire.NEWEST_DIRECTORY, wire.directory_after_request(7)]
     gets += [wire.collect_request(batch, b"\xef" * 32), wire.offer_request(2701, 12)]
+    gets += [wire.PRESENT, wire.named_keys_request(b"\x0c" * 8)]
+    gets += [wire.named_directory_request(b"\x1d" * 8, b"\x0b" * 8)]
     root = f"/v1/{network.hex()[:16]}/"
     assert [paths[root + one.path] for one in posts] == [one.body for one in posts]
     assert {root + one.path for one in gets} <= paths.keys()

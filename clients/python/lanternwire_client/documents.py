@@ -6,6 +6,7 @@ from enum import IntEnum
 from functools import cached_property
 from typing import Annotated
 
+from .catalogue import RingNames, signed_name
 from .charters import (
     FIRST_VERSION,
     GRACE_MS,
@@ -87,6 +88,13 @@ class Genesis:
     @cached_property
     def id(self) -> bytes:
         return digest("genesis", encode(self))
+
+    @cached_property
+    def founding(self) -> "Directory":
+        """Epoch 0, which has no cascades."""
+        holders = [Holder.SEAT] * len(self.seats) + [Holder.NEWSROOM] * len(self.newsrooms)
+        first = self.id, 0, 0, self.id, self.id, self.id, self.params, self.seats, self.newsrooms
+        return Directory(*first, [], draw_seed=self.id, stated_holders=holders)
 
     @cached_property
     def charter(self) -> Charter:
@@ -437,7 +445,12 @@ class MailboxKey:
     mailbox: U16
     period: U64
     serial: U32
-    key: Annotated[bytes, 1216]
+    # The rest of an X-Wing key follows its first two bytes, if an earlier release signed it.
+    mark: Annotated[bytes, 2]
+    unused: Annotated[bytes, 1182] = field(
+        default=b"", kw_only=True, metadata={"present": lambda one: one.mark != b"\xff\xff"}
+    )
+    key: Bytes32
 
 
 @dataclass(frozen=True)
@@ -491,12 +504,13 @@ class KeyRing:
         self.keys: dict[tuple[int, int], Signed[MailboxKey]] = {}
         self.cards: dict[int, Signed[NewsroomCard]] = {}
 
-    def digest(self) -> bytes:
-        """As much of it as a status gives."""
-        held: list[Published] = [self.keys[place] for place in sorted(self.keys)]
-        held += [self.cards[mailbox] for mailbox in sorted(self.cards)]
-        signatures = encode([one.signature for one in held], list[Signature])
-        return digest("key-ring", signatures)[:8]
+    def names(self, periods: range) -> RingNames:
+        keys = [
+            [self.keys[place].signature for place in sorted(self.keys) if place[1] == period]
+            for period in periods
+        ]
+        cards = [[self.cards[mailbox].signature] for mailbox in sorted(self.cards)]
+        return RingNames([signed_name(each) for each in keys if each], [*map(signed_name, cards)])
 
     def disown(self, directory: Directory) -> None:
         """Forgets what was signed by a key that has been replaced."""

@@ -74,7 +74,7 @@ def x25519_context(dh: bytes, enc: bytes, recipient: bytes, info: bytes) -> Cont
 
 
 def curve_sender(recipient: bytes, info: bytes) -> tuple[bytes, Context]:
-    """Seals to the X25519 half of an X-Wing key."""
+    """Seals to an X25519 key, or to that half of an X-Wing key."""
     secret, pk_x = os.urandom(32), recipient[-32:]
     enc, dh = public_key(secret), exchange(secret, pk_x)
     require(dh != LOW_ORDER, "the key has low order")

@@ -7,6 +7,7 @@ from contextlib import suppress
 from random import SystemRandom
 
 from . import wire
+from .catalogue import Catalogue, RingNames, phones_periods
 from .charters import Params, liars
 from .clock import TOLERANCE, Survey, is_near
 from .codec import Invalid, require
@@ -21,7 +22,7 @@ from .documents import (
     Site,
     Unusable,
 )
-from .https import OtherRelease, Request
+from .https import OtherRelease, Request, Session
 from .placards import BULLETIN_ROUNDS, Bulletin, Bulletins
 from .signed import Signed
 
@@ -49,6 +50,11 @@ class Network:
         self.round_seconds = genesis.params.round_ms / 1000
         self.held: list[Certified] = []
         self.ring = KeyRing()
+        # The connection that slots keep, and the gateway of its waking until a slot has gone there.
+        self.kept = Session(genesis.id)
+        self.woke_at: Site | None = None
+        # Whether its clock is the device's, and whether its cards have been borne out.
+        self._is_devices = self._is_current = False
         # How long a request takes to bring its first response, in rounds, and the lesser of the
         # last two such times.
         self.path = self.sure_path = 0.0
@@ -68,7 +74,7 @@ class Network:
         self._mismatch: OtherRelease | None = None
 
     def now(self) -> float:
-        """The time in rounds, by the network's clock and never by this device's date."""
+        """The time in rounds, by a clock that witnesses have borne out."""
         return self._steady() + (self._offset or 0)
 
     def _steady(self) -> float:
@@ -107,14 +113,17 @@ class Network:
         period = round // self.params.key_rounds
         return {box: key.body.key for (box, of), key in self.ring.keys.items() if of == period}
 
+    def _names(self) -> RingNames:
+        return self.ring.names(phones_periods(self.params, int(self.now())))
+
     def hear(self, status: wire.Status, asked: float = 0) -> None:
         """Notes a gateway's status. `asked` is when its request left, if it was read after that."""
         told, now = status.time_ms / self.params.round_ms, self.now()
         if not self._is_over(status.epoch, status.time_ms):
             self._silent_since = None
-        self._other_keys = 0 if status.keys == self.ring.digest() else self._other_keys + 1
+        self._other_keys = 0 if status.keys == self._names().name else self._other_keys + 1
         if not asked - 2 * TOLERANCE <= told <= now + 2 * TOLERANCE:
-            is_stale = self._steady() - self._borne_out > STALE_ROUNDS
+            is_stale = self._is_devices or self._steady() - self._borne_out > STALE_ROUNDS
             self._contrary += CONTRARY if is_stale else 1
         elif self._offset is not None:
             behind, ahead = told - now, asked - told - 1 / self.params.round_ms
@@ -134,9 +143,13 @@ class Network:
             return None
         return Bulletins([one.body for one in first])
 
-    async def _ask(self, kind: type[wire.R], server: Site, request: Request) -> wire.R | None:
+    async def _ask(
+        self, kind: type[wire.R], server: Site, request: Request, session: Session | None = None
+    ) -> wire.R | None:
         seconds = max(self.round_seconds / 2, LEAST_PATIENCE)
         try:
+            if session:
+                return await wire.ask_on(kind, session, server, request, 2 * seconds)
             return await wire.ask_for(kind, self.genesis.id, server, request, seconds)
         except OtherRelease as mismatch:
             self._mismatch = mismatch
@@ -153,6 +166,8 @@ class Network:
 
     async def refresh(self, keys: bool = False) -> None:
         """Fetches whatever is missing, or `keys` too. It waits for the time and a directory."""
+        if self._offset is None:
+            await self._ask_seats()
         while self._offset is None:
             # Anyone can claim another release, so that counts only if no survey succeeds.
             if self._mismatch and self._failures > 2:
@@ -173,8 +188,10 @@ class Network:
         await self._fetch_rivals()
         self._epoch_heard = 0
         are_others = self._other_keys >= OTHER_KEYS << min(self._vain_fetches, 10)
-        if keys or are_others or not self._has_keys():
-            await self._fetch_keys()
+        if keys or are_others or not self._is_current or not self._has_keys():
+            before, self._other_keys = self._names(), 0
+            await self._ask_seats()
+            self._vain_fetches = self._vain_fetches + 1 if self._names() == before else 0
 
     def _gateways(self, by_witnesses: bool = False) -> list[tuple[Seat, Site]]:
         """One way to each seat, in a random order."""
@@ -223,7 +240,7 @@ class Network:
             self._idle = self._contrary = 0
             self._rested = survey.began + random.uniform(2, 4)
         self._offset, self._wants_time, self._failures = offset, False, 0
-        self._borne_out = self._steady()
+        self._borne_out, self._is_devices = self._steady(), False
 
     async def _fetch_directory(self) -> bool:
         request = wire.directory_after_request(self.newest.epoch if self.held else 0)
@@ -257,6 +274,8 @@ class Network:
 
     def take(self, update: Certified | Delta) -> bool:
         """Says whether it was new. Raises `Invalid` if no honest server would have sent it."""
+        if isinstance(update, Delta) and update.base == 0:
+            update = update.applied(self.genesis.founding)
         if isinstance(update, Certified) and self.held:
             self._checked(update)
             self._is_new = False
@@ -287,19 +306,65 @@ class Network:
 
     def _has_keys(self) -> bool:
         round, directory = int(self.now()), self.newest
-        period = (round + self.params.slot_rounds) // self.params.key_rounds
+        period = round // self.params.key_rounds
         mailboxes, cards = directory.owners, map(self.ring.cards.get, directory.newsroom_at)
         return all((mailbox, period) in self.ring.keys for mailbox in mailboxes) and all(
             card and card.body.lapses > round for card in cards
         )
 
-    async def _fetch_keys(self) -> None:
-        before, self._other_keys = self.ring.digest(), 0
-        self._vain_fetches += 1
-        for _, server in self._gateways():
-            if bundle := await self._ask(Bundle, server, wire.KEYS):
-                self.ring.absorb(bundle, self.newest, int(self.now()))
-                if self.ring.digest() != before:
-                    self._vain_fetches = 0
-                if self._has_keys():
-                    return
+    async def _ask_seats(self) -> None:
+        """Asks for the present and what it names, until bulletins bear that out or an honest seat has."""
+        served, seats = 0, self._gateways()
+        for _, site in seats if self._offset is not None else seats[: 2 * self.liars + 1]:
+            asked = self._steady()
+            present = await self._ask(wire.Present, site, wire.PRESENT, self.kept)
+            came = self._steady()
+            if not (present and present.catalogue):
+                continue
+            if self._offset is None and len(present.bulletins) <= self.liars:
+                continue
+            self.woke_at = self.woke_at if self._is_current else site
+            await self._fetch_named_directory(site, present.epoch, present.catalogue)
+            news = self.believe(present.bulletins)
+            news = None if news and self._is_over(news.epoch, news.time_ms) else news
+            if self._offset is None and news:
+                self._try_device_clock(present.status, news, asked, came)
+            if self._offset is None or not self.held:
+                return
+            served += await self._fetch_named_keys(site, present.catalogue)
+            oldest = (asked + self._offset - BULLETIN_ROUNDS) * self.params.round_ms
+            news = news if news and news.time_ms >= oldest else None
+            has_keys = news is not None and news.names(self._names().name)
+            self._is_current |= has_keys or served > self.liars
+            if news and has_keys and news.epoch <= self.newest.epoch or served > self.liars:
+                return
+
+    def _try_device_clock(
+        self, status: wire.Status, news: Bulletins, asked: float, came: float
+    ) -> None:
+        round_ms = self.params.round_ms
+        offset = (1000 * time.time() - self.genesis.start_ms) / round_ms - self._steady()
+        told, signed = status.time_ms / round_ms, news.time_ms / round_ms
+        # A cache may have held the present for a quarter of a round.
+        latest = min(told + 1 / 4 + 2 * TOLERANCE, signed + BULLETIN_ROUNDS)
+        if asked + offset <= latest and max(told, signed) <= came + offset + 2 * TOLERANCE:
+            self._offset, self._is_devices, self._borne_out = offset, True, came
+
+    async def _fetch_named_directory(self, site: Site, epoch: int, catalogue: Catalogue) -> None:
+        held = [each.directory for each in self.held] or [self.genesis.founding]
+        base = next((one.digest[:8] for one in held[::-1] if one.epoch <= epoch), None)
+        if base and base != catalogue.directory:
+            request = wire.named_directory_request(catalogue.directory, base)
+            update = await self._ask(object, site, request, self.kept)
+            with suppress(Invalid):
+                if isinstance(update, Certified | Delta):
+                    self.take(update)
+
+    async def _fetch_named_keys(self, site: Site, catalogue: Catalogue) -> bool:
+        """Says whether all came."""
+        for name in catalogue.ring.beyond(self._names()):
+            bundle = await self._ask(Bundle, site, wire.named_keys_request(name), self.kept)
+            if not bundle:
+                return False
+            self.ring.absorb(bundle, self.newest, int(self.now()))
+        return True

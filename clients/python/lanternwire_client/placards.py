@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from .codec import U8, U32, U64
+from .codec import U8, U32, U64, Bytes8
 from .packet import GROUPS, BatchId
 
 BULLETIN_ROUNDS = 2
@@ -51,6 +51,7 @@ class Bulletin:
     epoch: U64
     listings: list[Listing]
     troubled: bytes = b""
+    keys: Bytes8 = bytes(8)
 
     def listing(self, epoch: int, round: int) -> Listing | None:
         those = (one for one in self.listings if (one.epoch, one.round) == (epoch, round))
@@ -80,6 +81,10 @@ class Bulletins:
     def epoch(self) -> int:
         """No later one had started, or the honest seat would have said so."""
         return max(one.epoch for one in self.all)
+
+    def names(self, keys: bytes) -> bool:
+        """Whether an honest seat holds just these keys and cards."""
+        return all(one.keys == keys for one in self.all)
 
     def lists(self, epoch: int, round: int, cascade: int) -> bool:
         return all(one.lists(epoch, round, cascade) for one in self.all)

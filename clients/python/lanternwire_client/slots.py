@@ -6,14 +6,13 @@ sealed afresh. Any checked answer ends a slot, whether or not it opens.
 
 import asyncio
 from collections.abc import Iterable
-from itertools import chain
+from itertools import chain, count
 
 from .codec import require
-from .https import Session
 from .lanes import Group
 from .network import Network, random
 from .rides import SLOTS, Allowance, Journey, lead
-from .tries import Carried, Plan, Try
+from .tries import Carried, Plan, Try, home_of
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
@@ -29,7 +28,7 @@ class Slots:
         self.has_left = False
         # Whether its next slot begins at any seat but its home.
         self.strays = False
-        self._home, self._kept, self.rides = 0, Session(network.genesis.id), Allowance()
+        self._home, self._kept, self.rides = 0, network.kept, Allowance()
         self._last: int | None = None
         self._waking = self._full = 0
 
@@ -55,7 +54,11 @@ class Slots:
             return None
         has_slept = self._last is None or self.round - self._last > SLEPT_SLOTS * params.slot_rounds
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
-        if has_slept:
+        site, self.network.woke_at, directory = self.network.woke_at, None, certified.directory
+        if site and any(site in directory.sites_of(seat) for seat in directory.seats):
+            homes = count(random.getrandbits(63))
+            self._home = next(one for one in homes if home_of(one, directory)[1] == site)
+        elif has_slept:
             self._home = random.getrandbits(64)
             self._kept.close()
         group = Group.of(self.lane)

@@ -12,7 +12,7 @@ from math import inf
 
 from . import wire
 from .codec import U64, Invalid, digest, encode, require
-from .documents import Certified, Delta, Site
+from .documents import Certified, Delta, Directory, Site
 from .https import Request, Session
 from .lanes import Group, Ride, way
 from .messages import Payload, cover
@@ -80,6 +80,14 @@ class Line:
     given: float | None = None
     # A status may move the clock, so only one counts from before that, and one from after.
     told_time: set[bool] = field(default_factory=set)
+
+
+def home_of(home: int, directory: Directory) -> tuple[int, Site]:
+    """The seat and the site that a phone's number gives for this term."""
+    lots = digest("home", directory.term_seed, encode(home, U64))
+    seat, site = (int.from_bytes(lots[at : at + 4], "little") for at in (0, 4))
+    sites = directory.sites_of(directory.seats[seat % len(directory.seats)])
+    return seat % len(directory.seats), sites[site % len(sites)]
 
 
 class Try:
@@ -186,9 +194,8 @@ class Try:
     def _dial(self, most: int) -> bool:
         """Begins a line to a seat that it has not called. If there is none, one gets another turn."""
         directory, called = self.certified.directory, [line.seat for line in self.called]
-        lots = digest("home", directory.term_seed, encode(self.plan.home, U64))
-        home, own_site = (int.from_bytes(lots[at : at + 4], "little") for at in (0, 4))
-        home, seats = home % len(directory.seats), set(range(len(directory.seats)))
+        home, own_site = home_of(self.plan.home, directory)
+        seats = set(range(len(directory.seats)))
         if not called:
             choices = seats - {home} if self.plan.strays and len(seats) > 1 else {home}
         elif not (choices := seats - {*called}) and (self._taken or len(called) < 2):
@@ -197,7 +204,7 @@ class Try:
             return False
         sites = directory.sites_of(directory.seats[seat := random.choice([*choices])])
         if seat == home:
-            line = Line(seat, sites[own_site % len(sites)], self._kept)
+            line = Line(seat, own_site, self._kept)
         else:
             line = Line(seat, random.choice(sites), Session(directory.network))
         self.called.append(line)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated, TypeVar
 
+from .catalogue import Catalogue
 from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Site
 from .https import OtherRelease, Request, Session
@@ -21,6 +22,7 @@ from .verdicts import Verdict
 FAILURES = (OSError, EOFError, Invalid, UnicodeError)
 
 NEWEST_DIRECTORY, KEYS = Request("directory", limit=4 << 20), Request("keys", limit=8 << 20)
+PRESENT = Request("present")
 
 TryKind = IntEnum("TryKind", "OWN MOVED RIDE EXTRA", start=0)
 
@@ -42,6 +44,14 @@ def time_request(nonce: bytes) -> Request:
 
 def directory_after_request(epoch: int) -> Request:
     return Request(f"directory/after/{epoch}", limit=NEWEST_DIRECTORY.limit)
+
+
+def named_directory_request(name: bytes, base: bytes) -> Request:
+    return Request(f"directory/{name.hex()}/from/{base.hex()}", limit=NEWEST_DIRECTORY.limit)
+
+
+def named_keys_request(name: bytes) -> Request:
+    return Request(f"keys/{name.hex()}", limit=KEYS.limit)
 
 
 def submit_request(upload: Upload) -> Request:
@@ -80,6 +90,7 @@ class Present:
     epoch: U64
     bulletins: list[Signed[Bulletin]]
     placard: Signed[Placard] | None
+    catalogue: Catalogue | None = None
 
 
 @dataclass(frozen=True)
@@ -157,10 +168,17 @@ async def ask_for(
 
     It is public and signed, and the keys that a phone knows for the site may have been replaced.
     """
+    with closing(Session(network, checks_keys=False)) as session:
+        return await ask_on(kind, session, site, request, seconds)
+
+
+async def ask_on(
+    kind: type[R], session: Session, site: Site, request: Request, seconds: float
+) -> R | None:
+    """The same, on a session's connection."""
     try:
-        with closing(Session(network, checks_keys=False)) as session:
-            async with asyncio.timeout(seconds), aclosing(call(session, site, request)) as all:
-                response = await anext(all, None)
+        async with asyncio.timeout(seconds), aclosing(call(session, site, request)) as all:
+            response = await anext(all, None)
     except OtherRelease:
         raise
     except FAILURES:

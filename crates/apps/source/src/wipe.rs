@@ -55,7 +55,7 @@ pub(crate) fn erase(disk: &mut dyn Disk, rng: &mut Rng) -> io::Result<()> {
 
 /// The name of each file that a phone may write over or remove, but for its proxy's.
 pub fn file_names() -> impl Iterator<Item = String> {
-    let caches = ["directory", "keys", "first-roots", "first-listings", "overrun"];
+    let caches = ["directory", "keys", "first-roots", "first-listings", "overrun", "clock"];
     with_drafts(OWN.into_iter().chain(caches)).chain([REQUEST.to_owned()])
 }
 

@@ -109,7 +109,8 @@ mod tests {
 
         let (network, mailbox) = (network.id(), MailboxId(1));
         let key = HybridSecret::from_seed([1; 32]).public();
-        let dated = MailboxKey { network, mailbox, period: 0, serial: 0, key: key.clone() };
+        let layer = lanternwire_protocol::LayerKey::Curve(key.curve());
+        let dated = MailboxKey { network, mailbox, period: 0, serial: 0, key: layer };
         let card = |serial: u32| {
             let (reading_key, lapses, desks) = (key.clone(), Round(serial.into()), Vec::new());
             let card = NewsroomCard {

@@ -26,8 +26,8 @@ use lanternwire_protocol::{
 use rustc_hash::FxHashMap;
 
 pub use crate::checks::Checks;
-pub use crate::seats::Sender;
 use crate::seats::Way;
+pub use crate::seats::{Sender, home_at};
 use crate::tries::Try;
 
 /// The most seats that one packet calls. The last is only for its answer.

@@ -29,6 +29,25 @@ pub struct Way {
     pub is_kept: bool,
 }
 
+/// With the term in them, a phone's seat and site don't link one term to the next.
+fn lots_of(home: u64, roster: &Roster) -> [usize; 2] {
+    let lots = Digest::of("lanternwire/1/home", &[&roster.term_seed.0, &home.to_le_bytes()]);
+    let (lots, _) = lots.0.as_chunks();
+    [0, 1].map(|at| u32::from_le_bytes(lots[at]) as usize)
+}
+
+/// The first `home` from a random number on that is at this site for this term, if the directory lists it.
+pub fn home_at(site: &Site, roster: &Roster, from: u64) -> Option<u64> {
+    let (seat, place, sites) = roster.seats.iter().enumerate().find_map(|(index, seat)| {
+        let sites = roster.sites_of(seat);
+        Some((index, sites.iter().position(|one| one == site)?, sites.len()))
+    })?;
+    (from..=u64::MAX).find(|home| {
+        let [first, second] = lots_of(*home, roster);
+        (first % roster.seats.len(), second % sites) == (seat, place)
+    })
+}
+
 impl Sender {
     /// The session of the connections that it keeps.
     pub fn session(&self) -> Session {
@@ -43,13 +62,7 @@ impl Sender {
         (lot, turn): (u64, usize),
     ) -> Option<Way> {
         let rng = || Rng::seed_from_u64(lot ^ (turn as u64).rotate_right(8));
-        // With the term in it, a phone's seat and site don't link one term to the next.
-        let lots = self.home.map(|home| {
-            let lots =
-                Digest::of("lanternwire/1/home", &[&roster.term_seed.0, &home.to_le_bytes()]);
-            let (lots, _) = lots.0.as_chunks();
-            [0, 1].map(|at| u32::from_le_bytes(lots[at]) as usize)
-        });
+        let lots = self.home.map(|home| lots_of(home, roster));
         let home = lots.map(|[seat, _]| seat % roster.seats.len());
         let is_first = called.is_empty();
         let others = (0..roster.seats.len()).filter(|seat| !called.contains(seat));

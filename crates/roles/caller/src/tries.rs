@@ -191,7 +191,7 @@ impl Try {
 
     /// Takes a gateway's word on a cascade's round: before the upload, or in refusing it.
     fn read(&mut self, line: usize, present: Present, cx: &mut Cx) -> Option<End> {
-        let Present { status, epoch, bulletins, placard } = present;
+        let Present { status, epoch, bulletins, placard, .. } = present;
         // A cache may have held it, so it need not have been read after its request left.
         self.tell_time(line, (status, None), cx);
         let news = cx.checks.bulletins(bulletins, &self.plan.roster);

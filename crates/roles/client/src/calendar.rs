@@ -179,6 +179,11 @@ impl Calendar {
         habit.waking = if has_slept { WAKING_SLOTS } else { habit.waking.saturating_sub(1) };
     }
 
+    pub fn set_home(&mut self, phone: PhoneId, home: u64) {
+        let habit = &mut self.habits[phone.0 as usize];
+        (habit.home, habit.strays) = (home, false);
+    }
+
     pub fn is_waking(&self, phone: PhoneId) -> bool {
         self.habits[phone.0 as usize].waking > 0
     }

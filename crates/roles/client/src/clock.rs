@@ -1,13 +1,12 @@
 //! The network's time, and what a survey of servers shows of it.
 //!
-//! The phone's own date is never believed. Witnesses' bulletins bound the time: none can come from
-//! the future, and one honest server among those asked brings some that are under two rounds old.
-//! Servers' readings only place it within those bounds.
+//! Witnesses' bulletins bound the time: none can come from the future, and an honest server brings some
+//! that are under two rounds old. The device's date and servers' readings only place it within those bounds.
 
 use std::ops::RangeInclusive;
 
 use lanternwire_machine::{Duration, Now, Steady};
-use lanternwire_protocol::{Params, Round, Schedule};
+use lanternwire_protocol::{Consensus, Params, Round, Schedule};
 
 /// Microseconds from the steady clock's zero back to the start of round 0.
 type Offset = i128;
@@ -23,7 +22,46 @@ pub struct Clock {
     round: Duration,
 }
 
+/// From a request to its response.
+#[derive(Clone, Copy)]
+pub struct Span {
+    pub asked: Steady,
+    pub came: Steady,
+}
+
 impl Clock {
+    /// One that has this time since round 0 began.
+    pub fn showing(time_ms: i128, round: Duration, now: Steady) -> Self {
+        Self { offset: time_ms * 1000 - micros(now.0), round }
+    }
+
+    /// Whether bulletins were at most two rounds old at that moment.
+    pub fn is_recent(&self, news: &Consensus, at: Steady) -> bool {
+        let oldest = self.time(at).saturating_sub(self.round * Schedule::BULLETIN_ROUNDS as u32);
+        Duration::from_millis(news.time_ms()) >= oldest
+    }
+
+    /// Whether a gateway's time and its bulletins both bear it out. A cache may have held them for a
+    /// quarter of a round.
+    pub fn fits_present(&self, time_ms: u64, news: &Consensus, Span { asked, came }: Span) -> bool {
+        let read = Duration::from_millis(time_ms).saturating_add(self.round / 4 + self.slack());
+        self.is_recent(news, asked)
+            && !self.is_contradicted(news.time_ms().max(time_ms), None, came)
+            && read >= self.time(asked)
+    }
+
+    /// How far it is ahead of another, unless they are as near as a survey can tell.
+    pub fn lead_ms(&self, other: &Self) -> Option<i64> {
+        let lead = self.offset - other.offset;
+        let lead_ms = (lead / 1000).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        (lead.abs() > micros(self.round / TOLERANCE)).then_some(lead_ms)
+    }
+
+    /// By how much two honest clocks may differ.
+    fn slack(&self) -> Duration {
+        2 * self.round / TOLERANCE
+    }
+
     /// Time since round 0 began.
     fn time(&self, now: Steady) -> Duration {
         let micros = (micros(now.0) + self.offset).clamp(0, u64::MAX.into());
@@ -43,7 +81,7 @@ impl Clock {
     /// Whether a time that was read somewhere after `asked` shows this clock or that one to be
     /// wrong. No delay on the way can make it so.
     pub fn is_contradicted(&self, time_ms: u64, asked: Option<Steady>, now: Steady) -> bool {
-        let (time, slack) = (Duration::from_millis(time_ms), 2 * self.round / TOLERANCE);
+        let (time, slack) = (Duration::from_millis(time_ms), self.slack());
         time > self.time(now) + slack || asked.is_some_and(|at| time + slack < self.time(at))
     }
 
@@ -63,7 +101,7 @@ impl Clock {
     }
 
     pub fn is_near(&self, other: &Self) -> bool {
-        (self.offset - other.offset).abs() <= micros(2 * self.round / TOLERANCE)
+        (self.offset - other.offset).abs() <= micros(self.slack())
     }
 }
 

@@ -134,11 +134,12 @@ impl Directories {
         let (epoch, certified) = match response {
             Response::Directory(whole) => (whole.directory.epoch, *whole),
             Response::Delta(delta) => match delta.rest.directory.epoch {
-                held if self.held.contains_key(&held) => (held, delta.rest),
-                new => {
-                    let base = self.held.get(&delta.base)?;
-                    (new, delta.apply(base)?)
-                }
+                new if delta.base == Epoch(0) => (new, delta.apply(&self.first[0])?),
+                held if self.held.contains_key(&held) && self.phones > 1 => (held, delta.rest),
+                new => match self.held.get(&delta.base) {
+                    Some(base) => (new, delta.apply(base)?),
+                    None => return self.held.contains_key(&new).then_some(new),
+                },
             },
             _ => return None,
         };

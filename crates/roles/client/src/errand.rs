@@ -21,6 +21,7 @@ pub struct Errands<K> {
 }
 
 struct Errand {
+    connection: Connection,
     servers: VecDeque<Turn>,
     /// How many of those have not been called yet.
     untried: usize,
@@ -67,20 +68,37 @@ impl<K: Ord + Copy> Errands<K> {
 
     /// Does nothing if the errand is already open. The first call is made in the next `poll`.
     pub fn start(&mut self, key: K, request: &Request, servers: Vec<Site>, patience: Duration) {
+        self.start_on((key, self.connection), request, servers, patience);
+    }
+
+    /// The same, on other connections than is usual.
+    pub fn start_on(
+        &mut self,
+        how: (K, Connection),
+        request: &Request,
+        servers: Vec<Site>,
+        patience: Duration,
+    ) {
         let request = codec::encode(request);
-        self.start_each(
-            key,
-            servers.into_iter().map(|one| (one, request.clone())).collect(),
-            patience,
-        );
+        self.open(how, servers.into_iter().map(|one| (one, request.clone())).collect(), patience);
     }
 
     /// The same, with an encoded request for each turn.
     pub fn start_each(&mut self, key: K, servers: VecDeque<Turn>, patience: Duration) {
+        self.open((key, self.connection), servers, patience);
+    }
+
+    fn open(
+        &mut self,
+        (key, connection): (K, Connection),
+        servers: VecDeque<Turn>,
+        patience: Duration,
+    ) {
         self.open.entry(key).or_insert_with(|| {
             let untried = servers.len();
             let (call, rival, window, shared, shared_until, rested, wake) = Default::default();
             Errand {
+                connection,
                 servers,
                 untried,
                 patience,
@@ -125,6 +143,12 @@ impl<K: Ord + Copy> Errands<K> {
         first.iter().chain(rival).find(|one| one.id == call).map(|one| &one.server)
     }
 
+    /// The calls that are open to the same server as this one, itself included.
+    pub fn beside(&self, call: CallId) -> Vec<CallId> {
+        let site = |call: &CallId| self.turn(*call).map(|(site, _)| site);
+        self.calls.keys().filter(|other| site(other) == site(&call)).copied().collect()
+    }
+
     /// Gives a call more time, since `bytes` of its response have come.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
         let Some(key) = self.owner(call) else { return };
@@ -155,6 +179,10 @@ impl<K: Ord + Copy> Errands<K> {
         }
     }
 
+    pub fn finish_all(&mut self, io: &mut Io) {
+        Vec::from_iter(self.open.keys().copied()).into_iter().for_each(|key| self.finish(key, io));
+    }
+
     /// Makes the calls that are due, and returns the errands that have run out of servers.
     pub fn poll(&mut self, io: &mut Io) -> Vec<K> {
         let now = io.now.steady;
@@ -176,7 +204,7 @@ impl<K: Ord + Copy> Errands<K> {
                 let id = CallId(self.next_call);
                 self.next_call += 1;
                 self.calls.insert(id, key);
-                io.call(id, server.0.clone(), self.connection, server.1.clone());
+                io.call(id, server.0.clone(), errand.connection, server.1.clone());
                 errand.begin(Call { id, server, began: now, until: now + errand.patience });
             }
             self.set_wake(key);

@@ -13,7 +13,6 @@ mod cargo;
 mod clock;
 mod cohort;
 mod complaint;
-mod currency;
 mod directories;
 mod errand;
 mod event;

@@ -1,9 +1,9 @@
 //! When a phone asks the time, of whom, and which surveys it believes.
 //!
-//! A phone that has a clock keeps it right by the gateways of its slots. It surveys the seats when it has
-//! none, and when those contradict it.
+//! A phone that has a clock keeps it right by the gateways of its slots. One that has none takes the device's, if
+//! witnesses bear that out. It surveys the seats when they don't, and when gateways contradict its clock.
 
-use lanternwire_machine::{Duration, Io, Steady};
+use lanternwire_machine::{Duration, Io, Now, Steady};
 use lanternwire_protocol::Params;
 use rand::Rng as _;
 
@@ -31,8 +31,12 @@ pub enum Asked {
 
 #[derive(Default)]
 pub struct Timekeeper {
-    /// What the last survey to be believed showed, unless it has since proved wrong.
+    /// The device's clock or the last survey's, if that was believed and has not since proved wrong.
     pub trusted: Option<Clock>,
+    /// Whether that is the device's.
+    is_devices: bool,
+    /// Whether the device's has had its chance since the phone started or slept.
+    has_tried_device: bool,
     wanted: bool,
     survey: Option<Survey>,
     sleep: SleepWatch,
@@ -45,7 +49,7 @@ pub struct Timekeeper {
     contrary: u8,
     /// When a gateway or a survey last bore the clock out.
     borne_out: Steady,
-    /// How long the last survey's first answer took. It grows with each survey that brings none.
+    /// How long the last first answer on a new connection took. It grows with each survey that brings none.
     pub path: Duration,
 }
 
@@ -62,7 +66,8 @@ impl Timekeeper {
         let Some(clock) = &mut self.trusted else { return false };
         let is_contradicted = clock.is_contradicted(time_ms, asked, now);
         if is_contradicted {
-            let is_stale = now - self.borne_out > params.rounds(STALE_ROUNDS);
+            // A cached present can hide an error of a quarter of a round.
+            let is_stale = self.is_devices || now - self.borne_out > params.rounds(STALE_ROUNDS);
             self.contrary = self.contrary.saturating_add(if is_stale { CONTRARY } else { 1 });
         } else {
             clock.lean(time_ms, asked, now);
@@ -81,8 +86,22 @@ impl Timekeeper {
         self.survey.is_some()
     }
 
-    pub fn has_an_answer(&self) -> bool {
-        self.survey.as_ref().is_some_and(|survey| survey.answers() > 0)
+    /// Whether it is now to ask one seat for the present, as it does once after each start or sleep.
+    pub fn tries_device_clock(&mut self, params: &Params, now: Now) -> bool {
+        if self.sleep.jumped(now, params) {
+            self.wake();
+        }
+        !std::mem::replace(&mut self.has_tried_device, true)
+    }
+
+    pub fn take_device_clock(&mut self, clock: Clock, now: Steady) {
+        (self.trusted, self.is_devices, self.borne_out) = (Some(clock), true, now);
+        (self.wanted, self.contrary) = (false, 0);
+    }
+
+    pub fn note_path(&mut self, took: Duration) -> Duration {
+        self.path = took.min(SLOWEST_PATH);
+        self.path
     }
 
     /// Whether no survey is running, or waiting for its time.
@@ -96,14 +115,12 @@ impl Timekeeper {
 
     /// After a sleep it asks the time at once, as at a start.
     pub fn wake(&mut self) {
-        (self.trusted, self.failures) = (None, 0);
+        (self.trusted, self.failures, self.survey) = (None, 0, None);
+        (self.has_tried_device, self.last) = (false, None);
     }
 
     /// Whom to ask now, if a survey is due. The caller then calls [`Timekeeper::begin`].
     pub fn due(&mut self, params: &Params, patience: Duration, io: &Io) -> Option<Asked> {
-        if self.sleep.jumped(io.now, params) {
-            self.wake();
-        }
         let (now, is_doubted) = (io.now.steady, self.contrary >= CONTRARY);
         let is_trusted = self.trusted.is_some();
         let is_due = match is_trusted {
@@ -154,7 +171,7 @@ impl Timekeeper {
                     (self.idle, self.contrary) = (0, 0);
                 }
                 (self.trusted, self.wanted, self.failures) = (Some(clock), false, 0);
-                self.borne_out = now;
+                (self.borne_out, self.is_devices) = (now, false);
             }
             None if is_over => (self.wanted, self.failures) = (true, self.failures + 1),
             None => return false,

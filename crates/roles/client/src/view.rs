@@ -1,25 +1,36 @@
 //! What every phone knows alike: the time, the directories and the mailboxes' keys.
 //!
-//! All of it is public, and is fetched on a schedule that no message affects. A try fetches the
-//! directory that runs its round, so one is fetched here only when a survey shows that it was missed, or that it may be forged.
+//! All of it is public, and is fetched on a schedule that no message affects. A waking phone
+//! gets it all from one seat, in a `refresh`, and a try fetches the directory that runs its round. Other seats are asked for
+//! a directory only when a survey shows that one was missed, or that it may be forged.
 
+mod currency;
+mod device;
 mod overrun;
+mod refresh;
 
-use lanternwire_caller::Checks;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use lanternwire_caller::{Checks, home_at};
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Awake, CallId, Connection, Duration, Io, Now, Rng, Site, Steady, Wall};
+use lanternwire_machine::{
+    Awake, CallId, Connection, Duration, Io, Now, Rng, Session, Site, Steady, Wall,
+};
 use lanternwire_protocol::wire::{Request, Response, Status, Time};
 use lanternwire_protocol::{
     Bulletin, Bundle, Consensus, Epoch, KeyRing, MAX_AUTHORITIES, MailboxId, Network, NewsroomCard,
-    NodeId, Params, Roster, Round, Schedule, Signed,
+    NodeId, Object, ObjectName, Params, Roster, Round, Schedule, Signed,
 };
 use lanternwire_store::snapshot;
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use self::currency::Currency;
+use self::device::DeviceClock;
 use self::overrun::Overrun;
+use self::refresh::Refresh;
 use crate::clock::Clock;
-use crate::currency::Currency;
 use crate::directories::Directories;
 use crate::errand::Errands;
 use crate::timekeeper::{Asked, Timekeeper};
@@ -37,8 +48,8 @@ const SILENT_SLOTS: u64 = 4;
 /// More than the three keys and the card of one mailbox take.
 const MAILBOX_BYTES: usize = 6 << 10;
 
-/// A path that has never been timed is given so many times the usual patience for its first answer.
-const FIRST_PATIENCE: u32 = 3;
+/// A crowd's refreshes are none of its phones'.
+const CROWDS_SESSION: Session = Session(u32::MAX as u64);
 
 /// The least time for which a server is waited for, however short the rounds are.
 const LEAST_PATIENCE: Duration = Duration::from_millis(500);
@@ -59,35 +70,37 @@ pub struct View {
     pub fast_by: u64,
     pub keys: KeyRing,
     pub directories: Directories,
-    /// The mailboxes that a loop may go to, and the key period for which that holds.
-    reachable: (Option<u64>, Vec<MailboxId>),
-    stored_keys: Option<Bundle>,
+    /// The mailboxes that a loop may go to, and the key periods for which that and `keys_digest` hold.
+    reachable: (Option<RangeInclusive<u64>>, Vec<MailboxId>),
+    /// Which keys are current depends on the time, so these wait for a clock.
+    unmerged: Vec<Bundle>,
     /// It started with no keys on its disk.
     is_new: bool,
-    pub keys_digest: [u8; 8],
+    pub keys_digest: ObjectName,
     currency: Currency,
     /// How many statuses in a row have named another key ring, and how many fetches such runs have
     /// brought about since the ring last changed.
     other_keys: u32,
     false_alarms: u32,
-    /// A round by which it had every key and card. It is a directory's, so that it marks no phone out.
-    keys_until: Option<Round>,
-    /// Whether the fetch that is out is of a whole ring, and what the last such lacked. Every server may
-    /// have lost a key that the phone would go on sealing to, so its next fetch hands that back.
-    asks_whole_ring: bool,
-    lost_keys: Option<Bundle>,
+    refresh: Option<Refresh>,
+    /// That of the phone's slots.
+    session: Session,
+    /// The last gateway to show the present, and the same until a slot has made it the phone's home.
+    last_site: Option<Site>,
+    home: Option<Site>,
+    /// The bytes that each call for an object has brought so far.
+    arrived: BTreeMap<CallId, usize>,
+    device: DeviceClock,
     errands: Errands<Need>,
     time: Timekeeper,
     directory: Pace,
-    /// Whether it has the time, and has asked for any newer directory that its first survey showed.
+    /// Whether it has the time, and has asked for any newer directory that it was then told of.
     pub has_caught_up: bool,
     keys_pace: Pace,
     polled: Steady,
     /// The first slot since a gateway last gave its status.
     silent_since: Option<Steady>,
     surveyed: Vec<Surveyed>,
-    /// When the first survey began, until it is over.
-    first_survey: Option<Steady>,
     /// A delta has not fitted its directory, which the network may have abandoned.
     lacks_base: bool,
 }
@@ -109,7 +122,9 @@ enum Need {
     /// The directory of servers that show bulletins by witnesses which its own doesn't list, or of an
     /// epoch that should be over.
     Rival,
-    Keys,
+    Present(usize),
+    Object(Object),
+    HandBack,
 }
 
 /// Spaces out one kind of fetch, doubling the gap while it brings nothing.
@@ -146,12 +161,14 @@ impl View {
             Err(lanternwire_store::Error::Damaged { offset: 1.., .. }) => None,
             Err(_) => snapshot::salvage(io.disk, KEYS_FILE, VERSION)?,
         };
-        // Which keys are current depends on the time, and which cards doesn't.
-        let cards = stored_keys.iter().flat_map(|stored| stored.cards.clone()).collect();
+        let (is_new, stored_keys) = (stored_keys.is_none(), stored_keys.unwrap_or_default());
+        // It keeps the last that it had, until it knows the time.
+        let period = stored_keys.keys.iter().map(|key| key.body.period).max().unwrap_or(0);
+        let round = Round(period.saturating_mul(directories.newest().params.key_rounds));
         let mut keys = KeyRing::default();
-        keys.merge(Bundle { keys: Vec::new(), cards }, directories.newest(), Round(0));
+        keys.merge(stored_keys, directories.newest(), round);
         Ok(Self {
-            keys_until: stored_keys.as_ref().map(|_| signed_by(directories.newest())),
+            device: DeviceClock::open(io.disk)?,
             confirmed: overrun.date(directories.newest(), 0),
             overrun,
             directories,
@@ -163,13 +180,16 @@ impl View {
             fast_by: 0,
             keys,
             reachable: (None, Vec::new()),
-            is_new: stored_keys.is_none(),
-            stored_keys,
+            is_new,
+            unmerged: Vec::new(),
             keys_digest: [0; 8],
             currency: Currency::default(),
             other_keys: 0,
-            asks_whole_ring: false,
-            lost_keys: None,
+            refresh: None,
+            session: if phones == 1 { Session(0) } else { CROWDS_SESSION },
+            last_site: None,
+            home: None,
+            arrived: BTreeMap::new(),
             false_alarms: 0,
             errands: Errands::new(first_call, Connection::Unpinned),
             time: Timekeeper::default(),
@@ -179,7 +199,6 @@ impl View {
             polled: io.now.steady,
             silent_since: None,
             surveyed: Vec::new(),
-            first_survey: None,
             lacks_base: false,
         })
     }
@@ -201,12 +220,13 @@ impl View {
 
     /// Whether its clock and its cards have been borne out since it last started, slept or lost touch.
     pub fn is_current(&self) -> bool {
-        self.time.trusted.is_some() && self.currency.is_current()
+        self.time.trusted.is_some() && self.currency.is_current
     }
 
     /// Whether it has no survey or fetch to make until it next hears from a gateway.
     pub fn is_settled(&self) -> bool {
-        self.time.is_settled() && !self.directory.wanted && !self.keys_pace.wanted
+        let is_fetching = self.directory.wanted || self.keys_pace.wanted || self.refresh.is_some();
+        self.time.is_settled() && !is_fetching
     }
 
     /// The newsroom's card as far as it knows, which may turn out to have been replaced.
@@ -285,6 +305,12 @@ impl View {
         all
     }
 
+    /// Gives the home that keeps a lone phone on the connection of its waking, once.
+    pub fn take_home(&mut self, roster: &Roster, rng: &mut Rng) -> Option<u64> {
+        let site = self.home.take().filter(|_| self.session != CROWDS_SESSION)?;
+        home_at(&site, roster, rng.random())
+    }
+
     /// Notes a try to which no gateway has said anything. Its directory may list keys that they have replaced.
     pub fn note_unheard(&mut self) {
         self.time.want();
@@ -294,6 +320,8 @@ impl View {
     pub fn hear_witnesses(&mut self, news: &Consensus, now: Steady) {
         self.time.hear_witnesses(news.time_ms(), now);
         self.overrun.hear(news, self.directories.newest());
+        let is_recent = self.time.trusted.is_some_and(|clock| clock.is_recent(news, now));
+        self.currency.is_current |= is_recent && news.names(self.keys_digest);
     }
 
     /// Takes a gateway's status as a nudge to the clock, or a reason to ask others. `asked` is when its
@@ -301,7 +329,7 @@ impl View {
     pub fn hear(&mut self, status: &Status, asked: Option<Steady>, now: Steady) {
         // A date that was wrong at waking must not be taken for checked along with the cards.
         if self.time.hear_gateway(status.time_ms, asked, &self.newest().settings(), now) {
-            self.currency.hear(status.keys, self.longest_silence(), now);
+            self.currency.hear(self.longest_silence(), now);
         }
         self.clock = self.time.trusted.or(self.clock);
         self.hear_of_keys(status);
@@ -319,9 +347,6 @@ impl View {
     fn hear_of_keys(&mut self, status: &Status) {
         let differs = self.reachable.0.is_some() && status.keys != self.keys_digest;
         self.other_keys = if differs { self.other_keys.saturating_add(1) } else { 0 };
-        if status.keys == self.keys_digest {
-            self.keys_until = Some(signed_by(self.newest()));
-        }
     }
 
     fn longest_silence(&self) -> Duration {
@@ -335,7 +360,7 @@ impl View {
         self.currency.doubt_after(self.longest_silence(), now.steady);
     }
 
-    /// A run may have only one slot, whose gateway would bear the cards out too late. So a survey does
+    /// A run may have only one slot, whose gateway would bear the cards out too late. So a refresh does
     /// that first, if a sleep will have put them in doubt by then.
     fn note_waking(&mut self, now: Steady) {
         let slot = self.params().rounds(self.params().slot_rounds + 2);
@@ -355,18 +380,24 @@ impl View {
         }
     }
 
-    /// No server earns time for more bytes than a true answer has. The time is a short one.
+    /// No server earns time for more bytes than a true answer has. The time is a short one. Objects share a
+    /// connection, so each earns time by the bytes of all.
     pub fn arriving(&mut self, call: CallId, bytes: usize, now: Steady) {
         let most = match self.errands.owner(call) {
-            Some(Need::Directory | Need::Rival) => usize::MAX,
-            Some(Need::Keys) => usize::from(self.newest().mailbox_count()) * MAILBOX_BYTES,
-            Some(Need::Time(_)) | None => 0,
+            Some(Need::Directory | Need::Rival) => return self.errands.arriving(call, bytes, now),
+            Some(Need::Object(Object::Directory { .. })) => usize::MAX,
+            Some(Need::Object(_)) => usize::from(self.newest().mailbox_count()) * MAILBOX_BYTES,
+            _ => return,
         };
-        self.errands.arriving(call, bytes.min(most), now);
+        self.arrived.insert(call, bytes.min(most));
+        let mut calls = self.errands.beside(call);
+        calls.retain(|one| matches!(self.errands.owner(*one), Some(Need::Object(_))));
+        let all = calls.iter().filter_map(|one| self.arrived.get(one)).sum();
+        calls.into_iter().for_each(|one| self.errands.arriving(one, all, now));
     }
 
     /// Takes the response to one of its calls, or `None` if the call failed. Gives the time that
-    /// the phone's path takes, if that ends a survey.
+    /// the phone's path takes, if that ends a survey or is a waking's first answer.
     pub fn reply(
         &mut self,
         call: CallId,
@@ -386,18 +417,12 @@ impl View {
                     (self.lacks_base, self.directory.wanted) = (true, true);
                 }
             }
-            (Some(Need::Keys), Some(Response::Keys(bundle))) => {
-                let theirs = self.asks_whole_ring.then(|| bundle.signatures());
-                if self.take_keys(bundle, io.now.steady) {
-                    // The cache only saves a download, so a full disk is no reason to stop.
-                    let _ = snapshot::save(io.disk, KEYS_FILE, VERSION, &self.keys.bundle());
-                }
-                self.lost_keys = theirs.and_then(|theirs| self.keys.some_besides(&theirs, io.rng));
-                // The next fetch asks another server, so only a phone with no keys goes on now.
-                if !self.reachable().is_empty() {
-                    self.errands.finish(Need::Keys, io);
-                    self.currency.note_fetch();
-                }
+            (Some(need @ Need::Present(index)), response) => {
+                self.errands.finish(need, io);
+                return self.hear_present(index, response, io);
+            }
+            (Some(Need::Object(object)), Some(response)) => {
+                self.hear_object(object, Some(response), io)
             }
             _ => {}
         }
@@ -428,7 +453,7 @@ impl View {
             if is_fresh {
                 reading = (Some(status.time_ms), news.as_ref().map(Consensus::time_ms));
                 self.hear_of_keys(&status);
-                self.currency.hear(status.keys, self.longest_silence(), now);
+                self.currency.hear(self.longest_silence(), now);
             }
         }
         reading
@@ -457,7 +482,10 @@ impl View {
         let is_over =
             self.time.note(reading, self.newest().thresholds().some_honest, io.now.steady);
         if is_over {
-            (self.clock, self.first_survey) = (self.time.trusted.or(self.clock), None);
+            self.clock = self.time.trusted.or(self.clock);
+            if let Some(clock) = &self.time.trusted {
+                self.device.correct(clock, &self.network, io);
+            }
             (0..MAX_AUTHORITIES).for_each(|index| self.errands.finish(Need::Time(index), io));
         }
         is_over
@@ -483,18 +511,24 @@ impl View {
         held.is_some()
     }
 
-    fn take_keys(&mut self, bundle: Bundle, now: Steady) -> bool {
-        let Some(round) = self.clock.map(|clock| clock.round(now)) else { return false };
-        let roster = self.newest().clone();
-        let changed = self.keys.merge(bundle, &roster, round);
-        if changed {
-            (self.keys_pace.misses, self.other_keys, self.false_alarms) = (0, 0, 0);
+    /// Takes the keys that have come, and forgets those that are no longer current.
+    fn take_keys(&mut self, round: Round, io: &mut Io) {
+        let (roster, before) = (self.directories.newest(), self.keys.digest());
+        let has_fetched = !self.unmerged.is_empty();
+        for bundle in self.unmerged.drain(..).chain((!has_fetched).then(Bundle::default)) {
+            self.keys.merge(bundle, roster, round);
         }
-        self.keys_digest.copy_from_slice(&self.keys.digest().0[..8]);
-        let period = roster.params.key_period(round);
-        let keyed = roster.mailbox_ids().filter(|id| self.keys.key(*id, period).is_some());
-        self.reachable = (Some(period), keyed.collect());
-        changed
+        if has_fetched && self.keys.digest() != before {
+            (self.keys_pace.misses, self.other_keys, self.false_alarms) = (0, 0, 0);
+            // The cache only saves a download, so a full disk is no reason to stop.
+            let _ = snapshot::save(io.disk, KEYS_FILE, VERSION, &self.keys.bundle());
+        }
+        let periods = roster.params.phones_periods(round);
+        self.keys_digest = self.keys.names(periods.clone()).name();
+        let keyed =
+            roster.mailbox_ids().filter(|id| self.keys.key(*id, *periods.start()).is_some());
+        let keyed = keyed.collect();
+        self.reachable = (Some(periods), keyed);
     }
 
     fn has_every_key(&self) -> bool {
@@ -504,43 +538,64 @@ impl View {
     }
 
     /// Starts what is wanted and due, and says when a call next needs attention.
-    pub fn poll(&mut self, io: &mut Io) -> Option<Steady> {
+    pub fn poll(&mut self, checks: &mut Checks, io: &mut Io) -> Option<Steady> {
         let params = *self.params();
         let now = io.now.steady;
         self.age(io.now);
         self.note_waking(now);
-        while self.first_survey_ends().is_some_and(|end| now >= end) {
-            self.note_time((None, None), io);
+        if self.time.tries_device_clock(&params, io.now) {
+            self.begin_waking(io);
         }
-        self.survey_time(io);
-        if let Some(clock) = self.time.trusted {
-            self.fast_by = self.by_device.0.saturating_sub(clock.round(now).0);
-        }
-        self.directory.wanted |= self.newest().cascades.is_empty();
-        self.fetch_directory(io);
-        self.fetch_rivals();
-        // A directory that only one server has to give may be a liar's, and isn't waited for.
-        let is_fetching = (self.errands.is_open(Need::Directory) || self.directory.wanted)
-            && !self.errands.is_straggling(Need::Directory, now);
-        self.has_caught_up |= self.clock.is_some() && (!is_fetching || self.directory.misses > 1);
+        let mut next_call = self.mind_refresh(checks, io);
         if let Some(clock) = self.clock {
-            if self.reachable.0 != Some(params.key_period(clock.round(now))) {
-                let stored = self.stored_keys.take().unwrap_or_default();
-                self.take_keys(stored, now);
+            let periods = params.phones_periods(clock.round(now));
+            if self.reachable.0 != Some(periods) || !self.unmerged.is_empty() {
+                self.take_keys(clock.round(now), io);
             }
-            self.fetch_keys(io);
+            if self.fetch_keys(io) {
+                next_call = self.mind_refresh(checks, io);
+            }
             if self.is_current() {
                 self.overrun.count(self.directories.newest(), clock.round(now), io.disk);
             }
         }
+        if let Some(clock) = self.time.trusted {
+            self.fast_by = self.by_device.0.saturating_sub(clock.round(now).0);
+        }
+        if self.refresh.is_none() || self.time.trusted.is_some() {
+            self.survey_time(io);
+        }
+        if self.refresh.is_none() {
+            self.arrived.clear();
+            self.directory.wanted |= self.newest().cascades.is_empty();
+            self.fetch_directory(io);
+            self.fetch_rivals();
+            // A directory that only one server has to give may be a liar's, and isn't waited for.
+            let is_fetching = (self.errands.is_open(Need::Directory) || self.directory.wanted)
+                && !self.errands.is_straggling(Need::Directory, now);
+            self.has_caught_up |=
+                self.clock.is_some() && (!is_fetching || self.directory.misses > 1);
+        }
         let since = (io.now.awake - self.directory_taken).as_millis() as u64 / params.round_ms;
         self.confirmed = self.overrun.date(self.newest(), since);
         for failed in self.errands.poll(io) {
-            if let Need::Time(_) = failed {
-                self.note_time((None, None), io);
+            match failed {
+                Need::Time(_) => _ = self.note_time((None, None), io),
+                Need::Present(index) => _ = self.hear_present(index, None, io),
+                Need::Object(object) => self.hear_object(object, None, io),
+                Need::Directory | Need::Rival | Need::HandBack => continue,
             }
+            next_call = Some(now);
         }
-        self.errands.wake().into_iter().chain(self.first_survey_ends()).min()
+        self.errands.wake().into_iter().chain(next_call).min()
+    }
+
+    /// What it had asked before it slept may be answered with what was true then.
+    fn begin_waking(&mut self, io: &mut Io) {
+        self.errands.finish_all(io);
+        self.currency.doubt();
+        (self.keys_pace, self.last_site) = Default::default();
+        self.begin_refresh(None, io);
     }
 
     fn survey_time(&mut self, io: &mut Io) {
@@ -561,9 +616,7 @@ impl View {
         }
         self.time.begin(servers.len(), &params, io);
         self.surveyed.clear();
-        self.first_survey =
-            (self.clock.is_none() && self.time.path.is_zero()).then_some(io.now.steady);
-        let patience = self.patience() * self.first_survey.map_or(1, |_| FIRST_PATIENCE);
+        let patience = self.patience();
         for (index, (id, server)) in servers.into_iter().enumerate() {
             // Each has a nonce of its own, or two servers could match a phone's calls through Tor.
             let challenge = (id, io.rng.random());
@@ -576,11 +629,6 @@ impl View {
                 is_set_back: false,
             });
         }
-    }
-
-    /// Once an answer has timed the path, the first survey's other servers get no more time than is usual.
-    fn first_survey_ends(&self) -> Option<Steady> {
-        Some(self.first_survey.filter(|_| self.time.has_an_answer())? + self.patience())
     }
 
     fn fetch_directory(&mut self, io: &mut Io) {
@@ -615,31 +663,28 @@ impl View {
         }
     }
 
-    fn fetch_keys(&mut self, io: &mut Io) {
+    /// Returns whether it has begun a refresh.
+    fn fetch_keys(&mut self, io: &mut Io) -> bool {
+        if self.refresh.is_some() || self.time.trusted.is_none() {
+            return false;
+        }
         let (misses, round) = (self.keys_pace.misses, self.params().round());
         // Each false alarm doubles the run of statuses that the next fetch takes. Liars can't keep up
         // a long run, and can't hold up the fetch after a real change either.
         let told = self.other_keys >= 3 << self.false_alarms.min(10);
-        let is_behind = !self.time.is_surveying() && self.currency.judge(self.keys_digest);
-        // A network that is just starting is asked a few times unprompted. Were that done at every
-        // start, one newsroom without keys would cost each short run several whole rings.
+        // A network that is just starting is asked a few times unprompted.
         let starting = self.is_new && misses < 8 && !self.has_every_key();
         let keyless = self.reachable().is_empty();
-        self.keys_pace.wanted = told || is_behind || starting || keyless;
-        let (gap, doublings) = if keyless { (round / 2, 2) } else { (round, 5) };
-        if !self.errands.is_open(Need::Keys) && self.keys_pace.start(gap, doublings, io.now.steady)
-        {
+        self.keys_pace.wanted = told || self.currency.wants_refresh() || starting || keyless;
+        let is_urgent = keyless || !self.currency.is_current;
+        let (gap, doublings) = if is_urgent { (round / 2, 2) } else { (round, 5) };
+        let is_due = self.keys_pace.start(gap, doublings, io.now.steady);
+        if is_due {
             (self.other_keys, self.false_alarms) = (0, self.false_alarms + u32::from(told));
-            let servers = self.gateways(io.rng);
-            // If that doesn't bring it level with the gateways, the next fetch is of the whole ring.
-            let whole = self.lost_keys.take().map_or(Request::Keys, Request::KeysWith);
-            self.asks_whole_ring = self.keys_until.is_none();
-            let request = self.keys_until.take().map_or(whole, Request::KeysSince);
-            self.errands.start(Need::Keys, &request, servers, 4 * self.patience());
+            // That spares a waking phone a handshake.
+            let first = self.last_site.take().filter(|_| !told && (starting || misses == 0));
+            self.begin_refresh(first, io);
         }
+        is_due
     }
-}
-
-fn signed_by(roster: &Roster) -> Round {
-    Confirmed::by_directory(roster).round()
 }

@@ -83,6 +83,7 @@ impl Follower {
             (
                 body.epoch > running,
                 closed.iter().filter(is_spoilt).count(),
+                body.keys != self.keys.name,
                 troubled.iter().filter(|batch| !is_unsound(body, batch)).count(),
                 std::cmp::Reverse(body.time_ms),
             )

@@ -1,11 +1,11 @@
 //! A server's key ring, and the keys that it publishes itself.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use lanternwire_crypto::Signature;
 use lanternwire_machine::{Bytes, Disk};
 use lanternwire_protocol::wire::{Message, Response};
-use lanternwire_protocol::{Bundle, Digest, KeyRing, Roster, Round, codec};
+use lanternwire_protocol::{Bundle, Digest, KeyRing, ObjectName, RingNames, Roster, Round, codec};
 use lanternwire_store::snapshot;
 
 const FILE: &str = "key-ring";
@@ -21,10 +21,12 @@ pub struct Keys {
     message: Option<Bytes>,
     response: Option<Bytes>,
     unsaved: bool,
-    /// The round in which each key and card came, or was read from the disk.
-    came: BTreeMap<Signature, Round>,
-    /// The ring by those rounds, so that a short answer is as cheap to make as it is to send.
-    arrivals: BTreeMap<Round, Bundle>,
+    /// The part of the ring that phones hold, and its name.
+    periods: Option<RangeInclusive<u64>>,
+    pub names: RingNames,
+    pub name: ObjectName,
+    /// The response for each name in that, once one has been asked for.
+    objects: Option<BTreeMap<ObjectName, Bytes>>,
 }
 
 impl Keys {
@@ -41,16 +43,16 @@ impl Keys {
         if self.ring.merge(bundle, roster, round) {
             self.digest = self.ring.digest();
             (self.message, self.response, self.unsaved) = (None, None, true);
-            let came = |one| (one, self.came.get(&one).copied().unwrap_or(round));
-            self.came = self.ring.signatures().map(came).collect();
-            let Bundle { keys, cards } = self.ring.bundle();
-            self.arrivals.clear();
-            for key in keys {
-                self.arrivals.entry(self.came[&key.signature]).or_default().keys.push(key);
-            }
-            for card in cards {
-                self.arrivals.entry(self.came[&card.signature]).or_default().cards.push(card);
-            }
+            self.periods = None;
+        }
+        self.name_for_phones(roster, round);
+    }
+
+    pub fn name_for_phones(&mut self, roster: &Roster, round: Round) {
+        let periods = roster.params.phones_periods(round);
+        if self.periods.replace(periods.clone()).as_ref() != Some(&periods) {
+            self.names = self.ring.names(periods);
+            (self.name, self.objects) = (self.names.name(), None);
         }
     }
 
@@ -71,14 +73,11 @@ impl Keys {
         self.response.get_or_insert_with(encode).clone()
     }
 
-    /// The same, less what came before `round`.
-    pub fn response_since(&self, round: Round) -> Bytes {
-        let mut bundle = Bundle::default();
-        for (_, Bundle { keys, cards }) in self.arrivals.range(round..) {
-            bundle.keys.extend_from_slice(keys);
-            bundle.cards.extend_from_slice(cards);
-        }
-        codec::encode(&Response::Keys(bundle))
+    pub fn object(&mut self, name: ObjectName) -> Option<Bytes> {
+        let periods = self.periods.clone()?;
+        let encode = |(name, bundle)| (name, codec::encode(&Response::Keys(bundle)));
+        let all = || self.ring.objects(periods).into_iter().map(encode).collect();
+        self.objects.get_or_insert_with(all).get(&name).cloned()
     }
 
     pub fn save(&mut self, disk: &mut dyn Disk) {
@@ -89,41 +88,39 @@ impl Keys {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
-    use lanternwire_crypto::HybridSecret;
+    use lanternwire_crypto::MixKey;
     use lanternwire_founding::{Coalition, Spec};
     use lanternwire_machine::Rng;
 
-    use lanternwire_protocol::{MailboxId, MailboxKey, Params, Signed};
+    use lanternwire_protocol::{LayerKey, MailboxId, MailboxKey, Params, Signed};
     use rand::SeedableRng;
 
     use super::*;
 
     #[test]
-    fn an_answer_with_no_keys_is_cheaper_than_a_copy_of_the_ring() {
+    fn each_object_is_encoded_once_and_only_near_its_period() {
         let spec = Spec::named(Params::default(), 31, 5, 1);
         let Coalition { network, authorities, .. } =
             Coalition::generate(spec, &mut Rng::seed_from_u64(1)).unwrap();
         let (roster, mut keys) = (Roster::founding(&network), Keys::default());
-        let key = HybridSecret::from_seed([1; 32]).public();
+        let key = LayerKey::Curve(MixKey([9; 32]));
         for (seat, one) in (0..).zip(&authorities) {
             let (network, mailbox) = (network.id(), MailboxId(seat));
             let of = |period| MailboxKey { network, mailbox, period, serial: 0, key: key.clone() };
             let signed = [0, 1].map(|period| Signed::new(of(period), &one.witness)).to_vec();
             keys.merge(Bundle { keys: signed, cards: Vec::new() }, &roster, Round(seat.into()));
         }
-        for (round, count) in [(0, 62), (30, 2), (31, 0)] {
-            let told = codec::decode(&keys.response_since(Round(round)));
-            assert!(matches!(told, Ok(Response::Keys(bundle)) if bundle.keys.len() == count));
-        }
-        // The best of many tries doesn't depend on what else the machine is doing.
-        let best = |work: &dyn Fn() -> usize| {
-            let time = |_| (Instant::now(), std::hint::black_box(work())).0.elapsed();
-            (0..2000).map(time).min().unwrap()
+        let count = |bytes: &Bytes| match codec::decode(bytes) {
+            Ok(Response::Keys(bundle)) => bundle.keys.len(),
+            _ => 0,
         };
-        let empty = best(&|| keys.response_since(Round(31)).len());
-        let copy = best(&|| std::hint::black_box(keys.ring.bundle()).keys.len());
-        assert!(2 * empty < copy, "{empty:?} and {copy:?}");
+        let [first] = keys.names.periods[..] else { panic!("the next period is far off") };
+        let [once, again] = [(); 2].map(|()| keys.object(first).unwrap());
+        assert_eq!((count(&once), once.as_ptr()), (31, again.as_ptr()));
+        assert!(once.len() < 31 * 200);
+        keys.name_for_phones(&roster, Round(roster.params.key_rounds - 1));
+        assert_eq!(keys.names.periods.len(), 2);
+        keys.name_for_phones(&roster, Round(roster.params.key_rounds));
+        assert_eq!((keys.names.periods.len(), keys.object(first)), (1, None));
     }
 }

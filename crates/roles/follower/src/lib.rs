@@ -22,8 +22,8 @@ use lanternwire_machine::{
 };
 use lanternwire_protocol::wire::{Decline, Message, Ping, Pong, Request, Response, Status};
 use lanternwire_protocol::{
-    BadDirectory, BatchId, Bundle, Descriptor, Digest, Epoch, KeyRing, Network, Pleas, Replica,
-    Roster, Round, Signed, Standing, Version, codec,
+    BadDirectory, BatchId, Bundle, Catalogue, Descriptor, Digest, Epoch, KeyRing, Network, Object,
+    Pleas, Replica, Roster, Round, Signed, Standing, Version, codec,
 };
 
 use clock::OwnTime;
@@ -365,8 +365,12 @@ impl Follower {
         Status {
             time_ms: u64::try_from(self.clock.time(now).as_millis()).unwrap_or(u64::MAX),
             epoch: self.newest().epoch,
-            keys: *self.keys.digest.0.first_chunk().expect("a digest is longer"),
+            keys: self.keys.name,
         }
+    }
+
+    pub fn catalogue(&self, round: Round) -> Catalogue {
+        Catalogue { directory: self.running(round).name(), ring: self.keys.names.clone() }
     }
 
     /// An encoded [`Response::Declined`].
@@ -390,9 +394,15 @@ impl Follower {
                 let mut lost = lost.clone();
                 lost.limit(1);
                 self.keys.merge(lost, self.shelf.newest(), self.clock.round(now));
-                self.keys.response()
+                codec::encode(&Response::Done)
             }
-            Request::KeysSince(round) => self.keys.response_since(*round),
+            Request::Object(object) => {
+                let held = match *object {
+                    Object::Directory { name, base } => self.shelf.named(name, base),
+                    Object::Keys(name) => self.keys.object(name),
+                };
+                held.unwrap_or_else(|| self.decline(Decline::Unknown, now))
+            }
             _ => return None,
         })
     }
@@ -400,6 +410,7 @@ impl Follower {
     /// Pings and fetches. Returns the time until it next has work, or the next round begins.
     pub fn poll(&mut self, io: &mut Io) -> Duration {
         self.settle(io.now);
+        self.keys.name_for_phones(self.shelf.newest(), self.clock.round(io.now));
         if io.now.steady >= self.next_ping {
             self.ping(io);
         }

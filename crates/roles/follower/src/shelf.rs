@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use lanternwire_machine::{Bytes, Disk, Peer};
 use lanternwire_protocol::wire::Response;
-use lanternwire_protocol::{Certified, Delta, Epoch, Network, Roster, Round, Schedule, codec};
+use lanternwire_protocol::{
+    Certified, Delta, Epoch, Network, ObjectName, Roster, Round, Schedule, codec,
+};
 use lanternwire_store::snapshot;
 
 /// The newest directories that are always held. Older ones stay while their batches can be asked
@@ -82,15 +84,27 @@ impl Shelf {
     /// to the next.
     pub fn after(&mut self, base: Epoch, round: Round) -> Option<Bytes> {
         let first = self.running(round).epoch.max(Epoch(base.0.checked_add(1)?));
-        let (epoch, (new, whole)) = self.held.range(first..).next()?;
+        let epoch = *self.held.range(first..).next()?.0;
+        self.between(Some(base).filter(|base| *base > Epoch(0)), epoch)
+    }
+
+    /// The response that gives a directory to a holder of `base`, which has the founding one too.
+    pub fn named(&mut self, name: ObjectName, base: ObjectName) -> Option<Bytes> {
+        let find = |name| self.all().rfind(|one| one.name() == name).map(|one| one.epoch);
+        let (base, epoch) = (find(base).unwrap_or(Epoch(0)), find(name)?);
+        self.between(Some(base), epoch)
+    }
+
+    fn between(&mut self, base: Option<Epoch>, epoch: Epoch) -> Option<Bytes> {
+        let (new, whole) = self.held.get(&epoch)?;
         // A program that lacks the new version could make nothing of its deltas, not even that.
-        let old = self
-            .held
-            .get(&base)
-            .filter(|(old, _)| base > Epoch(0) && old.version() == new.version());
-        let Some((old, _)) = old else { return Some(whole.clone()) };
-        let delta = || Response::Delta(Box::new(Delta::between(old, new.certified())));
-        Some(self.deltas.entry((base, *epoch)).or_insert_with(|| codec::encode(&delta())).clone())
+        let old = base.and_then(|base| self.held.get(&base));
+        let Some((old, _)) = old.filter(|(old, _)| old.version() == new.version()) else {
+            return Some(whole.clone());
+        };
+        let delta =
+            || codec::encode(&Response::Delta(Box::new(Delta::between(old, new.certified()))));
+        Some(self.deltas.entry((old.epoch, epoch)).or_insert_with(delta).clone())
     }
 
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Roster> {

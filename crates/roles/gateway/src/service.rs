@@ -2,7 +2,7 @@
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Origin, RequestId};
-use lanternwire_protocol::wire::{Decline, Message, Reading, Request, Response, Time};
+use lanternwire_protocol::wire::{Decline, Message, Present, Reading, Request, Response, Time};
 use lanternwire_protocol::{
     FromGateway, GatewayCertificate, Identity, Params, Round, Schedule, Signed, codec,
 };
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::demand::Demand;
 use crate::downloads::{Download, Downloads};
-use crate::entries::{Entries, Wish, present};
+use crate::entries::{Entries, Wish, encoded, present};
 use crate::forwards::Forwards;
 
 /// A signature takes about as long as sending this many bytes.
@@ -107,8 +107,9 @@ impl Service {
                 | Request::Collect { .. },
             ) if !has_time => Err(Decline::Busy),
             Ok(Request::Present) => {
-                let present = present(cx.round, None, cx);
-                cx.io.finish(caller.request, present);
+                let catalogue = Some(cx.follower.catalogue(cx.round));
+                let present = Present { catalogue, ..present(cx.round, None, cx) };
+                cx.io.finish(caller.request, encoded(present));
                 Ok(())
             }
             Ok(Request::Offer { round, cascade }) => {
@@ -144,7 +145,7 @@ impl Service {
                 | Request::Directory(_)
                 | Request::DirectoryAfter(_)
                 | Request::Keys
-                | Request::KeysSince(_)
+                | Request::Object(_)
                 | Request::KeysWith(_)),
             ) => self.downloads.push(caller, Download::Own(request), cx),
             Ok(request) => return Some(request),

@@ -62,7 +62,7 @@ impl DatedKeys {
     /// Compares its keys with the network's. Call it with a ring that has been given its own.
     pub fn heed(&mut self, ring: &KeyRing) {
         let outranked = self.held.iter().filter(|(period, held)| {
-            let is_held = |key| held.iter().any(|(one, _)| &one.signed.body.key == key);
+            let is_held = |key| held.iter().any(|(one, _)| one.signed.body.key.curve() == key);
             ring.key(self.mailbox, **period).is_some_and(|key| !is_held(key))
         });
         self.outranked = outranked.map(|(period, _)| *period).collect();
@@ -246,7 +246,10 @@ mod tests {
             keys.roll(&authorities[0].witness, round, Confirmed::default(), io);
             ring.merge(Bundle { keys: keys.signed(), cards: Vec::new() }, &roster, round);
             let published = ring.key(MailboxId(0), 0).unwrap();
-            assert!(keys.secrets(round).any(|key| key.public() == *published), "in {round}");
+            assert!(
+                keys.secrets(round).any(|key| key.public().curve() == *published),
+                "in {round}"
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Signing this witness's bulletin. Pongs carry it, and news can't wait for the next ping.
 
 use lanternwire_machine::{Duration, Io, Steady};
-use lanternwire_protocol::wire::Message;
+use lanternwire_protocol::wire::{Message, Status};
 use lanternwire_protocol::{Bulletin, Cascades, Epoch, Listing, Schedule, Signed, codec};
 
 use crate::station::Station;
@@ -33,10 +33,8 @@ impl Bulletins {
         io: &mut Io,
     ) -> Duration {
         let (params, now) = (station.follower.newest().settings(), io.now.steady);
-        let (epoch, time_ms) = (
-            station.follower.running(station.round).epoch,
-            station.follower.status(io.now).time_ms,
-        );
+        let epoch = station.follower.running(station.round).epoch;
+        let Status { time_ms, keys, .. } = station.follower.status(io.now);
         let last = self.last.as_ref().map(|one| &one.body);
         let may_warn = now >= self.next_warning.max(self.next_push);
         let is_news = last.is_none_or(|last| {
@@ -59,7 +57,8 @@ impl Bulletins {
         if now < self.next_push {
             return self.next_push - now;
         }
-        let bulletin = Bulletin { time_ms, epoch, listings, troubled: troubles.cascades(epoch) };
+        let troubled = troubles.cascades(epoch);
+        let bulletin = Bulletin { time_ms, epoch, listings, troubled, keys };
         let signed = Signed::new(bulletin, &station.identity);
         if is_news {
             self.warned = (epoch, signed.body.troubled.clone());

@@ -232,7 +232,7 @@ impl Loops {
             let keyed = open.filter_map(|id| Some((id, follower.keys().key(id, period)?)));
             match keyed.choose(io.rng) {
                 Some((mailbox, key)) => {
-                    ways.push((roster.clone(), batch, mailbox, key.clone()));
+                    ways.push((roster.clone(), batch, mailbox, *key));
                     leaving.push(id);
                 }
                 None => self.caller.end(id, io),

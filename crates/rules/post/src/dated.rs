@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{HybridSecret, Rng, Secret, Signature};
-use lanternwire_protocol::{Identity, MailboxId, MailboxKey, Network, Round, Signed};
+use lanternwire_protocol::{Identity, LayerKey, MailboxId, MailboxKey, Network, Round, Signed};
 use rand::Rng as _;
 
 /// How many periods ahead a newsroom signs, and so how long its desk may stay away.
@@ -29,7 +29,7 @@ impl DatedKey {
         rng: &mut Rng,
     ) -> Self {
         let seed = Secret(rng.random());
-        let key = HybridSecret::from_seed(seed.0).public();
+        let key = LayerKey::Curve(HybridSecret::from_seed(seed.0).public().curve());
         let serial = now.0.min(u64::from(RESERVE - 1)) as u32;
         let body = MailboxKey { network: network.id(), mailbox, period, serial, key };
         let reserve = Signed::new(MailboxKey { serial: serial | RESERVE, ..body.clone() }, owner);
@@ -51,6 +51,7 @@ impl DatedKey {
 
     /// `None` if the seed is not that of the signed key.
     pub fn secret(&self) -> Option<HybridSecret> {
-        Some(HybridSecret::from_seed(self.seed.0)).filter(|it| it.public() == self.signed.body.key)
+        Some(HybridSecret::from_seed(self.seed.0))
+            .filter(|it| it.public().curve() == *self.signed.body.key.curve())
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, Epoch, GROUPS, Health, Round};
+use crate::{BatchId, Epoch, GROUPS, Health, ObjectName, Round};
 
 crate::statements!(Bulletin => "bulletin");
 
@@ -17,6 +17,8 @@ pub struct Bulletin {
     pub listings: Vec<Listing>,
     /// The cascades of `epoch` in which its loops have lately been stopped or turned away.
     pub troubled: Cascades,
+    /// The [name](crate::RingNames::name) of the keys and cards that a phone should hold.
+    pub keys: ObjectName,
 }
 
 /// Some of an epoch's cascades. Bit `n % 8` of byte `n / 8` is set for cascade `n`.
@@ -75,6 +77,11 @@ impl Consensus {
     /// No later one had started, or the honest seat would have said so. A liar can only make it later.
     pub fn epoch(&self) -> Epoch {
         self.0.iter().map(|one| one.epoch).max().unwrap_or_default()
+    }
+
+    /// Whether an honest seat holds just these keys and cards.
+    pub fn names(&self, keys: ObjectName) -> bool {
+        self.0.iter().all(|one| one.keys == keys)
     }
 
     pub fn lists(&self, batch: &BatchId) -> bool {

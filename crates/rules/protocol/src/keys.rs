@@ -2,10 +2,11 @@
 //! they go on rolling while an epoch runs over.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Read as _};
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, HybridKey, NodeId, Rng, Signature};
+use lanternwire_crypto::{Digest, HybridKey, MixKey, NodeId, Rng, Signature};
 use rand::seq::IteratorRandom;
 
 use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
@@ -25,7 +26,15 @@ pub struct MailboxKey {
     pub mailbox: MailboxId,
     pub period: u64,
     pub serial: u32,
-    pub key: HybridKey,
+    pub key: LayerKey,
+}
+
+/// The key that a packet's last layer is sealed to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum LayerKey {
+    Curve(MixKey),
+    /// As earlier releases signed and stored it. Only its X25519 half is used.
+    Former(Box<(MixKey, HybridKey)>),
 }
 
 /// How to write to a newsroom's desk. A higher serial replaces a lower.
@@ -68,6 +77,37 @@ pub struct Bundle {
 pub struct KeyRing {
     keys: BTreeMap<(MailboxId, u64), Signed<MailboxKey>>,
     cards: BTreeMap<MailboxId, Signed<NewsroomCard>>,
+}
+
+impl LayerKey {
+    /// Begins a [`Self::Curve`]. No X-Wing key does, since that would be a coefficient out of range.
+    const MARK: [u8; 2] = [0xff; 2];
+
+    pub fn curve(&self) -> &MixKey {
+        match self {
+            Self::Curve(key) => key,
+            Self::Former(both) => &both.0,
+        }
+    }
+}
+
+impl BorshSerialize for LayerKey {
+    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
+        match self {
+            Self::Curve(key) => (Self::MARK, key).serialize(to),
+            Self::Former(both) => both.1.serialize(to),
+        }
+    }
+}
+
+impl BorshDeserialize for LayerKey {
+    fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
+        match <[u8; 2]>::deserialize_reader(from)? {
+            Self::MARK => MixKey::deserialize_reader(from).map(Self::Curve),
+            first => HybridKey::deserialize_reader(&mut first.chain(from))
+                .map(|key| Self::Former(Box::new((key.curve(), key)))),
+        }
+    }
 }
 
 impl NewsroomCard {
@@ -169,8 +209,23 @@ impl KeyRing {
         self.cards.len() != before
     }
 
-    pub fn key(&self, mailbox: MailboxId, period: u64) -> Option<&HybridKey> {
-        self.keys.get(&(mailbox, period)).map(|key| &key.body.key)
+    pub fn key(&self, mailbox: MailboxId, period: u64) -> Option<&MixKey> {
+        self.keys.get(&(mailbox, period)).map(|key| key.body.key.curve())
+    }
+
+    /// From the first that it has a key for to the last.
+    pub(crate) fn periods(&self) -> RangeInclusive<u64> {
+        let all = || self.keys.keys().map(|(_, period)| *period);
+        all().min().unwrap_or(0)..=all().max().unwrap_or(0)
+    }
+
+    /// In order of mailbox, as the cards are.
+    pub(crate) fn signed_keys(&self, period: u64) -> impl Iterator<Item = &Signed<MailboxKey>> {
+        self.keys.values().filter(move |key| key.body.period == period)
+    }
+
+    pub(crate) fn signed_cards(&self) -> impl Iterator<Item = &Signed<NewsroomCard>> {
+        self.cards.values()
     }
 
     pub fn card(&self, mailbox: MailboxId) -> Option<&NewsroomCard> {

@@ -3,6 +3,7 @@
 
 pub mod bulk;
 mod bulletin;
+mod catalogue;
 mod charter;
 mod claim;
 pub mod codec;
@@ -36,6 +37,7 @@ mod width;
 pub mod wire;
 
 pub use bulletin::*;
+pub use catalogue::*;
 pub use charter::*;
 pub use claim::*;
 pub use delta::*;

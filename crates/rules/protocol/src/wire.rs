@@ -6,10 +6,10 @@ use lanternwire_crypto::Digest;
 use lanternwire_crypto::merkle::Path;
 
 use crate::{
-    Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Certified, Change, Delivery, Delta,
-    Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId, NodeId,
-    Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round, Signed, Slice, Standing,
-    ToGateway, Token, Trail, Verdict, Version,
+    Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Catalogue, Certified, Change, Delivery,
+    Delta, Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId,
+    NodeId, Object, ObjectName, Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round,
+    Signed, Slice, Standing, ToGateway, Token, Trail, Verdict, Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -141,9 +141,9 @@ pub struct Fared {
 /// Anyone to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// Answered by [`Response::Present`], with no placard.
+    /// Answered by [`Response::Present`], with a catalogue and no placard.
     Present,
-    /// The same, with the placard of this round's cascade of this number. `Status` comes first if the
+    /// The same with no catalogue, and the placard of this round's cascade of this number. `Status` comes first if the
     /// gateway must wait for that.
     Offer {
         round: Round,
@@ -157,9 +157,9 @@ pub enum Request {
     /// Answered by `Delta`, or by `Directory` for epoch 0 or one that the gateway lacks.
     DirectoryAfter(Epoch),
     Keys,
-    /// Answered by `Keys`, with those that the gateway has come by since the start of this round.
-    KeysSince(Round),
-    /// Hands back a few keys that a gateway's ring lacked. Answered as `Keys` is.
+    /// Something that a [`Catalogue`] has named.
+    Object(Object),
+    /// Hands back a few keys that a gateway's ring lacked. Answered by `Done`.
     KeysWith(Bundle),
 
     /// Answered by `Status` at once, and then by `Taken`, `Accepted` and `Answered`. `Present` ends it if
@@ -273,6 +273,7 @@ pub struct Present {
     pub bulletins: Vec<Signed<Bulletin>>,
     /// There need be none if the bulletins list its cascade, or the sender's directory is old.
     pub placard: Option<Signed<Placard>>,
+    pub catalogue: Option<Catalogue>,
 }
 
 /// A seat's word on the time, for which no recording can stand in.
@@ -305,8 +306,8 @@ pub struct Status {
     pub time_ms: u64,
     /// Its newest directory, which may not have started yet.
     pub epoch: Epoch,
-    /// The first bytes of its key ring's digest.
-    pub keys: [u8; 8],
+    /// The [name](crate::RingNames::name) of the keys and cards that a phone should hold.
+    pub keys: ObjectName,
 }
 
 /// A packet's answer, placed in the entry's return. What differs between phones comes last.

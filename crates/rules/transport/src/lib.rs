@@ -72,12 +72,15 @@ impl Limits {
     /// The most bytes that a server may send in answer to a request, in all its responses.
     pub fn responses_to(&self, request: &[u8]) -> usize {
         use Request::*;
+        use lanternwire_protocol::Object as Named;
         match codec::decode(request) {
             Ok(Document(_)) | Err(_) => self.message,
             // Its twelve lists take 384 bytes for each packet, where a batch takes over 2,000.
             Ok(Trail(_) | Ask { question: Question::Trail, .. }) => self.message / 4,
-            Ok(Directory(_) | DirectoryAfter(_) | Versions) => DIRECTORY_BYTES,
-            Ok(Keys | KeysSince(_) | KeysWith(_)) => KEYS_BYTES,
+            Ok(Directory(_) | DirectoryAfter(_) | Versions | Object(Named::Directory { .. })) => {
+                DIRECTORY_BYTES
+            }
+            Ok(Keys | Object(Named::Keys(_))) => KEYS_BYTES,
             Ok(_) => OTHER_BYTES,
         }
     }

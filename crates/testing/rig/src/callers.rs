@@ -88,7 +88,7 @@ impl Call {
 
 /// An empty packet for a round of cascade 0, which its mailbox can't open.
 pub fn junk_packet(roster: &Roster, mailbox: MailboxId, round: Round, rng: &mut Rng) -> Sent {
-    let key = HybridSecret::from_seed([1; 32]).public();
+    let key = HybridSecret::from_seed([1; 32]).public().curve();
     let (batch, relays) = (roster.batch(0, round), &roster.cascades[0]);
     let mailboxes = roster.mailbox_count();
     let route = Route { batch, first: 0, relays, mailboxes, mailbox, key: &key };

@@ -278,11 +278,10 @@ impl Rig {
     }
 
     pub fn slice_of(&mut self, batch: BatchId, payloads: &[Payload]) -> Handed {
-        let key = self
+        let key = *self
             .keys()
             .key(self.mailbox, self.params.key_period(batch.round))
-            .expect("the key is published")
-            .clone();
+            .expect("the key is published");
         let (relays, mailboxes) = (&self.roster.cascades[0], self.roster.mailbox_count());
         let route =
             Route { batch, first: HOPS, relays, mailboxes, mailbox: self.mailbox, key: &key };

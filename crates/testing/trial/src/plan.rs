@@ -178,10 +178,7 @@ impl Plan {
 
     /// Whether some phones wake with an earlier directory, which the run must then have had.
     pub fn needs_an_earlier_epoch(&self) -> bool {
-        let traffic = &self.scenario.traffic;
-        self.scenario.has_wakes()
-            && traffic.new_share < 1.0
-            && traffic.asleep_s[0] <= self.longest_sleep_for_a_delta().as_secs_f64()
+        self.scenario.has_wakes() && self.scenario.traffic.new_share < 1.0
     }
 
     /// The time between two slots of a phone.

@@ -47,7 +47,7 @@ impl Harmed {
         let founding = Directory::clone(&Roster::founding(&coalition.network));
         let directory = Directory { epoch: Epoch(1), cascades: vec![relays.clone()], ..founding };
         let roster = certify(directory, &coalition);
-        let key = HybridSecret::from_seed([1; 32]).public().clone();
+        let key = HybridSecret::from_seed([1; 32]).public().curve();
         let (batch, mailbox) = (roster.batch(0, Round(1)), MailboxId(9));
         let route = Route { batch, first: 0, relays: &relays, mailboxes: 10, mailbox, key: &key };
         let sent = build(&params, &route, SECRET, &mut rng);

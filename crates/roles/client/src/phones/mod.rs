@@ -185,7 +185,7 @@ impl Phones {
             round: Round(0),
             totals: Totals::default(),
         };
-        if phones.config.phones == 1 {
+        if has_file {
             // A folder without the file would show that this phone has never complained, and an old
             // birth when it was wiped.
             phones.post.save_complaints(&phones.view.newest().params, io.disk).ok();
@@ -230,6 +230,11 @@ impl Phones {
             && !self.view.reachable().is_empty()
     }
 
+    /// Whether its clock and its cards have been borne out, so that a slot could carry a piece.
+    pub fn is_current(&self) -> bool {
+        self.view.is_current()
+    }
+
     /// Why it refuses the directories that it is shown, if it does.
     pub fn refuses(&self) -> Option<crate::Unusable> {
         self.view.directories.refused
@@ -261,6 +266,11 @@ impl Phones {
     /// Changes whenever a fetch has brought a new key or card.
     pub fn keys_digest(&self) -> [u8; 8] {
         self.view.keys_digest
+    }
+
+    /// The names of the keys and cards that it holds.
+    pub fn key_names(&self) -> lanternwire_protocol::RingNames {
+        self.view.keys.held_names()
     }
 
     /// The mailboxes that a phone's last batch could not reach.
@@ -390,7 +400,7 @@ impl Machine for Phones {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
-        let mut wakes = vec![self.view.poll(io)];
+        let mut wakes = vec![self.view.poll(&mut self.flights.caller.checks, io)];
         if let Some(clock) = self.view.clock {
             self.take_reports(io);
             self.drop_stale(io);

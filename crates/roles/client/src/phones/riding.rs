@@ -21,6 +21,9 @@ impl Phones {
         clock: &Clock,
         io: &mut Io,
     ) {
+        if let Some(home) = self.view.take_home(&roster, io.rng) {
+            self.calendar.set_home(attempt.slot.phone, home);
+        }
         let (Attempt { slot, ride }, round, calendar) = (attempt, attempt.round(), &self.calendar);
         let Some(journey) = self.journeys.get_mut(&slot) else { return };
         let (phone, groups) = (slot.phone, Group::of_slot(&roster, journey.lanes));

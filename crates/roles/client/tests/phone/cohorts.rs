@@ -92,7 +92,8 @@ fn closing_every_other_cascade_steers_a_lane_only_to_its_understudy() {
     let steered = (0..400).map(Round).filter(|&round| {
         let (epoch, troubled) = (roster.epoch, Cascades::default());
         let listings = vec![Listing { epoch, round, closed: (1..8).collect(), parts: 1 }];
-        let news = Consensus::of([Bulletin { time_ms: 0, epoch, listings, troubled }]);
+        let news =
+            Consensus::of([Bulletin { time_ms: 0, epoch, listings, troubled, keys: [0; 8] }]);
         let order = Order::new(&roster, round).unwrap();
         order.route(&roster, Group::default(), Some(&news)).cascade == 0
     });

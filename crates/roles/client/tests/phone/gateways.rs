@@ -376,7 +376,7 @@ pub fn refusal(
         let placard = Some(Signed::new(Placard { batch: roster.batch(0, round), says }, &key));
         let (epoch, time_ms) = (roster.epoch, (2 * round.0 + 1) * roster.params.round_ms / 2);
         let status = Status { time_ms, ..Status::default() };
-        Response::Present(Box::new(Present { status, epoch, bulletins: Vec::new(), placard }))
+        Response::Present(Box::new(Present { status, epoch, placard, ..Present::default() }))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod charters;
 mod cohorts;
+mod cold;
 mod complaints;
 mod cost;
 mod crowds;

@@ -83,7 +83,6 @@ fn count_bytes(rig: &mut Rig, phone: Node, missing: usize) -> Bytes {
 }
 
 #[test]
-#[should_panic(expected = "it uses too much")]
 fn a_phone_that_is_awake_for_one_percent_of_a_month_uses_at_most_30_mb() {
     check_a_month(10);
 }

@@ -67,7 +67,9 @@ fn forge(
 fn takes(rig: &mut Rig, forged: &Certified, days: u64) -> bool {
     let (forged, false_root) = (forged.clone(), forged.directory.newsrooms[0].root);
     rig.lie(move |_, request| {
-        let wants_one = matches!(request, Request::DirectoryAfter(_) | Request::Directory(_));
+        use Request::{Directory, DirectoryAfter, Object as Named};
+        let wants_one =
+            matches!(request, DirectoryAfter(_) | Directory(_) | Named(Object::Directory { .. }));
         wants_one.then(|| Response::Directory(Box::new(forged.clone())))
     });
     let phone = rig.add_phones(1);
@@ -111,8 +113,12 @@ fn a_new_phone_that_took_a_directory_from_retired_keys_comes_back_and_its_tip_ar
     for (epoch, cascades) in epochs.into_iter().zip([vec![], real.cascades.clone(), vec![]]) {
         let forged = forge(&mut rig, &retired, epoch, cascades);
         let false_root = forged.directory.newsrooms[0].root;
+        let founding = Roster::founding(&rig.coalition.network).name();
+        let mut is_due = true;
         rig.lie(move |_, request| {
-            let is_first = *request == Request::DirectoryAfter(Epoch(0));
+            let is_first = *request == Request::DirectoryAfter(Epoch(0))
+                || matches!(request, Request::Object(Object::Directory { base, .. }) if *base == founding)
+                    && std::mem::take(&mut is_due);
             is_first.then(|| Response::Directory(Box::new(forged.clone())))
         });
         let phone = rig.add_phones(1);

@@ -76,9 +76,7 @@ fn so_does_one_that_was_awake_throughout() {
     sends_after_a_rollback(8, None);
 }
 
-/// Nothing that it is shown names the directory, only its number.
 #[test]
-#[should_panic(expected = "it waits for the next epoch")]
 fn so_does_one_that_wakes_in_an_epoch_with_the_number_of_its_lost_one() {
     let (mut rig, phone, abandoned) = put_back(|_, _| {}, 4, Some(0));
     rig.world.kill(phone);

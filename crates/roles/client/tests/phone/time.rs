@@ -54,8 +54,10 @@ fn has_the_round(rig: &Rig, phone: Handle<Phone>) -> bool {
     lanternwire_machine::Machine::status(rig.phone(phone))["round"] == round
 }
 
+/// With a date that has gone wrong by an hour more, so that it must ask the time.
 fn restart(rig: &mut Rig, phone: Handle<Phone>) {
     rig.world.kill(phone);
+    rig.world.skew(phone, 3_600_000);
     rig.world.start(phone).unwrap();
 }
 
@@ -64,6 +66,8 @@ fn started(seats: usize) -> (Rig, Handle<Phone>, Rc<Seen>) {
     let mut rig = Rig::seated(params(), seats, 5);
     let seen = watch(&mut rig, Duration::ZERO);
     let phone = rig.phones(1);
+    restart(&mut rig, phone);
+    rig.connect(phone);
     let (round, past) = (rig.params.round_ms, rig.world.elapsed().as_millis() as u64);
     rig.world.run_for(Duration::from_millis(2 * round - past % round + round * 3 / 4));
     (rig, phone, seen)

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use lanternwire_client::Event;
 use lanternwire_machine::{Connection, Machine};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
-use lanternwire_protocol::{Certified, Epoch, Params, Round, codec};
+use lanternwire_protocol::{Certified, Epoch, Object, Params, Round, codec};
 use lanternwire_world::{Fate, Via, World};
 
 use crate::rig::{ME, Rig, params, place_asked};
@@ -72,7 +72,9 @@ fn a_missing_under_signed_or_old_directory_sends_the_phone_elsewhere() {
         let count = told.clone();
         rig.world.kill(early);
         rig.lie(move |node, request| {
-            let lies = unasked != [node] && matches!(request, Request::DirectoryAfter(_));
+            let is_named = matches!(request, Request::Object(Object::Directory { .. }));
+            let lies =
+                unasked != [node] && (is_named || matches!(request, Request::DirectoryAfter(_)));
             unasked.retain(|one| !lies || *one != node);
             count.set(count.get() + u32::from(lies));
             lies.then(|| bad.clone())
@@ -240,8 +242,7 @@ fn a_new_key_is_fetched_soon_even_after_gateways_have_cried_wolf() {
     let fetches = Rc::new(Cell::new(0));
     let count = fetches.clone();
     rig.lie(move |_, request| {
-        count
-            .set(count.get() + u32::from(matches!(request, Request::Keys | Request::KeysSince(_))));
+        count.set(count.get() + u32::from(*request == Request::Present));
         let status = Status { keys: [9; 8], ..Status::default() };
         place_asked(request).map(|_| Response::Declined(Decline::Closed, status))
     });
@@ -255,7 +256,7 @@ fn a_new_key_is_fetched_soon_even_after_gateways_have_cried_wolf() {
 }
 
 #[test]
-fn a_phone_that_wakes_fetches_only_the_new_card_unless_that_fails() {
+fn a_phone_that_wakes_fetches_only_the_new_card_though_a_seat_withholds_it() {
     for withholds in [false, true] {
         let mut rig = Rig::new(short_epochs(), 5);
         let phone = rig.phones(1);
@@ -265,8 +266,9 @@ fn a_phone_that_wakes_fetches_only_the_new_card_unless_that_fails() {
         rig.world.kill(phone);
         rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
         rig.run(45);
+        let mut is_due = withholds;
         rig.lie(move |_, request| {
-            (withholds && matches!(request, Request::KeysSince(_)))
+            (matches!(request, Request::Object(Object::Keys(_))) && std::mem::take(&mut is_due))
                 .then(|| Response::Keys(Default::default()))
         });
         let sent = Rc::new(Cell::new((0, 0)));
@@ -282,7 +284,7 @@ fn a_phone_that_wakes_fetches_only_the_new_card_unless_that_fails() {
         });
         rig.world.start(phone).unwrap();
         rig.until(20, "the new card comes", |rig| serial(rig).is_ok_and(|serial| serial > before));
-        assert_eq!(sent.get(), (if withholds { 10 } else { 0 }, 1));
+        assert_eq!(sent.get(), (0, 1));
     }
 }
 

@@ -33,7 +33,7 @@ impl Machine for Misled {
     fn handle(&mut self, mut input: Input, io: &mut Io) {
         if let Input::Reply { bytes, .. } = &mut input {
             match (codec::decode(bytes), &self.lie) {
-                (Ok(Response::Time(time)), None) => self.bulletins = time.bulletins,
+                (Ok(Response::Present(shown)), None) => self.bulletins = shown.bulletins,
                 (Ok(Response::Delta(_) | Response::Directory(_)), Some(_)) => return,
                 (Ok(Response::Present(mut shown)), Some(beside)) if shown.placard.is_some() => {
                     let (old, real) =

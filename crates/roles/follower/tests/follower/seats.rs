@@ -1,6 +1,6 @@
 //! A follower believes enough seats, and not enough keys, and gives no one peer much of its time.
 
-use lanternwire_crypto::HybridSecret;
+use lanternwire_crypto::MixKey;
 use lanternwire_follower::Follower;
 use lanternwire_founding::{AuthorityKeys, Coalition, Spec};
 use lanternwire_machine::{Action, Io, Now, Rng};
@@ -101,7 +101,7 @@ fn a_witness_takes_keys_from_anyone_but_another_newsrooms_replica() {
     let rng = &mut Rng::seed_from_u64(1);
     let Coalition { network, relays, newsrooms, authorities, .. } =
         Coalition::generate(Spec::named(Params::default(), 4, 5, 2), rng).unwrap();
-    let key = HybridSecret::from_seed([1; 32]).public();
+    let key = LayerKey::Curve(MixKey([9; 32]));
     let body =
         MailboxKey { network: network.id(), mailbox: MailboxId(4), period: 0, serial: 0, key };
     let bundle = Bundle { keys: vec![Signed::new(body, &newsrooms[0].root)], cards: Vec::new() };
@@ -123,7 +123,7 @@ fn a_relay_has_three_keys_checked_in_a_round_and_only_by_a_witness() {
     let Coalition { network, relays, authorities, .. } =
         Coalition::generate(Spec::named(Params::default(), 4, 5, 2), rng).unwrap();
     let key = |(seat, one): (u16, &lanternwire_founding::AuthorityKeys)| {
-        let (mailbox, key) = (MailboxId(seat), HybridSecret::from_seed([1; 32]).public());
+        let (mailbox, key) = (MailboxId(seat), LayerKey::Curve(MixKey([9; 32])));
         Signed::new(
             MailboxKey { network: network.id(), mailbox, period: 0, serial: 0, key },
             &one.witness,

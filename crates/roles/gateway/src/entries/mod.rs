@@ -128,7 +128,7 @@ impl Entries {
                 };
             }
         };
-        let present = present(round, placard, cx);
+        let present = encoded(present(round, placard, cx));
         cx.io.finish(caller.request, present);
         Ok(Served::Finished)
     }
@@ -173,7 +173,7 @@ impl Entries {
                 self.has_news |= !link.has_spoken();
                 let credit = credit.min(cx.params().max_batch);
                 if let Some(called_off) = link.post(*placard.clone(), credit) {
-                    let present = present(first.round, Some(*placard), cx);
+                    let present = encoded(present(first.round, Some(*placard), cx));
                     called_off.into_iter().for_each(|one| cx.io.finish(one, present.clone()));
                 }
             }
@@ -256,10 +256,14 @@ enum Served {
 }
 
 /// An encoded [`Response::Present`].
-pub fn present(round: Round, placard: Option<Signed<Placard>>, cx: &mut Cx) -> Bytes {
+pub fn present(round: Round, placard: Option<Signed<Placard>>, cx: &mut Cx) -> Present {
     let (status, epoch) = (cx.follower.status(cx.io.now), cx.follower.running(round).epoch);
     let bulletins = cx.follower.bulletins(cx.io.now).to_vec();
-    codec::encode(&Response::Present(Box::new(Present { status, epoch, bulletins, placard })))
+    Present { status, epoch, bulletins, placard, catalogue: None }
+}
+
+pub fn encoded(present: Present) -> Bytes {
+    codec::encode(&Response::Present(Box::new(present)))
 }
 
 /// Whether a round's last step can no longer be signed.

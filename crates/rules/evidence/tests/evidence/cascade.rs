@@ -42,7 +42,7 @@ pub fn work(seed: u64, senders: usize, cheat: Option<(Hop, Cheat)>) -> Worked {
     let roster = roster(&coalition, &secrets);
     let batch = roster.batch(0, Round(7));
     let mailbox_secret = HybridSecret::from_seed(rng.random());
-    let (relays, key) = (&roster.cascades[0], &mailbox_secret.public());
+    let (relays, key) = (&roster.cascades[0], &mailbox_secret.public().curve());
     let route = |n| Route { batch, first: 0, relays, mailboxes: 4, mailbox: MailboxId(n % 4), key };
     let sent: Vec<Sent> =
         (0..senders as u16).map(|n| packet::build(&params, &route(n), &[n as u8], rng)).collect();

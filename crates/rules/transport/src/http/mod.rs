@@ -83,6 +83,8 @@ pub enum Lifetime {
     Second,
     /// An epoch's signed record. Only a network that is put back from a backup signs another.
     Day,
+    /// Its name follows from what it holds.
+    Year,
 }
 
 /// Why a request never reached the machine. Each is its HTTP status.
@@ -164,10 +166,9 @@ impl Lifetime {
     fn of(request: &Request) -> Self {
         use Request::*;
         match request {
+            Object(_) => Self::Year,
             Directory(Some(_)) | Document(_) => Self::Day,
-            Present | Offer { .. } | Directory(None) | DirectoryAfter(_) | Keys | KeysSince(_) => {
-                Self::Second
-            }
+            Present | Offer { .. } | Directory(None) | DirectoryAfter(_) | Keys => Self::Second,
             _ => Self::None,
         }
     }
@@ -195,6 +196,7 @@ impl Head {
             _ => (200, if is_last { lifetime } else { Lifetime::None }),
         };
         let cache_control = match lifetime {
+            Lifetime::Year => "public, max-age=31536000, immutable",
             Lifetime::Day => "public, max-age=86400, immutable",
             Lifetime::Second if round / 4 >= Duration::from_secs(1) => "public, max-age=1",
             Lifetime::Second | Lifetime::None => Self::NO_STORE,

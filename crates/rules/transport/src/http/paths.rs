@@ -1,7 +1,7 @@
 //! Each request's path below its network's root.
 
 use lanternwire_protocol::wire::{Question, Request};
-use lanternwire_protocol::{BatchId, Digest, Epoch, Hop, MailboxId, Round};
+use lanternwire_protocol::{BatchId, Digest, Epoch, Hop, MailboxId, Object, ObjectName, Round};
 
 pub const MEETING: &str = "meeting";
 const POSTS: [&str; 8] =
@@ -45,7 +45,10 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
         Request::Directory(Some(epoch)) => format!("directory/{epoch}"),
         Request::DirectoryAfter(epoch) => format!("directory/after/{epoch}"),
         Request::Keys => "keys".into(),
-        Request::KeysSince(round) => format!("keys/since/{round}"),
+        Request::Object(Object::Directory { name, base }) => {
+            format!("directory/{}/from/{}", hex(name), hex(base))
+        }
+        Request::Object(Object::Keys(name)) => format!("keys/{}", hex(name)),
         Request::Document(epoch) => format!("document/{epoch}"),
         Request::Verdict(id) => batch(id)? + "/verdict",
         Request::Trail(id) => batch(id)? + "/trail",
@@ -67,11 +70,16 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
     })
 }
 
+fn hex(name: &ObjectName) -> String {
+    format!("{:016x}", u64::from_be_bytes(*name))
+}
+
 /// Takes only the one spelling that [`get_of`] gives.
 pub fn read_get(network: Digest, path: &str) -> Option<Request> {
     /// One more than the longest path has.
     const SEGMENTS: usize = 10;
     let epoch = |text: &str| text.parse().ok().map(Epoch);
+    let name = |text: &str| u64::from_str_radix(text, 16).ok().map(u64::to_be_bytes);
     let request = match Vec::from_iter(path.splitn(SEGMENTS, '/'))[..] {
         ["present"] => Request::Present,
         ["present", round, cascade] => {
@@ -81,7 +89,10 @@ pub fn read_get(network: Digest, path: &str) -> Option<Request> {
         ["directory", which] => Request::Directory(Some(epoch(which)?)),
         ["directory", "after", which] => Request::DirectoryAfter(epoch(which)?),
         ["keys"] => Request::Keys,
-        ["keys", "since", round] => Request::KeysSince(Round(round.parse().ok()?)),
+        ["directory", which, "from", base] => {
+            Request::Object(Object::Directory { name: name(which)?, base: name(base)? })
+        }
+        ["keys", which] => Request::Object(Object::Keys(name(which)?)),
         ["document", which] => Request::Document(epoch(which)?),
         ["caught-up", mailbox] => Request::CaughtUp(MailboxId(mailbox.parse().ok()?)),
         ["versions"] => Request::Versions,

@@ -1,5 +1,5 @@
 use lanternwire_protocol::wire::{Question, Status, TryKind, Upload};
-use lanternwire_protocol::{BatchId, Epoch, Hop, MailboxId, Round};
+use lanternwire_protocol::{BatchId, Epoch, Hop, MailboxId, Object, Round};
 use serde_json::json;
 
 use super::*;
@@ -23,7 +23,8 @@ fn requests() -> Vec<Bytes> {
         Request::Directory(Some(Epoch(0))),
         Request::DirectoryAfter(Epoch(7)),
         Request::Keys,
-        Request::KeysSince(Round(2700)),
+        Request::Object(Object::Directory { name: [0x1d; 8], base: [0x0b; 8] }),
+        Request::Object(Object::Keys([0x0c; 8])),
         Request::Document(Epoch(u64::MAX)),
         Request::Verdict(batch),
         Request::Trail(batch),

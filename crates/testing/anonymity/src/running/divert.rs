@@ -106,7 +106,7 @@ fn run(effort: Effort, trick: Trick) -> Score {
             let listings = vec![Listing { epoch, round, closed, parts: 1 }];
             keep(
                 &hoard,
-                Signed::new(Bulletin { time_ms, epoch, listings, troubled }, &honest),
+                Signed::new(Bulletin { time_ms, epoch, listings, troubled, keys: [0; 8] }, &honest),
                 &roster,
             );
         }

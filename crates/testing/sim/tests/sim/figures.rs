@@ -118,7 +118,7 @@ fn a_spike_has_its_own_rates_and_the_rounds_until_all_is_well_after_it() {
 }
 
 #[test]
-fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
+fn a_waking_that_asks_for_the_time_adds_no_connection_in_the_crowd_or_on_real_phones() {
     for real_phones in [0, 24] {
         let calls = |awake_s: f64| {
             let phones = format!("phones = 24, real_phones = {real_phones}");
@@ -127,11 +127,11 @@ fn one_waking_in_ten_asks_for_the_time_in_the_crowd_and_on_real_phones() {
             assert_eq!((report.packets.first_try_share, &report.broken[..]), (1.0, &[][..]));
             report.carriage.calls_per_slot.mean
         };
-        // Two wakings a slot lose the time before 18% of slots, and a survey of one seat is one call.
-        // They also end 86% of the calls that would have been kept, which is no part of that.
+        // Two wakings a slot lose the time before 18% of slots. They also end 86% of the calls that
+        // would have been kept, which is no part of that.
         let awake = calls(1e9);
         let added = calls(6.0) - awake - 0.86 * (1.0 - awake);
-        assert!((0.8 / 7.0..1.8 / 7.0).contains(&added), "{added} with {real_phones} real phones");
+        assert!((-0.5 / 7.0..0.5 / 7.0).contains(&added), "{added} with {real_phones} real phones");
     }
 }
 
@@ -165,7 +165,7 @@ fn fetches(awake_s: f64) -> BTreeMap<&'static str, [f64; 2]> {
     simulation.watch(move |passing| {
         if matches!(passing.via, Via::Request(_)) && phones.contains(&passing.from) {
             let kind = match codec::decode(passing.bytes).unwrap() {
-                Request::Time(_) => "time",
+                Request::Time(_) | Request::Present => "time",
                 _ => "other",
             };
             seen.borrow_mut().entry(kind).or_default()[usize::from(passing.from == crowd)] += 1.0;

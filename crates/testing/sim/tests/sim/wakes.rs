@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lanternwire_machine::Duration;
 use lanternwire_sim::Simulation;
-use lanternwire_transport::http::HANDSHAKE_BYTES;
+use lanternwire_transport::http::{HANDSHAKE_BYTES, REQUEST_FRAMING, RESPONSE_FRAMING};
 use lanternwire_trial::{Record, Report, Role, Run, Woken};
 use lanternwire_world::Fate;
 
@@ -96,7 +96,7 @@ fn tries_that_outlast_their_wakes_in_an_outage_are_traced_and_none_is_lost_in_si
 }
 
 /// The median wake's bytes by the report, and the mean of all that a watcher saw of them. A watcher
-/// sees no handshakes, which only a world with limits has.
+/// sees no handshakes or framing, which only a world with limits has.
 fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let mut simulation = waking(10, &format!("wakes_per_s = 20, wake_s = 4, {traffic}"), more);
     simulation.run_to(Duration::ZERO);
@@ -104,16 +104,19 @@ fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let sum = seen.clone();
     let connections = |run: &Run| run.record.calls.values().sum::<u64>() as usize;
     let before = simulation.read(connections);
+    let has_limits = more.contains("limits");
     simulation.watch(move |passing| {
         if [passing.from, passing.to].contains(&phones) {
-            sum.set(sum.get() + passing.bytes.len());
+            let framing =
+                if passing.from == phones { REQUEST_FRAMING } else { RESPONSE_FRAMING[1] };
+            sum.set(sum.get() + passing.bytes.len() + usize::from(has_limits) * framing);
         }
         Fate::Pass
     });
     let report = simulation.finish();
     report.assert_passed();
     assert!(simulation.world.open_calls(phones) < 5, "the wakes left connections open");
-    let handshake = if more.contains("limits") { HANDSHAKE_BYTES.iter().sum() } else { 0 };
+    let handshake = if has_limits { HANDSHAKE_BYTES.iter().sum() } else { 0 };
     let handshakes = handshake * (simulation.read(connections) - before);
     let (seen, wakes) = ((seen.get() + handshakes) as f64, report.wakes);
     (wakes.bytes_per_wake.unwrap().p50.into(), seen / wakes.wakes as f64)
@@ -136,10 +139,10 @@ fn a_wake_pays_for_what_has_changed_since_it_last_ran() {
         "new_share = 1",
     ];
     let [a_delta, a_directory, a_days_keys, everything] = sleeps.map(|sleep| bytes(sleep, "").0);
-    // Three mailboxes each have a new key of 1,216 bytes a day, and two have a card.
-    assert!(a_days_keys > a_directory + 3.0 * 1216.0, "{a_days_keys} against {a_directory}");
+    // Three mailboxes each have a new key of 176 bytes a day, and two have a card.
+    assert!(a_days_keys > a_directory + 2.5 * 176.0, "{a_days_keys} against {a_directory}");
     assert!(
-        everything > a_delta.max(a_directory) + 8.0 * 1216.0,
+        everything > a_delta.max(a_directory) + 3.0 * 176.0 + 2.0 * 1216.0,
         "{everything} {a_delta} {a_directory}"
     );
 }

@@ -1,16 +1,15 @@
 //! The requests that a crowd's phones would have made, had they not shared one view.
 //!
-//! At a slot, a shipped phone takes the keys if they have changed, and the time if it has lost
-//! that in its sleep. Responses are thrown away.
+//! At a slot, a shipped phone asks for the present if the keys have changed or it has lost the time in
+//! its sleep, and then for the new keys. Responses are thrown away.
 //! The client itself has each phone learn of its directories.
 
 use std::collections::VecDeque;
 
-use lanternwire_client::Slot;
-use lanternwire_machine::{CallId, Connection, Io, Steady};
+use lanternwire_client::{Phones, Slot};
+use lanternwire_machine::{Action, CallId, Connection, Io, Session, Steady};
 use lanternwire_protocol::wire::Request;
-use lanternwire_protocol::{Roster, Round, codec};
-use rand::Rng as _;
+use lanternwire_protocol::{Object, ObjectName, RingNames, Roster, Round, codec};
 use rand::seq::IndexedRandom as _;
 
 use super::sleep::Sleep;
@@ -24,7 +23,10 @@ pub struct Fetches {
     last: Vec<Round>,
     first: Option<Round>,
     /// The digest of the crowd's keys, and the round in which that last changed under load.
-    keys: Option<([u8; 8], Round)>,
+    keys: Option<(ObjectName, Round)>,
+    /// Their names, and what that change brought.
+    names: RingNames,
+    new: Vec<ObjectName>,
     calls: u64,
     /// With the time at which each is given up, if it hasn't ended.
     open: VecDeque<(Steady, CallId)>,
@@ -32,19 +34,20 @@ pub struct Fetches {
 
 impl Fetches {
     pub fn new(sleep: Sleep) -> Self {
-        Self { sleep, last: Vec::new(), first: None, keys: None, calls: 0, open: VecDeque::new() }
+        let (last, first, keys, names, new, calls, open) = Default::default();
+        Self { sleep, last, first, keys, names, new, calls, open }
     }
 
     pub fn owns(call: CallId) -> bool {
         call.0 >= FIRST_CALL
     }
 
-    /// Makes the calls that go with a slot, and returns how many.
+    /// Makes the calls that go with a slot, and returns how many connections those open.
     pub fn at(
         &mut self,
         Slot { round, phone, .. }: Slot,
         roster: &Roster,
-        keys: [u8; 8],
+        phones: &Phones,
         io: &mut Io,
     ) -> u64 {
         let (params, index) = (&roster.params, phone.0 as usize);
@@ -52,23 +55,38 @@ impl Fetches {
         self.last.resize(self.last.len().max(index + 1), first);
         let last = std::mem::replace(&mut self.last[index], round);
         let lost_time = self.sleep.loses_time(params.rounds((round - last.0).0));
-        let (held, changed) = self.keys.get_or_insert((keys, first));
-        if std::mem::replace(held, keys) != keys {
-            *changed = round;
+        let keys = phones.keys_digest();
+        if self.keys.is_none_or(|(held, _)| held != keys) {
+            let before = std::mem::replace(&mut self.names, phones.key_names());
+            self.new = self.names.beyond(&before);
+            self.keys = Some((keys, self.keys.map_or(first, |_| round)));
         }
-        let surveyed = if lost_time { 2 * roster.thresholds().liars + 1 } else { 0 };
-        let (keys, time) = (Request::KeysSince(last), Request::Time(io.rng.random()));
-        let before = self.calls;
-        for (request, seats) in [(keys, usize::from(last < *changed)), (time, surveyed)] {
-            for seat in roster.seats.choose_multiple(io.rng, seats) {
-                let to = roster.sites_of(seat).choose(io.rng).expect("a seat has a site").clone();
-                let call = CallId(FIRST_CALL + self.calls);
-                io.call(call, to, Connection::Unpinned, codec::encode(&request));
-                self.calls += 1;
-                self.open.push_back((io.now.steady + params.round() / 2, call));
-            }
+        let has_changed = self.keys.is_some_and(|(_, changed)| last < changed);
+        let objects = self.new.iter().filter(|_| has_changed).map(|name| Object::Keys(*name));
+        let present = (lost_time || has_changed).then_some(Request::Present);
+        // A waking phone asks on its slot's connection, and any other on a new one, here for each request.
+        let own = Connection::Shared(Session(phone.0.into()));
+        let home =
+            io.actions.iter().rev().take_while(|_| lost_time).find_map(|action| match action {
+                Action::Call { to, connection, .. } if *connection == own => {
+                    Some((to.clone(), own))
+                }
+                _ => None,
+            });
+        let mut opened = 0;
+        for request in present.into_iter().chain(objects.map(Request::Object)) {
+            let (to, connection) = home.clone().unwrap_or_else(|| {
+                opened += 1;
+                let seat = roster.seats.choose(io.rng).expect("a network has a seat");
+                let sites = roster.sites_of(seat);
+                (sites.choose(io.rng).expect("a seat has a site").clone(), Connection::Unpinned)
+            });
+            let call = CallId(FIRST_CALL + self.calls);
+            io.call(call, to, connection, codec::encode(&request));
+            self.calls += 1;
+            self.open.push_back((io.now.steady + params.round() / 2, call));
         }
-        self.calls - before
+        opened
     }
 
     pub fn expire(&mut self, io: &mut Io) {

@@ -275,7 +275,7 @@ impl Sources {
                 writer.see(&event, &self.stage.cast.plan, io.now.steady, record);
             }
             (Part::Crowd(_, fetches), Event::Offered(slot), Some(roster)) => {
-                if let calls @ 1.. = fetches.at(*slot, roster, self.phones.keys_digest(), io) {
+                if let calls @ 1.. = fetches.at(*slot, roster, &self.phones, io) {
                     record.count("fetches for the crowd", calls);
                     *record.calls.entry(slot.round).or_default() += calls;
                 }

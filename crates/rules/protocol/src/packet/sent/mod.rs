@@ -6,12 +6,12 @@
 mod onion;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{HybridKey, MixKey, Rng, Secret};
+use lanternwire_crypto::{MixKey, Rng, Secret};
 use rand::Rng as _;
 
 use self::onion::{Onion, wrap_all};
 use super::{AnswerKey, LayerSecret, packet_digest, packet_digests};
-use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, MailboxId, Params};
+use crate::{BatchId, Cascade, Complaint, Digest, HOPS, Hop, LayerKey, MailboxId, Params};
 
 /// Where a packet goes.
 #[derive(Clone, Copy, Debug)]
@@ -23,7 +23,7 @@ pub struct Route<'a> {
     /// How many mailboxes the epoch has.
     pub mailboxes: u16,
     pub mailbox: MailboxId,
-    pub key: &'a HybridKey,
+    pub key: &'a MixKey,
 }
 
 impl<'a> Route<'a> {
@@ -35,7 +35,7 @@ impl<'a> Route<'a> {
         roster: &'a crate::Roster,
         batch: BatchId,
         mailbox: MailboxId,
-        key: &'a HybridKey,
+        key: &'a MixKey,
     ) -> Self {
         let relays = roster.cascade(&batch).expect("the batch is of this directory");
         Self { batch, first: 0, relays, mailboxes: roster.mailbox_count(), mailbox, key }
@@ -51,7 +51,7 @@ pub struct Sent {
     pub mailbox: MailboxId,
     mailboxes: u16,
     mix_keys: [MixKey; HOPS],
-    mailbox_key: HybridKey,
+    mailbox_key: LayerKey,
     payload: Vec<u8>,
     room: u16,
     seed: Secret,
@@ -178,7 +178,7 @@ impl Sent {
             mailbox: route.mailbox,
             mailboxes: route.mailboxes,
             mix_keys: route.relays.each_ref().map(|relay| relay.mix_key),
-            mailbox_key: route.key.clone(),
+            mailbox_key: LayerKey::Curve(*route.key),
             payload: payload[..used].to_vec(),
             room: params.room_in() as u16,
             seed: Secret(rng.random()),

@@ -42,7 +42,7 @@ pub fn wrap_all<'a>(packets: impl IntoIterator<Item = (&'a Sent, usize)>) -> Vec
 /// Seals each packet for a hop, or else for its mailbox.
 fn seal_layer(all: &mut [&mut (&Sent, Onion)], hop: Option<Hop>) {
     let at = hop.map_or(HOPS, Hop::index);
-    let key = |sent: &Sent| hop.map_or_else(|| sent.mailbox_key.curve(), |_| sent.mix_keys[at]);
+    let key = |sent: &Sent| hop.map_or_else(|| *sent.mailbox_key.curve(), |_| sent.mix_keys[at]);
     let pairs = all.iter().map(|(sent, onion)| (&onion.ephemeral[at], key(sent)));
     let offers = Ephemeral::all(&Vec::from_iter(pairs));
     let exchanges = all.iter().zip(&offers);

@@ -1,6 +1,6 @@
 //! One cascade and one mailbox, with all their secrets.
 
-use lanternwire_crypto::{HybridKey, HybridSecret, MixSecret, Rng};
+use lanternwire_crypto::{HybridSecret, MixKey, MixSecret, Rng};
 use lanternwire_protocol::packet::{self, Layer, Peeled, Route, Sent};
 use lanternwire_protocol::*;
 use rand::{Rng as _, SeedableRng};
@@ -17,7 +17,7 @@ pub struct Fixture {
     pub secrets: [MixSecret; HOPS],
     pub relays: Cascade,
     pub mailbox: HybridSecret,
-    pub mailbox_key: HybridKey,
+    pub mailbox_key: MixKey,
 }
 
 pub fn rng() -> Rng {
@@ -42,7 +42,7 @@ impl Fixture {
             cascade: 7,
             round: Round(2748),
         };
-        let mailbox_key = mailbox.public();
+        let mailbox_key = mailbox.public().curve();
         Self { params: Params::default(), batch, secrets, relays, mailbox, mailbox_key }
     }
 

@@ -19,14 +19,14 @@ fn journey(net: &Fixture, sent: &Sent) -> Value {
     // A sender draws a seed, and from it the randomness of six layers.
     let mut coins = [[0; 32]; HOPS + 1];
     Rng::from_seed(rng().random()).fill(coins.as_flattened_mut());
-    let offer = Ephemeral::new(&Secret(coins[HOPS]), &net.mailbox_key.curve());
+    let offer = Ephemeral::new(&Secret(coins[HOPS]), &net.mailbox_key);
     assert!(sent.packet(HOPS)[2..].starts_with(&offer.public.0));
 
     let link = |link: usize| {
         let (packet, answer) = (sent.packet(link), net.answer(sent, link, &ANSWER));
         let (secret, public) = match net.secrets.get(link) {
             Some(secret) => (*secret.as_bytes(), codec::bare(&secret.public())),
-            None => (MAILBOX_SEED, codec::bare(&net.mailbox_key)),
+            None => (MAILBOX_SEED, codec::bare(&net.mailbox.public())),
         };
         json!({
             "secret_key": hex::encode(secret),

@@ -5,7 +5,7 @@
 //! sleep that began before the first, they are aged by hand.
 
 use lanternwire_client::{Config, DIRECTORY_FILE, KEYS_FILE, KEYS_VERSION};
-use lanternwire_machine::{Disk as _, Duration, Io, Machine as _, Steady, Wall};
+use lanternwire_machine::{Duration, Io, Machine as _, Steady, Wall};
 use lanternwire_protocol::Bundle;
 use lanternwire_store::snapshot;
 
@@ -87,9 +87,7 @@ impl Past {
         let period = plan.params.rounds(plan.params.key_rounds);
         let periods = (first.0 - slept.0).div_duration_f64(period) + lot;
         let mut flash = self.aged[(periods as usize).min(PERIODS)].clone();
-        if asleep > plan.longest_sleep_for_a_delta() {
-            flash.remove(DIRECTORY_FILE).expect("flash has no faults");
-        }
+        flash.is_forgotten = asleep > plan.longest_sleep_for_a_delta();
         flash
     }
 }
@@ -105,6 +103,8 @@ fn without_newest_keys(mut flash: Flash) -> Flash {
 
 #[cfg(test)]
 mod tests {
+    use lanternwire_machine::Disk as _;
+
     use super::*;
 
     #[test]
@@ -121,7 +121,7 @@ mod tests {
         }
         let held = [50, 150, 550, 6400, 6401].map(|asleep| {
             let mut flash = past.after(Duration::from_secs(asleep), at(900), 0.0, &plan);
-            flash.read(DIRECTORY_FILE, 0, 1).map_or(0, |bytes| bytes[0])
+            if flash.is_forgotten { 0 } else { flash.read(DIRECTORY_FILE, 0, 1).unwrap()[0] }
         });
         assert_eq!(held, [3, 2, 1, 1, 0]);
     }

@@ -2,6 +2,8 @@
 
 use lanternwire_client::{Config, Phones};
 use lanternwire_machine::{Action, CallId, Connection, Input, Io, Machine as _, Session};
+use lanternwire_protocol::wire::Request;
+use lanternwire_protocol::{Object, ObjectName, Roster, codec};
 
 use super::flash::Flash;
 
@@ -15,6 +17,8 @@ pub struct Process {
     pub number: u32,
     pub phone: Phones,
     flash: Flash,
+    /// The directory that it started with, if servers are not to know that.
+    forgotten: Option<ObjectName>,
     /// As its client names them.
     calls: Vec<CallId>,
     sessions: Vec<Session>,
@@ -30,13 +34,18 @@ impl Process {
         let io = &mut Io { now: io.now, disk: &mut flash, rng: io.rng, actions: &mut Vec::new() };
         let phone = Phones::open(config, io).expect("no fault falls on a phone's disk");
         assert!(io.actions.is_empty(), "a client calls nobody until it is polled");
-        Self { number, phone, flash, calls: Vec::new(), sessions: Vec::new() }
+        let is_forgotten = std::mem::take(&mut flash.is_forgotten);
+        let forgotten = phone.roster().filter(|_| is_forgotten).map(Roster::name);
+        Self { number, phone, flash, forgotten, calls: Vec::new(), sessions: Vec::new() }
     }
 
     pub fn run<T>(&mut self, io: &mut Io, act: impl FnOnce(&mut Phones, &mut Io) -> T) -> T {
         let (before, disk) = (io.actions.len(), &mut self.flash);
         let done =
             act(&mut self.phone, &mut Io { now: io.now, disk, rng: io.rng, actions: io.actions });
+        if let Some(name) = self.forgotten {
+            io.actions[before..].iter_mut().for_each(|action| hide_base(action, name));
+        }
         for (call, session) in io.actions[before..].iter_mut().map(ids_of) {
             if let Some(call) = call {
                 let place = place_among(&mut self.calls, *call);
@@ -76,6 +85,16 @@ impl Process {
 
     fn inner(&self, call: CallId) -> CallId {
         self.calls[(call.0 % (1 << CALL_BITS)) as usize]
+    }
+}
+
+/// No directory can be forged for a time before the network's first, so a request names an unknown one instead.
+fn hide_base(action: &mut Action, forgotten: ObjectName) {
+    if let Action::Call { bytes, .. } = action
+        && let Ok(Request::Object(Object::Directory { name, base })) = codec::decode(bytes)
+        && base == forgotten
+    {
+        *bytes = codec::encode(&Request::Object(Object::Directory { name, base: [0; 8] }));
     }
 }
 

@@ -1,0 +1,175 @@
+//! What a phone asks as it wakes, of how many seats, and what a hostile one can make it believe.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lanternwire_client::Event;
+use lanternwire_machine::{Connection, Disk as _, Duration, Site};
+use lanternwire_protocol::wire::{Present, Request, Response};
+use lanternwire_protocol::{Bulletin, Object, Params, Signed, codec};
+use lanternwire_world::{Fate, Handle, Via};
+
+use crate::rig::{Phone, Rig, params};
+
+const ONE_WAY: Duration = Duration::from_millis(100);
+
+/// Nine seats, and a phone that has been off while the directory and the newsroom's card changed.
+/// Also gives a present from just before.
+fn slept() -> (Rig, Handle<Phone>, Present) {
+    let params = Params { round_ms: 4000, epoch_rounds: 15, lead_rounds: 5, ..params() };
+    let mut rig = Rig::seated(params, 9, 5);
+    let phone = rig.phones(1);
+    rig.run(3);
+    let (record, recorded) = std::sync::mpsc::channel();
+    rig.world.watch(move |passing| {
+        if let (Via::Response(_), Ok(Response::Present(present))) =
+            (passing.via, codec::decode(passing.bytes))
+            && present.catalogue.is_some()
+        {
+            record.send(*present).ok();
+        }
+        Fate::Pass
+    });
+    wake(&mut rig, phone);
+    rig.world.kill(phone);
+    rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
+    rig.run(33);
+    (rig, phone, recorded.try_iter().next().unwrap())
+}
+
+/// Starts it afresh, and gives the time until it could send a tip.
+fn wake(rig: &mut Rig, phone: Handle<Phone>) -> Duration {
+    rig.world.kill(phone);
+    rig.world.start(phone).unwrap();
+    let (began, newsroom) = (rig.world.elapsed(), rig.newsroom());
+    let is_ready = |world: &mut lanternwire_world::World| {
+        let phones = &world.get(phone).unwrap().phones;
+        phones.ready() && phones.is_current() && phones.card(newsroom).is_ok()
+    };
+    assert!(rig.world.run_until(rig.params.rounds(3), is_ready), "it never gets ready");
+    rig.world.elapsed() - began
+}
+
+fn requests(rig: &Rig, phone: Handle<Phone>) -> Vec<Request> {
+    rig.phone(phone).calls.iter().map(|call| codec::decode(&call.2).unwrap()).collect()
+}
+
+fn sites(rig: &Rig, phone: Handle<Phone>) -> BTreeSet<String> {
+    rig.phone(phone).calls.iter().map(|call| Site::to_string(&call.0)).collect()
+}
+
+fn serial(rig: &Rig, phone: Handle<Phone>) -> u32 {
+    rig.phone(phone).phones.card(rig.newsroom()).unwrap().serial
+}
+
+#[test]
+fn a_cold_phone_is_ready_after_two_exchanges_on_the_connection_that_its_slot_uses() {
+    let (mut rig, phone, old) = slept();
+    rig.world.watch(move |passing| match [passing.from, passing.to].contains(&phone.0) {
+        true => Fate::Delay(ONE_WAY),
+        false => Fate::Pass,
+    });
+    assert!(wake(&mut rig, phone) < 5 * ONE_WAY);
+    let asked = requests(&rig, phone);
+    let [Request::Present, Request::Object(Object::Directory { .. }), Request::Object(_), ..] =
+        asked[..]
+    else {
+        panic!("{asked:?}")
+    };
+    assert!(serial(&rig, phone) > 0 && rig.roster(phone).epoch > old.epoch);
+    rig.until(3, "a packet is answered", |rig| !rig.phone(phone).waits().is_empty());
+    let calls = &rig.phone(phone).calls;
+    assert!(matches!(calls[0].1, Connection::Shared(_)));
+    assert!(calls.iter().all(|call| (&call.0, call.1) == (&calls[0].0, calls[0].1)));
+
+    assert!(wake(&mut rig, phone) < 3 * ONE_WAY);
+    assert_eq!(requests(&rig, phone)[..1], [Request::Present]);
+    assert!(!requests(&rig, phone).iter().any(|one| matches!(one, Request::Object(_))));
+    assert_eq!(rig.world.disk(phone).size("clock").unwrap(), None);
+}
+
+#[test]
+fn a_wrong_date_costs_one_survey_and_is_remembered() {
+    let (mut rig, phone, _) = slept();
+    // A second is within what bulletins allow, and only the gateway's own time shows it.
+    for ms in [86_400_000, -3 * 86_400_000, -1000, 2000] {
+        rig.world.skew(phone, ms);
+        for is_first in [true, false] {
+            wake(&mut rig, phone);
+            rig.run(3);
+            let has_surveyed =
+                requests(&rig, phone).iter().any(|it| matches!(it, Request::Time(_)));
+            assert_eq!(has_surveyed, is_first, "{ms}");
+            let phone = rig.phone(phone);
+            assert!(!phone.waits().is_empty());
+            assert_eq!(phone.count(|event| matches!(event, Event::Unconfirmed(_))), 0);
+        }
+    }
+}
+
+#[test]
+fn a_silent_seat_costs_a_second_and_no_seat_is_preferred_for_having_answered() {
+    let (mut rig, phone, _) = slept();
+    let silent = [0, 1].map(|seat| rig.node(rig.witnesses[seat]));
+    rig.world.watch(move |passing| match passing.from == phone.0 && silent.contains(&passing.to) {
+        true => Fate::Lose,
+        false => Fate::Pass,
+    });
+    let (mut first, mut delayed) = (BTreeSet::new(), 0);
+    for _ in 0..90 {
+        let took = wake(&mut rig, phone);
+        let called = sites(&rig, phone).len() as u64;
+        assert!(called <= 3 && took < Duration::from_millis(1000 * called - 800), "{took:?}");
+        first.insert(rig.phone(phone).calls[0].0.to_string());
+        delayed += u32::from(called > 1);
+    }
+    assert!(first.len() == 9 && (10..=30).contains(&delayed), "{delayed}");
+}
+
+/// What two hostile seats make of the true present, given an old one and a way to sign with their keys.
+type Lie = fn(&mut Present, &Present, &dyn Fn(usize, Bulletin) -> Signed<Bulletin>);
+
+#[test]
+fn two_hostile_seats_can_keep_neither_a_directory_nor_a_card_from_a_waking_phone() {
+    let lies: [Lie; 4] = [
+        |shown, old, _| *shown = old.clone(),
+        |shown, old, _| *shown = Present { status: shown.status, ..old.clone() },
+        |shown, old, _| (shown.epoch, shown.catalogue) = (old.epoch, old.catalogue.clone()),
+        |shown, old, sign| {
+            (shown.epoch, shown.catalogue) = (old.epoch, old.catalogue.clone());
+            let time_ms = shown.status.time_ms;
+            let said = Bulletin { time_ms, ..old.bulletins[0].body.clone() };
+            let own = [0, 1].map(|seat| sign(seat, said.clone()));
+            shown.bulletins.retain(|one| own.iter().all(|own| own.signer != one.signer));
+            shown.bulletins.splice(..0, own);
+        },
+    ];
+    let (mut rig, phone, old) = slept();
+    let keys = Vec::from_iter(rig.coalition.authorities.iter().map(|one| one.witness.clone()));
+    let disk = rig.world.disk(phone).clone();
+    for (case, lie) in lies.into_iter().enumerate() {
+        rig.world.kill(phone);
+        *rig.world.disk(phone) = disk.clone();
+        rig.world.start(phone).unwrap();
+        // The first two seats that it asks are the hostile ones.
+        let (told, old, keys) = (Rc::new(RefCell::new(0)), old.clone(), keys.clone());
+        let (count, old_epoch) = (told.clone(), old.epoch);
+        let forge = move |response: &mut Response, _: &[Event]| {
+            if let Response::Present(shown) = response
+                && shown.catalogue.is_some()
+                && count.replace_with(|count| *count + 1) < 2
+            {
+                lie(shown, &old, &|seat, body| Signed::new(body, &keys[seat]));
+            }
+        };
+        rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
+        let is_ready = |world: &mut lanternwire_world::World| {
+            let phones = &world.get(phone).unwrap().phones;
+            phones.ready() && phones.is_current()
+        };
+        assert!(rig.world.run_until(rig.params.round(), is_ready), "case {case}");
+        assert!(serial(&rig, phone) > 0 && rig.roster(phone).epoch > old_epoch, "case {case}");
+        assert_eq!(*told.borrow(), 3, "case {case}");
+    }
+}
