@@ -28,7 +28,7 @@ const ROOM: (&str, usize) = ("room", 64 << 10);
 const MOST_CHORES: usize = 16;
 
 /// Enough that a batch still has 2,500 phones, besides witnesses' loops.
-const PART_PACKETS: usize = 2600;
+pub const PART_PACKETS: usize = 2600;
 
 /// With fewer bytes a round than this, a new link is little slower than an old one.
 const WORTH_EXPECTING: usize = 1 << 20;

@@ -166,8 +166,9 @@ impl Placement {
         let mut wait = self.pipeline.poll(cx);
         self.pass_events(blame, cx);
         self.admission.tell_gateways(|batch, step| self.pipeline.has_step(batch, step), cx);
-        let late_with =
-            [cx.round, cx.round + 1].map(|round| blame.late_with(&self.place, round, cx));
+        let late_with = [cx.round, cx.round + 1].map(|round| {
+            blame.late_with(&self.place, round, self.pipeline.are_late_links_moving(cx), cx)
+        });
         let leave = Leave { is_convicted: self.proofs.liar().is_some(), late_with };
         wait = wait.min(self.admission.poll(leave, cx));
         let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();

@@ -12,16 +12,20 @@ use lanternwire_protocol::packet::{answer_len, packet_len};
 use lanternwire_protocol::{HOPS, Params, Round, Schedule, burst_of};
 
 use crate::admission::LaneLoad;
+use crate::node::PART_PACKETS;
 
 /// The part of a line, in percent, that packets may take. With more, a full round could outlast its journey.
-const PACKETS_PERCENT: u64 = 65;
+const PACKETS_PERCENT: u64 = 72;
+/// The same for a round that is too small to be cut into parts, which would follow each other down the cascade.
+const UNCUT_PERCENT: u64 = 65;
 /// What an entry must send of a packet's digests, its token and its two Merkle paths.
 const PROOF_BYTES: usize = 500;
 /// Slow links can bring the room down to this fraction of the usual, and no further.
 const FLOOR: usize = 16;
-/// Under overload each late round takes this fraction off the usual room, down to half. A line that
-/// is often a little late has nothing in hand for the rides that a failure brings.
-const LATE_CUT: usize = 4;
+/// A full cascade's batches and answers bunch, so a link that keeps up is still late in a few rounds.
+const FREE_LATE_ROUNDS: usize = 3;
+/// Under overload each further one takes this fraction off the usual room, down to half.
+const LATE_CUT: usize = 8;
 
 /// A full round counts as a crowd until it has had its journey.
 const CROWDED_ROUNDS: u64 = Schedule::JOURNEY_ROUNDS;
@@ -64,7 +68,7 @@ impl Room {
         let rate = params.least_line.max(shown.unwrap_or(0));
         let fits = room_on(rate, params).min(self.carried.unwrap_or(usize::MAX));
         let usual = usual_room(params);
-        match self.late_rounds {
+        match self.late_rounds.saturating_sub(FREE_LATE_ROUNDS) {
             0 => fits.max(usual),
             late => usual - usual * late.min(LATE_CUT / 2) / LATE_CUT,
         }
@@ -118,8 +122,8 @@ pub fn fit_for_exit(room: usize, (seats, mailboxes): (usize, usize), params: &Pa
         params.noise_for(mailboxes) + usize::from(Params::MOST_LOOPS.min(params.relay_loops));
     let beyond = seats * burst_of((room / seats) as u32) as usize;
     let (usual, each) = (usual_room(params), carriage(params, HOPS));
-    let least = in_a_round(params.least_line, params) * PACKETS_PERCENT / 100;
-    let left = (room * cost(params)).max(least as usize).saturating_sub(HOPS * added * each);
+    let least = bytes_for_packets(params.least_line, params);
+    let left = (room * cost(params)).max(least).saturating_sub(HOPS * added * each);
     let fits = (left / each).saturating_sub(beyond);
     room.min(fits.max(usual.div_ceil(2)))
 }
@@ -130,8 +134,13 @@ pub fn usual_room(params: &Params) -> usize {
 }
 
 fn room_on(rate: u64, params: &Params) -> usize {
-    let fits = (in_a_round(rate, params) * PACKETS_PERCENT / 100) as usize / cost(params);
-    fits.clamp(1, params.max_packets(0))
+    (bytes_for_packets(rate, params) / cost(params)).clamp(1, params.max_packets(0))
+}
+
+fn bytes_for_packets(rate: u64, params: &Params) -> usize {
+    let [cut, uncut] = [PACKETS_PERCENT, UNCUT_PERCENT]
+        .map(|percent| (in_a_round(rate, params) / 100).saturating_mul(percent) as usize);
+    if cut / cost(params) >= 2 * PART_PACKETS { cut } else { uncut }
 }
 
 /// No grant and no slow link brings an open round's room under this.
@@ -174,7 +183,7 @@ mod tests {
     fn the_slowest_link_takes_from_the_room_down_to_a_floor() {
         let (params, most) = (with_line(50), usual_room(&with_line(50)));
         let room = |carried| Room { carried, ..Room::default() }.packets(&params);
-        assert!((6100..6400).contains(&most), "{most}");
+        assert!((6800..7000).contains(&most), "{most}");
         assert_eq!([None, Some(9000), Some(1000)].map(room), [most, most, 1000]);
         assert_eq!(room(Some(1)), most.div_ceil(FLOOR));
     }
@@ -186,6 +195,13 @@ mod tests {
         assert!(!room.is_crowded(Round(11), &params));
         room.note_load(Round(10), usual_room(&params) / 2);
         assert_eq!([16, 17].map(|now| room.is_crowded(Round(now), &params)), [true, false]);
+    }
+
+    #[test]
+    fn a_few_late_rounds_cost_no_room_and_many_cost_half() {
+        let (params, usual) = (with_line(50), usual_room(&with_line(50)));
+        let grant = |late_rounds| Room { late_rounds, ..Room::default() }.grant([], &params);
+        assert_eq!([3, 5, 16].map(grant), [usual, usual - usual / 4, usual - usual / 2]);
     }
 
     #[test]
@@ -218,7 +234,9 @@ mod tests {
                 assert!(
                     rounds(out) <= schedule.link_time(Step::LAST).div_duration_f64(params.round())
                 );
-                assert!(1.5 * HOPS as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64);
+                // A second part follows the first by one link.
+                let links = if room as usize >= 2 * PART_PACKETS { HOPS.div_ceil(2) } else { HOPS };
+                assert!(1.5 * links as f64 * rounds(out + back) <= Schedule::JOURNEY_ROUNDS as f64);
             }
         }
     }

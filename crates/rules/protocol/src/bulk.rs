@@ -21,6 +21,8 @@ const FROM_GATEWAY: u8 = 30;
 /// Within that.
 const FORWARD: u8 = 3;
 const TO_GATEWAY: u8 = 31;
+/// Within that.
+const RESPONSES: u8 = 1;
 const FORWARDED: u8 = 32;
 
 /// A link carries a long message in pieces of up to this size.
@@ -34,16 +36,25 @@ pub const SHORT: usize = 32 << 10;
 /// Receipts never do, since the answers that follow them can't be checked alone.
 pub fn is_long(bytes: &[u8]) -> bool {
     bytes.len() > SHORT
-        && matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL | FORWARDED, ..])
+        && (matches!(bytes, [VERSION, BATCH | ANSWERS | SLICE | DELIVERY | TRAIL | FORWARDED, ..])
+            || ends_requests(bytes) == Some(true))
+}
+
+/// Whether an entry's responses are the last of their requests, so that none needs to stay behind them.
+fn ends_requests(bytes: &[u8]) -> Option<bool> {
+    let mut rest = bytes.strip_prefix(&[VERSION, TO_GATEWAY, RESPONSES])?;
+    let (_, head) = <(BatchId, u32)>::deserialize(&mut rest).ok()?;
+    Some(*rest.get(head as usize)? == 1)
 }
 
 /// Whose turn it is on a busy line. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
     Short,
-    /// These come fifty at a time, and mustn't hold up a receipt or a gateway's packets.
-    Slice,
     Long,
+    /// Slices for mailboxes, and answers for gateways. Those have lines to spare, so these can fill any gap,
+    /// while a neighbour's line is free only at times.
+    Spread,
     /// It answers a question, and no cascade is waiting for it.
     Aside,
 }
@@ -54,7 +65,8 @@ impl Urgency {
         match bytes {
             [VERSION, DIRECTORY | KEYS | TRAIL | FORWARDED, ..] => Self::Aside,
             [VERSION, BATCH | ANSWERS, ..] if !to_mate => Self::Aside,
-            [VERSION, SLICE, ..] if bytes.len() <= PIECE => Self::Slice,
+            [VERSION, SLICE, ..] => Self::Spread,
+            [VERSION, TO_GATEWAY, ..] if is_long(bytes) => Self::Spread,
             _ if is_long(bytes) => Self::Long,
             _ => Self::Short,
         }

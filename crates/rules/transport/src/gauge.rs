@@ -61,7 +61,9 @@ const ECHOES: usize = 2;
 /// A delay that this many peers share is no one peer's pause.
 const MANY: usize = 3;
 
-/// Such a queue lowers the guess to this part, once a round trip, and stops its growth for a time.
+/// Such a queue lowers the guess to this part, once a round trip, and stops its growth for a time. It
+/// also lowers a proof of more than the charter's line, since a peer whose path has only been seen behind
+/// a queue shows too short a delay, and so too high a rate.
 const OVERFULL: Duration = Duration::from_millis(40);
 const EASED: f64 = 0.85;
 const CAUTION: Duration = Duration::from_secs(60);
@@ -206,6 +208,10 @@ impl Gauge {
         let is_empty = self.echoes.iter().any(|(_, queue)| queue.len < SLACK);
         if self.queue(now) > OVERFULL && self.eased.is_none_or(|at| flight.sent > at) {
             (self.guess, self.eased) = (self.guess * EASED, Some(now));
+            let ease = |rate: f64| rate.min(self.promised).max(rate * EASED);
+            for best in &mut self.best {
+                (best.first, best.second) = (ease(best.first), ease(best.second));
+            }
         }
         let age = (self.begun - flight.trial) as usize;
         let Some(trial) = self.trials.iter_mut().nth_back(age) else { return };

@@ -52,8 +52,15 @@ impl LaneLoad {
         let packets = room.min(groups * load.min(lasting.max(QUICK_PARTS * least)) / LANE);
         let fits =
             |parts: &u8| GROUPS.is_multiple_of(*parts) && packets / usize::from(*parts) >= least;
-        (1..=GROUPS).rfind(fits).unwrap_or(1)
+        let parts = (1..=GROUPS).rfind(fits).unwrap_or(1);
+        parts.max(1 + u8::from(packets > room_of_one(room, least) / 10 * 9))
     }
+}
+
+/// How much of a round's `room` a single batch may take. Each hop holds all of it before it sends any, so one
+/// that filled the line would take two rounds longer than its halves, and hold up the next rounds too.
+pub fn room_of_one(room: usize, least: usize) -> usize {
+    (room / 3 * 2).max(least * 5 / 3)
 }
 
 impl Admission {
@@ -123,6 +130,12 @@ mod tests {
         let loads = [[2700; 8], [20_000; 8]].concat();
         let parts = |rounds| after(&loads[..rounds]).parts(Some(20_000), LANE, usize::MAX, 2600);
         assert_eq!([8, 15, 16].map(parts), [3, 3, 6]);
+    }
+
+    #[test]
+    fn a_round_that_would_nearly_fill_a_thin_line_is_cut_in_two() {
+        let parts = |(load, room)| after(&[load]).parts(None, 1, room, 2600);
+        assert_eq!([(4500, 6900), (4000, 6900), (4500, 20_000)].map(parts), [2, 1, 1]);
     }
 
     #[test]

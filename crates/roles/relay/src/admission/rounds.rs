@@ -8,6 +8,7 @@ use lanternwire_protocol::{
 use lanternwire_signer::Input;
 
 use super::Admission;
+use super::parts::room_of_one;
 use crate::node::Cx;
 use crate::room::floor;
 use crate::signal::Body;
@@ -68,6 +69,8 @@ impl Admission {
         }
         let (batch, room) = (self.place.batch(round), room.min(granted));
         let parts = self.parts(round, room.unwrap_or(0), cx);
+        let most = |room| if parts > 1 { room } else { room_of_one(room, cx.node.part_packets) };
+        let room = room.map(|room| room.min(most(room)));
         let pile = |part| cx.node.signer.pile(self.place.layer(self.place.part(round, part)));
         let piles = (0..parts).map(pile).collect::<Option<_>>();
         let (Some(piles), Some(room)) = (piles, room.map(|room| room as u32)) else {

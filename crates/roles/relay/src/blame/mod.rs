@@ -137,11 +137,11 @@ impl Blame {
 
     /// The neighbour for whose sake this relay doesn't grant a round. Under overload links are often a
     /// little late, and closing for that only sends the same phones to other cascades. So it then lets
-    /// a notice stand for a round first, or until that round is about to close.
-    pub fn late_with(&self, place: &Place, round: Round, cx: &Cx) -> Option<Hop> {
+    /// a notice stand for a round first. If the late cargo isn't moving, it waits only until that round is about to close.
+    pub fn late_with(&self, place: &Place, round: Round, is_moving: bool, cx: &Cx) -> Option<Hop> {
         let (length, left) =
             (cx.params().round(), cx.node.follower.clock().until(round + 1, cx.io.now));
-        let may_wait = cx.is_overloaded() && left > length / 8;
+        let may_wait = cx.is_overloaded() && (left > length / 8 || is_moving);
         let grace = if may_wait { length } else { Duration::ZERO };
         let by = Awake(cx.io.now.awake.0.saturating_sub(grace));
         let mut named =

@@ -33,6 +33,8 @@ pub enum Event {
 pub struct Sighting {
     pub batch: BatchId,
     pub packets: usize,
+    /// The loops and noise that this hop has added.
+    pub added: usize,
     /// How many hops have signed for it. `None` once it is back.
     pub signed: Option<usize>,
     pub is_lost: bool,

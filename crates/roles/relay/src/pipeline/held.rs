@@ -109,6 +109,11 @@ impl HeldBatch {
         self.chain.receipt(hop).map_or(0, |receipt| receipt.body.input.count as usize)
     }
 
+    pub fn added_by(&self, hop: Hop) -> usize {
+        let passed = self.chain.receipt(hop).map_or(0, |one| one.body.output.count as usize);
+        passed.saturating_sub(self.taken_by(hop))
+    }
+
     /// Leaves its twelve lists to the disk, once that has them and nothing more can come or go with them.
     pub fn shed_lists(&mut self, cx: &Cx) {
         if matches!(self.returned, Some((_, None)))

@@ -116,6 +116,15 @@ impl Pipeline {
         last.is_some_and(|last| cx.io.now.awake - *last < cx.params().schedule().nudge())
     }
 
+    /// Whether cargo is crossing each of its links that is late, in the direction that it is owed.
+    pub fn are_late_links_moving(&self, cx: &Cx) -> bool {
+        let (place, late) = (&self.place, self.tracker.all().filter(|one| one.is_late()));
+        late.filter_map(|one| one.chain.next_step()).all(|step| {
+            let is_leaving = step.signer() != place.hop;
+            step.across(place.hop).is_some_and(|it| self.is_moving(place.relay(it), is_leaving, cx))
+        })
+    }
+
     /// Signs and announces a refusal, unless it has already.
     pub fn refuse(&mut self, batch: BatchId, reason: Reason, cx: &mut Cx) {
         let refusal = self.place.refusal(batch, reason, cx);
@@ -280,6 +289,7 @@ impl Pipeline {
         self.batches.iter().map(|(batch, held)| Sighting {
             batch: *batch,
             packets: held.taken_by(self.place.hop),
+            added: held.added_by(self.place.hop),
             signed: held.returned.is_none().then(|| held.chain.receipts().len()),
             is_lost: held.is_lost,
         })

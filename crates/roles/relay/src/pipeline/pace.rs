@@ -14,8 +14,8 @@ use lanternwire_protocol::{BatchId, HOPS, Hop, Params, Round};
 use super::event::Sighting;
 use crate::room::{Room, allowance, least_room, way_back};
 
-/// The part of a round, in percent, that its batches may take over their slowest link.
-const TARGET_PERCENT: u128 = 85;
+/// What a crossing takes however few its packets are: the way there, a sync, and the way back for its list.
+const LATENCY: Duration = Duration::from_millis(250);
 /// How often a queue may cut the room to ⅝, which leaves about a 16th.
 const MOST_CUTS: u128 = 6;
 
@@ -29,6 +29,8 @@ pub struct Pace {
 #[derive(Clone, Copy)]
 struct Out {
     packets: usize,
+    /// The loops and noise that this hop has added, as each later one will.
+    added: usize,
     sent: Awake,
     /// How many hops have signed for it, and since when.
     signed: usize,
@@ -39,27 +41,39 @@ struct Out {
 struct Link {
     /// When it last finished with a batch. Time in line behind that says nothing of its speed.
     free: Awake,
-    /// The packets and the time of the last two rounds. One slow round may be only a pause.
-    rounds: VecDeque<(Round, usize, Duration)>,
+    /// The last two. One slow round may be only a pause.
+    rounds: VecDeque<Crossing>,
+}
+
+/// One round's batches on one link.
+#[derive(Clone, Copy, Default)]
+struct Crossing {
+    round: Round,
+    packets: usize,
+    added: usize,
+    time: Duration,
 }
 
 impl Link {
-    /// Notes that a batch has crossed, and gives its round's packets and time so far.
-    fn add(&mut self, round: Round, out: Out, now: Awake) -> (usize, Duration) {
+    /// Notes that a batch has crossed with what so many `hops` have added, and gives its round so far.
+    fn add(&mut self, round: Round, (out, hops): (Out, usize), now: Awake) -> Crossing {
         let time = now - out.since.max(std::mem::replace(&mut self.free, now));
-        let at = self.rounds.iter().position(|(of, ..)| *of == round);
-        let (_, packets, before) = at.and_then(|at| self.rounds.remove(at)).unwrap_or_default();
-        let (packets, time) = (packets + out.packets, before + time);
-        self.rounds.extend((packets > 0).then_some((round, packets, time)));
+        let at = self.rounds.iter().position(|one| one.round == round);
+        let before = at.and_then(|at| self.rounds.remove(at)).unwrap_or_default();
+        let (packets, added) = (before.packets + out.packets, before.added + hops * out.added);
+        let all = Crossing { round, packets, added, time: before.time + time };
+        self.rounds.extend((packets > 0).then_some(all));
         self.rounds.drain(..self.rounds.len().saturating_sub(2));
-        (packets, time)
+        all
     }
 
-    /// What it would carry in time, given what the slowest link would `before`.
+    /// What it would carry in a round, given what the slowest link would `before`.
     fn carries(&self, before: usize, params: &Params) -> Option<usize> {
-        let fits = |&(_, packets, time): &(Round, usize, Duration)| {
-            let allowed = params.round().as_micros() * TARGET_PERCENT / 100;
-            let fits = (packets as u128 * allowed / time.as_micros().max(1)) as usize;
+        let fits = |&Crossing { packets, added, time, .. }: &Crossing| {
+            let latency = LATENCY.min(time / 2).min(params.round() / 16);
+            let [allowed, took] = [params.round(), time].map(|all| (all - latency).as_micros());
+            let fits = ((packets + added) as u128 * allowed / took.max(1)) as usize;
+            let fits = fits.saturating_sub(added);
             // A quick crossing is mostly the link's delay, so it shows no limit.
             // One that no neighbour could dispute leaves the room that hop 2 expects.
             match time {
@@ -85,19 +99,20 @@ impl Pace {
         now: Awake,
     ) -> Vec<Round> {
         let (before, mut slow) = (std::mem::take(&mut self.out), Vec::new());
-        for Sighting { batch, packets, signed, .. } in batches.filter(|one| !one.is_lost) {
+        for Sighting { batch, packets, added, signed, .. } in batches.filter(|one| !one.is_lost) {
             let mut out = match (before.get(&batch), signed) {
                 (Some(out), _) => *out,
                 (None, None) => continue,
                 (None, Some(signed)) => {
                     room.note_load(batch.round, packets);
-                    Out { packets, sent: now, signed, since: now }
+                    Out { packets, added, sent: now, signed, since: now }
                 }
             };
             for link in out.signed..signed.unwrap_or(HOPS + 1) {
                 let further = (link - hop.index()).saturating_sub(1) as u32;
                 let is_slow = if link < HOPS {
-                    let (packets, time) = self.links[link].add(batch.round, out, now);
+                    let Crossing { packets, time, .. } =
+                        self.links[link].add(batch.round, (out, link - hop.index()), now);
                     let carries =
                         |one: &Link| one.carries(room.carried.unwrap_or(usize::MAX), params);
                     room.carried = self.links.iter().filter_map(carries).min().or(room.carried);
@@ -136,7 +151,7 @@ mod tests {
 
     fn sighting(round: u64, part: u8, packets: usize, signed: usize) -> Sighting {
         let batch = BatchId { round: Round(round), part, ..BatchId::default() };
-        Sighting { batch, packets, signed: Some(signed), is_lost: false }
+        Sighting { batch, packets, added: 0, signed: Some(signed), is_lost: false }
     }
 
     /// A hop's room, and whether it found a round slow, after rounds of several batches of `packets`,
@@ -192,7 +207,7 @@ mod tests {
     #[test]
     fn the_slowest_link_sets_the_room() {
         let most = usual_room(&Params::default());
-        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 8500);
+        assert_eq!(room_after(2500, &[[200, 1000, 300, 100]; 2]), 10_227);
         assert_eq!(room_after(2500, &[[100; 4]; 2]), most);
     }
 
@@ -207,6 +222,18 @@ mod tests {
         assert_eq!([(0, 1), (3, 1), (5, 1), (7, 1)].map(&mut offer), [800, 800, 800, 500]);
         assert_eq!([(9, 2), (11, 2), (13, 2)].map(&mut offer), [800, 500, 313]);
         assert_eq!([(15, 5), (25, 5), (35, 5)].map(&mut offer), [800; 3]);
+    }
+
+    #[test]
+    fn a_link_that_carries_mostly_noise_is_not_taken_for_a_thin_one() {
+        let params = Params { least_line: 6_250_000, ..Params::default() };
+        let (mut pace, mut room) = (Pace::default(), Room::default());
+        for (round, signed) in (0..3).flat_map(|round| (1..=HOPS).map(move |it| (round, it))) {
+            let now = Awake(params.rounds(round) + Duration::from_millis(520) * signed as u32);
+            let batch = Sighting { added: 1000, ..sighting(round, 0, 40, signed) };
+            pace.follow([batch].into_iter(), (&params, Hop::ENTRY), &mut room, now);
+        }
+        assert_eq!(room.packets(&params), usual_room(&params));
     }
 
     #[test]

@@ -222,7 +222,10 @@ impl Outgoing {
             }
             (None, _) => return None,
         };
-        Some(Rank { urgency: Urgency::of(message, is_mate), left, since: *since })
+        // Long messages leave in order, so one is as urgent as any that waits behind it.
+        let behind = self.messages().filter(|_| left > 0).chain([message]);
+        let urgency = behind.map(|one| Urgency::of(one, is_mate)).min()?;
+        Some(Rank { urgency, left, since: *since })
     }
 
     /// The frame that has a rank, with its side connection and its length.

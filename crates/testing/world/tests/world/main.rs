@@ -1,5 +1,6 @@
 //! The simulated network, its lines and its hosts.
 
+mod cascade;
 mod jobs;
 mod limits;
 mod nodes;
