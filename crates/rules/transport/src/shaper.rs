@@ -120,9 +120,10 @@ impl Shaper {
             let ranked = senders.iter_mut().filter_map(|one| Some((self.rank(one, now)?, one)));
             let ranked: Vec<_> = ranked.collect();
             self.waiting = ranked.iter().map(|(rank, _)| rank.urgency < Urgency::Aside).max();
-            let first = ranked
-                .into_iter()
-                .min_by_key(|(rank, one)| (is_fair.then_some(one.outgoing.turn), *rank));
+            let oldest = ranked.iter().filter_map(|(rank, _)| rank.spread_since()).min();
+            let first = ranked.into_iter().min_by_key(|(rank, one)| {
+                (is_fair.then_some(one.outgoing.turn), rank.yields_to(oldest), *rank)
+            });
             let Some((rank, sender)) = first.filter(|_| self.free_at <= now) else {
                 let hedged = senders.iter().filter(|one| one.sides == Some(SIDES));
                 let overdue = hedged.filter_map(|one| one.outgoing.path.overdue_at(None));

@@ -18,6 +18,9 @@ const WORTH_SIDES: usize = 1 << 20;
 /// is so small that it passes whatever state that connection's window is in.
 const TAIL: usize = 256;
 
+/// A batch or its answers go ahead of the slices and gateways' answers that were queued up to this long before.
+const OVERTAKING: Duration = Duration::from_secs(1);
+
 /// How often one message is begun before it is given up.
 const TRIES: u8 = 3;
 
@@ -58,6 +61,20 @@ pub(crate) struct Rank {
 }
 
 impl Rank {
+    pub fn spread_since(&self) -> Option<Awake> {
+        (self.urgency == Urgency::Spread).then_some(self.since)
+    }
+
+    /// Whether it goes after slices or answers that have waited from `then`. So a line that is never
+    /// idle doesn't starve those.
+    pub fn yields_to(&self, then: Option<Awake>) -> bool {
+        match self.urgency {
+            Urgency::Short | Urgency::Spread => false,
+            Urgency::Long => then.is_some_and(|then| self.since - then > OVERTAKING),
+            Urgency::Aside => true,
+        }
+    }
+
     pub fn is_short(&self) -> bool {
         self.left == 0
     }
