@@ -134,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_round_that_would_nearly_fill_a_thin_line_is_cut_in_two() {
-        let parts = |(load, room)| after(&[load]).parts(None, 1, room, 2600);
+        let parts = |(load, room)| after(&[load]).parts(None, LANE, room, 2600);
         assert_eq!([(4500, 6900), (4000, 6900), (4500, 20_000)].map(parts), [2, 1, 1]);
     }
 
