@@ -31,9 +31,10 @@ impl Flows {
 }
 
 impl Header {
-    /// Where a frame is going, if it is IPv4.
-    pub fn destination(frame: &[u8]) -> Option<Ipv4Addr> {
-        Some(Ipv4HeaderSlice::from_slice(frame.get(VIRTIO_NET_HDR_LEN..)?).ok()?.destination_addr())
+    /// Where a frame comes from and where it is going, if it is IPv4.
+    pub fn ends(frame: &[u8]) -> Option<[Ipv4Addr; 2]> {
+        let ip = Ipv4HeaderSlice::from_slice(frame.get(VIRTIO_NET_HDR_LEN..)?).ok()?;
+        Some([ip.source_addr(), ip.destination_addr()])
     }
 
     /// Reads a frame as a device with offload gives it. `None` unless it is IPv4.

@@ -6,7 +6,8 @@
 //! Between hosts the real network gives the delay, and the switch adds only what a phone's has beyond it.
 //!
 //! A write to a device does the receiver's half of TCP, and a round's calls come in bursts. So there
-//! is a thread for every core, and each goes ahead of the nodes. See `journal/lines.md`.
+//! is a thread for every core, and each goes ahead of the nodes. See `journal/lines.md`. A gateway's host has
+//! one device, so there the threads share its writes.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,6 +43,10 @@ pub const LATE_PACKETS: &str = "lines: packets late";
 /// A UDP flow is new again after one to two of these in silence.
 const FLOW_SECONDS: u64 = 30;
 
+/// The threads that a host of several has beyond one for each device, if it has the cores. One of
+/// them reads the tunnel.
+const FURTHER_THREADS: usize = 4;
+
 /// What a thread's poll calls the tunnel.
 const TUNNEL: u64 = u64::MAX;
 
@@ -52,7 +57,7 @@ pub struct Switch {
 
 pub struct Port {
     node: Node,
-    device: SyncDevice,
+    device: Arc<SyncDevice>,
     up: Line,
     down: Line,
     flows: Flows,
@@ -72,6 +77,9 @@ struct Route {
 struct Shared {
     /// By each node's place.
     routes: Vec<Route>,
+    /// Those of this host's ports, and how many threads share their writes, if not each its own port's.
+    devices: Vec<Arc<SyncDevice>>,
+    writers: Option<usize>,
     tunnel: Option<Tunnel>,
     connection_bytes: usize,
     shortest_trip: Duration,
@@ -80,7 +88,7 @@ struct Shared {
 }
 
 struct Packet {
-    /// Its receiver, among the ports of that receiver's thread.
+    /// Its receiver, among this host's ports.
     port: usize,
     /// What it costs the receiver's line, until it has passed that.
     unpaid: Option<usize>,
@@ -111,7 +119,7 @@ struct Totals {
 impl Port {
     pub fn new(device: SyncDevice, node: Node, plan: &Plan) -> Self {
         let (up, site) = (plan.line(node), plan.site(node));
-        Self { node, device, up, down: up.reversed(), flows: Flows::default(), site }
+        Self { node, device: device.into(), up, down: up.reversed(), flows: Flows::default(), site }
     }
 }
 
@@ -124,7 +132,7 @@ impl Route {
         cost: usize,
         frame: &[u8],
     ) {
-        let (port, worker) = (self.port / workers.len(), &workers[self.port % workers.len()]);
+        let (port, worker) = (self.port, &workers[self.port % workers.len()]);
         worker.send((at, Packet { port, unpaid: Some(cost), frame: frame.into() })).ok();
     }
 }
@@ -137,7 +145,8 @@ impl Switch {
         tunnel: Option<Tunnel>,
         recorder: Recorder,
     ) -> Result<Self> {
-        let count = lanternwire_sim::threads().min(ports.len() + usize::from(tunnel.is_some()));
+        let count = lanternwire_sim::threads()
+            .min(ports.len() + tunnel.as_ref().map_or(0, |_| FURTHER_THREADS));
         let (workers, inboxes): (Vec<_>, Vec<_>) = (0..count).map(|_| mpsc::channel()).unzip();
         let route = |&(node, host): &(Node, usize)| Route {
             site: plan.site(node),
@@ -146,6 +155,8 @@ impl Switch {
         };
         let shared = Arc::new(Shared {
             routes: wiring.nodes.iter().map(route).collect(),
+            devices: ports.iter().map(|port| port.device.clone()).collect(),
+            writers: (count > ports.len() + 1).then(|| count - 1),
             tunnel,
             connection_bytes: plan.scenario.limits.unwrap_or_default().connection_bytes as usize,
             shortest_trip: plan.least_round_trip(),
@@ -158,7 +169,7 @@ impl Switch {
         for (ports, inbox) in shares.into_iter().zip(inboxes) {
             let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
             for (index, port) in (0..).zip(&ports) {
-                readable.add(&*port.device, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
+                readable.add(&**port.device, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
             }
             // One reader keeps the tunnel's packets in order. The last thread has the fewest ports.
             if let Some(tunnel) =
@@ -260,7 +271,7 @@ impl Worker {
         for _ in 0..TURN_PACKETS {
             let Ok(carried) = tunnel.receive(scratch) else { return false };
             for Carried { cost, delay_us, frame } in carried {
-                let to = Header::destination(frame).map(super::place_of);
+                let to = Header::ends(frame).map(|[_, to]| super::place_of(to));
                 if let Some(route) = to.and_then(|to| routes.get(to)).filter(|it| it.far.is_none())
                 {
                     let at = now + Duration::from_micros(delay_us.into());
@@ -278,17 +289,27 @@ impl Worker {
         }
         while let Some(first) = self.due.first_entry().filter(|first| first.key().0 <= now) {
             let ((at, _), mut packet) = first.remove_entry();
-            let Some(port) = self.ports.get_mut(packet.port) else { continue };
-            match packet.unpaid.take().map(|bytes| port.down.carry(at, bytes)) {
-                Some(Some(passed)) => self.queue(passed, packet),
-                Some(None) => self.totals.dropped += 1,
+            let Some(bytes) = packet.unpaid.take() else {
                 // The receiver's kernel does its part of TCP within this call.
-                None => {
-                    self.totals.carried += u64::from(port.device.send(&packet.frame).is_ok());
-                    self.totals.late += u64::from(now - at > LATE);
-                }
+                let sent = self.shared.devices[packet.port].send(&packet.frame);
+                self.totals.carried += u64::from(sent.is_ok());
+                self.totals.late += u64::from(now - at > LATE);
+                continue;
+            };
+            let line = &mut self.ports[packet.port / self.workers.len()].down;
+            match (line.carry(at, bytes), self.writer(&packet)) {
+                (Some(passed), Some(writer)) => _ = self.workers[writer].send((passed, packet)),
+                (Some(passed), None) => self.queue(passed, packet),
+                (None, _) => self.totals.dropped += 1,
             }
         }
+    }
+
+    /// The same for all packets between two addresses, which so stay in order.
+    fn writer(&self, packet: &Packet) -> Option<usize> {
+        let (writers, [from, to]) = (self.shared.writers?, Header::ends(&packet.frame)?);
+        let lot = (from.to_bits() ^ to.to_bits()).wrapping_mul(0x9e37_79b9) >> 16;
+        Some(lot as usize % writers)
     }
 
     fn queue(&mut self, at: Duration, packet: Packet) {
