@@ -103,7 +103,8 @@ def card_terms(reader: Reader) -> Value:
     """The top bit of a card's work says that words about larger files follow its desks."""
     has_words, work_bits = divmod(U8(reader), 128)
     if reader.data.startswith(b"\xff" * 4, reader.at):
-        record(mark=U32, sole_from=U64, withdrawn=many(fixed(8)))(reader)
+        generation = record(number=U32, signature=fixed(64))
+        record(mark=U32, sole_from=U64, generation=maybe(generation))(reader)
     desks = many(KEY)(reader)
     return Value(work_bits=work_bits, desks=desks, hand_over=blob(reader) if has_words else b"")
 

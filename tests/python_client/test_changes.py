@@ -56,10 +56,8 @@ def card_serials(demo, monkeypatch):
     return serial
 
 
-def test_a_tip_whose_loss_is_told_after_its_send_goes_again_until_it_is_read(
-    own_demo, tmp_path, monkeypatch
-):
-    demo, file, fill, lost = own_demo, tmp_path / "thread", Phone._fill, list[Cell]()
+def lose_the_next_opener(monkeypatch):
+    fill, lost = Phone._fill, list[Cell]()
 
     async def losing_the_opener(phone, mailbox, payload, again=()):
         if isinstance(payload, Cell) and not lost:
@@ -68,6 +66,13 @@ def test_a_tip_whose_loss_is_told_after_its_send_goes_again_until_it_is_read(
         return await fill(phone, mailbox, payload, again)
 
     monkeypatch.setattr(Phone, "_fill", losing_the_opener)
+
+
+def test_a_tip_whose_loss_is_told_after_its_send_goes_again_until_it_is_read(
+    own_demo, tmp_path, monkeypatch
+):
+    demo, file = own_demo, tmp_path / "thread"
+    lose_the_next_opener(monkeypatch)
     send(demo, file, "damson", monkeypatch)
     at_desk(demo, "rotate")
     until(lambda: read(demo, file) or found(demo, "damson"))
@@ -105,23 +110,14 @@ def test_no_read_ends_well_without_the_first_desks_reply_after_two_take_overs(
     assert read(demo, file, wait=True) == ["Go on"]
 
 
-def test_a_reply_that_a_displaced_desk_erases_is_not_read_from_its_heirs_table(
+def test_an_unread_tip_goes_again_for_a_new_generation_whose_replies_come(
     own_demo, tmp_path, monkeypatch
 ):
     demo, file = own_demo, tmp_path / "thread"
-    desk, serial = other_desks(demo, tmp_path), card_serials(demo, monkeypatch)
-    at_desk(demo, "backup", str(tmp_path / "backup"))
-    at_desk(demo, "rotate", "--cut-off-backups")
-    until(serial)
+    lose_the_next_opener(monkeypatch)
     send(demo, file, "sloe", monkeypatch)
-    answer(demo, "sloe", "Erased")
-    thread = found(demo, "sloe")[0]["id"]
-    desk("heir", "restore", tmp_path / "backup")
-    desk("heir", "take-over")
-    until(lambda: serial() >> 16 == 1)
-    send(demo, file, "quince", monkeypatch)
-    desk("heir", "list")
-    before = serial()
-    at_desk(demo, "delete", "--for-good", thread)
-    until(lambda: serial() > before)
-    assert read(demo, file) == []
+    monkeypatch.setattr("lanternwire_client.phone.RESENDS", 0)
+    at_desk(demo, "take-over", "--key", str(Path(demo["folder"]) / "root.key"))
+    until(lambda: read(demo, file) or found(demo, "sloe"))
+    answer(demo, "sloe", "Go on")
+    assert read(demo, file, wait=True) == ["Go on"]

@@ -33,7 +33,8 @@ class RingNames:
         cards = [name for name in self.cards if name not in own.cards]
         if len(cards) > MOST_SINGLE_CARDS:
             cards = [digest("cards", encode(self.cards, list[Bytes8]))[:8]]
-        return [name for name in self.periods[:2] if name not in own.periods] + cards
+        # A newsroom's card says whose keys count.
+        return cards + [name for name in self.periods[:2] if name not in own.periods]
 
 
 @dataclass(frozen=True)

@@ -454,13 +454,25 @@ class MailboxKey:
 
 
 @dataclass(frozen=True)
+class DeskCertificate:
+    generation: U32
+    desk: Bytes32
+
+
+@dataclass(frozen=True)
+class Generation:
+    number: U32
+    signature: Signature
+
+
+@dataclass(frozen=True)
 class Annex:
     sole_from: U64
-    withdrawn: list[Annotated[bytes, 8]]
+    generation: Generation | None
 
 
 # A card from before 0.7.0 has none. No era has this number.
-NO_ANNEX = Annex(-1, [])
+NO_ANNEX = Annex(-1, None)
 
 
 @dataclass(frozen=True)
@@ -480,11 +492,15 @@ class NewsroomCard:
         require(is_sound, "a card's words are empty or too long")
 
     def withdraws(self, reply: bytes) -> bool:
-        """Whether a displaced desk has erased the reply of this id."""
+        """Whether a stored card of 0.6.0 says that the reply of this id has been erased."""
         start, mark = digest("withdrawn")[:16], digest("withdrawn", reply)[:8]
-        # A stored card of 0.6.0 has the marks among its desks.
         stored = (one[at : at + 8] for one in self.desks if one[:16] == start for at in (16, 24))
-        return mark in self.annex.withdrawn or mark in stored
+        return mark in stored
+
+    @property
+    def generation(self) -> int:
+        """It is -1 if the root key has signed the card itself."""
+        return self.annex.generation.number if self.annex.generation else -1
 
     @property
     def work_bits(self) -> int:
@@ -514,32 +530,46 @@ class KeyRing:
 
     def disown(self, directory: Directory) -> None:
         """Forgets what was signed by a key that has been replaced."""
-        self.keys = {at: key for at, key in self.keys.items() if _is_owners(key, directory)}
-        self.cards = {at: card for at, card in self.cards.items() if _is_owners(card, directory)}
+        self.cards = {at: card for at, card in self.cards.items() if _is_certified(card, directory)}
+        self.keys = {at: key for at, key in self.keys.items() if self._is_owners(key, directory)}
 
     def absorb(self, bundle: Bundle, directory: Directory, round: int) -> None:
-        period = round // directory.params.key_rounds
+        for card in bundle.cards:
+            held = self.cards.get(card.body.mailbox)
+            is_better = not held or _rank(card) > _rank(held)
+            if is_better and _is_sound(card, directory) and _is_certified(card, directory):
+                self.cards[card.body.mailbox] = card
+        self.disown(directory)
         for key in bundle.keys:
             place = key.body.mailbox, key.body.period
-            if _improves(key, self.keys.get(place), directory):
+            old = self.keys.get(place)
+            rank = key.body.serial, key.signature
+            is_better = not old or rank > (old.body.serial, old.signature)
+            if is_better and self._is_owners(key, directory) and _is_sound(key, directory):
                 self.keys[place] = key
+        period = round // directory.params.key_rounds
         self.keys = {place: key for place, key in self.keys.items() if abs(place[1] - period) <= 1}
-        for card in bundle.cards:
-            if _improves(card, self.cards.get(card.body.mailbox), directory):
-                self.cards[card.body.mailbox] = card
+
+    def _is_owners(self, key: Signed[MailboxKey], directory: Directory) -> bool:
+        """A newsroom's keys are signed by its card's desk."""
+        card = self.cards.get(key.body.mailbox)
+        return key.signer == (card.signer if card else directory.owners.get(key.body.mailbox))
 
 
 Published = Signed[MailboxKey] | Signed[NewsroomCard]
 
 
-def _is_owners(one: Published, directory: Directory) -> bool:
-    return one.signer == directory.owners.get(one.body.mailbox)
+def _rank(card: Signed[NewsroomCard]) -> tuple[int, bytes, int, bytes]:
+    return card.body.generation, card.signer, card.body.serial, card.signature
 
 
-def _improves(new: Published, held: Published | None, directory: Directory) -> bool:
-    return (
-        new.body.network == directory.network
-        and _is_owners(new, directory)
-        and (not held or (new.body.serial, new.signature) > (held.body.serial, held.signature))
-        and new.authentic
-    )
+def _is_certified(card: Signed[NewsroomCard], directory: Directory) -> bool:
+    root, generation = directory.owners.get(card.body.mailbox), card.body.annex.generation
+    if not root or not generation:
+        return card.signer == root
+    certificate = DeskCertificate(generation.number, card.signer)
+    return Signed(root, certificate, generation.signature).authentic
+
+
+def _is_sound(new: Published, directory: Directory) -> bool:
+    return new.body.network == directory.network and new.authentic

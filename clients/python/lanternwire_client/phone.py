@@ -72,11 +72,17 @@ class Addressee:
     """Tells one card from another. A restored desk may use a lost card's serial again."""
 
     serial: U32 = 0
+    generation: U32 = field(default=0, kw_only=True, metadata={"marked": True})
     key: Bytes16 = bytes(16)
 
     @staticmethod
     def of(card: NewsroomCard) -> "Addressee":
-        return Addressee(card.serial, digest("addressee", card.reading_key)[:16])
+        key = digest("addressee", card.reading_key)[:16]
+        return Addressee(card.serial, key, generation=max(card.generation, 0))
+
+    @property
+    def rank(self) -> tuple[int, int]:
+        return self.generation, self.serial
 
     @property
     def take_overs(self) -> int:
@@ -241,8 +247,9 @@ class Phone:
         for old in thread.unread:
             if self._era() >= old.tip.era + ERAS:
                 self.sent[old.stamp] = None
-            elif (desk := self._desk()) and desk != old.to and desk.serial >= old.to.serial:
-                resends = old.resends + (desk.take_overs == old.to.take_overs)
+            elif (desk := self._desk()) and desk != old.to and desk.rank >= old.to.rank:
+                is_same = desk.generation == old.to.generation
+                resends = old.resends + (is_same and desk.take_overs == old.to.take_overs)
                 if resends <= RESENDS:
                     to = await self._store(old.tip, old.stamp)
                     self.sent[old.stamp] = replace(old, to=to, resends=resends)

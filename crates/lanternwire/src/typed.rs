@@ -22,7 +22,7 @@ const ASK_PASSPHRASE: &str = "Passphrase: ";
 static IS_INPUT_SPENT: AtomicBool = AtomicBool::new(false);
 
 /// Never an argument, since other users can list those.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Passphrase {
     /// Read the passphrase from this file, or from standard input if it is `-`. Otherwise it is
     /// taken from LANTERNWIRE_PASSPHRASE, or asked for

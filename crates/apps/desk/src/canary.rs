@@ -2,7 +2,7 @@
 //! an empty inbox means a quiet day and not an outage.
 
 use lanternwire_client::{Config, Event, PhoneId, Phones};
-use lanternwire_crypto::{Digest, Identity, Secret};
+use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Conversation, ThreadId};
 use lanternwire_protocol::{MailboxId, Network, NodeId, Params, Roster, Round, Schedule};
@@ -53,14 +53,13 @@ pub enum CanaryReport {
 }
 
 impl Canary {
-    pub(crate) fn new(params: Params, root: &Identity, mailbox: MailboxId) -> Self {
-        let secret = Secret(Digest::of("lanternwire/1/canary", &[root.seed()]).0);
-        let conversation = Conversation::new(&secret, mailbox, 0);
+    pub(crate) fn new(params: Params, keys: &DeskKeys, mailbox: MailboxId) -> Self {
+        let conversation = Conversation::new(keys.canary(), mailbox, 0);
         let (phone, awaited, flying, arrived, answered) = Default::default();
-        let threads = [None, Some(root.id())].map(|successor| conversation.thread_at(successor));
+        let threads = [None, Some(keys.root())].map(|successor| conversation.thread_at(successor));
         Self {
             params,
-            root: root.id(),
+            root: keys.root(),
             conversation,
             threads,
             phone,

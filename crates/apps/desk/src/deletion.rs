@@ -10,14 +10,13 @@ use lanternwire_message::ThreadId;
 use lanternwire_protocol::codec;
 
 use crate::draft::mark_of;
-use crate::pseudonym::Pseudonym;
 use crate::search::{MAX_ROWS, row};
 use crate::thread::{Grace, State, Thread};
 use crate::words::Words;
 use crate::{Act, Desk, Error, Folder, Login, Query, Row};
 
-const ON_TRIAL: &str = "This desk came from a backup, which you may only be trying. So until someone \
-    replies from it or rotates its key, any reply at the mailbox stays there, and another restore would \
+const ONLY_READS: &str = "This desk only reads, because it came from a backup or another has taken its \
+    place. So until it takes over, any reply at the mailbox stays there, and another restore would \
     bring the tips back.";
 
 /// The threads that a deletion would take, as they stood when someone was asked to confirm it.
@@ -34,11 +33,10 @@ pub struct Deletion {
     pub spared: usize,
     /// How many of those are on hold.
     pub held: usize,
-    /// The desk may only be trying a backup, so an erasure has yet to reach the mailbox.
-    is_on_trial: bool,
+    /// The desk doesn't write, so an erasure has yet to reach the mailbox.
+    only_reads: bool,
     /// The mailbox has said which replies it holds.
     knows_letters: bool,
-    is_displaced: bool,
 }
 
 /// What a deletion took, as each thread's last tip's order. An id won't do, since a deleted thread
@@ -66,9 +64,8 @@ impl Deletion {
                 .count(),
             spared: spared.len(),
             held: spared.iter().filter(|one| one.held).count(),
-            is_on_trial: desk.holds_back,
+            only_reads: desk.holds_back || desk.inbox.read_only().is_some(),
             knows_letters: desk.inbox.knows_its_letters(),
-            is_displaced: desk.inbox.summary().displaced,
         }
     }
 
@@ -78,16 +75,15 @@ impl Deletion {
 
     /// Whether erasing them may leave a reply at the mailbox for now.
     pub fn leaves_replies(&self) -> bool {
-        self.is_on_trial && self.total() > 0 && (self.undelivered > 0 || !self.knows_letters)
+        self.only_reads && self.total() > 0 && (self.undelivered > 0 || !self.knows_letters)
     }
 
-    /// What becomes of those replies, if there are any, or else of any erasure on trial.
+    /// What becomes of those replies, if there are any, or else of any erasure that the mailbox isn't told of.
     pub fn fate_of_replies(&self, for_good: bool) -> Option<&'static str> {
-        if for_good && self.is_on_trial && self.total() > 0 {
-            return Some(ON_TRIAL);
+        if for_good && self.only_reads && self.total() > 0 {
+            return Some(ONLY_READS);
         }
         (self.undelivered > 0).then_some(match for_good {
-            true if self.is_displaced => "A queued reply is not sent. One that waits at the mailbox is withdrawn, though the desk that has taken over may have posted a copy. Until that desk is next unlocked, an older app may still get the copy, and so may any past the first 30.",
             true => "A queued reply is withdrawn and not sent, unless it is already on the wire to a replica. One that waits at the mailbox is withdrawn too, as soon as the desk reaches that.",
             false => "A queued reply is still sent, and any reply waits for its source until its thread is erased.",
         })
@@ -208,7 +204,7 @@ impl Desk {
             if now.deleted {
                 return Some(*id);
             }
-            let name = Pseudonym::of(&self.root, *id);
+            let name = self.pseudonym(*id);
             let earlier = self.store.all().filter(|one| one.deleted && one.name == name);
             let earlier = earlier.filter(|one| one.key.id() == now.key.id());
             earlier.max_by_key(|one| one.order).map(|one| one.id)

@@ -21,6 +21,7 @@ use crate::commit::Unsaved;
 use crate::files::Files;
 use crate::health::REACHING_ROUNDS;
 use crate::owed::{Owed, Word};
+use crate::pseudonym::FormerNames;
 use crate::retention::Attendance;
 use crate::staff::{KEYHOLES, Keyholes};
 use crate::store::Store;
@@ -74,7 +75,6 @@ pub struct Desk {
     /// The latest day that has certainly come, and by which every tip has been fetched.
     pub(crate) certain: Option<Day>,
     pub(crate) network: Network,
-    pub(crate) root: Identity,
     opened: Steady,
     /// Whether the mailbox has had time to answer.
     pub(crate) waited: bool,
@@ -122,6 +122,7 @@ pub(crate) struct LaterSettings {
     pub(crate) begun: Later<Vec<backup::Begun>>,
     /// The bits of work and the hand-over words that someone has set, until a card has them.
     pub(crate) unpublished: Later<(Option<u8>, Option<String>)>,
+    pub(crate) former_names: Later<FormerNames>,
 }
 
 impl Desk {
@@ -187,8 +188,7 @@ impl Desk {
                 && staff.iter().any(|other| other.name == one.name && keyholes.lists(other))
         };
         settings.staff.retain(|one| !outdated(one));
-        let (network, root, mailbox) =
-            (settings.network()?, settings.keys.root(), settings.mailbox);
+        let (network, mailbox) = (settings.network()?, settings.mailbox);
         let store = Store::open(&vault, io.disk, Inbox::forget)?;
         // Without it, a source may miss a receipt. That is no reason to keep anyone out.
         let (owed, lost) = match vault.load(OWED, io.disk) {
@@ -202,7 +202,7 @@ impl Desk {
         let order = store.all().map(|thread| thread.order).max().unwrap_or(0);
         let mut desk = Self {
             inbox: settings.inbox(&network, io)?,
-            canary: Canary::new(network.genesis().params, &root, mailbox),
+            canary: Canary::new(network.genesis().params, &settings.keys, mailbox),
             owed,
             order,
             order_at_unlock: order,
@@ -227,7 +227,6 @@ impl Desk {
             settings,
             store,
             network,
-            root,
         };
         desk.now = desk.round_at(io.now.wall.0.as_millis() as u64);
         if restored {
@@ -262,6 +261,11 @@ impl Desk {
         self.recall();
         self.owed.read.iter().for_each(|(thread, tip)| self.inbox.mark_read(thread, *tip));
         self.hand_over_acts();
+    }
+
+    /// The key that its links prove.
+    pub fn identity(&self) -> &Identity {
+        self.inbox.keys().identity()
     }
 
     pub fn network(&self) -> &Network {
@@ -309,7 +313,7 @@ impl Desk {
     }
 
     /// As a restart would. The new inbox is handed only what the store still holds.
-    fn reopen_inbox(&mut self, io: &mut Io) -> Result<(), Error> {
+    pub(crate) fn reopen_inbox(&mut self, io: &mut Io) -> Result<(), Error> {
         self.inbox = self.settings.inbox(&self.network, io)?;
         if self.canary.is_flown() {
             self.inbox.keep_a_beat();
@@ -380,6 +384,9 @@ impl Desk {
     ) -> Duration {
         // Only a failing disk stops this. That is reported already, and the next poll tries again.
         self.canary.roster().cloned().and_then(|newest| self.follow(&newest, io).ok());
+        if self.inbox.must_reopen() {
+            self.reopen_inbox(io).ok();
+        }
         self.tell_mailbox();
         self.ration(io.now.steady);
         self.insist();
@@ -445,17 +452,17 @@ impl Desk {
     fn note_idle(&mut self) {
         self.clear_owed();
         let inbox = self.inbox.summary();
-        if !inbox.displaced {
+        if inbox.read_only.is_none() {
             let published = std::mem::take(&mut self.settings.later.0.unpublished.0);
             self.unsaved.settings |= published != (None, None);
         }
         let lapses = inbox.card_lapses.min(inbox.keys_until).map(|round| self.day_of(round));
         self.unsaved.settings |= std::mem::replace(&mut self.settings.lapses, lapses) != lapses;
-        // The desk that was backed up would have renewed the card by now, if it were in use.
+        // The desk that was backed up would have renewed the card, or called for lost tips, if it were in use.
         let notice = self.network.genesis().params.keep_rounds / 2;
         let is_overdue =
-            inbox.card_lapses.zip(inbox.round).is_some_and(|(at, now)| at < now + notice);
-        if is_overdue && self.canary.is_flown() {
+            inbox.round.is_some_and(|now| inbox.card_lapses.is_none_or(|at| at < now + notice));
+        if (is_overdue || inbox.recall_waits) && self.canary.is_flown() {
             self.put_to_use();
         }
     }
@@ -473,7 +480,7 @@ impl Desk {
         }
     }
 
-    /// Lets a desk that came from a backup replace the newsroom's key.
+    /// Has a desk that came from a backup take the place of the one that was backed up.
     pub fn put_to_use(&mut self) {
         if self.inbox.keys().is_on_trial() {
             self.inbox.keys_mut().set_on_trial(false);

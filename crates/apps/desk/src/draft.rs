@@ -187,7 +187,7 @@ impl Desk {
     }
 
     fn draft_secret(&self, writer: Writer) -> MixSecret {
-        let parts: [&[u8]; 2] = [self.root.seed(), &codec::bare(&writer.0)];
+        let parts: [&[u8]; 2] = [&self.settings.keys.naming_secret().0, &codec::bare(&writer.0)];
         MixSecret::from_bytes(Digest::of("lanternwire/1/desk-draft-key", &parts).0)
     }
 }

@@ -54,8 +54,21 @@ pub enum Error {
     AdminsRights,
     #[error("only an administrator of this desk can do that")]
     NotAdmin,
-    #[error("another desk has the newsroom's key; run `lanternwire desk take-over` first")]
+    #[error("another desk has taken this one's place; run `lanternwire desk take-over` first")]
     Displaced,
+    #[error(
+        "another desk has begun a later generation, so this needs the newsroom's root key; run \
+         `lanternwire desk take-over --key FILE`"
+    )]
+    NeedsRoot,
+    #[error(
+        "nothing was done, since the tips that wait need the newsroom's recovery key; put recovery.key \
+         beside the root key, or name it with --recovery-key. If it is lost, name a new file there: \
+         phones then send their unread tips again"
+    )]
+    NeedsRecoveryKey,
+    #[error(transparent)]
+    Succession(#[from] lanternwire_inbox::NoSuccession),
     #[error(
         "the coalition has replaced the newsroom's root key, so this desk can send nothing more; \
          use the desk that has the new key"

@@ -8,7 +8,6 @@ use lanternwire_inbox::Shown;
 use lanternwire_message::ThreadId;
 
 use crate::Desk;
-use crate::pseudonym::Pseudonym;
 use crate::thread::{Author, Grace, Message, State, Thread};
 
 /// A thread that grows past this goes on under a new name, so that no page grows without limit.
@@ -61,7 +60,7 @@ impl Desk {
         let mut thread = Thread {
             id,
             key: tip.thread.clone(),
-            name: Pseudonym::of(&self.root, id),
+            name: self.pseudonym(id),
             order: self.order,
             starred: part.is_some_and(|part| part.starred),
             muted: part.is_some_and(|part| part.muted),
@@ -141,7 +140,7 @@ impl Desk {
             return part.id;
         }
         let mut id = source;
-        while self.parts(source).any(|part| part.name == Pseudonym::of(&self.root, id)) {
+        while self.parts(source).any(|part| part.name == self.pseudonym(id)) {
             id = next_part(id);
         }
         if self.store.get(id).is_some() {
@@ -186,7 +185,7 @@ impl Desk {
     /// A thread, and the next of its name, which should take it in.
     fn twins(&self, source: ThreadId) -> Option<(ThreadId, ThreadId)> {
         let mut parts: Vec<&Thread> = self.parts(source).collect();
-        parts.sort_by_key(|one| (one.name == Pseudonym::of(&self.root, one.id), one.order));
+        parts.sort_by_key(|one| (one.name == self.pseudonym(one.id), one.order));
         parts.iter().enumerate().rev().find_map(|(place, newer)| {
             let older = parts[..place].iter().rfind(|older| older.name == newer.name)?;
             Some((older.id, newer.id))
@@ -195,6 +194,6 @@ impl Desk {
 }
 
 /// The id under which a thread goes on once it is too long.
-fn next_part(id: ThreadId) -> ThreadId {
+pub(crate) fn next_part(id: ThreadId) -> ThreadId {
     ThreadId(*Digest::of("lanternwire/1/thread-part", &[&id.0]).0.first_chunk().expect("16 of 32"))
 }

@@ -5,7 +5,7 @@ use lanternwire_inbox::PERIODS_AHEAD;
 use serde::Serialize;
 
 use crate::thread::Thread;
-use crate::{CanaryReport, Day, Desk, Error, GRACE_DAYS, Report};
+use crate::{CanaryReport, Day, Desk, Error, GRACE_DAYS, ReadOnly, Report};
 
 /// How long after the last backup the desk asks for another.
 const BACKUP_DAYS: u32 = 30;
@@ -20,6 +20,8 @@ pub enum Line {
     DiskFailing,
     /// New tips go to another desk.
     Displaced,
+    /// It gets new tips, but another copy has written since, so it sends nothing.
+    LeftBehind,
     MailboxUnreachable,
     MailboxStalled,
     /// See [`Desk::awaits_lost_tips`].
@@ -41,6 +43,7 @@ impl Line {
         match self {
             Self::DiskFailing => "The disk is full or failing",
             Self::Displaced => "Another desk gets the tips",
+            Self::LeftBehind => "This copy of the desk only reads",
             Self::MailboxUnreachable => "Mailbox unreachable",
             Self::MailboxStalled => "The mailbox can't store",
             Self::TipsLost => "Lost tips wait for a rotation",
@@ -60,6 +63,7 @@ impl Desk {
         let line = match canary {
             _ if self.is_disk_failing() => Line::DiskFailing,
             _ if inbox.displaced || self.is_succeeded() => Line::Displaced,
+            _ if inbox.read_only == Some(ReadOnly::LeftBehind) => Line::LeftBehind,
             _ if self.has_tried() && inbox.replicas_up < inbox.replicas.min(2) => {
                 Line::MailboxUnreachable
             }
@@ -84,6 +88,11 @@ impl Desk {
         let reasons = [
             (self.is_succeeded(), "that lacks later tips, since the newsroom has a new root key"),
             (
+                self.inbox.read_only() == Some(ReadOnly::ShutOut),
+                "that lacks later tips, since this desk lacks the key of the newsroom's present \
+                 generation; see `desk status`",
+            ),
+            (
                 self.inbox.summary().displaced,
                 "that may lack later tips, since this desk lacks the key that sources write to; \
                  see `desk status`",
@@ -106,9 +115,14 @@ impl Desk {
         self.unsaved.failing || self.inbox.summary().disk_failing
     }
 
+    /// Whether it writes nothing to its mailbox.
+    pub fn only_reads(&self) -> bool {
+        self.inbox.read_only().is_some()
+    }
+
     /// Whether a directory has listed another root key in its newsroom's place.
     pub fn is_succeeded(&self) -> bool {
-        self.settings.newsroom.root != self.root.id()
+        self.settings.newsroom.root != self.settings.keys.root()
     }
 
     pub(crate) fn check_can_send(&self) -> Result<(), Error> {
@@ -184,22 +198,19 @@ impl Desk {
                     .into(),
             );
         }
-        if self.awaits_lost_tips() {
+        let read_only = self.inbox.read_only().filter(|_| !self.is_succeeded());
+        warnings.extend(read_only.map(|why| explain(why).to_owned()));
+        if self.awaits_lost_tips() && read_only.is_some() {
+            warnings.push(
+                "The mailbox has lost mail. Phones are asked to send their tips again only by the desk \
+                 that writes."
+                    .into(),
+            );
+        } else if self.awaits_lost_tips() {
             warnings.push(
                 "The mailbox has lost its mail over three times in five days, so phones have not been \
                  asked to send their tips again. Mend its disks, then run `lanternwire desk rotate`."
                     .into(),
-            );
-        }
-        if self.inbox.summary().displaced {
-            warnings.push(
-                "Another desk has the newsroom's key, and new tips go to it. Replies that are \
-                 written here stay queued. If you know that desk, \
-                 use it. If this one came from a copy of the folder, or from a backup that was cut \
-                 off, restore a later backup. If that desk is lost with its backups, run \
-                 `lanternwire desk take-over`, and phones will send their unread tips again. If there has been no other desk, the root key is \
-                 stolen: take over, and ask the coalition to admit the newsroom under a new one."
-                    .to_owned(),
             );
         }
         if self.is_succeeded() {
@@ -273,32 +284,22 @@ impl Desk {
                 first.in_words()
             ));
         }
-        // A cut-off would displace the real desk, if this one is only being tried.
-        if self.inbox.keys().has_adopted() && !self.inbox.keys().is_on_trial() {
+        let keys = self.inbox.keys();
+        if keys.has_adopted() && read_only.is_none() {
             warnings.push(
                 "The mailbox lists a backup that this desk has no record of, and the desk now \
                  leaves its keys for it. That follows if this folder was put back from a copy or \
-                 restored from an older backup, or the backup was made on a full disk. If not, \
-                 someone has a copy of the desk, and the root key needs replacing. To end this \
-                 warning, run `lanternwire desk rotate --cut-off-backups` and make a new backup."
+                 restored from an older backup. If not, someone has a copy of the desk: run \
+                 `lanternwire desk take-over --key root.key`. Otherwise `lanternwire desk rotate \
+                 --cut-off-backups` ends this warning. Make a new backup after either."
                     .into(),
             );
         }
-        if self.inbox.keys().has_refused() {
+        if keys.holds_root() && report.admin && read_only.is_none() && !self.is_succeeded() {
             warnings.push(
-                "Another copy of this desk has made a backup, which will get no later key. Unless \
-                 you made it, someone has a copy of the desk, and can open new tips until the root \
-                 key is replaced. To end this warning, run `lanternwire desk rotate \
-                 --cut-off-backups` and make a new backup."
-                    .into(),
-            );
-        }
-        if self.inbox.keys().is_on_trial() && !self.is_succeeded() {
-            warnings.push(
-                "This desk came from a backup, and while you may only be trying it, it renews no \
-                 reading key, sends no queued reply and tells the mailbox of no erasure. \
-                 If it is the newsroom's desk now, reply to a \
-                 source or run `lanternwire desk rotate`."
+                "This desk's folder and its backups hold the newsroom's root key. To take it out, run \
+                 `lanternwire desk take-over --key root.key`, and put that file and the new \
+                 recovery.key away offline. Then make a new backup, and destroy the older ones."
                     .into(),
             );
         }
@@ -326,5 +327,35 @@ impl Desk {
             Some(_) => {}
         }
         warnings
+    }
+}
+
+/// Why a desk only reads, and what to do about it.
+fn explain(why: ReadOnly) -> &'static str {
+    match why {
+        ReadOnly::ShutOut => {
+            "Another desk has taken the newsroom over with its root key. This one keeps its threads, \
+             but gets no more tips, and replies stay queued. If you know that desk, use it. To come \
+             back to this one, run `lanternwire desk take-over --key root.key`. If nobody of yours \
+             took over, the root key is stolen: ask the coalition to admit the newsroom under a new one."
+        }
+        ReadOnly::LacksKey => {
+            "Another desk has the newsroom's key, and new tips go to it. This one only reads, so \
+             replies stay queued. If you know that desk, use it. If this one came from a copy of the \
+             folder, or from a backup that was cut off, or someone else has a copy, run \
+             `lanternwire desk take-over --key root.key`. That shuts every other desk out, and opens \
+             the tips that wait."
+        }
+        ReadOnly::Restored => {
+            "This desk came from a backup, and only reads: it renews no key, and sends no queued reply, \
+             receipt or erasure. If it is the newsroom's desk now, run `lanternwire desk take-over`. A \
+             reply or a rotation from here takes over too."
+        }
+        ReadOnly::LeftBehind => {
+            "Another copy of this desk has been used since this one, so this one only reads: it renews \
+             no key, and replies stay queued. If this folder was put back, or that copy is done with, \
+             run `lanternwire desk take-over`. If you know of no copy, someone has a copy of the desk: \
+             add `--key root.key`, which shuts them out."
+        }
     }
 }

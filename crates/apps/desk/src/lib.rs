@@ -49,7 +49,7 @@ pub use error::Error;
 pub use evidence::PictureView;
 pub use export::Format;
 pub use health::Line;
-pub use lanternwire_inbox::{DeskKeys, Recovery, hourly_upload};
+pub use lanternwire_inbox::{DeskKeys, Offline, ReadOnly, Recovery, hourly_upload};
 pub use lanternwire_message::{DEFAULT_WORK_BITS, MessageId, ThreadId};
 pub use manage::{Report, Rules};
 pub use search::{Counts, Folder, Listing, Query, Row};

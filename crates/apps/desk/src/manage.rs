@@ -11,7 +11,8 @@ use serde::Serialize;
 use crate::desk::Settings;
 use crate::staff::{MAX_STAFF, called};
 use crate::{
-    CanaryReport, Day, Deletion, Desk, Error, Line, Login, Member, Rights, Standing, ThreadId,
+    CanaryReport, Day, Deletion, Desk, Error, Line, Login, Member, Offline, ReadOnly, Rights,
+    Standing, ThreadId,
 };
 
 #[derive(Clone, Serialize)]
@@ -22,6 +23,8 @@ pub struct Report {
     pub zone: &'static str,
     pub threads: usize,
     pub line: Line,
+    /// Why it writes nothing to its mailbox, if that is so.
+    pub read_only: Option<ReadOnly>,
     pub replicas: usize,
     pub replicas_up: usize,
     pub caught_up: bool,
@@ -76,6 +79,7 @@ impl Desk {
             zone: Day::ZONE,
             threads: self.store.all().filter(|one| !one.deleted).count(),
             line,
+            read_only: inbox.read_only,
             replicas: inbox.replicas,
             replicas_up: inbox.replicas_up,
             caught_up: inbox.caught_up,
@@ -182,7 +186,11 @@ impl Desk {
     fn check_may_rotate(&self, login: &Login) -> Result<(), Error> {
         self.check_admin(login)?;
         self.check_can_send()?;
-        (!self.inbox.summary().displaced).then_some(()).ok_or(Error::Displaced)
+        match self.inbox.read_only() {
+            None | Some(ReadOnly::Restored) => Ok(()),
+            Some(ReadOnly::LacksKey | ReadOnly::LeftBehind) => Err(Error::Displaced),
+            Some(ReadOnly::ShutOut) => Err(Error::NeedsRoot),
+        }
     }
 
     /// Rotates, to a key that no backup made so far will get.
@@ -195,11 +203,47 @@ impl Desk {
         })
     }
 
-    /// Has new tips come to this desk, in place of the other that gets them now.
+    /// Makes this copy of the desk the one that writes and gets new tips, within its generation.
     pub fn take_over(&mut self, login: &Login, io: &mut Io) -> Result<(), Error> {
         self.check_admin(login)?;
         self.check_can_send()?;
+        if self.inbox.read_only() == Some(ReadOnly::ShutOut) {
+            return Err(Error::NeedsRoot);
+        }
         self.change_settings(io, |new| new.keys.take_over())
+    }
+
+    /// Whether a new generation with these keys would give up tips that another recovery key may open.
+    pub fn needs_recovery_key(&self, offline: &Offline, io: &mut Io) -> Result<bool, Error> {
+        let keys = self.inbox.successor(offline, io.rng)?;
+        Ok(!self.inbox.would_open(&keys) && self.inbox.may_be_recoverable())
+    }
+
+    /// Begins a generation, which shuts every other desk, copy and backup out. Neither key is stored.
+    /// Returns whether this desk opens the tips that wait for the last one.
+    pub fn succeed(
+        &mut self,
+        login: &Login,
+        offline: &Offline,
+        io: &mut Io,
+    ) -> Result<bool, Error> {
+        self.check_admin(login)?;
+        self.check_can_send()?;
+        let keys = self.inbox.successor(offline, io.rng)?;
+        let (opens, key) = (self.inbox.would_open(&keys), Secret(io.rng.random()));
+        self.cut_offs += 1;
+        self.commit(io, |desk| {
+            if desk.settings.keys.holds_root() {
+                desk.keep_names();
+            }
+            (desk.settings_mut().keys, desk.settings.backed_up) = (keys, None);
+            // The disk's freed blocks may hold the root key, and a thief has the store's.
+            desk.replace_key(key);
+            Ok(())
+        })?;
+        // If the disk fails now, a later poll does these.
+        self.save(io).and_then(|()| self.reopen_inbox(io)).ok();
+        Ok(opens)
     }
 
     pub fn add_member(&mut self, login: &Login, member: Member, io: &mut Io) -> Result<(), Error> {

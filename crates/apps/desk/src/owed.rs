@@ -91,6 +91,7 @@ impl Desk {
             }
             self.unsaved.owed = true;
         }
+        self.forget_names();
         // A receipt still on its way is the last copy of its thread's key.
         self.owed.read.retain(|(_, tip)| !self.owed.deleted.contains(tip));
     }
@@ -178,11 +179,10 @@ impl Desk {
 
     /// Call it when the mailbox has stored all that the inbox was handed.
     pub(crate) fn clear_owed(&mut self) {
-        if self.untold.is_empty() {
+        if self.untold.is_empty() && self.inbox.read_only().is_none() {
             self.unsaved.owed |= !std::mem::take(&mut self.owed.read).is_empty();
-            if !self.holds_back {
-                self.unsaved.owed |= !std::mem::take(&mut self.owed.deleted).is_empty();
-            }
+            self.unsaved.owed |=
+                !self.holds_back && !std::mem::take(&mut self.owed.deleted).is_empty();
         }
     }
 

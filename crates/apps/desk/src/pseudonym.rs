@@ -1,8 +1,13 @@
 //! The names by which staff know sources, such as "Amber Heron 4127".
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::{Digest, Identity};
+use lanternwire_crypto::{Digest, Secret};
 use lanternwire_message::ThreadId;
+
+use crate::Desk;
+use crate::filing::next_part;
 
 #[rustfmt::skip]
 const FIRST: [&str; 48] = [
@@ -25,10 +30,43 @@ const SECOND: [&str; 48] = [
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Pseudonym(u32);
 
+/// The names that the root key gave, for as long as a thread has each. No later key gives the same.
+pub(crate) type FormerNames = BTreeMap<ThreadId, Pseudonym>;
+
+impl Desk {
+    /// The name of a source's thread, or of a later part of that.
+    pub(crate) fn pseudonym(&self, id: ThreadId) -> Pseudonym {
+        let former = self.settings.later.0.former_names.0.get(&id).copied();
+        former.unwrap_or_else(|| Pseudonym::of(&self.settings.keys.naming_secret(), id))
+    }
+
+    /// Within the act that takes the root key out of the desk, before it does.
+    pub(crate) fn keep_names(&mut self) {
+        // A part's number can be above the count of its source's threads, if earlier parts are erased.
+        const MOST_PARTS: usize = 4096;
+        let named = self.store.all().filter_map(|thread| {
+            let parts = std::iter::successors(Some(thread.key.id()), |id| Some(next_part(*id)));
+            let id = parts.take(MOST_PARTS).find(|id| self.pseudonym(*id) == thread.name)?;
+            Some((id, thread.name))
+        });
+        let named = named.collect();
+        self.settings_mut().later.0.former_names.0 = named;
+    }
+
+    /// Within an act that has erased threads.
+    pub(crate) fn forget_names(&mut self) {
+        let former = &mut self.settings.later.0.former_names.0;
+        if !former.is_empty() {
+            let used = BTreeSet::from_iter(self.store.all().map(|thread| thread.name));
+            self.unsaved.settings |= former.extract_if(.., |_, it| !used.contains(it)).count() > 0;
+        }
+    }
+}
+
 impl Pseudonym {
-    /// Keyed by the newsroom's root, so it survives a restore and no sender can aim for another's.
-    pub(crate) fn of(root: &Identity, thread: ThreadId) -> Self {
-        let [a, b, c, d, ..] = Digest::of("lanternwire/1/pseudonym", &[root.seed(), &thread.0]).0;
+    /// Keyed by a secret of the newsroom's, so it survives a restore and no sender can aim for another's.
+    pub(crate) fn of(key: &Secret, thread: ThreadId) -> Self {
+        let [a, b, c, d, ..] = Digest::of("lanternwire/1/pseudonym", &[&key.0, &thread.0]).0;
         Self(u32::from_le_bytes([a, b, c, d]))
     }
 

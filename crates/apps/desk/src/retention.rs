@@ -39,7 +39,7 @@ impl Desk {
             self.date_log(self.day_of(confirmed).max(self.today));
             self.unsaved.settings |= self.settings.team_mut().expire_log(today);
             self.expire_replies(era);
-            self.attend(self.day_of(confirmed), io);
+            self.attend(self.day_of(confirmed));
         }
     }
 
@@ -103,7 +103,7 @@ impl Desk {
         });
     }
 
-    fn attend(&mut self, today: Day, io: &mut Io) {
+    fn attend(&mut self, today: Day) {
         let (params, before) = (&self.network.genesis().params, self.settings.later.0.attendance);
         // A tip that was slow to send waits for only half of `keep_rounds`.
         let safe = Day::of(params.round_ms * params.keep_rounds / 2).0.max(1);
@@ -113,9 +113,5 @@ impl Desk {
         self.settings.later.0.attendance =
             Attendance { fetched: before.fetched.max(Some(today)), gap };
         self.unsaved.settings |= self.settings.later.0.attendance != before;
-        if before.fetched < Some(today) {
-            self.inbox.keys_mut().draw_token(io.rng);
-            self.note_keys();
-        }
     }
 }

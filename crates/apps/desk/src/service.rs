@@ -184,7 +184,8 @@ impl Service {
         let settings = Settings::load(&vault, &mut disk)?;
         let network = settings.network()?;
         let exported = self.exported_directory(&network)?;
-        let options = Options { identity: Some(settings.keys.root()), ..Options::new(&network) };
+        let options =
+            Options { identity: Some(settings.keys.identity().clone()), ..Options::new(&network) };
         let open = move |io: &mut Io| {
             let mut desk = Desk::open(vault, settings, io)?;
             exported.iter().try_for_each(|directory| desk.follow(directory, io))?;

@@ -26,7 +26,7 @@ fn work_and_lock() -> (site::Site, [Sought; 3]) {
     ada.post("/search", &[("words", DRAFT)]);
     ada.set(&[("verb", "backup")]);
     ada.act("delete", DRAFT);
-    assert!(sought[0].copies() > 0 && sought[1].copies() > 0 && site.root.copies() > 0);
+    assert!(sought[0].copies() > 0 && sought[1].copies() > 0 && site.key.copies() > 0);
     ada.post("/lock", &[]);
     (site, sought)
 }
@@ -37,7 +37,7 @@ fn a_locked_desk_holds_no_tip_draft_search_passphrase_or_key() {
     wipe_stack();
     // The page's threads wipe themselves just after they have answered.
     let (began, copies) = (Instant::now(), || {
-        sought.iter().chain([&site.root]).map(Sought::copies).collect::<Vec<_>>()
+        sought.iter().chain([&site.key]).map(Sought::copies).collect::<Vec<_>>()
     });
     while copies() != [0; 4] && began.elapsed() < Duration::from_secs(10) {}
     assert_eq!(copies(), [0; 4]);

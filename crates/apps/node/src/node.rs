@@ -347,6 +347,7 @@ impl<M: Machine + 'static> Node<M> {
                     links.admit(peers);
                 }
                 (Action::LeastLine(rate), _, _) => net.shaper.set_least_line(rate),
+                (Action::Identify(identity), Some(links), _) => links.identify(&identity),
                 (Action::Credential(bytes), Some(links), _) => links.set_credential(bytes),
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),
                 (Action::Expect { to, bytes }, Some(links), _) => links.expect(to, bytes, net),
@@ -364,7 +365,7 @@ impl<M: Machine + 'static> Node<M> {
                 (Action::HangUp(call), _, _) => self.calls.hang_up(call, net),
                 (Action::EndSession(session), _, _) => self.calls.end_session(session, net),
                 (Action::Admit(_) | Action::Reserve(_) | Action::Credential(_), None, _)
-                | (Action::Expect { .. } | Action::Send { .. }, None, _)
+                | (Action::Identify(_) | Action::Expect { .. } | Action::Send { .. }, None, _)
                 | (Action::Respond { .. }, _, None) => {}
             }
         }

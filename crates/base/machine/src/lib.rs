@@ -24,7 +24,7 @@ pub use allowance::Allowance;
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskChange, SharedDisk, WatchedDisk};
 pub use job::{Finished, Job, Task, Worker};
-pub use lanternwire_crypto::{NodeId, Rng};
+pub use lanternwire_crypto::{Identity, NodeId, Rng};
 pub use queue::FairQueue;
 pub use rate::{Metered, Rate};
 pub use release::{FRAMING, Mismatch, RELEASE};
@@ -141,6 +141,8 @@ pub enum Action {
     HangUp(CallId),
     /// Closes a session's connections. Calls that are still using them end.
     EndSession(Session),
+    /// Has this node's links prove another identity from now on. If it is new, they are closed, and nobody is admitted.
+    Identify(Identity),
     /// Sets what this node shows at the start of each link that it dials, of up to [`MAX_CREDENTIAL`] bytes.
     Credential(Bytes),
     /// Sets the bytes a second that the line is sure to carry, where a charter has changed them.

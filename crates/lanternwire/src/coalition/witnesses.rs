@@ -153,7 +153,7 @@ impl Witnesses {
         })
     }
 
-    /// Whether any has a card that this root signed. None if too few answer to say that there is none.
+    /// Whether any has a card from a desk of this root. None if too few answer to say that there is none.
     pub fn has_card(&self, network: &Network, root: NodeId) -> Option<bool> {
         let cards = |response| match response {
             Response::Keys(bundle) => Some(bundle.cards),
@@ -162,7 +162,9 @@ impl Witnesses {
         let rings =
             Vec::from_iter(self.ask_all(network, &Request::Keys).into_iter().filter_map(cards));
         let mut cards = rings.iter().flatten();
-        let has = cards.any(|it| it.body.network == network.id() && it.check_from(root).is_ok());
+        let has = cards.any(|it| {
+            it.body.network == network.id() && it.desk().is_certified_by(root) && it.check().is_ok()
+        });
         (has || rings.len() >= self.newest.thresholds().some_honest).then_some(has)
     }
 

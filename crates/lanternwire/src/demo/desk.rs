@@ -7,6 +7,7 @@ use anyhow::Result;
 use lanternwire_crypto::Rng;
 use lanternwire_desk::{DeskKeys, Setup};
 use lanternwire_founding::Coalition;
+use lanternwire_node::files;
 use rand::SeedableRng;
 use serde_json::Value;
 
@@ -26,6 +27,8 @@ impl Desk {
     pub fn start(folder: &Path, coalition: &Coalition, fleet: &mut Fleet) -> Result<Self> {
         let passphrase = lanternwire_source::new_passphrase();
         let desk = Self { home: folder.join("lanternwire-desk"), passphrase };
+        // A real newsroom keeps it offline. Here it lets a visitor try `desk take-over --key`.
+        files::write_identity(&folder.join("root.key"), &coalition.newsrooms[0].root)?;
         let setup = Setup {
             network: coalition.network.clone(),
             directory: None,

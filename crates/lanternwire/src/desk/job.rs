@@ -15,6 +15,7 @@ use lanternwire_web::inert;
 use serde::Serialize;
 use serde_json::json;
 
+use super::offline::KeyFiles;
 use super::team::TeamCommand;
 use super::witnesses::follow_directory;
 
@@ -45,7 +46,8 @@ pub enum Action {
     Status,
     Set(Option<u32>, Option<u8>, Option<String>),
     Rotate(bool),
-    TakeOver,
+    /// With the offline keys, if it is to begin a generation.
+    TakeOver(Option<KeyFiles>),
     AddStaff(Member, Rights),
     RemoveStaff(String),
     Backup,
@@ -106,6 +108,11 @@ const KEY_WAITS: &str = "that is saved here, but sources write to the old key un
     unlocked while two replicas of its mailbox answer; run this again then";
 const UNRECORDED: &str = "the file holds the threads and today's keys, but the desk couldn't \
     record it, so it may not open tips that are sealed to a later key; make room, and back up again";
+const SUCCEEDED: &str = "Done. Every other desk, copy and backup is shut out. Put the root key and the \
+    recovery key away offline, and make a new backup.";
+const UNRECOVERED: &str = " The tips that wait for the last desk don't open here, so phones will send \
+    their unread ones again.";
+const ONLY_READS: &str = "this desk only reads, so it sends nothing; see `desk status`";
 const WRITTEN_TO: &str = "a thread with a tip that you may not have seen was kept; `read` it first";
 const NOT_WITHDRAWN: &str = "that is erased here, but no reply is withdrawn from the mailbox yet";
 const ON_HOLD: &str = "a thread on hold was kept; `mark hold --undo` lifts that";
@@ -188,7 +195,7 @@ impl Action {
                 eprint!("Fetching mail: {} MB to go \x1b[K\r", bytes / 1_000_000);
             }
         };
-        let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver);
+        let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver(_));
         let shows_tips = matches!(self, Self::List(..) | Self::Read(_) | Self::Export(..));
         // Whoever won't wait at all has asked for just what the desk has.
         let wants_all = shows_tips && timeout > 0;
@@ -221,11 +228,17 @@ impl Action {
         // It is done. A lock from here on must not make it look undone, or it would be done again.
         reached = reached && (only_looks || service.settle(patience, progress).unwrap_or(false));
         let health = service.with(|desk, _| {
-            Ok((desk.line().0, desk.flood(), desk.missing_tips(), desk.is_succeeded()))
+            Ok((
+                desk.line().0,
+                desk.flood(),
+                desk.missing_tips(),
+                desk.is_succeeded(),
+                desk.only_reads(),
+            ))
         });
         let is_locked = health.is_err();
-        let (line, flood, lacks, is_succeeded) =
-            health.unwrap_or((Line::Reaching, None, None, false));
+        let (line, flood, lacks, is_succeeded, only_reads) =
+            health.unwrap_or((Line::Reaching, None, None, false, false));
         let (disk_failing, displaced) = (line == Line::DiskFailing, line == Line::Displaced);
         let unfinished = match (fetched, disk_failing) {
             _ if wants_all && is_succeeded => lacks,
@@ -257,14 +270,16 @@ impl Action {
                 }
                 output = say(json, &json!({ "thread": thread, "state": state }), text);
                 let full_table = service.with(|desk, _| Ok(desk.full_table())).unwrap_or_default();
-                unfinished = queued.then(|| full_table.unwrap_or(REPLY_WAITS.into()));
+                unfinished = queued.then(|| {
+                    full_table.unwrap_or(if only_reads { ONLY_READS } else { REPLY_WAITS }.into())
+                });
             }
             Sequel::Packed(key) => recovery = Some(key),
             Sequel::Shows(news, why) => (showing, unfinished) = (news, why.or(unfinished)),
             Sequel::Unfinished(why) => unfinished = Some(why),
-            Sequel::None if changes_key && !reached => {
+            Sequel::None if changes_key && (!reached || only_reads) => {
                 output = say(json, &json!({ "done": false }), "Not done yet.".into());
-                unfinished = Some(KEY_WAITS.into());
+                unfinished = Some(if reached { ONLY_READS } else { KEY_WAITS }.into());
             }
             Sequel::None => {}
         }
@@ -277,7 +292,7 @@ impl Action {
                 "two replicas of the mailbox did not answer within {timeout} s, so newer tips may be waiting there"
             )),
         };
-        let warning = warning.or(flood);
+        let warning = warning.or(only_reads.then(|| ONLY_READS.into())).or(flood);
         Ok(Done {
             output,
             warning,
@@ -413,7 +428,16 @@ impl Action {
                 desk.cut_off_backups(login, io)?;
                 say(json, &json!({ "done": true }), "Done. Now make a new backup.".into())
             }
-            Self::TakeOver => desk.take_over(login, io).map(done)?,
+            Self::TakeOver(None) => desk.take_over(login, io).map(done)?,
+            Self::TakeOver(Some(keys)) => {
+                let offline = keys.offline();
+                if keys.is_unasked() && desk.needs_recovery_key(&offline, io)? {
+                    return Err(Error::NeedsRecoveryKey);
+                }
+                let opens = desk.succeed(login, &offline, io)?;
+                let text = format!("{SUCCEEDED}{}", if opens { "" } else { UNRECOVERED });
+                say(json, &json!({ "done": true, "opens_waiting_tips": opens }), text)
+            }
             Self::AddStaff(member, rights) => {
                 desk.add_member_with(login, member, rights, io).map(done)?
             }

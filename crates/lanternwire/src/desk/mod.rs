@@ -2,6 +2,7 @@
 
 mod digest;
 mod job;
+mod offline;
 mod socket;
 mod team;
 mod witnesses;
@@ -24,6 +25,7 @@ use rand::SeedableRng;
 
 use self::digest::Digest;
 use self::job::{Action, Done, Job};
+use self::offline::KeyFiles;
 use self::team::TeamCommand;
 use self::witnesses::{has_a_desk, newest_directory};
 use crate::typed::{Passphrase, Text};
@@ -41,8 +43,15 @@ const UNMARKED: &str = "the thread is printed, but may not be marked as read";
 const NO_CODE: &str = "you have a second factor; give its code with --code or LANTERNWIRE_CODE";
 
 const HAS_A_DESK: &str = "this newsroom already has a desk, and only one can get its tips. To move \
-    it, use `desk backup` there and `desk restore` here. If it is lost with all its backups, add \
-    --take-over: the tips that wait for it can't then be opened";
+    it with its threads, use `desk backup` there and `desk restore` here. If it is lost with all its \
+    backups, add --take-over";
+
+const FIRST_STEPS: &str = "Next, `lanternwire desk serve --unlock` publishes the newsroom's keys.\nThen \
+    make a backup, since nobody can reset a passphrase, and put the root key and the recovery key away \
+    offline. The desk holds neither.";
+
+const RESTORED: &str = "It opens with the passphrases of the day of the backup. It only reads until you \
+    run `lanternwire desk take-over`.";
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -80,10 +89,13 @@ enum Command {
         /// The newsroom's root key file
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        /// The key that lets a later desk open this one's tips. It is made if missing [default: recovery.key, beside the root key]
+        #[arg(long, value_name = "FILE")]
+        recovery_key: Option<PathBuf>,
         /// A first contact costs its sender 2 to this power hashes
         #[arg(long, default_value_t = DEFAULT_WORK_BITS)]
         work_bits: u8,
-        /// The newsroom has a desk already: take new tips away from it
+        /// The newsroom has a desk already: shut that one out
         #[arg(long)]
         take_over: bool,
     },
@@ -193,8 +205,15 @@ enum Command {
         #[arg(long)]
         cut_off_backups: bool,
     },
-    /// Have new tips come to this desk, in place of another, whose backups are then cut off
-    TakeOver,
+    /// Make this the newsroom's one desk, in place of another
+    TakeOver {
+        /// The newsroom's root key file. With it, every other desk, copy and backup is shut out for good
+        #[arg(long, value_name = "FILE")]
+        key: Option<PathBuf>,
+        /// The key that opens the last desk's tips. It is made if missing [default: recovery.key, beside the root key]
+        #[arg(long, value_name = "FILE", requires = "key")]
+        recovery_key: Option<PathBuf>,
+    },
     /// Add a colleague
     AddStaff {
         colleague: String,
@@ -238,27 +257,28 @@ enum Mark {
 impl Args {
     pub fn run(self) -> Result<()> {
         let Self { home, name, code, json, timeout, passphrase, command } = self;
+        let (mut chosen, mut name) = (None, name);
         let (action, file) = match command {
-            Command::Init { genesis, key, work_bits, take_over } => {
+            Command::Init { genesis, key, recovery_key, work_bits, take_over } => {
                 let (network, root) = (files::read_genesis(&genesis)?, files::read_identity(&key)?);
                 let founding = network.genesis().newsrooms.iter().any(|one| one.root == root.id());
                 let directory = if founding { None } else { Some(newest_directory(&network)?) };
-                let mut keys = DeskKeys::generate(&root, &mut Rng::from_os_rng());
-                if take_over {
-                    keys.take_over();
-                } else {
-                    ensure!(!has_a_desk(&network, root.id()), HAS_A_DESK);
-                }
+                ensure!(take_over || !has_a_desk(&network, root.id()), HAS_A_DESK);
+                let (passphrase, key_files) =
+                    (passphrase.clone().choose()?, KeyFiles::open(&root, &key, recovery_key)?);
+                let keys = DeskKeys::generate(&root, &mut Rng::from_os_rng());
+                let keys =
+                    key_files.offline().recovery.iter().fold(keys, DeskKeys::with_recovery_key);
                 let (setup, name) = (
                     Setup { network, directory, keys, work_bits },
-                    name.as_deref().unwrap_or("editor"),
+                    name.get_or_insert("editor".into()),
                 );
-                lanternwire_desk::create(&home, setup, name, &passphrase.choose()?)?;
-                return made(
-                    &home,
-                    json,
-                    "Next, `lanternwire desk serve --unlock` publishes the newsroom's keys.\nThen make a backup: nobody can reset a passphrase or replace these keys.",
-                );
+                lanternwire_desk::create(&home, setup, name, &passphrase)?;
+                if !take_over {
+                    return made(&home, json, FIRST_STEPS);
+                }
+                chosen = Some(passphrase);
+                (Action::TakeOver(Some(key_files)), None)
             }
             Command::Restore { file, genesis } => {
                 let network = genesis.as_deref().map(files::read_genesis).transpose()?;
@@ -268,11 +288,7 @@ impl Args {
                 if let Some(network) = network {
                     files::write_genesis(&home.join(lanternwire_desk::GENESIS), &network)?;
                 }
-                return made(
-                    &home,
-                    json,
-                    "It opens with the passphrases of the day of the backup.",
-                );
+                return made(&home, json, RESTORED);
             }
             Command::Serve { listen, unlock, lock_after, digest } => {
                 let lock_after = Duration::from_secs(lock_after);
@@ -292,9 +308,10 @@ impl Args {
             !matches!(action, Action::Link(_)) || socket::connect(service.home()).is_some(),
             "this desk's pages are not being served; start them with `lanternwire desk serve`"
         );
+        let is_new = chosen.is_some();
         let mut job = Job {
             name: name.unwrap_or_default(),
-            passphrase: passphrase.read()?,
+            passphrase: chosen.map_or_else(|| passphrase.read(), Ok)?,
             code: code.unwrap_or_default(),
             json,
             timeout,
@@ -311,7 +328,14 @@ impl Args {
             told.extend(warnings.map(gist));
             Ok(done)
         };
-        let mut done = run(job.clone())?;
+        let done = run(job.clone());
+        if is_new {
+            let advice = || format!("the desk is in {}, but has not taken over", home.display());
+            let done = done.with_context(advice)?;
+            let said = String::from_utf8_lossy(&done.output).trim_end().to_owned();
+            return outcome(done).with_context(advice).and_then(|()| made(&home, json, &said));
+        }
+        let mut done = done?;
         if done.needs_code {
             job.code = crate::typed::ask_secret("Code from your app: ", NO_CODE)?;
             done = run(job.clone())?;
@@ -431,7 +455,11 @@ impl Command {
                 Action::Set(retention_days, work_bits, hand_over)
             }
             Self::Rotate { cut_off_backups } => Action::Rotate(cut_off_backups),
-            Self::TakeOver => Action::TakeOver,
+            Self::TakeOver { key, recovery_key } => {
+                let open =
+                    |key: PathBuf| KeyFiles::open(&files::read_identity(&key)?, &key, recovery_key);
+                Action::TakeOver(key.map(open).transpose()?)
+            }
             Self::AddStaff { colleague, admin, no_export, no_erase, their_passphrase_file } => {
                 let passphrase = match their_passphrase_file {
                     Some(file) => crate::typed::passphrase_in(&file)?,

@@ -28,7 +28,7 @@ pub fn follow_directory(desk: Handle<Desk>) -> mpsc::Receiver<()> {
     is_done
 }
 
-/// Whether a witness has a card that this root signed. If none answers, the new desk finds out at
+/// Whether a witness has a card from a desk of this root. If none answers, the new desk finds out at
 /// the mailbox, and leaves the card alone.
 pub fn has_a_desk(network: &Network, root: NodeId) -> bool {
     Witnesses::find(network).is_ok_and(|found| found.has_card(network, root) == Some(true))

@@ -401,7 +401,9 @@ fn carry_a_tip(it: &Coalition) {
     passes(it.path(), &format!("{init} --take-over"));
     passes(it.path(), &format!("{second} status"));
     assert!(passes(it.path(), &format!("{desk} status")).contains("Another desk"));
-    passes(it.path(), &format!("{desk} take-over"));
+    assert!(passes(it.path(), &format!("{second} list")).contains("hello"));
+    assert!(fails(it.path(), &format!("{desk} take-over")).contains("--key"));
+    passes(it.path(), &format!("{desk} take-over --key post/root.key"));
     assert!(!passes(it.path(), &format!("{desk} status")).contains("Another desk"));
 }
 

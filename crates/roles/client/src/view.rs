@@ -515,6 +515,8 @@ impl View {
     fn take_keys(&mut self, round: Round, io: &mut Io) {
         let (roster, before) = (self.directories.newest(), self.keys.digest());
         let has_fetched = !self.unmerged.is_empty();
+        // A newsroom's card says whose keys count.
+        self.unmerged.sort_by_key(|bundle| bundle.cards.is_empty());
         for bundle in self.unmerged.drain(..).chain((!has_fetched).then(Bundle::default)) {
             self.keys.merge(bundle, roster, round);
         }

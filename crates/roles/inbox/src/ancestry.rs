@@ -2,7 +2,9 @@
 //!
 //! A heading has room for only some of them. So what the desk has read is never judged by its heading.
 
+use lanternwire_post::fencing::FencingToken;
 use lanternwire_post::note::{Heading, Note, NoteName};
+use lanternwire_protocol::Signed;
 
 pub(crate) struct Ancestry {
     /// With every writer that it knows of, the last merged first.
@@ -11,7 +13,13 @@ pub(crate) struct Ancestry {
 
 impl Ancestry {
     pub(crate) fn new(writer: u64) -> Self {
-        Self { whole: Heading { name: NoteName { writer, serial: 0 }, replaces: Vec::new() } }
+        Self {
+            whole: Heading {
+                name: NoteName { writer, serial: 0 },
+                token: None,
+                replaces: Vec::new(),
+            },
+        }
     }
 
     /// That of the last one which this desk wrote.
@@ -39,9 +47,13 @@ impl Ancestry {
 
     /// The heading of its next one. It names first the writers that each replica has `listed`, in
     /// equal shares, so that every replica can drop some however many the others hold.
-    pub(crate) fn next(&mut self, serial: u64, listed: &[Vec<NoteName>]) -> Heading {
+    pub(crate) fn next(
+        &mut self,
+        (serial, token): (u64, &Signed<FencingToken>),
+        listed: &[Vec<NoteName>],
+    ) -> Heading {
         self.whole.name.serial = serial;
-        let mut heading = self.whole.clone();
+        let mut heading = Heading { token: Some(token.clone()), ..self.whole.clone() };
         heading.replaces.sort_by_cached_key(|name| {
             let place = |list: &Vec<NoteName>| {
                 list.iter().take(Note::MOST).position(|it| it.writer == name.writer)

@@ -9,7 +9,8 @@ use lanternwire_crypto::{Rng, Secret};
 use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
 use lanternwire_message::{MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
-use lanternwire_post::edition::{Blob, Edition, Whole};
+use lanternwire_post::edition::{Blob, Edition, EditionRank, Whole};
+use lanternwire_post::fencing::FencingToken;
 use lanternwire_post::note::NoteName;
 use lanternwire_post::record::Key;
 use lanternwire_post::talk::{Loss, Talk, copies};
@@ -20,7 +21,6 @@ use crate::ancestry::Ancestry;
 use crate::bequest::Bequest;
 use crate::feed::{self, Feed};
 use crate::letters::Letters;
-use crate::own_tables::{Own, OwnTables};
 use crate::{Config, notes, sealed};
 
 const PURPOSE: &str = "letters";
@@ -36,7 +36,6 @@ pub(crate) const CAPACITY: usize = Table::capacity(Table::MAX_LEN);
 
 pub(crate) struct Editions {
     ancestry: Ancestry,
-    pub(crate) own: OwnTables,
     /// Those whose letters none of its keys opens.
     shut: BTreeSet<NoteName>,
     /// Those of them whose rows it has.
@@ -46,10 +45,10 @@ pub(crate) struct Editions {
     reading: Option<(Edition, Fetching)>,
     /// When each replica last failed to hand any over.
     failed: BTreeMap<NodeId, Steady>,
-    /// The highest that it has seen.
+    /// The highest that it has seen in its own generation.
     serial: u64,
     /// The highest rank among those that it has found, for each desk.
-    ranks: BTreeMap<u32, (u32, u64, u64)>,
+    ranks: BTreeMap<u32, EditionRank>,
     building: Option<(u64, Task<Whole>)>,
     /// An edition that has the letters of that version.
     latest: Option<(u64, Edition)>,
@@ -75,7 +74,6 @@ impl Editions {
             (Ancestry::new(writer), Default::default());
         Self {
             ancestry,
-            own: OwnTables::default(),
             shut,
             inherited,
             is_heir,
@@ -138,7 +136,9 @@ impl Editions {
         if let Some((from, signed)) = next.filter(|_| self.reading.is_none()) {
             let edition = &signed.body;
             if Edition::is_from(signed, config.signer()) {
-                self.serial = self.serial.max(edition.heading.name.serial);
+                if signed.signer == config.keys.id().key {
+                    self.serial = self.serial.max(edition.heading.name.serial);
+                }
                 let rank = self.ranks.entry(edition.desk).or_default();
                 *rank = edition.rank().max(*rank);
                 let blob = if self.shut.contains(&edition.heading.name) {
@@ -185,13 +185,11 @@ impl Editions {
             return false;
         }
         let mut keys = config.keys.reading_secrets();
-        let open = |key| Some((key, sealed::open::<Letters>(key, PURPOSE, &sealed)?));
-        let Some((key, found)) = keys.find_map(open) else {
+        let Some(found) = keys.find_map(|key| sealed::open::<Letters>(key, PURPOSE, &sealed))
+        else {
             self.shut.insert(edition.heading.name);
             return false;
         };
-        let (desk, built, replies) = (edition.desk, edition.salt.round, found.replies());
-        self.own.add(edition.heading.name, Own { desk, key: key.clone(), built, replies });
         let is_first = letters.is_empty() && self.latest.is_none();
         letters.merge(found);
         // Even if it adds nothing, it may be answering in place of one that has more.
@@ -232,7 +230,7 @@ impl Editions {
         self.building.is_some()
     }
 
-    /// Gives up a table that may hold an erased reply.
+    /// Gives up a table that may hold an erased reply, or whose token no longer counts.
     pub(crate) fn withdraw(&mut self) {
         (self.building, self.out) = (None, None);
     }
@@ -242,7 +240,7 @@ impl Editions {
         &mut self,
         letters: Letters,
         (config, desk, key): (&Config, u32, Secret),
-        feeds: &[Feed],
+        (feeds, token): (&[Feed], &Signed<FencingToken>),
         round: Round,
         io: &mut Io,
     ) {
@@ -250,11 +248,9 @@ impl Editions {
         // By the round, so that it outranks any that comes back on an old disk.
         self.serial = self.serial.saturating_add(1).max(round.0 << 16);
         let names = |feed: &Feed| feed.index.tables.iter().map(|it| it.body.heading.name).collect();
-        let heading = self.ancestry.next(self.serial, &Vec::from_iter(feeds.iter().map(names)));
-        let own = Own { desk, key: key.clone(), built: round, replies: letters.replies() };
-        self.own.forget_unlisted(feeds);
-        self.own.add(heading.name, own);
-        let (params, root) = (config.network.genesis().params, config.keys.root());
+        let heading =
+            self.ancestry.next((self.serial, token), &Vec::from_iter(feeds.iter().map(names)));
+        let (params, signer) = (config.network.genesis().params, config.keys.identity().clone());
         let (network, mailbox, mut rng) =
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
         let (version, least) = (letters.version, least_len(&params));
@@ -265,7 +261,7 @@ impl Editions {
             let sealed = sealed::seal(&key, PURPOSE, &letters, padded, &mut rng);
             let (salt, rows, letters) = (table.salt, Blob::of(&table.rows), Blob::of(&sealed));
             let edition = Edition { network, mailbox, desk, heading, salt, rows, letters };
-            Whole { signed: Signed::new(edition, &root), table, letters: sealed }
+            Whole { signed: Signed::new(edition, &signer), table, letters: sealed }
         });
         self.building = Some((version, task));
     }

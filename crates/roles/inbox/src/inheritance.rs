@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use lanternwire_crypto::{HybridKey, Secret};
+use lanternwire_crypto::{Digest, HybridKey, Secret};
 use lanternwire_post::papers::Spares;
 use lanternwire_protocol::codec;
 
 use crate::earlier::{CHAIN_STEPS, chain, chained_recovery, shared_recovery};
-use crate::keys::{ADOPTED, CUT_OFF, HEADLESS, REFUSED, Ring, public};
+use crate::keys::{ADOPTED, CUT_OFF, HEADLESS, Ring, public};
 use crate::reading::ReadingKey;
 use crate::spares;
 
@@ -77,21 +77,13 @@ impl Ring {
         inherited
     }
 
-    /// Takes on the backups that it has no record of, if a later state of this very desk made them:
-    /// its folder was put back from a copy, or its disk was full. A thief looks the same only with
-    /// a copy that has the last token, and only while the desk is closed. The owner is told either way.
-    pub(crate) fn adopt(&mut self, spares: &Spares, are_news: bool) -> bool {
-        let Some(newest) = self.newest_seed().filter(|_| self.flags & CUT_OFF == 0) else {
-            return false;
-        };
-        let [all, own] = [None, self.tokens.last()].map(|by| spares::vouched(spares, newest, by));
-        let before = self.flags;
-        let adopted = !are_news && before & REFUSED == 0 && self.serve(own);
-        self.flags |= if adopted { ADOPTED } else { 0 };
-        if all.iter().any(|one| self.backups().all(|served| served != one)) {
-            self.flags |= REFUSED;
+    /// A copy that takes over serves the backups that were made since it was left behind, unless it has
+    /// cut its own off. One may be a thief's, so the owner is told.
+    pub(crate) fn adopt(&mut self, spares: &Spares, card: Digest) {
+        let served = spares::named(spares).filter(|(of, _)| *of == card);
+        if self.flags & CUT_OFF == 0 && self.serve(served.map(|(_, backup)| backup).collect()) {
+            self.flags |= ADOPTED;
         }
-        adopted || self.flags != before
     }
 
     fn serves_its_own(&self) -> bool {
@@ -103,6 +95,7 @@ impl Ring {
     fn serve(&mut self, backups: Vec<HybridKey>) -> bool {
         let mut seen: BTreeSet<Vec<u8>> = self.backups().map(codec::bare).collect();
         let (before, room) = (self.backups.len(), Spares::MAX_BACKUPS.saturating_sub(seen.len()));
+        seen.extend(self.offline.iter().map(codec::bare));
         let new = backups.into_iter().filter(|one| seen.insert(codec::bare(one)));
         self.backups.extend(new.take(room));
         self.backups.len() > before
@@ -111,7 +104,7 @@ impl Ring {
 
 #[cfg(test)]
 mod tests {
-    use lanternwire_crypto::{Digest, Identity, MixSecret, Rng, hpke};
+    use lanternwire_crypto::{Identity, MixSecret, Rng, hpke};
     use lanternwire_protocol::{MailboxId, Round};
     use rand::SeedableRng;
 
@@ -119,7 +112,13 @@ mod tests {
     use crate::DeskKeys;
 
     fn left(sealed: Vec<Vec<u8>>) -> Spares {
-        Spares { network: Digest::default(), mailbox: MailboxId(1), serial: 0, sealed }
+        Spares {
+            network: Digest::default(),
+            mailbox: MailboxId(1),
+            serial: 0,
+            generation: None,
+            sealed,
+        }
     }
 
     /// The key of a new card, and the spares that go with it.
@@ -141,7 +140,7 @@ mod tests {
         for (desk, backup) in [(100, 0), (0, 100)] {
             let (key, spares) = rotate(&mut version_1(desk), None, &mut Rng::seed_from_u64(1));
             let mut backup = version_1(backup);
-            backup.learn(&spares, false);
+            backup.learn(&spares);
             assert!(backup.holds(&key));
         }
     }
@@ -159,11 +158,11 @@ mod tests {
         let seal = |to| hpke::seal_hybrid(to, spares::INFO, &plain, rng);
         let old = left(desk.ring.backups().map(seal).collect());
 
-        older.learn(&old, false);
+        older.learn(&old);
         older.settle();
         let (_, first) = rotate(&mut older, Some(&old), rng);
         let (key, second) = rotate(&mut older, Some(&first), rng);
-        newer.learn(&second, false);
+        newer.learn(&second);
         assert!(newer.holds(&key));
     }
 }

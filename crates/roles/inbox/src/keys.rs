@@ -1,18 +1,24 @@
 //! A newsroom's secrets.
 //!
-//! Each reading key is drawn at random, so a copy of the desk opens no tip that is sealed
-//! to a later one. A backup still does: it alone holds a recovery key, to which the desk seals its
-//! spare keys with each new card. The desk keeps the public halves, and drops them only at a cut-off.
+//! A desk signs with a key that the root has certified for one generation, and never stores the root.
+//! One from before 0.7.0 signs with the root itself, until it begins a generation.
+//!
+//! Each reading key is drawn at random, so a copy of the desk opens no tip that is sealed to a later
+//! one. With each new card, the desk seals its spare keys to the newsroom's offline recovery key, and
+//! to a key that each backup alone holds. It keeps the public halves, and drops a backup's at a cut-off.
 
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{
-    Digest, HybridKey, HybridSecret, Identity, MixKey, MixSecret, Rng, Secret,
+    Digest, HybridKey, HybridSecret, Identity, MixKey, MixSecret, NodeId, Rng, Secret,
 };
 use lanternwire_follower::Confirmed;
 use lanternwire_message::envelope::{Envelope, Piece};
 use lanternwire_message::{Cell, MessageId, Tip};
-use lanternwire_post::papers::Spares;
-use lanternwire_protocol::{MailboxId, NewsroomCard, Params, Round, Schedule, codec};
+use lanternwire_post::fencing::Count;
+use lanternwire_post::papers::{Papers, Spares};
+use lanternwire_protocol::{
+    DeskId, Generation, MailboxId, NewsroomCard, Params, Round, Schedule, codec,
+};
 use rand::Rng as _;
 use zeroize::Zeroizing;
 
@@ -22,7 +28,17 @@ use crate::spares;
 
 #[derive(Clone, Debug)]
 pub struct DeskKeys {
-    root: Secret,
+    pub(crate) identity: Identity,
+    pub(crate) root: NodeId,
+    pub(crate) generation: Option<Generation>,
+    /// These two follow from the root, so every generation has them. They seal its notes and key its
+    /// marks, and name its test tips.
+    pub(crate) memory: Secret,
+    pub(crate) canary: Secret,
+    /// That of its last fencing token.
+    pub(crate) count: Count,
+    /// Its next token is to outrank any other copy's.
+    pub(crate) displaces: bool,
     pub(crate) ring: Ring,
 }
 
@@ -37,12 +53,12 @@ pub(crate) struct Ring {
     /// In a backup, and in a desk made from one until it has the newsroom's present keys.
     pub(crate) recovery: Vec<Secret>,
     pub(crate) flags: u8,
-    /// One for each day of use since the newest reading key was drawn. See [`spares`].
+    /// The public half of the newsroom's recovery key.
     #[borsh(skip)]
-    pub(crate) tokens: Vec<Secret>,
-    /// A backup has been recorded since it was unlocked.
+    pub(crate) offline: Option<HybridKey>,
+    /// A backup has been recorded since its last token. A copy from before that must find itself left behind.
     #[borsh(skip)]
-    has_recorded: bool,
+    pub(crate) has_recorded: bool,
 }
 
 // What its owner has asked for, and the mailbox has yet to hear.
@@ -55,10 +71,13 @@ const ON_TRIAL: u8 = 8;
 pub(crate) const ADOPTED: u8 = 16;
 /// Some of its backups need the copies of format 2 that are at the mailbox.
 pub(crate) const HEADLESS: u8 = 32;
-/// Its tokens are stored after it.
-const TOKENS: u8 = 64;
-/// Another copy of the desk has made a backup, which this one doesn't serve.
-pub(crate) const REFUSED: u8 = 128;
+
+/// The keys that a newsroom keeps away from its desk.
+#[derive(Clone, Debug)]
+pub struct Offline {
+    pub root: Identity,
+    pub recovery: Option<Secret>,
+}
 
 /// The public half of a new backup's recovery key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -82,28 +101,96 @@ pub(crate) enum Mark {
 }
 
 impl DeskKeys {
-    /// Keys whose loss loses the tips in the mailbox, and whose erasure is final.
+    /// For a newsroom's first desk. It has no recovery key until [`DeskKeys::with_recovery_key`].
     pub fn generate(root: &Identity, rng: &mut Rng) -> Self {
         let reading = vec![ReadingKey::new(Secret(rng.random()))];
-        Self { root: Secret(*root.seed()), ring: Ring { reading, ..Ring::default() } }
+        let mut keys = Self::holding_root(root, Ring { reading, ..Ring::default() });
+        keys.certify(root, 0, Identity::generate(rng));
+        keys
     }
 
-    /// Keys that the root alone restores, as if it were a backup. For tests.
+    pub fn with_recovery_key(mut self, recovery: &Secret) -> Self {
+        self.ring.offline = Some(public(recovery));
+        self
+    }
+
+    /// Keys that the root alone restores, as if it were a backup that is put to use. For tests.
     pub fn from_root(root: &Identity) -> Self {
-        let derive = |label| Secret(Digest::of(label, &[root.seed()]).0);
-        let recovery = derive("lanternwire/1/root-recovery-key");
+        let recovery = derive("lanternwire/1/root-recovery-key", root);
         let ring = Ring {
-            reading: vec![ReadingKey::new(derive("lanternwire/1/first-reading-key"))],
+            reading: vec![ReadingKey::new(derive("lanternwire/1/first-reading-key", root))],
             backups: vec![public(&recovery)],
             recovery: vec![recovery],
             ..Ring::default()
         };
-        Self { root: Secret(*root.seed()), ring }
+        let mut keys = Self { displaces: true, ..Self::holding_root(root, ring) };
+        keys.certify(root, 0, Identity::from_seed(derive("lanternwire/1/first-desk-key", root).0));
+        keys
     }
 
-    /// Signs the card and the mailbox's keys, and names the desk on its links.
-    pub fn root(&self) -> Identity {
-        Identity::from_seed(self.root.0)
+    pub(crate) fn holding_root(root: &Identity, ring: Ring) -> Self {
+        Self {
+            identity: root.clone(),
+            root: root.id(),
+            generation: None,
+            memory: derive("lanternwire/1/desk-memory", root),
+            canary: derive("lanternwire/1/canary", root),
+            count: Count::default(),
+            displaces: false,
+            ring,
+        }
+    }
+
+    fn certify(&mut self, root: &Identity, number: u32, desk: Identity) {
+        self.generation = Some(Generation::certify(root, number, desk.id()));
+        (self.identity, self.count) = (desk, Count::default());
+    }
+
+    /// Begins a generation above any in these papers, with the reading keys that the recovery key opens
+    /// there. It goes by the round too, so that it outranks one which the whole network has lost.
+    pub(crate) fn succeed(
+        &mut self,
+        Offline { root, recovery }: &Offline,
+        (papers, now): (&Papers, Round),
+        rng: &mut Rng,
+    ) {
+        let known = papers.desk().and_then(DeskId::number).max(self.id().number()).unwrap_or(0);
+        let number = known.saturating_add(1).max(now.0.try_into().unwrap_or(0));
+        self.certify(root, number, Identity::generate(rng));
+        if let Some(recovery) = recovery {
+            self.ring.recovery = vec![recovery.clone()];
+            papers.spares.iter().for_each(|spares| _ = self.ring.recover(&spares.body));
+        }
+        (self.ring.offline, self.ring.recovery) = (recovery.as_ref().map(public), Vec::new());
+        self.cut_off_backups();
+        self.take_over();
+    }
+
+    /// Signs all that the desk says, and names it on its links.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    pub fn id(&self) -> DeskId {
+        DeskId { key: self.identity.id(), generation: self.generation }
+    }
+
+    pub fn root(&self) -> NodeId {
+        self.root
+    }
+
+    /// Whether it is from before 0.7.0, and has yet to begin a generation.
+    pub fn holds_root(&self) -> bool {
+        self.generation.is_none()
+    }
+
+    pub fn has_recovery_key(&self) -> bool {
+        self.ring.offline.is_some()
+    }
+
+    /// The secret of the conversation in which it sends itself test tips.
+    pub fn canary(&self) -> &Secret {
+        &self.canary
     }
 
     /// The keys to put in a new backup. It gets later ones once [`DeskKeys::record`] has its key.
@@ -112,7 +199,7 @@ impl DeskKeys {
         let recovery = Recovery(public(&secret));
         copy.record(recovery.clone())?;
         copy.ring.recovery.push(secret);
-        copy.ring.flags &= !TAKE_OVER;
+        (copy.ring.flags, copy.displaces) = (copy.ring.flags & !TAKE_OVER, false);
         Ok((copy, recovery))
     }
 
@@ -134,18 +221,20 @@ impl DeskKeys {
     /// Rotates, and no backup made so far will get the new key or any later one.
     pub fn cut_off_backups(&mut self) {
         (self.ring.backups, self.ring.version_1_backups) = Default::default();
-        self.ring.flags = (self.ring.flags | CUT_OFF) & !(ADOPTED | REFUSED | HEADLESS);
+        self.ring.flags = (self.ring.flags | CUT_OFF) & !(ADOPTED | HEADLESS);
         self.rotate();
     }
 
-    /// Lets the desk replace another desk's card, until it has seen its own at the mailbox.
+    /// Displaces every other copy of this generation's desk. It may replace a card whose key it lacks,
+    /// until it has seen its own at the mailbox.
     pub fn take_over(&mut self) {
-        self.ring.flags |= TAKE_OVER;
+        (self.ring.flags, self.displaces) = (self.ring.flags | TAKE_OVER, true);
         self.set_on_trial(false);
     }
 
-    /// A desk on trial replaces no card, since the desk that was backed up would lack the new key.
+    /// A desk on trial only reads. The end of its trial displaces the desk that was backed up.
     pub fn set_on_trial(&mut self, on: bool) {
+        self.displaces = !on && (self.displaces || self.is_on_trial());
         self.ring.flags = self.ring.flags & !ON_TRIAL | if on { ON_TRIAL } else { 0 };
     }
 
@@ -161,26 +250,6 @@ impl DeskKeys {
     /// Whether it leaves its keys for a backup that it has no record of making.
     pub fn has_adopted(&self) -> bool {
         self.ring.flags & ADOPTED != 0
-    }
-
-    /// Whether it has seen a backup that only another copy of the desk can have made.
-    pub fn has_refused(&self) -> bool {
-        self.ring.flags & REFUSED != 0
-    }
-
-    /// After this, no copy of the desk made so far can add a backup. Call it once a day, when the
-    /// mailbox has been heard.
-    pub fn draw_token(&mut self, rng: &mut Rng) {
-        let tokens = &mut self.ring.tokens;
-        tokens.push(Secret(rng.random()));
-        tokens.drain(..tokens.len().saturating_sub(spares::MAX_TOKENS));
-        self.ring.flags |= TOKENS;
-    }
-
-    /// Whether it is only trying a backup of version 1. Its stand-ins for the other backups are not
-    /// the real desk's, which would take them for a thief's.
-    pub(crate) fn is_trying_version_1(&self) -> bool {
-        self.is_on_trial() && self.has_chain() && !self.ring.has_recorded
     }
 
     pub(crate) fn is_taking_over(&self) -> bool {
@@ -278,13 +347,24 @@ impl DeskKeys {
         })
     }
 
-    pub(crate) fn root_secret(&self) -> &Secret {
-        &self.root
+    /// The root key, while it has that. Earlier releases sealed their notes and keyed their marks with it.
+    fn former_memory(&self) -> Option<Secret> {
+        self.holds_root().then(|| Secret(*self.identity.seed()))
+    }
+
+    /// What its owner keys pseudonyms with. It changes only as the root key leaves the desk.
+    pub fn naming_secret(&self) -> Secret {
+        self.former_memory().unwrap_or_else(|| self.memory.clone())
+    }
+
+    /// What a note may be sealed under.
+    pub(crate) fn memories(&self) -> impl Iterator<Item = Secret> {
+        [self.memory.clone()].into_iter().chain(self.former_memory())
     }
 
     /// What may seal a file on the desk's disk, the best first: the one that the fewest backups have.
-    pub(crate) fn local_secrets(&self) -> impl Iterator<Item = &Secret> {
-        self.reading_secrets().chain([&self.root])
+    pub(crate) fn local_secrets(&self) -> impl Iterator<Item = Secret> {
+        self.reading_secrets().cloned().chain(self.memories())
     }
 
     pub(crate) fn has_chain(&self) -> bool {
@@ -320,7 +400,6 @@ impl DeskKeys {
         let unused = |key: &ReadingKey| key.terms.is_none() && key.public().is_some();
         if self.ring.flags & ROTATE != 0 || !reading.last().is_some_and(unused) {
             reading.push(ReadingKey::new(Secret(rng.random())));
-            self.ring.tokens.clear();
         }
         self.ring.flags &= !(ROTATE | CUT_OFF);
         for key in reading.iter_mut() {
@@ -329,7 +408,7 @@ impl DeskKeys {
         reading.last().and_then(ReadingKey::public).expect("it was just made or checked")
     }
 
-    /// Every reading key, sealed to each backup. Those of the copies `left` at the mailbox that are
+    /// Every reading key, sealed to the recovery key and each backup. Those of the copies `left` at the mailbox that are
     /// still needed come first, as far as there is room: in a take-over, `another` desk's.
     pub(crate) fn spares(
         &self,
@@ -338,27 +417,24 @@ impl DeskKeys {
         rng: &mut Rng,
     ) -> Vec<Vec<u8>> {
         let (ring, plain) = (&self.ring, Zeroizing::new(codec::bare(&self.ring.reading)));
-        let newest = ring.newest_seed().expect("the card's key is its newest");
-        let by = (card, newest, &ring.tokens[..]);
-        let own = ring.backups().map(|backup| spares::seal(by, backup, &plain, rng));
+        let own = ring.heirs().map(|heir| spares::seal(card, heir, &plain, rng));
         let kept: Vec<&Vec<u8>> = match (left, another) {
             (Some(left), Some(card)) => spares::of_another(left, card, ring.backups()).collect(),
             (Some(left), None) if ring.flags & HEADLESS != 0 => spares::headless(left).collect(),
             _ => Vec::new(),
         };
-        let room = Spares::MAX_BACKUPS.saturating_sub(ring.backups().count());
+        let room = Spares::MAX_COPIES.saturating_sub(ring.heirs().count());
         kept.into_iter().take(room).cloned().chain(own).collect()
     }
 
-    /// Whether every backup would find the card's key among these.
+    /// Whether the recovery key and every backup would find the card's key among these.
     pub(crate) fn are_spared(&self, spares: &Spares, card: Digest) -> bool {
-        spares::serve(spares, card, self.ring.backups())
+        spares::serve(spares, card, self.ring.heirs())
     }
 
-    /// Returns whether it has gained keys, and whether it has learnt of backups. `are_news` if they
-    /// have replaced its own while it was open.
-    pub(crate) fn learn(&mut self, spares: &Spares, are_news: bool) -> (bool, bool) {
-        (self.ring.recover(spares), self.ring.inherit(spares) | self.ring.adopt(spares, are_news))
+    /// Returns whether it has gained keys, and whether it has learnt of backups.
+    pub(crate) fn learn(&mut self, spares: &Spares) -> (bool, bool) {
+        (self.ring.recover(spares), self.ring.inherit(spares))
     }
 
     /// Erases the keys whose cards lapsed over `rounds` ago. Says whether any went.
@@ -374,12 +450,28 @@ impl DeskKeys {
 
     /// Keyed, so that a broken replica can't make a new tip pass for an old one.
     pub(crate) fn mark(&self, mark: Mark, tip: MessageId) -> MessageId {
-        let digest = Digest::of("lanternwire/1/mark", &[&self.root.0, &[mark as u8], &tip.0]);
+        mark.under(&self.memory, tip)
+    }
+
+    /// That, and the same as an earlier release made it.
+    pub(crate) fn marks(&self, mark: Mark, tip: MessageId) -> impl Iterator<Item = MessageId> {
+        self.memories().map(move |memory| mark.under(&memory, tip))
+    }
+}
+
+impl Mark {
+    fn under(self, memory: &Secret, tip: MessageId) -> MessageId {
+        let digest = Digest::of("lanternwire/1/mark", &[&memory.0, &[self as u8], &tip.0]);
         MessageId(*digest.0.first_chunk().expect("16 of 32"))
     }
 }
 
 impl Ring {
+    /// All that its spares are sealed to.
+    fn heirs(&self) -> impl Iterator<Item = &HybridKey> {
+        self.offline.iter().chain(self.backups())
+    }
+
     pub(crate) fn backups(&self) -> impl Iterator<Item = &HybridKey> {
         self.version_1_backups.iter().chain(&self.backups)
     }
@@ -398,7 +490,7 @@ impl Ring {
     /// These may be a backup's keys, so they step on to those that its desk may have reached. Each
     /// gives a recovery key. A desk seals its spares to that of the newest key it had, which older
     /// backups can reach, and to that of the furthest, which newer ones can.
-    fn from_version_1(held: Vec<(u32, MixSecret, Round)>) -> Self {
+    pub(crate) fn from_version_1(held: Vec<(u32, MixSecret, Round)>) -> Self {
         let mut keys: Vec<Secret> =
             held.iter().map(|(_, key, _)| Secret(*key.as_bytes())).collect();
         let later = || held.last().into_iter().flat_map(|(_, newest, _)| chain(newest));
@@ -421,25 +513,6 @@ pub(crate) fn public(recovery: &Secret) -> HybridKey {
     HybridSecret::from_seed(recovery.0).public()
 }
 
-/// Version 1 stored the root and a list of keys that was never empty. An empty one now says that
-/// the ring follows.
-impl BorshSerialize for DeskKeys {
-    fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
-        (&self.root, 0u32, &self.ring).serialize(to)?;
-        if self.ring.flags & TOKENS != 0 { self.ring.tokens.serialize(to) } else { Ok(()) }
-    }
-}
-
-impl BorshDeserialize for DeskKeys {
-    fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
-        let (root, held): (Secret, Vec<_>) = BorshDeserialize::deserialize_reader(from)?;
-        let mut ring = match held.is_empty() {
-            true => Ring::deserialize_reader(from)?,
-            false => Ring::from_version_1(held),
-        };
-        if ring.flags & TOKENS != 0 {
-            ring.tokens = Vec::deserialize_reader(from)?;
-        }
-        Ok(Self { root, ring })
-    }
+fn derive(label: &'static str, root: &Identity) -> Secret {
+    Secret(Digest::of(label, &[root.seed()]).0)
 }

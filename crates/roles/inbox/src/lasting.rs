@@ -19,8 +19,9 @@ pub(crate) const YEAR: u64 = 73;
 /// The most that are kept past their tips' lives. With a quiet desk's others, they fit the shortest note.
 const MOST_OLD: usize = 1 << 15;
 
-/// It stands for no tip. Its era is the first from which no lasting mark is missing.
-pub(crate) const WHOLE_FROM: MessageId = MessageId([0; 16]);
+/// It stands for no tip. Its era is the first from which no lasting mark is missing. Earlier releases,
+/// whose marks only the root key makes, had zeros for it.
+pub(crate) const WHOLE_FROM: MessageId = MessageId(1u128.to_be_bytes());
 
 pub(crate) fn lasting(era: Era) -> Era {
     era.plus(LASTING)
@@ -74,6 +75,7 @@ mod tests {
         let flood = marks(9..10 + MOST_OLD, 80);
         let mut names = marks(0..9, 3).chain(flood).collect();
         age(&mut names, Era(100));
-        assert!(names.into_iter().eq(marks(0..1, 100).chain(marks(1..9, 0))));
+        assert_eq!(names.remove(&Name::Mark(WHOLE_FROM)), Some(lasting(Era(100))));
+        assert!(names.into_iter().eq(marks(0..9, 0)));
     }
 }

@@ -5,6 +5,8 @@
 //! its mark, and after any start no pool is read until the notes of two replicas have been. A crash
 //! between noting and showing offers the tip again, as one that is not fresh. So an owner that
 //! stores tips drops the ids and aliases that it knows, and keeps the others.
+//!
+//! One copy of a desk writes at a time. Any other [only reads](ReadOnly), and leaves no note.
 
 mod ancestry;
 mod beat;
@@ -12,6 +14,7 @@ mod bequest;
 mod earlier;
 mod editions;
 mod feed;
+mod fence;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod inheritance;
@@ -21,7 +24,6 @@ mod lasting;
 mod letters;
 mod notes;
 mod opening;
-mod own_tables;
 mod parcels;
 mod posting;
 mod progress;
@@ -33,6 +35,7 @@ mod sealed;
 mod series;
 mod spares;
 mod spool;
+mod stored_keys;
 mod sync;
 mod tips;
 mod unfinished;
@@ -40,7 +43,7 @@ mod unfinished;
 use std::collections::BTreeSet;
 
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, Peer, Steady};
+use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, NodeId, Peer, Rng, Steady};
 use lanternwire_message::{
     DEFAULT_WORK_BITS, Era, MessageId, Seen, TAKE_OVER, ThreadId, ThreadKey,
 };
@@ -57,9 +60,11 @@ use rand::Rng as _;
 use beat::{Beat, Phase};
 pub use editions::hourly_upload;
 use feed::Feed;
+use fence::Fence;
+pub use fence::ReadOnly;
 pub use intake::Intake;
 use keys::Mark;
-pub use keys::{DeskKeys, Recovery, TooManyBackups};
+pub use keys::{DeskKeys, Offline, Recovery, TooManyBackups};
 pub use lanternwire_post::dated::PERIODS_AHEAD;
 use notes::Notes;
 pub use posting::Posted;
@@ -71,6 +76,7 @@ use register::{Name, Register};
 /// More than this waits only for a desk that is catching up. A busy period has about half as much.
 pub const BACKLOG_BYTES: u64 = 64 << 20;
 
+#[derive(Clone)]
 pub struct Config {
     pub network: Network,
     pub mailbox: MailboxId,
@@ -88,8 +94,23 @@ pub struct Config {
 )]
 pub struct NoNewsroom;
 
-/// Runs on a link whose identity is the newsroom's root, [`DeskKeys::root`].
+/// Why a desk can't begin a generation.
+#[derive(Debug, thiserror::Error)]
+pub enum NoSuccession {
+    #[error("that is not the root key of this desk's newsroom")]
+    WrongRoot,
+    #[error(
+        "nothing was done, since two replicas of the mailbox must first say what the last desk left \
+         there; run `lanternwire desk take-over --key` when they answer"
+    )]
+    Unheard,
+}
+
+/// Runs on links of its own, which prove [`DeskKeys::identity`].
 pub struct Inbox {
+    /// The key that those prove.
+    linked_as: NodeId,
+    fence: Fence,
     config: Config,
     params: Params,
     register: Register,
@@ -187,6 +208,7 @@ pub struct Status {
     pub flooded: bool,
     /// The newsroom's card is another desk's, so new tips go to that one.
     pub displaced: bool,
+    pub read_only: Option<ReadOnly>,
     /// The replicas have lost mail so often that the next card for that has to wait.
     pub recall_waits: bool,
     /// How many cards came before it.
@@ -213,7 +235,7 @@ impl Config {
         network: Network,
         keys: DeskKeys,
     ) -> Result<Self, NoNewsroom> {
-        let root = keys.root().id();
+        let root = keys.root();
         let (mailbox, newsroom) =
             directory.newsroom_mailboxes().find(|(_, one)| one.root == root).ok_or(NoNewsroom)?;
         Ok(Self {
@@ -233,8 +255,14 @@ impl Inbox {
         let params = config.network.genesis().params;
         let peers =
             replicas.iter().map(|one| Peer { id: one.id, address: Some(one.address.clone()) });
-        io.actions.push(Action::Admit(peers.collect()));
+        io.actions.extend([
+            Action::Identify(config.keys.identity().clone()),
+            Action::Credential(codec::encode(&config.keys.id())),
+            Action::Admit(peers.collect()),
+        ]);
         Ok(Self {
+            linked_as: config.keys.id().key,
+            fence: Fence::default(),
             feeds: replicas.iter().map(|one| Feed::new(one.id, io.now.steady)).collect(),
             posting: Posting::new(io.rng.random()),
             status: Status { replicas: replicas.len(), ..Status::default() },
@@ -261,6 +289,11 @@ impl Inbox {
         })
     }
 
+    /// As a restart would, with the keys that it has now.
+    pub fn reopen(&mut self, io: &mut Io) -> Result<(), Error> {
+        Self::open(self.config.clone(), io).map(|inbox| *self = inbox)
+    }
+
     /// For an owner that has lost tips: the next inbox on this disk offers all that the mailbox has.
     pub fn forget(disk: &mut dyn Disk) -> Result<(), Error> {
         Register::remove(disk)
@@ -271,7 +304,12 @@ impl Inbox {
     /// `keep` returns true once it has shown or stored the events; if it returns false they are
     /// offered again.
     pub fn show(&mut self, keep: impl FnOnce(&[Event]) -> bool) {
-        if !self.events().is_empty() && keep(&self.events) {
+        if self.events().is_empty() {
+            return;
+        }
+        let is_kept = keep(&self.events);
+        self.fence.note_storing(is_kept, &self.publisher.papers, &self.config);
+        if is_kept {
             let now = self.era();
             self.publisher.release(&self.config, &mut self.feeds);
             for event in std::mem::take(&mut self.events) {
@@ -302,6 +340,38 @@ impl Inbox {
     /// out of later tables.
     pub fn mark_deleted(&mut self, id: MessageId) {
         self.erased.push(id);
+    }
+
+    /// Why it writes nothing to the mailbox, if that is so.
+    pub fn read_only(&self) -> Option<ReadOnly> {
+        self.fence.read_only(&self.publisher.papers, &self.config)
+    }
+
+    /// The keys of the next generation, which shuts every other desk and backup out. They hold what the
+    /// recovery key opens at the mailbox, and neither offline key. The owner stores them, and opens a new inbox.
+    pub fn successor(&self, offline: &Offline, rng: &mut Rng) -> Result<DeskKeys, NoSuccession> {
+        let (mut keys, round) =
+            (self.config.keys.clone(), self.status.round.filter(|_| self.caught_up));
+        if offline.root.id() != keys.root() {
+            return Err(NoSuccession::WrongRoot);
+        }
+        keys.succeed(offline, (&self.publisher.papers, round.ok_or(NoSuccession::Unheard)?), rng);
+        Ok(keys)
+    }
+
+    /// Whether a desk with these keys opens the tips that sources are writing now.
+    pub fn would_open(&self, keys: &DeskKeys) -> bool {
+        self.publisher.papers.card.as_ref().is_none_or(|card| keys.holds(&card.body.reading_key))
+    }
+
+    /// Whether a desk of 0.7.0 or later has left spares, as it does for its recovery key.
+    pub fn may_be_recoverable(&self) -> bool {
+        self.publisher.papers.spares.as_ref().is_some_and(|it| it.body.generation.is_some())
+    }
+
+    /// Whether it has been given another generation's keys, and does nothing until it is opened again.
+    pub fn must_reopen(&self) -> bool {
+        self.linked_as != self.config.keys.id().key
     }
 
     /// Replaces the reading key. The old one goes on opening the tips that were sealed to it.
@@ -362,13 +432,17 @@ impl Inbox {
 
     /// The replicas whose every tip has been offered.
     fn drained(&self) -> impl Iterator<Item = &Feed> {
-        let is_offered = self.caught_up && self.unnoted.is_empty();
+        let is_offered = self.caught_up && self.unnoted.is_empty() && !self.is_shut_out();
         self.feeds.iter().filter(move |feed| {
             is_offered
                 && feed.whole_as_of.is_some()
                 && self.reader.has_read(&feed.index)
                 && feed.wanted.iter().all(|key| self.has_fetched(key))
         })
+    }
+
+    fn is_shut_out(&self) -> bool {
+        self.publisher.papers.shut_out(self.config.keys.id())
     }
 
     pub fn keys(&self) -> &DeskKeys {
@@ -394,7 +468,8 @@ impl Inbox {
             intake: self.register.narrowest(),
             lacks_room: self.reader.lacks_room(),
             flooded: self.feeds.iter().any(|feed| feed.is_flooded),
-            displaced: self.publisher.is_displaced(&self.config),
+            displaced: self.is_shut_out() || self.publisher.lacks_key(&self.config),
+            read_only: self.read_only(),
             card_serial: card.map(|card| card.serial % TAKE_OVER),
             card_lapses: card.map(|card| card.lapses),
             keys_until: last
@@ -405,13 +480,15 @@ impl Inbox {
 
     /// Whether every tip that it knows of is shown, and all that it has to say is stored.
     pub fn is_idle(&self) -> bool {
-        self.has_fetched_all()
-            && self.events.is_empty()
-            && self.publisher.is_published(&self.config, &self.feeds)
+        let is_published = || {
+            self.fence.token().is_some() && self.publisher.is_published(&self.config, &self.feeds)
+        };
+        let is_done = self.has_fetched_all()
+            && (self.read_only().is_some() || is_published())
             && self.feeds.iter().all(|feed| feed.wanted.iter().all(|key| self.has_fetched(key)))
             && !self.owes_a_table()
-            && self.erased.is_empty()
-            && !self.notes.is_owed()
+            && !self.owes_a_note();
+        self.events.is_empty() && (is_done || self.caught_up && self.is_shut_out())
     }
 
     fn has(&self, tip: MessageId) -> bool {
@@ -448,6 +525,9 @@ impl Machine for Inbox {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if self.must_reopen() {
+            return self.params.round();
+        }
         // A backlog shows by its size anyway.
         let is_behind = self.feeds.iter().any(|feed| feed.wanted.len() > MAX_WANTED)
             || self.reader.bytes_waiting() > BACKLOG_BYTES;

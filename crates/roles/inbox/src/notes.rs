@@ -1,12 +1,13 @@
 //! Reading the notes at the mailbox, and leaving new ones.
 //!
-//! A note holds a mark for each tip that has been shown or erased. It is sealed under the root key,
+//! A note holds a mark for each tip that has been shown or erased. Every generation can open it,
 //! so a desk that takes the newsroom over knows them too. One follows every pool, whatever that held.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_message::{Era, MessageId, period_rounds};
+use lanternwire_post::fencing::FencingToken;
 use lanternwire_post::note::{Note, NoteName};
 use lanternwire_post::talk::{Index, Talk, copies};
 use lanternwire_protocol::{Params, Signed};
@@ -97,7 +98,7 @@ impl Notes {
             return;
         }
         let marks: Option<Vec<Entry>> =
-            sealed::open(config.keys.root_secret(), PURPOSE, &note.body.sealed);
+            config.keys.memories().find_map(|key| sealed::open(&key, PURPOSE, &note.body.sealed));
         for (mark, era) in marks.unwrap_or_default() {
             register.add(Name::Mark(mark), Era(era.into()));
         }
@@ -138,7 +139,7 @@ impl Notes {
     pub(crate) fn post(
         &mut self,
         (config, marks): (&Config, impl Iterator<Item = (MessageId, Era)>),
-        feeds: &[Feed],
+        (feeds, token): (&[Feed], &Signed<FencingToken>),
         more: bool,
         io: &mut Io,
     ) {
@@ -148,7 +149,7 @@ impl Notes {
             && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
-            let bytes = self.write((config, feeds), marks, least_len(period), io.rng);
+            let bytes = self.write((config, feeds, token), marks, least_len(period), io.rng);
             (self.is_due, self.written) = (false, now);
             self.out = Some(Out { bytes, synced: BTreeSet::new() });
         }
@@ -168,7 +169,7 @@ impl Notes {
 
     fn write(
         &mut self,
-        (config, feeds): (&Config, &[Feed]),
+        (config, feeds, token): (&Config, &[Feed], &Signed<FencingToken>),
         marks: impl Iterator<Item = (MessageId, Era)>,
         least: usize,
         rng: &mut Rng,
@@ -178,10 +179,10 @@ impl Notes {
         let note = Note {
             network: config.network.id(),
             mailbox: config.mailbox,
-            heading: self.ancestry.next(self.ancestry.name().serial + 1, &listed),
-            sealed: sealed::seal(config.keys.root_secret(), PURPOSE, &marks, least, rng).into(),
+            heading: self.ancestry.next((self.ancestry.name().serial + 1, token), &listed),
+            sealed: sealed::seal(&config.keys.memory, PURPOSE, &marks, least, rng).into(),
         };
-        Talk::Note(Box::new(Signed::new(note, &config.keys.root()))).encode(&self.params, 0)
+        Talk::Note(Box::new(Signed::new(note, config.keys.identity()))).encode(&self.params, 0)
     }
 
     pub(crate) fn synced(&mut self, name: NoteName, replica: NodeId, replicas: usize) {
@@ -191,6 +192,11 @@ impl Notes {
         if out.synced.len() >= copies(replicas) {
             (self.stored, self.out) = (name.serial, None);
         }
+    }
+
+    /// Gives up a note whose token no longer counts.
+    pub(crate) fn withdraw(&mut self) {
+        (self.out, self.is_due) = (None, true);
     }
 
     /// A replica that lists everything again may have lost what it said that it had synced.

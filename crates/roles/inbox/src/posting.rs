@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_crypto::Secret;
 use lanternwire_machine::{Io, Steady};
 use lanternwire_message::{
-    Annex, Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, Withdrawn,
-    check_text, period_rounds, take_overs,
+    Answered, BadText, Date, Era, MessageId, Reply, ThreadId, ThreadKey, check_text, period_rounds,
+    take_overs,
 };
 use lanternwire_protocol::{Round, codec};
 
@@ -18,7 +18,6 @@ use crate::editions::{CAPACITY, Editions};
 use crate::feed::{UP_ROUNDS, may_have_lost};
 use crate::keys::Mark;
 use crate::letters::{Item, Letters};
-use crate::own_tables::Own;
 use crate::publisher::first_use;
 use crate::register::Name;
 use crate::{Event, Inbox};
@@ -37,9 +36,6 @@ pub(crate) struct Posting {
     pub(crate) left: Vec<(ThreadKey, Item)>,
     /// The replies whose [`Event::ReplyStored`] is owed, each with a version of the letters that has it.
     unconfirmed: BTreeMap<MessageId, u64>,
-    /// The waiting replies that it has erased while displaced. A desk that had its key may hold
-    /// them in a table that has replaced its own.
-    taken_back: BTreeSet<MessageId>,
     /// The series that its owner knows of, until the notes have been read.
     pub(crate) series: Vec<(ThreadId, u16)>,
     /// The era in which expiry last ran.
@@ -70,7 +66,6 @@ impl Posting {
             heirs,
             pending,
             below: BTreeMap::new(),
-            taken_back: BTreeSet::new(),
             left,
             unconfirmed,
             series,
@@ -119,25 +114,20 @@ impl Inbox {
 
     /// Whether any copy of the desk has noted a reply to this tip, which may since have expired.
     pub fn was_answered(&self, source: ThreadId, tip: Answered) -> bool {
-        self.register.has(Name::Mark(self.answer_mark(source.0, tip)))
-    }
-
-    /// `by` is the id of a source, or of one reply.
-    fn answer_mark(&self, by: [u8; 16], tip: Answered) -> MessageId {
-        self.config.keys.mark(Mark::Answered, MessageId::of(&codec::bare(&(by, tip))))
+        self.is_marked(Mark::Answered, answer(source.0, tip))
     }
 
     /// Chooses and marks the tip that a reply answers. A reply may be posted again after later ones
     /// have marked theirs, so it has a mark of its own, by which it keeps its place.
     fn place(&mut self, source: ThreadId, reply: MessageId, above: Answered) -> Answered {
         let below = self.posting.below.remove(&reply).unwrap_or_default();
-        let own = |tip| self.answer_mark(reply.0, tip);
+        let own = |tip| answer(reply.0, tip);
         let kept =
-            below.iter().chain([&above]).find(|tip| self.register.has(Name::Mark(own(**tip))));
+            below.iter().chain([&above]).find(|tip| self.is_marked(Mark::Answered, own(**tip)));
         let answered = || below.iter().rfind(|tip| self.was_answered(source, **tip));
         let tip = *kept.or_else(answered).unwrap_or(&above);
-        for mark in [self.answer_mark(source.0, tip), own(tip)] {
-            self.register.add_mark(mark, self.era().plus(1));
+        for id in [answer(source.0, tip), own(tip)] {
+            self.register.add_mark(self.config.keys.mark(Mark::Answered, id), self.era().plus(1));
         }
         // An open desk's next note comes anyway, and an early one would show that it had replied.
         self.notes.is_due |= self.beat.is_none();
@@ -166,12 +156,12 @@ impl Inbox {
 
     /// Whether this or another copy of the desk has erased it.
     pub fn is_erased(&self, id: MessageId) -> bool {
-        self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id)))
+        self.is_marked(Mark::Deleted, id)
     }
 
     /// Whether it has a mark that two replicas have yet to store.
     pub fn owes_a_note(&self) -> bool {
-        !self.erased.is_empty() || self.notes.is_owed()
+        !self.erased.is_empty() || self.notes.is_owed() && self.read_only().is_none()
     }
 
     /// The replies that wait at the mailbox or are on their way there, once that is known.
@@ -189,36 +179,6 @@ impl Inbox {
         let stored = editions.stored(&self.feeds).map_or(0, |(version, _)| *version);
         self.author().is_some()
             && (stored != letters.version || !pending.is_empty() || !unconfirmed.is_empty())
-            || self.former_table_to_replace().is_some()
-            || self.more_to_withdraw().is_some()
-    }
-
-    pub(crate) fn note_erasure(&mut self, id: MessageId) {
-        if self.publisher.stands_aside(&self.config) && self.register.has(Name::Posted(id)) {
-            self.posting.taken_back.insert(id);
-        }
-    }
-
-    /// What the card should withdraw, if it lacks an erased reply that the heir may have copied.
-    /// Only a desk whose card has an annex copies any.
-    fn more_to_withdraw(&self) -> Option<Withdrawn> {
-        let card = &self.publisher.papers.card.as_ref()?.body;
-        if self.config.keys.is_on_trial() || !self.publisher.stands_aside(&self.config) {
-            return None;
-        }
-        let mut withdrawn = Annex::of(card).map(|_| Withdrawn::of(card))?;
-        let own = &self.posting.editions.own.replies(&self.feeds) | &self.posting.taken_back;
-        let added = own.into_iter().filter(|id| self.is_erased(*id) && withdrawn.add(*id)).count();
-        (added > 0).then_some(withdrawn)
-    }
-
-    fn former_table_to_replace(&self) -> Option<&Own> {
-        if self.config.keys.is_on_trial() || self.posting.editions.is_heir {
-            return None;
-        }
-        let present = take_overs(self.publisher.papers.card.as_ref()?.body.serial);
-        let own = self.posting.editions.own.to_replace(&self.feeds, |id| self.is_erased(id));
-        own.filter(|own| own.desk < present)
     }
 
     /// Whether the mailbox lacks any of its letters, has them under dates that are running out, or
@@ -233,11 +193,12 @@ impl Inbox {
             || (is_old && !letters.is_empty() || *may_be_behind) && self.author().is_some()
     }
 
-    /// Its number among the newsroom's desks and its card's key, unless another has displaced it.
+    /// Its number among the newsroom's desks and its card's key, if it writes and the card is its own.
     fn author(&self) -> Option<(u32, Secret)> {
-        let (card, keys) = (&self.publisher.papers.card.as_ref()?.body, &self.config.keys);
-        let key = keys.secret_of(&card.reading_key)?;
-        Some((take_overs(card.serial), key.clone()))
+        let (card, keys) = (self.publisher.papers.card.as_ref()?, &self.config.keys);
+        let key = keys.secret_of(&card.body.reading_key)?;
+        (self.read_only().is_none() && card.signer == keys.id().key)
+            .then(|| (take_overs(card.body.serial), key.clone()))
     }
 
     /// Call it when the mailbox's letters have been merged with its own.
@@ -252,7 +213,8 @@ impl Inbox {
 
     pub(crate) fn drop_erased(&mut self) {
         let Self { posting, register, config, .. } = self;
-        let is_erased = |id| register.has(Name::Mark(config.keys.mark(Mark::Deleted, id)));
+        let is_erased =
+            |id| config.keys.marks(Mark::Deleted, id).any(|it| register.has(Name::Mark(it)));
         posting.letters.remove(is_erased);
         posting.left.retain(|(_, item)| !is_erased(item.id()));
         if posting.unconfirmed.extract_if(.., |id, _| is_erased(*id)).count() > 0 {
@@ -287,7 +249,7 @@ impl Inbox {
             let stored = unconfirmed.extract_if(.., |_, version| *version <= *stored);
             self.events.extend(stored.map(|(id, _)| Event::ReplyStored(id)));
         }
-        if !self.has_unposted() {
+        if self.author().is_some() && !self.has_unposted() {
             self.posting.heirs.drain(..).for_each(|tip| self.reader.release(&tip));
         }
         self.posting.may_be_behind = self.may_have_lost_a_table((round, io.now.steady));
@@ -357,23 +319,6 @@ impl Inbox {
         true
     }
 
-    /// The new one has the old one's dates, and no new reply. The card goes first, since after a crash
-    /// only the old table says what that should withdraw.
-    fn replace_former_table(&mut self, io: &mut Io) {
-        if let Some(withdrawn) = self.more_to_withdraw() {
-            let to = (&self.config, &mut self.feeds[..]);
-            return self.publisher.withdraw(&withdrawn, to, io.now.steady);
-        }
-        let old = self.former_table_to_replace().filter(|_| self.publisher.is_held(&self.feeds));
-        let Some(old) = old else { return };
-        let (author, built) = ((&self.config, old.desk, old.key.clone()), old.built);
-        let Posting { letters, editions, unconfirmed, .. } = &mut self.posting;
-        let mut rest = letters.clone();
-        rest.remove(|id| unconfirmed.contains_key(&id) && !editions.own.hold(id));
-        rest.version = 0;
-        editions.build(rest, author, &self.feeds, built, io);
-    }
-
     fn build_if_due(&mut self, round: Round, io: &mut Io) {
         let (params, now) = (self.params, io.now.steady);
         let Posting { editions, answered, .. } = &self.posting;
@@ -383,16 +328,16 @@ impl Inbox {
         {
             return;
         }
-        let Some((desk, key)) = self.author() else { return self.replace_former_table(io) };
+        let Some(((desk, key), token)) = self.author().zip(self.fence.token().cloned()) else {
+            return;
+        };
         // Open apps look in a period's first slot, so its table has the slot before to get there.
         let period = |round| Date::period(&params, round + params.slot_rounds);
         // Its round is its replicas', and may step back by one.
         let is_new_period = editions
             .last_built()
             .is_none_or(|last| period(last) != period(round) && last != round + 1);
-        // The desk that was backed up may be keeping the schedule.
-        let is_due = is_new_period && (!self.config.keys.is_on_trial() || self.owes_a_table())
-            || *answered != Some(self.asked) && self.owes_a_table();
+        let is_due = is_new_period || *answered != Some(self.asked) && self.owes_a_table();
         if now - self.asked >= params.rounds(UP_ROUNDS) {
             self.posting.answered = Some(self.asked);
         }
@@ -410,7 +355,18 @@ impl Inbox {
             if (letters.len(), ids(left)) == before {
                 letters.version = version;
             }
-            editions.build(letters.clone(), (&self.config, desk, key), &self.feeds, round, io);
+            editions.build(
+                letters.clone(),
+                (&self.config, desk, key),
+                (&self.feeds, &token),
+                round,
+                io,
+            );
         }
     }
+}
+
+/// What is marked when a tip is answered. `by` is the id of a source, or of one reply.
+fn answer(by: [u8; 16], tip: Answered) -> MessageId {
+    MessageId::of(&codec::bare(&(by, tip)))
 }

@@ -1,7 +1,6 @@
 //! Keeping the newsroom's card and its mailbox's dated keys signed well ahead.
 //!
-//! The desk holds a dated key only until enough replicas list it. It never replaces a card whose
-//! key it lacks, which is another desk's, unless it is told to take over.
+//! The desk holds a dated key only until enough replicas list it.
 //!
 //! One replica is enough to make a card public, and the desk may be lost at any moment. So its next
 //! card stays with it until enough replicas have stored the spares that hold the card's key.
@@ -14,8 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Io, Rng, Steady};
-use lanternwire_message::{Annex, Era, TAKE_OVER, Withdrawn, take_overs};
+use lanternwire_message::{Annex, Era, TAKE_OVER, take_overs};
 use lanternwire_post::dated::{DatedKey, PERIODS_AHEAD};
+use lanternwire_post::fencing::FencingToken;
 use lanternwire_post::papers::{Papers, Spares};
 use lanternwire_post::talk::{Talk, copies};
 use lanternwire_protocol::{NewsroomCard, Params, Round, Signed};
@@ -43,8 +43,6 @@ pub(crate) struct Publisher {
     /// Signed, and held back until enough replicas list its spares.
     next_card: Option<Signed<NewsroomCard>>,
     unlisted: BTreeMap<u64, DatedKey>,
-    /// Enough replicas have listed its own card and spares, since the desk was opened.
-    has_settled: bool,
 }
 
 impl Publisher {
@@ -55,7 +53,7 @@ impl Publisher {
         let noted = config.keys.note(&card.body);
         // The spares may be ahead of the card, and their card on a replica that is away.
         let (recovered, inherited) =
-            self.spares().map(|one| config.keys.learn(one, self.has_settled)).unwrap_or_default();
+            self.spares().map(|one| config.keys.learn(one)).unwrap_or_default();
         let restored = noted || recovered;
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
@@ -64,7 +62,7 @@ impl Publisher {
         }
         // New words come with no new key. Any other desk puts its own back, as they may be a thief's.
         let is_reworded = config.keys.is_from_a_backup()
-            && has_wanted_key(&card.body, config)
+            && has_wanted_key(card, config)
             && config.hand_over != card.body.hand_over;
         if is_reworded {
             config.hand_over.clone_from(&card.body.hand_over);
@@ -76,31 +74,14 @@ impl Publisher {
         self.papers.spares.as_ref().map(|spares| &spares.body)
     }
 
-    pub(crate) fn is_displaced(&self, config: &Config) -> bool {
+    pub(crate) fn lacks_key(&self, config: &Config) -> bool {
         let card = self.papers.card.as_ref();
         card.is_some_and(|card| !config.keys.holds(&card.body.reading_key))
     }
 
-    /// Whether it leaves the newsroom to another desk.
-    pub(crate) fn stands_aside(&self, config: &Config) -> bool {
-        self.is_displaced(config) && !config.keys.is_taking_over()
-    }
-
-    /// Whether it leaves the card as it is, because the desk that made it may still be in use.
-    fn keeps_the_card(&self, config: &Config) -> bool {
-        config.keys.is_on_trial() && self.papers.card.is_some()
-    }
-
-    /// Whether it leaves them though they are not as it would have them.
-    fn leaves_the_papers(&self, config: &Config) -> bool {
-        let leaves_spares = config.keys.is_trying_version_1() && self.spares().is_some();
-        self.keeps_the_card(config)
-            && (self.own_card(config).is_none() || leaves_spares && !self.is_settled(config))
-    }
-
     /// The card, if it is this desk's and is as its owner wants it.
     fn own_card(&self, config: &Config) -> Option<&Signed<NewsroomCard>> {
-        self.papers.card.as_ref().filter(|card| is_wanted(&card.body, config))
+        self.papers.card.as_ref().filter(|card| is_wanted(card, config))
     }
 
     /// Whether there is such a card, and every backup can get its key.
@@ -112,6 +93,43 @@ impl Publisher {
         self.spares().is_some_and(|spares| config.keys.are_spared(spares, card.digest()))
     }
 
+    /// Erases the keys that no tip can need, and a backup's own once the card's key is in hand.
+    /// `confirmed` is as far as its pools have been read. Returns whether the desk's keys changed.
+    pub(crate) fn tidy(&self, config: &mut Config, feeds: &[Feed], confirmed: Confirmed) -> bool {
+        let keep = config.network.genesis().params.keep_rounds;
+        let Some(card) = self.papers.card.as_ref().filter(|_| self.is_held(feeds)) else {
+            return false;
+        };
+        let is_reading = config.keys.is_on_trial() && !self.lacks_key(config);
+        // A cell may be sealed as a card lapses.
+        config.keys.erase(confirmed, keep + keep / 6, &card.body.reading_key)
+            | ((is_reading || self.is_settled(config)) && config.keys.settle())
+    }
+
+    /// For a desk that displaces another copy, whose backups then are its own.
+    pub(crate) fn adopt_backups(&self, config: &mut Config) {
+        let card = self.papers.card.as_ref().filter(|card| card.signer == config.keys.id().key);
+        if let Some((card, spares)) = card.zip(self.spares()).filter(|_| !self.lacks_key(config)) {
+            config.keys.ring.adopt(spares, card.digest());
+        }
+    }
+
+    pub(crate) fn hold_token(
+        &mut self,
+        token: &Signed<FencingToken>,
+        config: &Config,
+        feeds: &mut [Feed],
+    ) {
+        if self.papers.token.as_ref() != Some(token) {
+            self.publish(Papers { token: Some(token.clone()), ..Papers::default() }, config, feeds);
+        }
+    }
+
+    /// Gives up what it has signed and not yet published.
+    pub(crate) fn withdraw(&mut self) {
+        (self.held_back, self.next_card, self.unlisted) = Default::default();
+    }
+
     /// Signs a new card if one is due: each lasts two `keep_rounds`, and is replaced after one.
     /// Signs new spares with it, and whenever a backup has none.
     /// Returns whether the desk's keys changed.
@@ -119,32 +137,28 @@ impl Publisher {
         &mut self,
         config: &mut Config,
         (feeds, register): (&mut [Feed], &mut Register),
-        (now, confirmed): (Round, Confirmed),
+        now: Round,
         io: &mut Io,
     ) -> bool {
         let keep = config.network.genesis().params.keep_rounds;
-        // A cell may be sealed as a card lapses. `confirmed` is as far as its pools have been read.
-        let public = self.papers.card.as_ref().filter(|_| self.is_held(feeds));
-        let mut changed = public.is_some_and(|card| {
-            config.keys.erase(confirmed, keep + keep / 6, &card.body.reading_key)
-        });
-        if self.held_back.is_some() || self.stands_aside(config) {
-            return changed;
+        if self.held_back.is_some() {
+            return false;
         }
-        let next = self.next_card.take().filter(|card| {
-            is_wanted(&card.body, config) && card.body.serial == self.next_serial(config)
-        });
+        let next = self
+            .next_card
+            .take()
+            .filter(|card| is_wanted(card, config) && card.body.serial == self.next_serial(config));
         if next.as_ref().is_some_and(|card| self.is_spared(card, config)) {
             match self.is_held(feeds) {
-                true => self.publish(Papers { card: next, spares: None }, config, feeds),
+                true => self.publish(Papers { card: next, ..Papers::default() }, config, feeds),
                 false => self.next_card = next,
             }
-            return changed;
+            return false;
         }
-        let (keeps, own) = (self.keeps_the_card(config), self.own_card(config));
-        let lasts = |card: &&Signed<NewsroomCard>| keeps || card.body.lapses > now + keep;
-        let keyed = self.papers.card.as_ref().filter(|card| has_wanted_key(&card.body, config));
-        if let Some(Signed { body, .. }) = if keeps { own } else { keyed.filter(lasts) } {
+        let own = self.own_card(config);
+        let lasts = |card: &&Signed<NewsroomCard>| card.body.lapses > now + keep;
+        let keyed = self.papers.card.as_ref().filter(|card| has_wanted_key(card, config));
+        if let Some(Signed { body, .. }) = keyed.filter(lasts) {
             let serial = self.next_serial(config);
             let recalls = is_outlived(body, config, (feeds, register), (now, io.now.steady))
                 && may_recall(body, config, register, now);
@@ -156,40 +170,47 @@ impl Publisher {
                 let card =
                     NewsroomCard { serial, hand_over: config.hand_over.clone(), ..body.clone() };
                 // A desk whose disk is full would forget this card, and sign another at each unlock.
-                let card = Some(Signed::new(card, &config.keys.root()));
-                self.held_back = Some(Papers { card, spares: None });
+                let card = Some(Signed::new(card, config.keys.identity()));
+                self.held_back = Some(Papers { card, ..Papers::default() });
                 return true;
             }
         }
         let card = own.filter(lasts);
-        if self.leaves_the_papers(config) {
-            return changed;
-        } else if card.is_some() && self.is_settled(config) {
-            self.has_settled |= self.is_held(feeds);
-            changed |= self.is_held(feeds) && config.keys.settle();
-            return changed;
+        if card.is_some() && self.is_settled(config) {
+            return false;
         }
         let is_new = card.is_none();
         let card = card.cloned().or(next).unwrap_or_else(|| self.new_card(config, now, io.rng));
         let waits = is_new && (self.papers.card.is_some() || !config.keys.has_only_its_first());
         // By the round, so that these outrank any that come back on an old disk.
-        let after = self.spares().map_or(0, |spares| spares.serial.saturating_add(1));
+        let me = config.keys.id();
+        let last = self.papers.spares.as_ref().filter(|spares| spares.signer == me.key);
+        let after = last.map_or(0, |spares| spares.body.serial.saturating_add(1));
         let serial = u32::try_from(now.0).unwrap_or(u32::MAX).max(after);
-        // Until a take-over is done, the other desk's backups need their copies, and it would put
-        // them back in place of these.
-        let another = self.papers.card.as_ref().filter(|_| self.is_displaced(config));
+        // Until a take-over is done, the other desk's backups need their copies.
+        let another = self
+            .papers
+            .card
+            .as_ref()
+            .filter(|card| card.signer != me.key || self.lacks_key(config));
         let left = (self.spares(), another.map(Signed::digest));
         let sealed = config.keys.spares(card.digest(), left, io.rng);
-        let spares =
-            Spares { network: config.network.id(), mailbox: config.mailbox, serial, sealed };
-        let spares = Signed::new(spares, &config.keys.root());
+        let spares = Spares {
+            network: config.network.id(),
+            mailbox: config.mailbox,
+            serial,
+            generation: me.generation,
+            sealed,
+        };
+        let spares = Signed::new(spares, config.keys.identity());
         self.next_card = waits.then(|| card.clone());
-        self.held_back = Some(Papers { card: (!waits).then_some(card), spares: Some(spares) });
+        self.held_back =
+            Some(Papers { card: (!waits).then_some(card), spares: Some(spares), token: None });
         if !is_new {
             // These hold no new key, so a full disk needn't keep them from a new backup.
             self.release(config, feeds);
         }
-        is_new || changed
+        is_new
     }
 
     /// Whether tips may be lost, and the card that would bring them back is not yet on its way.
@@ -205,8 +226,12 @@ impl Publisher {
     }
 
     fn next_serial(&self, config: &Config) -> u32 {
-        let step = 1 + if self.is_displaced(config) { TAKE_OVER } else { 0 };
-        self.papers.card.as_ref().map_or(0, |card| card.body.serial.saturating_add(step))
+        let step = 1 + if self.lacks_key(config) { TAKE_OVER } else { 0 };
+        self.papers.card.as_ref().map_or(0, |card| match card.body.serial.saturating_add(step) {
+            // Only a thief gets so far, and would leave the next generation no serials.
+            serial if serial > u32::MAX / 2 && card.signer != config.keys.id().key => TAKE_OVER,
+            serial => serial,
+        })
     }
 
     /// The last card's, unless this one takes over. An earlier release's may have done so just now.
@@ -224,12 +249,8 @@ impl Publisher {
         let (network, mailbox, work_bits) = (config.network.id(), config.mailbox, config.work_bits);
         let (serial, lapses) = (self.next_serial(config), now + 2 * params.keep_rounds);
         let reading_key = config.keys.issue(lapses, work_bits, rng);
-        let era = Era::of(&params, now);
-        // They last as long as their replies can, since this desk may be locked before its next table.
-        let last = self.papers.card.as_ref().map(|card| &card.body);
-        let kept = last.filter(|last| Annex::of(last).is_some_and(|it| era < it.sole_from));
-        let annex =
-            Some(self.annex(serial, era).with(&kept.map(Withdrawn::of).unwrap_or_default()));
+        let generation = config.keys.id().generation;
+        let annex = Some(self.annex(serial, Era::of(&params, now)).with(generation));
         let hand_over = config.hand_over.clone();
         let card = NewsroomCard {
             network,
@@ -242,33 +263,14 @@ impl Publisher {
             desks: Vec::new(),
             hand_over,
         };
-        Signed::new(card, &config.keys.root())
+        Signed::new(card, config.keys.identity())
     }
 
-    /// Signs another desk's card again, changing nothing but the replies that it withdraws. It waits
-    /// for replicas that are up to list that card, since an older one could displace its successor.
-    pub(crate) fn withdraw(
-        &mut self,
-        withdrawn: &Withdrawn,
-        (config, feeds): (&Config, &mut [Feed]),
-        now: Steady,
-    ) {
-        let params = &config.network.genesis().params;
-        let lists = |feed: &&Feed| feed.is_up(params, now) && feed.papers.card == self.papers.card;
-        if feeds.iter().filter(lists).count() >= copies(feeds.len())
-            && let Some(Signed { body, .. }) = &self.papers.card
-            && let Some(annex) = Annex::of(body)
-        {
-            let (serial, annex) = (body.serial.saturating_add(1), Some(annex.with(withdrawn)));
-            let card = NewsroomCard { serial, annex, desks: Vec::new(), ..body.clone() };
-            let card = Some(Signed::new(card, &config.keys.root()));
-            self.publish(Papers { card, spares: None }, config, feeds);
-        }
-    }
-
-    /// Whether enough replicas list these papers.
+    /// Whether enough replicas list this card and these spares.
     pub(crate) fn is_held(&self, feeds: &[Feed]) -> bool {
-        feeds.iter().filter(|feed| feed.papers == self.papers).count() >= copies(feeds.len())
+        let Papers { card, spares, .. } = &self.papers;
+        let lists = |feed: &&Feed| feed.papers.card == *card && feed.papers.spares == *spares;
+        feeds.iter().filter(lists).count() >= copies(feeds.len())
     }
 
     /// Call once the desk's keys are stored.
@@ -286,9 +288,7 @@ impl Publisher {
     /// Whether enough replicas list the card and every key that has been made.
     pub(crate) fn is_published(&self, config: &Config, feeds: &[Feed]) -> bool {
         let listed = self.unlisted.is_empty() && self.is_held(feeds);
-        self.stands_aside(config)
-            || self.leaves_the_papers(config)
-            || (self.is_settled(config) && self.held_back.is_none() && listed)
+        self.is_settled(config) && self.held_back.is_none() && listed
     }
 
     /// Makes the keys that no replica has, and sends each replica that has just reported what it lacks.
@@ -307,7 +307,7 @@ impl Publisher {
             self.unlisted.entry(period).or_insert_with(|| {
                 DatedKey::generate(
                     &config.network,
-                    &config.keys.root(),
+                    config.keys.identity(),
                     (config.mailbox, period),
                     now,
                     io.rng,
@@ -354,11 +354,13 @@ fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Ro
 }
 
 /// Whether a card is as the desk's owner wants it.
-fn is_wanted(card: &NewsroomCard, config: &Config) -> bool {
-    has_wanted_key(card, config) && card.hand_over == config.hand_over
+fn is_wanted(card: &Signed<NewsroomCard>, config: &Config) -> bool {
+    has_wanted_key(card, config) && card.body.hand_over == config.hand_over
 }
 
 /// A tip is judged by the work that goes with its key, so other work takes another key.
-fn has_wanted_key(card: &NewsroomCard, config: &Config) -> bool {
-    config.keys.is_newest(card) && card.work_bits == config.work_bits
+fn has_wanted_key(card: &Signed<NewsroomCard>, config: &Config) -> bool {
+    card.signer == config.keys.id().key
+        && config.keys.is_newest(&card.body)
+        && card.body.work_bits == config.work_bits
 }

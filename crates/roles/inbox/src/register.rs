@@ -220,6 +220,13 @@ impl Register {
         })
     }
 
+    pub(crate) fn posted(&self) -> impl Iterator<Item = (MessageId, Era)> {
+        let all = self.names.range(Name::Posted(MessageId::default())..);
+        all.filter_map(
+            |(name, era)| if let Name::Posted(id) = name { Some((*id, *era)) } else { None },
+        )
+    }
+
     pub(crate) fn taken(&self) -> impl Iterator<Item = (MessageId, Era)> {
         self.names.iter().map_while(|(name, era)| match name {
             Name::Taken(tip) => Some((*tip, *era)),

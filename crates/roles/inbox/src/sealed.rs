@@ -50,8 +50,8 @@ pub(crate) fn save(
     least_len: usize,
     io: &mut Io,
 ) -> Result<(), Error> {
-    let key = keys.local_secrets().next().expect("a desk has a root key");
-    snapshot::save(io.disk, file, 1, &seal(key, file, value, least_len, io.rng))
+    let key = keys.local_secrets().next().expect("a desk has its memory");
+    snapshot::save(io.disk, file, 1, &seal(&key, file, value, least_len, io.rng))
 }
 
 /// `None` if it is missing or damaged, or sealed under a key that the desk lacks.
@@ -61,5 +61,5 @@ pub(crate) fn load<T: BorshDeserialize>(
     disk: &mut dyn Disk,
 ) -> Result<Option<T>, Error> {
     let stored: Vec<u8> = snapshot::salvage(disk, file, 1)?.unwrap_or_default();
-    Ok(keys.local_secrets().find_map(|key| open(key, file, &stored)))
+    Ok(keys.local_secrets().find_map(|key| open(&key, file, &stored)))
 }

@@ -1,11 +1,7 @@
-//! The copy of the reading keys that a desk leaves at its mailbox for each backup.
+//! The copy of the reading keys that a desk leaves at its mailbox for its recovery key and for each backup.
 //!
 //! A copy names the card that it goes with and the backup that it is for. So a desk can tell that
 //! the mailbox lacks one, and a restored desk learns of the backups that are newer than its own.
-//!
-//! It ends in vouchers, which only a holder of the newest reading key can make: one by that key alone,
-//! and one with each of the desk's tokens. So an earlier state of the same desk finds one by its own
-//! last token, and a copy that was taken before that token was drawn can't make it.
 
 use std::collections::BTreeSet;
 
@@ -18,35 +14,14 @@ pub(crate) const INFO: &[u8] = b"lanternwire/1/spare-keys";
 const CARD_LEN: usize = size_of::<Digest>();
 const BACKUP_LEN: usize = 1216;
 
-/// Twice as many days as a reading key is usually the newest.
-pub(crate) const MAX_TOKENS: usize = 63;
-
-type Voucher = [u8; 8];
-const VOUCHERS_LEN: usize = (1 + MAX_TOKENS) * size_of::<Voucher>();
+/// What follows a copy of formats 4 to 6, and is no longer read.
+const TRAILER_LEN: usize = 512;
 
 /// A copy's heading, and the rest of it.
 type Headed<'a> = (&'a [u8], &'a [u8]);
 
-pub(crate) fn seal(
-    (card, newest, tokens): (Digest, &Secret, &[Secret]),
-    backup: &HybridKey,
-    keys: &[u8],
-    rng: &mut Rng,
-) -> Vec<u8> {
-    let heading = heading(card, backup);
-    let tokens = [None].into_iter().chain(tokens.iter().map(Some));
-    let mut vouchers = Vec::from_iter(tokens.flat_map(|token| voucher(&heading, newest, token)));
-    vouchers.resize(VOUCHERS_LEN, 0);
-    [heading, hpke::seal_hybrid(backup, INFO, keys, rng), vouchers].concat()
-}
-
-/// The backups that a holder of this reading key, and of the token, has left a copy for.
-pub(crate) fn vouched(spares: &Spares, newest: &Secret, token: Option<&Secret>) -> Vec<HybridKey> {
-    let good = copies(spares).filter(|(heading, rest)| {
-        let wanted = voucher(heading, newest, token);
-        rest.last_chunk::<VOUCHERS_LEN>().is_some_and(|all| all.as_chunks().0.contains(&wanted))
-    });
-    good.filter_map(|(heading, _)| borsh::from_slice(&heading[CARD_LEN..]).ok()).collect()
+pub(crate) fn seal(card: Digest, heir: &HybridKey, keys: &[u8], rng: &mut Rng) -> Vec<u8> {
+    [heading(card, heir), hpke::seal_hybrid(heir, INFO, keys, rng)].concat()
 }
 
 /// The copies of format 2, which have no heading.
@@ -64,10 +39,14 @@ pub(crate) fn serve<'a>(
     backups.all(|backup| held.contains(&heading(card, backup)[..]))
 }
 
+/// Each copy's card, and whom it is for.
+pub(crate) fn named(spares: &Spares) -> impl Iterator<Item = (Digest, HybridKey)> {
+    copies(spares).filter_map(|(heading, _)| borsh::from_slice(heading).ok())
+}
+
 /// The backups that have a copy for the same card as one of `own` has. Any others are another desk's.
 pub(crate) fn fellows(spares: &Spares, own: &[HybridKey]) -> Vec<HybridKey> {
-    let named = copies(spares).filter_map(|(heading, _)| borsh::from_slice(heading).ok());
-    let named: Vec<(Digest, HybridKey)> = named.collect();
+    let named = Vec::from_iter(named(spares));
     let cards: BTreeSet<Digest> =
         named.iter().filter(|(_, backup)| own.contains(backup)).map(|(card, _)| *card).collect();
     named.into_iter().filter(|(card, _)| cards.contains(card)).map(|(_, backup)| backup).collect()
@@ -95,9 +74,8 @@ pub(crate) fn opener(spares: &Spares) -> impl Fn(&Secret) -> Vec<Zeroizing<Vec<u
         let recovery = HybridSecret::from_seed(recovery.0);
         let backup = codec::bare(&recovery.public());
         let open = |sealed: &[u8]| hpke::open_hybrid(&recovery, INFO, sealed).map(Zeroizing::new);
-        // Those of format 3 have no vouchers.
         let either =
-            |rest: &[u8]| open(rest.split_last_chunk::<VOUCHERS_LEN>()?.0).or_else(|| open(rest));
+            |rest: &[u8]| open(rest).or_else(|| open(rest.split_last_chunk::<TRAILER_LEN>()?.0));
         let own = headed.iter().filter(|(heading, _)| heading.ends_with(&backup));
         let mut opened: Vec<_> = own.filter_map(|(_, rest)| either(rest)).collect();
         if opened.is_empty() {
@@ -105,12 +83,6 @@ pub(crate) fn opener(spares: &Spares) -> impl Fn(&Secret) -> Vec<Zeroizing<Vec<u
         }
         opened
     }
-}
-
-fn voucher(heading: &[u8], newest: &Secret, token: Option<&Secret>) -> Voucher {
-    let token = token.map_or(&[0; 32], |token| &token.0);
-    let digest = Digest::of("lanternwire/1/spare-voucher", &[&newest.0, token, heading]);
-    *digest.0.first_chunk().expect("8 of 32")
 }
 
 fn heading(card: Digest, backup: &HybridKey) -> Vec<u8> {

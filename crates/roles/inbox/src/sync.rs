@@ -8,6 +8,7 @@ use lanternwire_post::talk::{Listing, Loss, Talk, copies};
 use lanternwire_protocol::Round;
 
 use crate::feed::{self, Feed, UP_ROUNDS};
+use crate::fence::Fence;
 use crate::keys::Mark;
 use crate::lasting::lasting;
 use crate::posting::Posting;
@@ -117,18 +118,7 @@ impl Inbox {
         self.tell_time(io.now.steady);
         self.notes.fetch(&self.feeds, io);
         if let Some(round) = self.status.round.filter(|_| self.catch_up(io.now.steady)) {
-            let (time, heard) = (
-                (round, self.pooled_until().unwrap_or_default()),
-                (&mut self.feeds[..], &mut self.register),
-            );
-            if self.publisher.renew(&mut self.config, heard, time, io) {
-                self.events.push(Event::KeysChanged);
-            }
-            let (heard, now) = ((&self.feeds[..], &self.register), (round, io.now.steady));
-            self.status.recall_waits = self.publisher.is_recall_waiting(&self.config, heard, now);
-            if self.feeds.iter().any(|feed| feed.reported) {
-                self.publisher.supply(&self.config, &mut self.feeds, round, io);
-            }
+            self.publish(round, io);
             self.read(round, io);
             self.post(round, io);
             if self.hurries {
@@ -147,6 +137,43 @@ impl Inbox {
         let soonest = if showing || is_searching { Duration::ZERO } else { params.round() / 4 };
         let waits = self.feeds.iter_mut().map(|feed| feed.poll(&params, self.asked, io));
         waits.fold(soonest, Duration::min)
+    }
+
+    /// Keeps its token, its card and its keys at the mailbox, if it is the desk that writes.
+    fn publish(&mut self, round: Round, io: &mut Io) {
+        let pooled = self.pooled_until().unwrap_or_default();
+        let mut has_changed = self.publisher.tidy(&mut self.config, &self.feeds, pooled);
+        if self.read_only().is_some() {
+            self.withdraw_writes();
+            // So that it takes no token for its own which its disk has refused.
+            self.fence.token().inspect(|token| self.config.keys.count = token.body.count);
+            self.fence = Fence::Undrawn;
+        } else {
+            if self.config.keys.displaces {
+                self.publisher.adopt_backups(&mut self.config);
+            }
+            if self.fence.draw(&self.publisher.papers, &mut self.config, io.rng) {
+                self.withdraw_writes();
+                has_changed = true;
+            }
+        }
+        if let Some(token) = self.fence.token() {
+            self.publisher.hold_token(token, &self.config, &mut self.feeds);
+            let heard = (&mut self.feeds[..], &mut self.register);
+            has_changed |= self.publisher.renew(&mut self.config, heard, round, io);
+            if self.feeds.iter().any(|feed| feed.reported) {
+                self.publisher.supply(&self.config, &mut self.feeds, round, io);
+            }
+        }
+        self.events.extend(has_changed.then_some(Event::KeysChanged));
+        let (heard, now) = ((&self.feeds[..], &self.register), (round, io.now.steady));
+        self.status.recall_waits = self.publisher.is_recall_waiting(&self.config, heard, now);
+    }
+
+    fn withdraw_writes(&mut self) {
+        self.publisher.withdraw();
+        self.notes.withdraw();
+        self.posting.editions.withdraw();
     }
 
     /// The desk has no witnesses to ask. It takes the second latest of its replicas' rounds, so
@@ -181,6 +208,10 @@ impl Inbox {
             let taken = self.register.taken().filter(|_| self.caught_up);
             for (tip, era) in Vec::from_iter(taken) {
                 self.mark(Mark::Shown, tip, era);
+                self.restate_erasure(tip, era);
+            }
+            for (reply, era) in Vec::from_iter(self.register.posted().filter(|_| self.caught_up)) {
+                self.restate_erasure(reply, era);
             }
         }
         self.caught_up
@@ -204,7 +235,6 @@ impl Inbox {
         if !self.erased.is_empty() {
             for id in std::mem::take(&mut self.erased) {
                 self.mark(Mark::Deleted, id, self.era().plus(1));
-                self.note_erasure(id);
             }
             self.drop_erased();
             self.reader.forget_released();
@@ -217,12 +247,13 @@ impl Inbox {
         // A desk that stays open keeps an erasure for its next note, unless someone waits for it.
         let is_awaited = now - self.asked < self.params.rounds(UP_ROUNDS) || self.beat.is_none();
         self.notes.is_due |= is_awaited && self.notes.is_unwritten();
+        let Some(token) = self.fence.token() else { return self.offer_noted() };
         // The register gets a tip's mark only once it is shown, so a crash before its note leaves it new.
         let (keys, era) = (&self.config.keys, lasting(Register::mark_era(self.era().plus(1))));
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));
         self.notes.post(
             (&self.config, self.register.marks().chain(unshown)),
-            &self.feeds,
+            (&self.feeds, token),
             self.reader.is_fetching(),
             io,
         );

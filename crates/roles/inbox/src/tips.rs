@@ -111,19 +111,20 @@ impl Inbox {
         if ids().any(|id| self.register.has(Name::Taken(id)) || self.unshown.0.contains(&id)) {
             return Taken::Dropped;
         }
-        let Config { network, mailbox, keys, .. } = &self.config;
-        let marked = |mark| ids().any(|id| self.register.has(Name::Mark(keys.mark(mark, id))));
-        let is_known = marked(Mark::Shown) || marked(Mark::Deleted);
+        let Config { network, mailbox, .. } = &self.config;
+        let marked = |mark| ids().any(|id| self.is_marked(mark, id));
+        let [was_shown, was_erased] = [Mark::Shown, Mark::Deleted].map(marked);
         self.status.tips_unreadable += u64::from(expired);
-        if expired || marked(Mark::Deleted) {
-            if !is_known {
+        if expired || was_erased {
+            if !was_shown && !was_erased {
                 self.register.add(Name::Shut(id), self.era());
             }
             self.register.add(Name::Taken(id), self.era());
+            self.restate_erasure(id, self.era().plus(1));
             return Taken::Dropped;
         }
         let (worked, intake) = (tip.work_bits(&network.id(), *mailbox) >= asked, self.intake.0);
-        let (thread, fresh) = (tip.thread.id(), !marked(Mark::Shown) && !may_be_forgotten);
+        let (thread, fresh) = (tip.thread.id(), !was_shown && !may_be_forgotten);
         // Only a new tip makes its phone the latest, since a restored desk reads the old ones again.
         let is_heard = worked || !tip.text.is_empty() || self.posting.letters.has_thread(thread);
         if is_heard {
@@ -157,9 +158,23 @@ impl Inbox {
         self.notes.owe();
     }
 
-    /// Offers the tips whose note is on two replicas.
+    pub(crate) fn is_marked(&self, mark: Mark, id: MessageId) -> bool {
+        self.config.keys.marks(mark, id).any(|mark| self.register.has(Name::Mark(mark)))
+    }
+
+    /// An earlier release's mark is of no use once the root key has left the desk.
+    pub(crate) fn restate_erasure(&mut self, id: MessageId, era: Era) {
+        let is_stated = self.register.has(Name::Mark(self.config.keys.mark(Mark::Deleted, id)));
+        if !is_stated && self.is_erased(id) {
+            self.mark(Mark::Deleted, id, era);
+        }
+    }
+
+    /// Offers the tips whose note is on two replicas. A desk that only reads leaves none.
     pub(crate) fn offer_noted(&mut self) {
-        let noted = self.unnoted.extract_if(.., |(note, _)| self.notes.has_stored(*note));
+        let only_reads = self.read_only().is_some();
+        let noted =
+            self.unnoted.extract_if(.., |(note, _)| only_reads || self.notes.has_stored(*note));
         let mut noted = Vec::from_iter(noted.map(|(_, tip)| tip));
         // A pool says nothing of the order in which its tips came, and a phone may count again.
         noted.sort_by_key(|tip| (tip.thread.id(), tip.rank, tip.written, tip.number));

@@ -16,7 +16,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_store::{Error, erasing, snapshot};
 
-/// Two desks, or one that lost its disk, can each sign a key for one period. Phones may hold either.
+/// A desk that has lost its disk can sign another key for one period. Phones may hold either.
 const KEYS_A_PERIOD: usize = 3;
 
 const FILE: &str = "dated-keys";
@@ -28,6 +28,10 @@ pub struct DatedKeys {
     mailbox: MailboxId,
     /// Within a period, in the order that key rings prefer.
     held: BTreeMap<u64, Vec<(DatedKey, HybridSecret)>>,
+    /// For a newsroom's mailbox, whose keys it holds.
+    signers: Option<Signers>,
+    /// An earlier generation's keys, which packets on their way may be sealed to. They are not stored.
+    replaced: BTreeMap<u64, Vec<HybridSecret>>,
     /// The periods whose key in the network's ring is none of those.
     outranked: BTreeSet<u64>,
     /// The keys that it publishes under their reserve signatures.
@@ -37,6 +41,21 @@ pub struct DatedKeys {
     holds_erased: bool,
 }
 
+/// They differ only until a new generation has its first card.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Signers {
+    /// The desk that is to supply keys.
+    pub(crate) desk: NodeId,
+    /// The one whose keys phones take.
+    pub(crate) card: NodeId,
+}
+
+impl Signers {
+    fn include(self, key: &DatedKey) -> bool {
+        [self.desk, self.card].contains(&key.signed.signer)
+    }
+}
+
 impl DatedKeys {
     pub fn open(network: &Network, mailbox: MailboxId, io: &mut Io) -> Result<Self, Error> {
         let (held, outranked, insisted) = Default::default();
@@ -44,6 +63,8 @@ impl DatedKeys {
             network: network.clone(),
             mailbox,
             held,
+            signers: None,
+            replaced: BTreeMap::new(),
             outranked,
             insisted,
             unsaved: false,
@@ -59,6 +80,29 @@ impl DatedKeys {
         Ok(keys)
     }
 
+    /// Gives up the keys of any other desk.
+    pub(crate) fn follow(&mut self, signers: Signers) {
+        if self.signers.replace(signers) == Some(signers) {
+            return;
+        }
+        for (period, held) in &mut self.held {
+            for (_, secret) in held.extract_if(.., |(key, _)| !signers.include(key)) {
+                self.replaced.entry(*period).or_default().push(secret);
+                (self.unsaved, self.holds_erased) = (true, true);
+            }
+        }
+        self.held.retain(|_, held| !held.is_empty());
+        // None is of use after the next period.
+        let next = self.replaced.keys().next().map_or(0, |first| first + 2);
+        self.replaced.retain(|period, _| *period <= next);
+    }
+
+    /// The key of each period that a key ring would take.
+    fn public(&self) -> impl Iterator<Item = &DatedKey> {
+        let is_taken = |key: &&DatedKey| self.signers.is_none_or(|it| it.card == key.signed.signer);
+        self.held.values().filter_map(move |held| held.iter().map(|(key, _)| key).find(is_taken))
+    }
+
     /// Compares its keys with the network's. Call it with a ring that has been given its own.
     pub fn heed(&mut self, ring: &KeyRing) {
         let outranked = self.held.iter().filter(|(period, held)| {
@@ -71,9 +115,10 @@ impl DatedKeys {
     /// Turns to the reserve signature of each key that is outranked. Returns whether there is
     /// anything new to publish.
     pub(crate) fn insist(&mut self) -> bool {
-        let outranked = self.outranked.iter().filter_map(|period| self.held.get(period));
-        let new = outranked.filter(|keys| self.insisted.insert(keys[0].0.signed.signature));
-        new.count() > 0
+        let outranked =
+            self.public().filter(|key| self.outranked.contains(&key.signed.body.period));
+        let outranked = Vec::from_iter(outranked.map(|key| key.signed.signature));
+        outranked.into_iter().filter(|key| self.insisted.insert(*key)).count() > 0
     }
 
     /// For a mailbox that signs its own keys, as a witness's does: makes this period's and the
@@ -104,14 +149,8 @@ impl DatedKeys {
         changed
     }
 
-    /// Takes the keys that `owner` signed for periods still to come.
-    pub(crate) fn merge(
-        &mut self,
-        keys: Vec<DatedKey>,
-        owner: NodeId,
-        now: Round,
-        confirmed: Confirmed,
-    ) {
+    /// Takes the keys that its [`Signers`] signed for periods still to come.
+    pub(crate) fn merge(&mut self, keys: Vec<DatedKey>, now: Round, confirmed: Confirmed) {
         let params = &self.network.genesis().params;
         let wanted = oldest_period(params, confirmed)..=params.key_period(now) + 2 * PERIODS_AHEAD;
         for key in keys.into_iter().take(KEYS_A_PERIOD * 2 * PERIODS_AHEAD as usize) {
@@ -120,7 +159,8 @@ impl DatedKeys {
             if (body.network, body.mailbox) == (self.network.id(), self.mailbox)
                 && wanted.contains(&body.period)
                 && !held.iter().any(|(held, _)| held.signed == key.signed)
-                && key.signed.check_from(owner).is_ok()
+                && self.signers.is_some_and(|signers| signers.include(&key))
+                && key.signed.check().is_ok()
             {
                 self.insert(key);
             }
@@ -134,7 +174,12 @@ impl DatedKeys {
             keys.sort_by_key(|(key, _)| {
                 std::cmp::Reverse((key.signed.body.serial, key.signed.signature))
             });
-            keys.truncate(KEYS_A_PERIOD);
+            let mut counts = BTreeMap::<NodeId, usize>::new();
+            keys.retain(|(key, _)| {
+                let count = counts.entry(key.signed.signer).or_default();
+                *count += 1;
+                *count <= KEYS_A_PERIOD
+            });
             self.unsaved = true;
         }
     }
@@ -143,6 +188,7 @@ impl DatedKeys {
         let (before, oldest) =
             (self.held.len(), oldest_period(&self.network.genesis().params, now));
         self.held.retain(|period, _| *period >= oldest);
+        self.replaced.retain(|period, _| *period >= oldest);
         self.holds_erased |= self.held.len() != before;
         self.unsaved |= self.holds_erased;
     }
@@ -168,21 +214,29 @@ impl DatedKeys {
             let is_insisted = self.insisted.contains(&key.signed.signature);
             is_insisted.then(|| key.in_reserve()).flatten().unwrap_or_else(|| key.signed.clone())
         };
-        self.held.values().map(|keys| public(&keys[0].0)).collect()
+        self.public().map(public).collect()
     }
 
     pub(crate) fn all(&self) -> Vec<DatedKey> {
         self.held.values().flatten().map(|(key, _)| key.clone()).collect()
     }
 
+    /// Those for which its desk need send no key.
     pub(crate) fn periods(&self) -> Vec<u64> {
-        self.held.keys().filter(|period| !self.outranked.contains(period)).copied().collect()
+        let is_desks = |key: &DatedKey| self.signers.is_none_or(|it| it.desk == key.signed.signer);
+        let is_changing = self.signers.is_some_and(|signers| signers.desk != signers.card);
+        let held = self.held.iter().filter(|(period, held)| {
+            held.iter().any(|(key, _)| is_desks(key))
+                && (is_changing || !self.outranked.contains(period))
+        });
+        held.map(|(period, _)| *period).collect()
     }
 
     pub(crate) fn secrets(&self, round: Round) -> impl Iterator<Item = &HybridSecret> {
         let period = self.network.genesis().params.key_period(round);
         let keys = self.held.get(&period).filter(|_| !self.outranked.contains(&period));
-        keys.into_iter().flatten().map(|(_, secret)| secret)
+        let replaced = keys.and(self.replaced.get(&period)).into_iter().flatten();
+        keys.into_iter().flatten().map(|(_, secret)| secret).chain(replaced)
     }
 
     pub(crate) fn mailbox(&self) -> MailboxId {

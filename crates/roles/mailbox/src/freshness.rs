@@ -21,7 +21,8 @@ impl Replica {
         self.shelf.tables.expire(io.disk, &params, self.confirmed);
         self.is_outdated = self.lacks_a_stored_table(now);
         let (tables, time) = (&self.shelf.tables, (self.totals.round, self.confirmed.round()));
-        self.table_copier.poll(tables, (self.root, self.is_outdated), &params, time, io);
+        let desk = self.desk().key;
+        self.table_copier.poll(tables, (desk, self.is_outdated), &params, time, io);
         let is_waiting = self.table_copier.is_busy();
         let is_kept = |since: &Steady| is_waiting && now - *since < params.rounds(BEHIND_ROUNDS);
         self.behind = if self.has_quorum() { self.behind.filter(is_kept) } else { Some(now) };

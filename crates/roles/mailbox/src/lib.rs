@@ -10,6 +10,7 @@
 //!   of its disk, it answers and confirms nothing until then.
 //! - After a failed write or a silence it catches up again first, or its table could be old.
 //! - While its writes fail it answers nothing, nor until it knows that it is at its listed address.
+//! - Only the highest generation's desk gets mail, and only its highest token writes.
 //! - Nothing is erased but by a [`Confirmed`] time.
 
 pub mod backlog;
@@ -20,6 +21,7 @@ pub mod counts;
 pub mod dated;
 mod deliveries;
 mod depot;
+mod desks;
 mod freshness;
 pub mod intake;
 mod kept;
@@ -43,18 +45,18 @@ mod tables;
 mod whereabouts;
 mod wholeness;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use lanternwire_follower::{Confirmed, Follower};
-use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Peer, Steady};
+use lanternwire_machine::{Allowance, Duration, Input, Io, Machine, NodeId, Steady};
 use lanternwire_message::Era;
 use lanternwire_post::papers::Papers;
 use lanternwire_post::record::Record;
 use lanternwire_post::talk::{Loss, Talk};
 use lanternwire_protocol::wire::{Decline, Message};
 use lanternwire_protocol::{
-    Bundle, Digest, Identity, MailboxId, Network, Params, Roster, Round, bulk,
+    Bundle, DeskId, Digest, Identity, MailboxId, Network, Params, Roster, Round, bulk,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -110,12 +112,14 @@ struct Replica {
     me: NodeId,
     mailbox: MailboxId,
     root: NodeId,
+    /// The last few desks that have shown its root's certificate, of whatever generation.
+    visitors: VecDeque<DeskId>,
     keys: DatedKeys,
     keys_digest: Digest,
     /// That of the network's key ring, when the keys and the card were last compared with it.
     ring_digest: Digest,
     papers: Papers,
-    /// What its desk is told: the newest card, and the spares that are on the disk.
+    /// What its desk is told: the newest card and token, and the spares that are on the disk.
     listed_papers: Papers,
     intake: Intake,
     depot: Depot,
@@ -283,8 +287,12 @@ impl Machine for Mailbox {
                 io.finish(request, self.follower.decline(Decline::Closed, io.now))
             }
             Input::Reply { call, bytes } => self.follower.hear_reply(call, &bytes, io),
-            Input::Credential { .. }
-            | Input::Rate { .. }
+            Input::Credential { from, bytes } => {
+                if let Some(replica) = &mut self.replica {
+                    replica.meet(from, &bytes, &mut self.follower, io);
+                }
+            }
+            Input::Rate { .. }
             | Input::Gone(_)
             | Input::Underway { .. }
             | Input::Piece { .. }
@@ -345,7 +353,7 @@ impl Replica {
         let peers = Vec::from_iter(ring.skip(1).take_while(|id| *id != me));
         // An earlier root key's papers would outrank this one's, and its replies may be a thief's.
         let papers = papers::load(io.disk)?;
-        if papers.card.as_ref().is_some_and(|card| card.signer != newsroom.root) {
+        if papers.card.as_ref().is_some_and(|card| !card.desk().is_certified_by(newsroom.root)) {
             return Err(Error::Foreign { file: papers::FILE.into() });
         }
         let keys = DatedKeys::open(follower.network(), mailbox, io)?;
@@ -362,6 +370,7 @@ impl Replica {
             me,
             mailbox,
             root: newsroom.root,
+            visitors: VecDeque::new(),
             keys,
             keys_digest: Digest::default(),
             ring_digest: Digest::default(),
@@ -398,9 +407,9 @@ impl Replica {
 
     /// Hands the keys and the card to the follower, and admits the desks.
     fn publish(&mut self, follower: &mut Follower, io: &mut Io) {
+        self.follow_desk(follower, io);
         let digests = [self.keys.digest().0, self.papers.digest().0];
         self.keys_digest = Digest::of("lanternwire/1/replica-keys", &[digests.as_flattened()]);
-        follower.admit_also(self.desks().map(|id| Peer { id, address: None }).collect(), io);
         follower.publish(
             Bundle { keys: self.keys.signed(), cards: self.papers.card.iter().cloned().collect() },
             io,
@@ -415,7 +424,7 @@ impl Replica {
         self.keys.heed(follower.keys());
         let mut cards = follower.keys().bundle().cards.into_iter();
         let card = cards.find(|card| card.body.mailbox == self.mailbox);
-        if self.take_papers(Papers { card, spares: None }, follower, io) {
+        if self.take_papers(Papers { card, ..Papers::default() }, follower, io) {
             self.publish(follower, io);
         }
     }
@@ -424,10 +433,6 @@ impl Replica {
         let listed: BTreeSet<NodeId> =
             roster.replicas(self.mailbox).iter().map(|one| one.id).collect();
         listed == self.peers.iter().map(|one| one.peer).chain([self.me]).collect()
-    }
-
-    fn desks(&self) -> impl Iterator<Item = NodeId> {
-        self.papers.card.iter().flat_map(|card| card.body.desks.iter().copied()).chain([self.root])
     }
 
     /// Until one replica has, none answers.
@@ -454,7 +459,7 @@ impl Replica {
     fn announce(&self, io: &mut Io) {
         let (told, news) =
             (self.peers.iter().map(|it| it.peer), Talk::Tabled.encode(&self.params, 0));
-        told.chain([self.root]).for_each(|to| io.send(to, news.clone()));
+        told.chain([self.desk().key]).for_each(|to| io.send(to, news.clone()));
     }
 
     fn keep_time(&mut self, follower: &Follower, io: &Io) {

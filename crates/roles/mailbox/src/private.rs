@@ -30,13 +30,19 @@ impl Replica {
             tracing::warn!("this replica's disk has been put back to an older copy");
             self.origin.note_loss(Loss::Disk, io.disk);
         }
-        if peer.is_none() && !self.desks().any(|desk| desk == from) {
+        let desk = self.desks().find(|desk| desk.key == from).filter(|_| peer.is_none());
+        if peer.is_none() && desk.is_none() {
             return;
         }
         self.keep_time(follower, io);
         let (params, newsroom) = (self.params, (follower.network().id(), self.mailbox, self.root));
         let talk = Talk::decode(private)
             .filter(|talk| !self.is_unplaced || peer.is_some() && asks_nothing(talk));
+        let is_shut_out = desk.is_some_and(|desk| self.papers.shut_out(desk));
+        let talk = talk.filter(|talk| match is_shut_out {
+            true => matches!(talk, Talk::List { .. }),
+            false => desk.is_none() || self.obeys(from, talk, follower, io),
+        });
         match (talk, peer) {
             (Some(Talk::Cells { id, round, cells }), _) => {
                 self.stage_cells((round, cells), Waiter::Copy { from, id }, io)
@@ -77,7 +83,7 @@ impl Replica {
             (Some(Talk::Synced(id)), Some(_)) => self.commits.synced(id, from, io),
             (Some(Talk::Opened(batches)), Some(_)) => self.backlog.claim(batches),
             (Some(Talk::List { id, after, keys, index, at_once }), _) => {
-                if at_once {
+                if at_once && !is_shut_out {
                     self.pool(true, io);
                 }
                 if peer.is_some() && keys != Some(self.keys_digest) {
@@ -85,7 +91,11 @@ impl Replica {
                     let keys = Talk::Keys { dated: self.keys.all(), papers };
                     io.send(from, keys.encode(&params, 1));
                 }
-                let (rows, next, more) = self.depot.list(after, peer.is_none());
+                // Such a desk learns only that it is shut out, and what a recovery key would open.
+                let (rows, next, more) = match is_shut_out {
+                    true => Default::default(),
+                    false => self.depot.list(after, peer.is_none()),
+                };
                 let now = follower.clock().is_settled(io.now).then_some(self.totals.round);
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
                 let pooled = self
@@ -106,7 +116,7 @@ impl Replica {
                     confirmed,
                     origin: self.origin.round,
                     pooled,
-                    index: self.shelf.index(peer.is_none(), index),
+                    index: self.shelf.index(peer.is_none(), index).filter(|_| !is_shut_out),
                     is_flooded: self.is_flooded,
                     periods: self.keys.periods(),
                     papers,
@@ -199,9 +209,10 @@ impl Replica {
         follower: &mut Follower,
         io: &mut Io,
     ) {
-        self.keys.merge(dated, self.root, self.totals.round, self.confirmed);
-        self.keys.save(io);
         self.take_papers(papers, follower, io);
+        self.follow_desk(follower, io);
+        self.keys.merge(dated, self.totals.round, self.confirmed);
+        self.keys.save(io);
         self.publish(follower, io);
     }
 
@@ -213,12 +224,13 @@ impl Replica {
         is_new
     }
 
-    /// On a full disk the card serves from memory, and each checkpoint tries again. The desk counts
+    /// On a full disk the card and the token serve from memory, and each checkpoint tries again. The desk counts
     /// on the spares that are listed, so those wait for the disk.
     pub(crate) fn save_papers(&mut self, io: &mut Io) {
         if self.disk.papers_unsaved {
             self.disk.papers_unsaved = crate::papers::save(io.disk, &self.papers).is_err();
             self.listed_papers.card.clone_from(&self.papers.card);
+            self.listed_papers.token.clone_from(&self.papers.token);
             if !self.disk.papers_unsaved {
                 self.listed_papers.spares.clone_from(&self.papers.spares);
             }

@@ -1,12 +1,12 @@
 //! What a card says of its newsroom's former desks.
 
-use std::borrow::Cow;
-
 use lanternwire_crypto::Digest;
-use lanternwire_protocol::{CardAnnex, NewsroomCard};
+use lanternwire_protocol::{CardAnnex, Generation, NewsroomCard};
 
 use crate::payload::short;
-use crate::{Era, Withdrawn};
+use crate::{Era, MessageId};
+
+const WITHDRAWN: &str = "lanternwire/1/withdrawn";
 
 /// Only a desk that takes [late tips](crate::Tip::waited) signs one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,27 +21,29 @@ impl Annex {
     }
 
     pub fn of(card: &NewsroomCard) -> Option<Self> {
-        stated(card).map(|annex| Self { sole_from: Era(annex.sole_from) })
+        let stored = || {
+            let start = Digest::of("lanternwire/1/card-annex", &[]);
+            among_desks(card, &start.0[..24]).first_chunk().copied().map(u64::from_le_bytes)
+        };
+        let sole_from = card.annex.as_ref().map(|annex| annex.sole_from).or_else(stored)?;
+        Some(Self { sole_from: Era(sole_from) })
     }
 
-    /// As a card holds it.
-    pub fn with(self, withdrawn: &Withdrawn) -> CardAnnex {
-        CardAnnex { sole_from: self.sole_from.0, withdrawn: withdrawn.marks() }
+    /// As a card of this generation holds it.
+    pub fn with(self, generation: Option<Generation>) -> CardAnnex {
+        CardAnnex { sole_from: self.sole_from.0, generation }
     }
 }
 
-pub(crate) fn stated(card: &NewsroomCard) -> Option<Cow<'_, CardAnnex>> {
-    card.annex.as_ref().map(Cow::Borrowed).or_else(|| among_desks(card).map(Cow::Owned))
+/// Whether a stored card of 0.6.0 says that a displaced desk has erased this reply.
+pub(crate) fn withdraws(card: &NewsroomCard, reply: MessageId) -> bool {
+    let mark = short(WITHDRAWN, &[&reply.0]);
+    among_desks(card, &short(WITHDRAWN, &[])).chunks(8).any(|one| one == &mark[..8])
 }
 
-/// A stored card of 0.6.0 has these as entries of its `desks`, each after the start of a digest.
-fn among_desks(card: &NewsroomCard) -> Option<CardAnnex> {
-    let (era, marks) = (Digest::of("lanternwire/1/card-annex", &[]), short(Withdrawn::LABEL, &[]));
-    let after = |start: &[u8]| {
-        Vec::from_iter(card.desks.iter().filter_map(|entry| entry.0.strip_prefix(start))).concat()
-    };
-    let sole_from = u64::from_le_bytes(*after(&era.0[..24]).first_chunk()?);
-    Some(CardAnnex { sole_from, withdrawn: after(&marks).as_chunks().0.to_vec() })
+/// Such a card has its annex as entries of its `desks`, each after the start of a digest.
+fn among_desks(card: &NewsroomCard, start: &[u8]) -> Vec<u8> {
+    Vec::from_iter(card.desks.iter().filter_map(|entry| entry.0.strip_prefix(start))).concat()
 }
 
 #[cfg(test)]
@@ -49,23 +51,17 @@ mod tests {
     use lanternwire_protocol::{Bundle, NodeId, codec};
 
     use super::*;
-    use crate::MessageId;
 
     #[test]
-    fn a_stored_card_of_the_sixth_release_says_the_same_as_its_successor() {
+    fn a_stored_card_of_the_sixth_release_has_an_annex_and_withdraws_replies() {
         let stored = include_bytes!("../../../../vectors/card-6");
         let signed = codec::decode::<Bundle>(stored).unwrap().cards.remove(0);
         let mut card = signed.check().unwrap().clone();
-        let (reply, mut withdrawn) = (MessageId([7; 16]), Withdrawn::default());
-        withdrawn.add(reply);
-        let entry = [short(Withdrawn::LABEL, &[]).to_vec(), withdrawn.marks().concat().repeat(2)];
+        let (reply, other) = (MessageId([7; 16]), MessageId([8; 16]));
+        let entry = [short(WITHDRAWN, &[]).to_vec(), short(WITHDRAWN, &[&reply.0])[..8].repeat(2)];
         card.desks.push(NodeId(entry.concat().try_into().unwrap()));
-        let annex = Some(Annex::default().with(&withdrawn));
-        let successor = NewsroomCard { annex, desks: Vec::new(), ..card.clone() };
-        for card in [card, successor] {
-            let card: NewsroomCard = codec::decode(&codec::encode(&card)).unwrap();
-            assert_eq!(Annex::of(&card), Some(Annex::default()));
-            assert_eq!(Withdrawn::of(&card), withdrawn);
-        }
+        let card: NewsroomCard = codec::decode(&codec::encode(&card)).unwrap();
+        assert_eq!(Annex::of(&card), Some(Annex::default()));
+        assert!(withdraws(&card, reply) && !withdraws(&card, other));
     }
 }

@@ -14,7 +14,7 @@ use rand::Rng as _;
 use crate::rank::Ranking;
 use crate::{
     Answer, Answered, Assembly, BadText, Era, Heading, Learnt, Letter, MAX_WORK_BITS, MessageId,
-    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, Withdrawn, check_text,
+    Periods, Read, Reader, SealedTip, Seen, ThreadId, ThreadKey, Tip, Want, check_text,
 };
 
 /// Work for another network passes for this one's about once in so many times.
@@ -277,7 +277,9 @@ impl Conversation {
     ) -> Vec<Letter> {
         let mut whole = self.reader.collect(is_patient, room);
         for (letter, _) in &mut whole {
-            letter.reply.take_if(|reply| card.is_some_and(|it| Withdrawn::of(it).has(reply.id)));
+            letter
+                .reply
+                .take_if(|reply| card.is_some_and(|it| crate::annex::withdraws(it, reply.id)));
         }
         whole.into_iter().map(|(letter, era)| self.accept(letter, era)).collect()
     }

@@ -26,7 +26,6 @@ mod table;
 mod tag;
 mod thread;
 mod tip;
-mod withdrawn;
 
 pub use annex::Annex;
 pub use body::Body;
@@ -47,4 +46,3 @@ pub use thread::{DEFAULT_WORK_BITS, MAX_WORK_BITS, ThreadId, ThreadKey};
 pub use tip::{
     BadText, Heading, MAX_TEXT, SealedTip, Seen, TAKE_OVER, Tip, check_text, take_overs,
 };
-pub use withdrawn::Withdrawn;

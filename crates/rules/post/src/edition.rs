@@ -1,8 +1,8 @@
 //! One table as its desk signs it: the rows that answer tags, and the desk's own sealed copy of the
 //! letters, from which a restored desk builds the next.
 //!
-//! Replicas keep an edition until a later one includes its letters, as they do a note. A desk that
-//! takes a newsroom over can't open the old desk's, so that one's table goes on serving them.
+//! Replicas keep an edition until a later one includes its letters, as they do a note. If a desk
+//! that takes a newsroom over can't open the old desk's, that one's table goes on serving them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -10,6 +10,7 @@ use lanternwire_message::{Era, MessageId, Salt, Table};
 use lanternwire_protocol::{Digest, MailboxId, Params, Round, Signed, codec};
 
 use crate::download::Paged;
+use crate::fencing::writer;
 use crate::note::{Heading, Note};
 use crate::papers::Newsroom;
 use crate::pool::page_digest;
@@ -33,6 +34,8 @@ pub struct Edition {
     pub letters: Blob,
 }
 
+pub type EditionRank = (Option<u32>, u32, u64, u64);
+
 /// Bytes that are fetched in pages, under a name that vouches for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Blob {
@@ -54,14 +57,15 @@ impl Edition {
 
     pub const MAX_LETTERS_LEN: usize = 128 << 20;
 
-    /// Whether it is within bounds, and signed by this newsroom.
+    /// Whether it is within bounds, and signed by a desk of this newsroom.
     pub fn is_from(signed: &Signed<Self>, (network, mailbox, root): Newsroom) -> bool {
         let edition = &signed.body;
         (edition.network, edition.mailbox) == (network, mailbox)
             && Table::is_valid_len(edition.rows.len as usize)
             && (1..=Self::MAX_LETTERS_LEN).contains(&(edition.letters.len as usize))
             && edition.heading.replaces.len() <= Note::MOST
-            && signed.check_from(root).is_ok()
+            && writer(signed.signer, edition.heading.token.as_ref()).is_certified_by(root)
+            && signed.check().is_ok()
     }
 
     /// Whether it is the other, or takes its place.
@@ -69,9 +73,13 @@ impl Edition {
         self.heading.covers(other.heading.name)
     }
 
+    pub fn generation(&self) -> Option<u32> {
+        Some(self.heading.token.as_ref()?.body.generation?.number)
+    }
+
     /// Of one desk's editions, the highest answers tags.
-    pub fn rank(&self) -> (u32, u64, u64) {
-        (self.desk, self.heading.name.serial, self.heading.name.writer)
+    pub fn rank(&self) -> EditionRank {
+        (self.generation(), self.desk, self.heading.name.serial, self.heading.name.writer)
     }
 
     pub fn has_expired(&self, params: &Params, now: Round) -> bool {

@@ -4,6 +4,7 @@
 pub mod dated;
 pub mod download;
 pub mod edition;
+pub mod fencing;
 pub mod note;
 pub mod papers;
 pub mod pool;

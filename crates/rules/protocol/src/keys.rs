@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridKey, MixKey, NodeId, Rng, Signature};
 use rand::seq::IteratorRandom;
 
-use crate::{Directory, MailboxId, Round, Signed, Statement, codec};
+use crate::{DeskId, Directory, Generation, MailboxId, Round, Signed, Statement, codec};
 
 /// A ring has the last period's, this one's and the next's.
 const KEYS_A_MAILBOX: usize = 3;
@@ -37,7 +37,7 @@ pub enum LayerKey {
     Former(Box<(MixKey, HybridKey)>),
 }
 
-/// How to write to a newsroom's desk. A higher serial replaces a lower.
+/// How to write to a newsroom's desk. A higher generation replaces a lower, and then a higher serial.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewsroomCard {
     pub network: Digest,
@@ -49,20 +49,19 @@ pub struct NewsroomCard {
     pub work_bits: u8,
     /// Cards of releases before 0.7.0 have none.
     pub annex: Option<CardAnnex>,
-    /// Keys besides the root that may read the mailbox.
+    /// Only stored cards of 0.6.0 have any, in place of an annex.
     pub desks: Vec<NodeId>,
     /// How a source can send larger files, in the newsroom's words. It may be empty.
     pub hand_over: String,
 }
 
-/// What a card says of its newsroom's former desks.
+/// What a card says of its own desk, and of the newsroom's former ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CardAnnex {
     /// From this era on, no replica holds a former desk's table.
     pub sole_from: u64,
-    /// A mark for each reply that a displaced desk has erased.
-    #[borsh(deserialize_with = "codec::at_most::<{ NewsroomCard::MAX_WITHDRAWN }, _, _>")]
-    pub withdrawn: Vec<[u8; 8]>,
+    /// `None` if the root key has signed the card itself.
+    pub generation: Option<Generation>,
 }
 
 /// Keys and cards as they travel. A phone always fetches every newsroom's.
@@ -77,6 +76,8 @@ pub struct Bundle {
 pub struct KeyRing {
     keys: BTreeMap<(MailboxId, u64), Signed<MailboxKey>>,
     cards: BTreeMap<MailboxId, Signed<NewsroomCard>>,
+    /// The root key that has certified each card's desk.
+    roots: BTreeMap<MailboxId, NodeId>,
 }
 
 impl LayerKey {
@@ -112,13 +113,22 @@ impl BorshDeserialize for LayerKey {
 
 impl NewsroomCard {
     pub const MAX_DESKS: usize = 16;
-    pub const MAX_WITHDRAWN: usize = 30;
 
     /// In bytes. Every phone fetches every newsroom's.
     pub const MAX_HAND_OVER: usize = 500;
 
     /// Added to the bits of work if words follow, so that a card without any keeps its signature.
     const HAS_HAND_OVER: u8 = 0x80;
+
+    pub fn generation(&self) -> Option<Generation> {
+        self.annex.as_ref()?.generation
+    }
+}
+
+impl Signed<NewsroomCard> {
+    pub fn desk(&self) -> DeskId {
+        DeskId { key: self.signer, generation: self.body.generation() }
+    }
 }
 
 impl BorshSerialize for NewsroomCard {
@@ -174,38 +184,48 @@ impl Bundle {
 
 impl KeyRing {
     /// Takes what is new, current in `now` and signed by its owner, and forgets what no longer is.
-    /// Returns whether anything changed.
+    /// A newsroom's keys count only if its card's desk has signed them. Returns whether anything changed.
     pub fn merge(&mut self, bundle: Bundle, directory: &Directory, now: Round) -> bool {
+        let (mut changed, mailboxes) =
+            (self.disown_cards(directory), usize::from(directory.mailbox_count()));
+        for card in bundle.cards.into_iter().take(mailboxes) {
+            changed |= self.take_card(card, directory);
+        }
         let period = directory.params.key_period(now);
-        let owns = |signer, mailbox| directory.mailbox_owner(mailbox) == Some(signer);
-        let current = |key: &Signed<MailboxKey>| {
-            key.body.period.abs_diff(period) <= 1 && owns(key.signer, key.body.mailbox)
+        let current = |Signed { signer, body, .. }: &Signed<MailboxKey>| {
+            let desk = self.cards.get(&body.mailbox).map(|card| card.signer);
+            body.period.abs_diff(period) <= 1
+                && desk.or_else(|| directory.mailbox_owner(body.mailbox)) == Some(*signer)
         };
-        let (mut changed, before) = (self.disown_cards(directory), self.keys.len());
-        self.keys.retain(|_, key| current(key));
-        changed |= self.keys.len() != before;
-        let mailboxes = usize::from(directory.mailbox_count());
+        changed |= self.keys.extract_if(.., |_, key| !current(key)).count() > 0;
         for key in bundle.keys.into_iter().take(KEYS_A_MAILBOX * mailboxes) {
             if key.body.network == directory.network && current(&key) {
                 let slot = (key.body.mailbox, key.body.period);
-                changed |= offer(&mut self.keys, slot, key, |body| body.serial);
-            }
-        }
-        for card in bundle.cards.into_iter().take(mailboxes) {
-            if card.body.network == directory.network
-                && card.body.desks.len() <= NewsroomCard::MAX_DESKS
-                && owns(card.signer, card.body.mailbox)
-            {
-                changed |= offer(&mut self.cards, card.body.mailbox, card, |body| body.serial);
+                changed |= offer(&mut self.keys, slot, key, |key| key.body.serial, |_| true);
             }
         }
         changed
     }
 
+    fn take_card(&mut self, card: Signed<NewsroomCard>, directory: &Directory) -> bool {
+        let mailbox = card.body.mailbox;
+        let Some(root) = directory.mailbox_owner(mailbox) else { return false };
+        let is_sound = |card: &Signed<NewsroomCard>| {
+            card.body.network == directory.network
+                && card.body.desks.len() <= NewsroomCard::MAX_DESKS
+                && card.desk().is_certified_by(root)
+        };
+        let rank = |card: &Signed<NewsroomCard>| (card.desk().rank(), card.body.serial);
+        let is_new = offer(&mut self.cards, mailbox, card, rank, is_sound);
+        self.roots.extend(is_new.then_some((mailbox, root)));
+        is_new
+    }
+
     /// Forgets the cards of root keys that have been replaced. Returns whether there were any.
     pub fn disown_cards(&mut self, directory: &Directory) -> bool {
         let before = self.cards.len();
-        self.cards.retain(|mailbox, card| directory.mailbox_owner(*mailbox) == Some(card.signer));
+        self.roots.retain(|mailbox, root| directory.mailbox_owner(*mailbox) == Some(*root));
+        self.cards.retain(|mailbox, _| self.roots.contains_key(mailbox));
         self.cards.len() != before
     }
 
@@ -262,16 +282,19 @@ impl KeyRing {
     }
 }
 
-/// Keeps the higher serial. Ties go to the higher signature, so that every ring converges on one
+/// Keeps the higher rank. Ties go to the higher signature, so that every ring converges on one
 /// key even if an owner signed two.
-fn offer<K: Ord, T: Statement>(
+fn offer<K: Ord, T: Statement, R: Ord>(
     held: &mut BTreeMap<K, Signed<T>>,
     slot: K,
     new: Signed<T>,
-    serial: impl Fn(&T) -> u32,
+    rank: impl Fn(&Signed<T>) -> R,
+    is_sound: impl FnOnce(&Signed<T>) -> bool,
 ) -> bool {
-    let rank = |one: &Signed<T>| (serial(&one.body), one.signature);
-    let better = held.get(&slot).is_none_or(|old| rank(&new) > rank(old)) && new.check().is_ok();
+    let rank = |one: &Signed<T>| (rank(one), one.signature);
+    let better = held.get(&slot).is_none_or(|old| rank(&new) > rank(old))
+        && is_sound(&new)
+        && new.check().is_ok();
     if better {
         held.insert(slot, new);
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Shown};
+use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Offline, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_protocol::{Identity, MailboxId, Network, Newsroom};
 use lanternwire_world::{Handle, Place, World};
@@ -46,12 +46,22 @@ pub fn add_later_desk(
     })
 }
 
+/// Gives a running inbox the keys of a new desk, which has the root key and no recovery key.
+pub fn replace_keys(inbox: &mut Inbox, root: &Identity, io: &mut Io) {
+    *inbox.keys_mut() = DeskKeys::generate(root, io.rng);
+    let offline = Offline { root: root.clone(), recovery: None };
+    *inbox.keys_mut() = inbox.successor(&offline, io.rng).expect("it has heard its mailbox");
+}
+
 impl Machine for Desk {
     fn handle(&mut self, input: Input, io: &mut Io) {
         self.0.handle(input, io);
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if self.0.must_reopen() {
+            self.0.reopen(io).expect("its disk is sound");
+        }
         let wait = self.0.poll(io);
         self.0.show(|events| {
             self.1.borrow_mut().extend(events.iter().filter_map(|event| match event {

@@ -20,7 +20,7 @@ use rand::SeedableRng;
 
 pub use callers::{Call, Caller, junk_packet, upload_of};
 pub use charters::{newcomer, ratify};
-pub use desk::{Desk, Tips, add_desk, add_later_desk};
+pub use desk::{Desk, Tips, add_desk, add_later_desk, replace_keys};
 pub use lies::{Lies, Lying};
 
 /// A coalition, and an empty world that begins with its round 0.

@@ -208,9 +208,10 @@ impl Rig {
         self.coalition.newsrooms[0].root.clone()
     }
 
-    /// The desk's name on its links.
+    /// The name on its links of the desk that the replicas obey.
     pub fn desk_id(&self) -> NodeId {
-        self.roster.newsrooms[0].root
+        let obeyed = self.replicas.iter().find_map(|one| self.world.get(*one)?.desk());
+        obeyed.unwrap_or(self.roster.newsrooms[0].root)
     }
 
     pub fn run(&mut self, rounds: u64) {
@@ -397,12 +398,12 @@ impl Rig {
     pub fn pool(&mut self) {
         let (after, index) = Default::default();
         let list = Talk::List { id: 0, after, keys: None, index, at_once: true };
-        let (from, bytes) = (self.desk_id(), list.encode(&self.params, 1));
+        let bytes = list.encode(&self.params, 1);
         for replica in &self.replicas {
-            let input = Input::Peer { from, bytes: bytes.clone() };
             self.world.with(*replica, |replica, io| {
                 let actions = io.actions.len();
-                replica.handle(input, io);
+                let Some(from) = replica.desk() else { return };
+                replica.handle(Input::Peer { from, bytes: bytes.clone() }, io);
                 io.actions.truncate(actions);
             });
         }

@@ -102,6 +102,7 @@ impl Afflictions {
             Action::Admit(_)
             | Action::Reserve(_)
             | Action::Expect { .. }
+            | Action::Identify(_)
             | Action::Credential(_)
             | Action::HangUp(_)
             | Action::EndSession(_)

@@ -63,7 +63,7 @@ impl World {
         self.servers[node.0].disk.crash(&mut self.rng);
     }
 
-    /// Gives a node that is down another identity. Nobody has the old one any more.
+    /// Gives a node another identity. Nobody has the old one any more.
     pub fn set_id(&mut self, node: impl Into<Node>, id: NodeId) {
         let node = node.into();
         self.servers[node.0].id = Some(id);

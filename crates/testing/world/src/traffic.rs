@@ -212,6 +212,13 @@ impl World {
                     self.servers[node.0].process.as_mut().expect("it has just acted").mates = peers;
                 }
             },
+            Action::Identify(identity) => {
+                if self.server(node).id != Some(identity.id()) {
+                    self.perform(node, Action::Admit(Vec::new()));
+                    self.traffic.introduced.retain(|(from, _), _| *from != node);
+                }
+                self.set_id(node, identity.id());
+            }
             Action::Credential(bytes) => {
                 self.servers[node.0].process.as_mut().expect("it has just acted").credential =
                     Some(bytes);

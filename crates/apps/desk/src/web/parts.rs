@@ -185,6 +185,7 @@ pub(super) fn health(report: &Report) -> Markup {
     };
     let detail = match report.line {
         Line::DiskFailing => "New tips wait at the mailbox".into(),
+        Line::LeftBehind => "It sends no reply until it takes over".into(),
         Line::Displaced => "They can't be read here".into(),
         _ => report.canary.to_string(),
     };

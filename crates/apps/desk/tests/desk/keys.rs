@@ -3,16 +3,16 @@
 use super::*;
 use office::new_desk;
 
-fn rotate(office: &mut Office) {
+pub fn rotate(office: &mut Office) {
     office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(6);
 }
 
-fn card(office: &Office) -> NewsroomCard {
+pub fn card(office: &Office) -> NewsroomCard {
     office.rig.keys().card(MAILBOX).unwrap().clone()
 }
 
-fn alarm(office: &mut Office) -> bool {
+pub fn alarm(office: &mut Office) -> bool {
     let Report { line, warnings, .. } = office.report();
     assert_eq!(line == Line::Displaced, warnings.concat().contains("Another desk"));
     let missing = office.with(|desk, _, _| desk.missing_tips()).unwrap_or_default();
@@ -82,29 +82,28 @@ fn a_second_desk_gets_tips_only_by_taking_over_and_the_first_then_says_so() {
     let first = (office.swap(second), std::mem::replace(&mut office.ada, other));
     assert_eq!((card(&office), alarm(&mut office)), (before, true));
     assert!(office.with(|desk, _, _| desk.is_idle()));
-    assert!(matches!(office.with(|desk, ada, io| desk.rotate(ada, io)), Err(Error::Displaced)));
+    assert!(matches!(office.with(|desk, ada, io| desk.rotate(ada, io)), Err(Error::NeedsRoot)));
 
-    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
-    office.rig.run(6);
+    office.succeed(RECOVERY);
     office.tip("for the second");
     office.tip("also for the second");
     office.restart();
     office.rig.run(4);
-    assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (2, false));
+    assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (3, false));
 
     let (taken, _) = (card(&office), office.swap(first.0));
     office.ada = first.1;
     assert_eq!((card(&office), alarm(&mut office)), (taken, true));
-    let waited = office.list(Folder::All, "").threads[0].id;
-    assert_eq!(office.states(waited), [State::Unread]);
-    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
-    office.rig.run(6);
+    assert_eq!(office.list(Folder::All, "").total, 0);
+    office.succeed(RECOVERY);
+    let waited = office.list(Folder::All, "first").threads[0].id;
+    assert_eq!(office.states(waited), [State::Recovered]);
     office.tip("back");
     assert_eq!((office.list(Folder::All, "back").total, alarm(&mut office)), (1, false));
 }
 
 #[test]
-fn a_desk_that_its_own_backup_has_displaced_withdraws_a_reply_while_that_is_locked() {
+fn a_desk_that_its_own_backup_has_displaced_withdraws_a_reply_once_it_has_taken_over_again() {
     let mut office = office();
     let (mut source, thread) = office.tip("tip");
     office.reply(thread, "erased");
@@ -115,6 +114,9 @@ fn a_desk_that_its_own_backup_has_displaced_withdraws_a_reply_while_that_is_lock
     office.swap(old);
     assert!(alarm(&mut office));
     office.erase(thread);
+    office.settle();
+    assert_eq!(office.rig.replies(0, &mut source.clone()), ["erased", "the other desk's"]);
+    office.succeed(RECOVERY);
     office.settle();
     assert_eq!(office.rig.replies(0, &mut source), ["the other desk's"]);
 }
@@ -137,7 +139,7 @@ fn a_tip_is_judged_by_the_work_of_the_card_that_it_was_written_to() {
 }
 
 /// Rotates and takes a tip, and says whether a desk made from the backup then opens it.
-fn opens_a_later_tip(office: &mut Office, saved: &[u8]) -> bool {
+pub fn opens_a_later_tip(office: &mut Office, saved: &[u8]) -> bool {
     rotate(office);
     let text = format!("later{}", office.rig.round().0);
     office.tip(&text);
@@ -205,8 +207,7 @@ fn a_backup_opens_later_tips_though_the_only_replica_that_stored_a_rotation_lose
 }
 
 fn take_over(office: &mut Office) {
-    office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
-    office.rig.run(6);
+    office.succeed(RECOVERY);
 }
 
 /// A backup, and the login of its desk.
@@ -231,7 +232,7 @@ fn displaced(office: &mut Office) -> [Saved; 2] {
     [second, first]
 }
 
-/// How many of the backups open a tip that is written now.
+/// How many of the backups open a tip that is written now, with no offline key.
 fn openers(office: &mut Office, backups: &[Saved]) -> usize {
     office.tip("later");
     let opens = |(saved, login): &&Saved| {
@@ -242,16 +243,27 @@ fn openers(office: &mut Office, backups: &[Saved]) -> usize {
     backups.iter().filter(opens).count()
 }
 
-#[test]
-fn some_backup_opens_later_tips_though_the_only_replica_that_stored_a_take_over_loses_its_disk() {
-    let mut office = office();
-    let backups = displaced(&mut office);
-    lose_with_one_replica(&mut office, take_over);
-    assert_eq!(openers(&mut office, &backups), 1);
+/// Once it has taken over with the offline keys.
+fn each_opens_a_later_tip(office: &mut Office, backups: &[Saved]) {
+    office.tip("later");
+    for (saved, login) in backups {
+        office.restore(saved);
+        office.ada = login.clone();
+        assert!(office.succeed(RECOVERY));
+        assert_eq!(office.list(Folder::All, "later").total, 1);
+    }
 }
 
 #[test]
-fn some_backup_opens_later_tips_though_a_take_over_stops_between_its_spares_and_its_card() {
+fn every_backup_opens_later_tips_though_the_only_replica_that_stored_a_take_over_loses_its_disk() {
+    let mut office = office();
+    let backups = displaced(&mut office);
+    lose_with_one_replica(&mut office, take_over);
+    each_opens_a_later_tip(&mut office, &backups);
+}
+
+#[test]
+fn every_backup_opens_later_tips_though_a_take_over_stops_between_its_spares_and_its_card() {
     let mut office = office();
     let (backups, replicas) = (displaced(&mut office), office.rig.replicas.clone());
     replicas[1..].iter().for_each(|one| office.rig.world.disk(*one).set_full(true));
@@ -259,15 +271,16 @@ fn some_backup_opens_later_tips_though_a_take_over_stops_between_its_spares_and_
     office.rig.world.kill(office.desk);
     replicas.iter().for_each(|one| office.rig.world.disk(*one).set_full(false));
     office.rig.run(6);
-    assert_eq!(openers(&mut office, &backups), 1);
+    each_opens_a_later_tip(&mut office, &backups);
 }
 
 #[test]
 fn a_desk_restored_after_its_take_over_leaves_no_key_for_the_other_desks_backups() {
     let mut office = office();
-    let [own, others] = displaced(&mut office);
+    let [_, others] = displaced(&mut office);
     take_over(&mut office);
-    office.restore(&own.0);
+    let own = office.backup();
+    office.restore(&own);
     rotate(&mut office);
     assert_eq!(openers(&mut office, &[others]), 0);
 }
@@ -380,6 +393,7 @@ fn a_folder_that_is_put_back_serves_a_newer_backup_and_says_so_until_a_cut_off()
         office.rig.run(4);
         assert!(!office.warns("no record of"));
         office.swap(copy);
+        office.take_over();
         if is_cut_off {
             office.with(|desk, ada, io| desk.cut_off_backups(ada, io)).unwrap();
             office.restart();
@@ -391,7 +405,7 @@ fn a_folder_that_is_put_back_serves_a_newer_backup_and_says_so_until_a_cut_off()
 }
 
 #[test]
-fn a_backup_that_was_made_on_a_full_disk_opens_later_tips() {
+fn a_backup_that_was_made_on_a_full_disk_opens_later_tips_with_the_offline_keys() {
     let mut office = office();
     office.rig.world.disk(office.desk).set_full(true);
     let (saved, key) = office.with(|desk, ada, io| desk.pack(ada, io)).unwrap();
@@ -400,7 +414,9 @@ fn a_backup_that_was_made_on_a_full_disk_opens_later_tips() {
     office.restart();
     office.rig.world.disk(office.desk).set_full(false);
     office.rig.run(4);
-    assert!(opens_a_later_tip(&mut office, &saved));
+    assert!(!opens_a_later_tip(&mut office, &saved) && alarm(&mut office));
+    assert!(office.succeed(RECOVERY));
+    assert_eq!(office.list(Folder::All, "later").total, 1);
 }
 
 /// Whether a backup that a thief makes from a copy of the folder opens a tip after the next rotation.
@@ -412,7 +428,10 @@ fn a_thiefs_backup_opens_a_later_tip(days_after_the_theft: u32) -> bool {
     let stolen = office.backup();
     office.rig.run(4);
     office.swap(real);
-    assert!(office.warns("someone has a copy of the desk"));
+    // It has had to displace the desk, or it has written nothing.
+    if office.warns("someone has a copy of the desk") {
+        office.succeed(RECOVERY);
+    }
     opens_a_later_tip(&mut office, &stolen)
 }
 
@@ -422,18 +441,11 @@ fn a_thief_can_add_no_backup_once_the_desk_has_been_used_on_a_later_day() {
 }
 
 #[test]
-fn a_desk_that_has_been_closed_since_the_theft_serves_the_thiefs_backup_and_warns() {
-    assert!(a_thiefs_backup_opens_a_later_tip(0));
-}
-
-/// A known issue. The desk can't tell that backup from one of its owner's.
-#[test]
-#[should_panic(expected = "the thief reads it")]
 fn a_thiefs_backup_opens_no_later_tip_though_the_desk_has_been_closed_since() {
     assert!(!a_thiefs_backup_opens_a_later_tip(0), "the thief reads it");
 }
 
-/// So no rule about backups can shut that thief out.
+/// So no rule about backups can shut that thief out. It takes a new generation.
 #[test]
 fn a_thief_needs_no_backup_to_read_later_tips_and_a_cut_off_does_not_stop_one() {
     for is_cut_off in [false, true] {
@@ -445,11 +457,8 @@ fn a_thief_needs_no_backup_to_read_later_tips_and_a_cut_off_does_not_stop_one() 
             office.rig.run(8);
         }
         let real = office.swap(copy);
-        if is_cut_off {
-            take_over(&mut office)
-        } else {
-            rotate(&mut office)
-        }
+        office.take_over();
+        rotate(&mut office);
         office.tip("later");
         assert_eq!(office.previews(Folder::All, ""), ["later"]);
         office.swap(real);
@@ -476,9 +485,9 @@ fn a_restored_desk_warns_of_a_thiefs_backup_until_a_cut_off_and_never_of_its_own
 }
 
 #[test]
-fn a_thief_can_add_no_backup_while_the_desk_is_open_nor_at_its_next_unlock() {
+fn a_thief_who_adds_a_backup_while_the_desk_is_open_is_noticed_and_shut_out() {
     let mut office = office();
-    let (copy, real, id) = (office.disk(), office.desk, office.rig.root().id());
+    let (copy, real, id) = (office.disk(), office.desk, office.rig.desk_id());
     office.rig.world.pause(real, office.rig.params.rounds(12));
     let mut office = crate::office::office_on(office.rig, copy, "ada", PASSPHRASE);
     let stolen = office.backup();
@@ -489,6 +498,8 @@ fn a_thief_can_add_no_backup_while_the_desk_is_open_nor_at_its_next_unlock() {
     assert!(office.warns("Another copy of this desk"));
     office.restart();
     office.rig.run(6);
+    assert_eq!(office.report().line, Line::LeftBehind);
+    office.succeed(RECOVERY);
     assert!(!opens_a_later_tip(&mut office, &stolen));
 }
 
@@ -524,6 +535,7 @@ fn a_folder_that_is_put_back_serves_a_backup_that_was_made_days_after_its_copy()
     let saved = office.backup();
     office.rig.run(4);
     office.swap(copy);
+    office.take_over();
     assert!(opens_a_later_tip(&mut office, &saved));
 }
 
@@ -576,19 +588,17 @@ fn disks_that_are_lost_again_and_again_get_three_cards_in_five_days_and_the_last
 }
 
 #[test]
-fn a_backup_on_trial_has_lost_tips_sent_again_once_by_a_card_that_keeps_the_real_desks_key() {
+fn a_tried_backup_says_that_tips_may_be_lost_and_leaves_it_to_the_real_desk_to_call_for_them() {
     let mut office = office();
     let saved = office.backup();
     office.rig.run(6);
     let (before, real) = (card(&office), office.disk());
     office.restore(&saved);
     lose_disks(&mut office);
-    for _ in 0..2 {
-        assert_eq!(card(&office), NewsroomCard { serial: before.serial + 1, ..before.clone() });
-        office.restart();
-        office.rig.run(10);
-    }
+    assert_eq!(card(&office), before);
+    assert!(office.with(|desk, _, _| desk.missing_tips()).unwrap().contains("has lost"));
     office.swap(real);
+    assert_eq!(card(&office), NewsroomCard { serial: before.serial + 1, ..before });
     assert!(!alarm(&mut office));
     assert!(!office.warns("backup that") && !office.warns("Another copy"));
     assert!(opens_a_later_tip(&mut office, &saved));
@@ -793,6 +803,7 @@ fn a_copy_of_the_folder_opens_later_tips_though_a_card_has_followed_for_words_or
         office.rig.tip(0, "later");
         office.swap(copy);
         assert_eq!(office.previews(Folder::All, ""), ["later"], "case {case}");
+        office.take_over();
         assert!(!alarm(&mut office) && opens_a_later_tip(&mut office, &saved), "case {case}");
     }
 }

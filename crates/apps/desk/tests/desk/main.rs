@@ -8,6 +8,7 @@ mod deletion;
 mod disks;
 mod fetching;
 mod flood;
+mod generations;
 mod keys;
 mod line;
 mod log;
@@ -28,7 +29,7 @@ use lanternwire_protocol::{NewsroomCard, Params};
 use lanternwire_store::MemoryDisk;
 
 use lanternwire_rig::newsroom::{MAILBOX, Rig, files};
-use office::{DAY, Office, PASSPHRASE, office, on_disk};
+use office::{DAY, Office, PASSPHRASE, RECOVERY, office, on_disk};
 
 #[test]
 fn a_source_hears_that_a_tip_was_read_only_once_someone_opens_it_and_each_state_is_true() {
@@ -58,7 +59,7 @@ fn a_source_hears_that_a_tip_was_read_only_once_someone_opens_it_and_each_state_
 #[test]
 fn a_power_cut_at_any_step_leaves_exactly_one_unread_copy() {
     let mut recovered = Vec::new();
-    for steps in 1..24 {
+    for steps in 1..44 {
         // A new one each time, since earlier pools would add steps of their own.
         let mut office = office();
         office.rig.world.kill(office.desk);
@@ -75,7 +76,7 @@ fn a_power_cut_at_any_step_leaves_exactly_one_unread_copy() {
     }
     // Only those between its note's leaving and its storing.
     let is_one_run = recovered.windows(2).all(|pair| pair[0] + 1 == pair[1]);
-    let is_inside = recovered.first() > Some(&1) && !recovered.contains(&23);
+    let is_inside = recovered.first() > Some(&1) && !recovered.contains(&43);
     assert!(is_one_run && is_inside && recovered.len() <= 8, "{recovered:?}");
 }
 
@@ -149,7 +150,7 @@ fn search_needs_every_word_in_any_case_or_script_and_takes_no_pattern() {
     let (_, harbour) = office.tip("The Harbour contract, ÉTÉ");
     office.tip("港口合同 عقد الميناء (a+b)");
     office.change(harbour, Change::Notes("ask the clerk".into()));
-    let name = office.list(Folder::All, "harbour").threads[0].name.clone();
+    let name = office.list(Folder::All, "contract").threads[0].name.clone();
     for (search, found) in [
         ("été HARBOUR", 1),
         ("clerk contract", 1),
@@ -158,7 +159,7 @@ fn search_needs_every_word_in_any_case_or_script_and_takes_no_pattern() {
         ("(a+b", 1),
         (&name, 1),
         (".*", 0),
-        ("harbour 合同", 0),
+        ("contract 合同", 0),
     ] {
         assert_eq!(office.list(Folder::All, search).total, found, "{search}");
     }

@@ -115,7 +115,7 @@ impl Months {
         self.office.rig.run(8);
     }
 
-    /// The desk is lost with its backups, and a new one takes the newsroom over.
+    /// The desk is lost with its backups and the recovery key, and a new one takes the newsroom over.
     fn take_over(&mut self) {
         let (disk, login) = new_desk(&mut self.office.rig);
         self.office.swap(disk);
@@ -123,8 +123,7 @@ impl Months {
         let roster = self.office.rig.roster.clone();
         self.office.with(|desk, _, io| desk.follow(&roster, io)).unwrap();
         self.office.rig.run(8);
-        self.office.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
-        self.office.rig.run(8);
+        self.office.succeed(lanternwire_crypto::Secret([self.day as u8; 32]));
     }
 }
 

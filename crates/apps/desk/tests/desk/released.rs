@@ -4,13 +4,12 @@ use std::path::Path;
 
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_founding::{Coalition, Spec};
-use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::Duration;
 use lanternwire_message::Conversation;
 use lanternwire_message::period_rounds;
 use lanternwire_node::files::{read_genesis, read_identity};
 use lanternwire_protocol::HOPS;
-use lanternwire_rig::{Tips, add_later_desk};
+use lanternwire_rig::{Tips, add_later_desk, replace_keys};
 use rand::SeedableRng;
 
 use super::*;
@@ -166,6 +165,7 @@ fn their_backups_open_old_and_new_tips_and_know_which_were_shown() {
         let mut restored = MemoryDisk::new();
         Desk::unpack(&read(format, "desk.backup"), &mut restored).unwrap();
         let (mut office, mut source) = later(format, restored);
+        office.take_over();
         assert_eq!(office.rig.replies(0, &mut source).len(), 2);
         assert_eq!(
             others(&mut office),
@@ -174,6 +174,45 @@ fn their_backups_open_old_and_new_tips_and_know_which_were_shown() {
         assert_eq!(office.texts(source.thread()).last().unwrap(), "A follow-up that waits.");
         office.tip("A new tip.");
         assert_eq!((office.list(Folder::All, "").total, office.report().tips_shut), (5, 0));
+    }
+}
+
+fn holds_the_root_key(office: &mut Office) -> bool {
+    office.warns("hold the newsroom's root key")
+}
+
+#[test]
+fn an_upgraded_desk_says_how_to_take_its_root_key_out_and_loses_nothing_by_that() {
+    for format in [1, 2, 3, 4, 6] {
+        let desk = sample(&format!("{format}/newsroom/desk"));
+        let (mut office, mut source) =
+            if format == 1 { (upgraded(desk), source()) } else { later(format, desk) };
+        let (thread, thief) = (source.thread(), office.disk());
+        office.rig.coalition.newsrooms[0].root = office.with(|desk, _, _| desk.identity().clone());
+        let names = |office: &mut Office| {
+            Vec::from_iter(office.list(Folder::All, "").threads.into_iter().map(|row| row.name))
+        };
+        let (before, texts) = (names(&mut office), office.texts(thread));
+        office.rig.world.kill(office.desk);
+        office.rig.tip(0, "quince");
+        office.rig.world.start(office.desk).unwrap();
+        office.rig.run(8);
+        assert!(holds_the_root_key(&mut office) && office.succeed(RECOVERY), "format {format}");
+        office.restart();
+        office.rig.run(8);
+        assert!(!holds_the_root_key(&mut office));
+        assert_eq!((office.texts(thread), office.list(Folder::Unread, "quince").total), (texts, 1));
+        assert_eq!(office.rig.replies(1, &mut source).len(), 2, "format {format}");
+
+        // A name that the root key gave still joins a deleted thread to its source's next.
+        office.delete(thread);
+        office.follow_up(&mut source, "A new follow-up.");
+        let deleted = office.list(Folder::Deleted, "").threads[0].id;
+        office.undelete(deleted);
+        let after = names(&mut office);
+        assert!(after.len() == before.len() + 1 && before.iter().all(|name| after.contains(name)));
+        office.swap(thief);
+        assert_eq!(office.report().read_only, Some(ReadOnly::ShutOut));
     }
 }
 
@@ -205,10 +244,8 @@ fn a_former_desks_replies_come_through_the_upgrade_once_their_source_has_reached
         &root,
         &shown,
     );
-    rig.world.with(desk, |desk, io| {
-        *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng);
-        desk.0.keys_mut().take_over();
-    });
+    rig.run(4);
+    rig.world.with(desk, |desk, io| replace_keys(&mut desk.0, &root, io));
     rig.run(12);
     let mut source = source();
     rig.announce(&source);

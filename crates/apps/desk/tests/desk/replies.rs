@@ -286,6 +286,7 @@ fn a_reply_takes_one_letter_however_many_replicas_restarted_while_the_desk_was_c
 fn a_receipt_of_a_newsroom_that_was_put_back_comes_once() {
     let mut office = office();
     let (mut source, thread) = put_back_past_a_reply(&mut office);
+    office.take_over();
     let tip = office.rig.write(&mut source, "follow-up");
     assert!(office.rig.store(0, &tip));
     office.rig.run(4);

@@ -291,6 +291,9 @@ fn a_phones_look_ends_after_the_replicas_and_the_desk_are_put_back_together() {
         replicas.into_iter().zip(disks).for_each(|(one, disk)| office.rig.restart_on(one, disk));
         office.restore(&backup);
         office.rig.run(8);
+        assert!(office.warns("The mailbox has lost mail"));
+        office.with(|desk, _, io| desk.start_canary(io)).unwrap();
+        office.rig.run(8);
         assert!(office.with(|desk, _, _| desk.is_idle()));
         office.rig.world.kill(office.desk);
         assert!(office.rig.denies(0, &source));

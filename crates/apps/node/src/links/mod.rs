@@ -149,6 +149,13 @@ impl Links {
         self.reserved = peers.into_iter().collect();
     }
 
+    pub fn identify(&mut self, identity: &Identity) {
+        if std::mem::replace(&mut self.me, identity.id()) != identity.id() {
+            self.admit(Vec::new());
+            self.tls = Tls::new(identity).expect("it has worked with another key");
+        }
+    }
+
     pub fn set_credential(&mut self, credential: Bytes) {
         self.credential = Some(credential);
     }

@@ -9,7 +9,8 @@ use lanternwire_protocol::{Digest, Directory, MailboxId, NewsroomCard, NodeId, c
 pub struct Addressee {
     /// The start of the root key. Earlier releases stored none.
     pub(super) root: Option<[u8; 8]>,
-    /// That of its card.
+    /// Those of its card. The first generation is 0, as is a desk that signs with the root key.
+    pub(super) generation: u32,
     pub(super) serial: u32,
     /// Of that card's reading key. Earlier releases stored none.
     pub(super) key: Option<[u8; 4]>,
@@ -21,12 +22,14 @@ enum Keys {
     None,
     Root([u8; 8]),
     Both([u8; 8], [u8; 4]),
+    Later([u8; 8], [u8; 4], u32),
 }
 
 impl Addressee {
     pub fn of(card: &NewsroomCard, directory: &Directory) -> Self {
         let key = Digest::of("lanternwire/1/addressee", &[&codec::bare(&card.reading_key)]);
         Self {
+            generation: card.generation().map_or(0, |generation| generation.number),
             serial: card.serial,
             key: key.0.first_chunk().copied(),
             ..Self::at(card.mailbox, directory)
@@ -44,7 +47,10 @@ impl Addressee {
 
     pub(super) fn has_replaced(self, old: Self) -> bool {
         let has_another_root = old.root.zip(self.root).is_some_and(|(old, new)| old != new);
-        take_overs(self.serial) > take_overs(old.serial) || has_another_root
+        // A thief may have counted so many take-overs that the next generation has begun again.
+        let [new_count, old_count] = [self, old].map(|one| take_overs(one.serial));
+        new_count != old_count && (self.generation, new_count) > (old.generation, old_count)
+            || has_another_root
     }
 
     /// A restored desk may sign another key under the serial of a card that it has lost.
@@ -52,9 +58,9 @@ impl Addressee {
         self.serial == old.serial && old.key.zip(self.key).is_some_and(|(old, new)| old != new)
     }
 
-    /// Whether it may lack the other's key.
+    /// Whether it may lack the other's key. An earlier generation's may have been a thief's.
     pub(super) fn strands(self, old: Self) -> bool {
-        self.has_replaced(old) || self.is_rival_of(old)
+        self.has_replaced(old) || self.is_rival_of(old) || self.generation > old.generation
     }
 }
 
@@ -63,7 +69,8 @@ impl BorshSerialize for Addressee {
         let keys = match (self.root, self.key) {
             (None, _) => Keys::None,
             (Some(root), None) => Keys::Root(root),
-            (Some(root), Some(key)) => Keys::Both(root, key),
+            (Some(root), Some(key)) if self.generation == 0 => Keys::Both(root, key),
+            (Some(root), Some(key)) => Keys::Later(root, key, self.generation),
         };
         (keys, self.serial).serialize(to)
     }
@@ -72,11 +79,12 @@ impl BorshSerialize for Addressee {
 impl BorshDeserialize for Addressee {
     fn deserialize_reader<R: io::Read>(from: &mut R) -> io::Result<Self> {
         let (keys, serial) = BorshDeserialize::deserialize_reader(from)?;
-        let (root, key) = match keys {
-            Keys::None => (None, None),
-            Keys::Root(root) => (Some(root), None),
-            Keys::Both(root, key) => (Some(root), Some(key)),
+        let (root, key, generation) = match keys {
+            Keys::None => (None, None, 0),
+            Keys::Root(root) => (Some(root), None, 0),
+            Keys::Both(root, key) => (Some(root), Some(key), 0),
+            Keys::Later(root, key, generation) => (Some(root), Some(key), generation),
         };
-        Ok(Self { root, serial, key })
+        Ok(Self { root, generation, serial, key })
     }
 }

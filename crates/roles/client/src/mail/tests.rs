@@ -11,6 +11,7 @@ fn a_new_root_key_is_another_desk_though_its_cards_count_from_the_start() {
     let desk = |root, take_overs: u32| Addressee {
         key: None,
         root: Some([root; 8]),
+        generation: 0,
         serial: take_overs * lanternwire_message::TAKE_OVER,
     };
     assert!(desk(2, 0).has_replaced(desk(1, 0)) && desk(2, 0).has_replaced(desk(1, 1)));
@@ -54,7 +55,7 @@ fn a_phone_reads_a_new_roots_first_letter_though_it_was_stored_meanwhile() {
 
 #[test]
 fn the_wait_for_a_desk_starts_over_only_if_its_card_has_the_announcement_go_again() {
-    let card = |serial, key| Addressee { root: Some([1; 8]), serial, key };
+    let card = |serial, key| Addressee { root: Some([1; 8]), generation: 0, serial, key };
     let starts_over = |sealed_to, desk| {
         let (mut mail, id, _) = opened();
         let thread = mail.threads.get_mut(&id).unwrap();

@@ -14,6 +14,7 @@ use lanternwire_message::{
 };
 use lanternwire_protocol::Params;
 use lanternwire_rig::newsroom::{MAILBOX, Rig};
+use lanternwire_rig::replace_keys;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Fate, World};
 use rand::seq::IndexedRandom;
@@ -257,13 +258,17 @@ impl Churn {
         self.phones.iter_mut().for_each(|phone| phone.is_wiped = false);
 
         self.former_tips = self.desk.tips().len();
-        let mut keys = DeskKeys::generate(&self.rig.root(), &mut self.rng);
-        keys.take_over();
-        self.desk.keys.borrow_mut().stored = Some(keys);
+        self.desk.keys.borrow_mut().stored =
+            Some(DeskKeys::generate(&self.rig.root(), &mut self.rng));
         *self.rig.world.disk(self.desk.node) = MemoryDisk::new();
         let desks = |rig: &Rig| take_overs(rig.keys().card(MAILBOX).unwrap().serial);
         let before = desks(&self.rig);
-        self.desk.unlock(&mut self.rig, 10);
+        self.desk.unlock(&mut self.rig, 4);
+        let root = self.rig.root();
+        self.rig
+            .world
+            .with(self.desk.node, |reader, io| replace_keys(&mut reader.inbox, &root, io));
+        self.rig.run(10);
         assert_eq!(desks(&self.rig), before + 1);
     }
 

@@ -21,7 +21,7 @@ use std::rc::Rc;
 use lanternwire_inbox::{Config, DeskKeys, Event, Inbox, Shown};
 use lanternwire_machine::{Duration, Input, Io, Machine};
 use lanternwire_message::{Cell, MessageId, Payload};
-use lanternwire_protocol::Params;
+use lanternwire_protocol::{Identity, Params};
 use lanternwire_world::{Handle, Place, World};
 
 use lanternwire_rig::newsroom::Rig;
@@ -53,6 +53,9 @@ impl Machine for Reader {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if self.inbox.must_reopen() {
+            self.inbox.reopen(io).unwrap();
+        }
         let wait = self.inbox.poll(io);
         if !self.inbox.events().is_empty() {
             self.keys.borrow_mut().stored = Some(self.inbox.keys().clone());
@@ -67,6 +70,11 @@ impl Machine for Reader {
     fn status(&self) -> serde_json::Value {
         self.inbox.status()
     }
+}
+
+/// The key of the desk that [`newsroom`] starts.
+fn desk_key(rig: &Rig) -> Identity {
+    DeskKeys::from_root(&rig.root()).identity().clone()
 }
 
 fn newsroom() -> (Rig, Desk) {

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use lanternwire_inbox::DeskKeys;
 use lanternwire_machine::{Input, Machine};
 use lanternwire_message::{
     Answer, Date, Filed, Letter, LetterName, MessageId, Payload, Reply, Side, Tag, dense_text,
@@ -14,13 +13,14 @@ use lanternwire_post::edition::Edition;
 use lanternwire_post::talk::Talk;
 use lanternwire_protocol::{Identity, Params, Signed};
 use lanternwire_rig::newsroom::Rig;
+use lanternwire_rig::replace_keys;
 use lanternwire_world::Fate;
 
 use crate::inbox::talk;
 use crate::{Desk, newsroom, newsroom_with, quick};
 
 /// Each edition that the desk offers from now on.
-fn offers(rig: &mut Rig) -> Rc<RefCell<Vec<Edition>>> {
+pub fn offers(rig: &mut Rig) -> Rc<RefCell<Vec<Edition>>> {
     let all = Rc::<RefCell<Vec<Edition>>>::default();
     let seen = all.clone();
     rig.world.watch(move |passing| {
@@ -87,7 +87,7 @@ fn a_replica_takes_no_table_that_is_anothers_or_of_the_future_or_older_than_its_
         (edition.heading.name.serial, edition.salt.random) =
             (edition.heading.name.serial + 1, [7; 5]);
         spoil(&mut edition);
-        let signed = Signed::new(edition, &signer.unwrap_or(rig.root()));
+        let signed = Signed::new(edition, &signer.unwrap_or(crate::desk_key(&rig)));
         let (from, bytes) = (rig.desk_id(), Talk::Table(signed.into()).encode(&rig.params, 0));
         rig.world.with(rig.replicas[0], |it, io| it.handle(Input::Peer { from, bytes }, io));
         rig.run(2);
@@ -126,9 +126,9 @@ fn a_desk_that_cannot_read_the_last_tables_letters_replaces_none_of_them() {
 /// The desk is lost with its backups, and one with other keys takes the newsroom over.
 pub fn take_over(rig: &mut Rig, desk: &Desk) {
     rig.wipe(desk.node);
-    let mut keys = DeskKeys::generate(&rig.root(), &mut rig.rng);
-    keys.take_over();
-    rig.world.with(desk.node, |reader, _| *reader.inbox.keys_mut() = keys);
+    rig.run(3);
+    let root = rig.root();
+    rig.world.with(desk.node, |reader, io| replace_keys(&mut reader.inbox, &root, io));
     rig.run(12);
 }
 

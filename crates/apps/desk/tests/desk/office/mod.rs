@@ -1,5 +1,6 @@
 //! A whole desk on its own machine, beside the replicas of a [`Rig`].
 
+use lanternwire_crypto::Secret;
 use lanternwire_desk::*;
 use lanternwire_machine::{Disk, Duration, Io, Now};
 use lanternwire_protocol::Params;
@@ -9,6 +10,7 @@ use lanternwire_world::{Handle, Place};
 
 pub const PASSPHRASE: &str = "lantern wire harbour heron";
 pub const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../vectors/folders");
+pub const RECOVERY: Secret = Secret([7; 32]);
 pub const DAY: Duration = Duration::from_secs(86_400);
 
 pub struct Office {
@@ -34,7 +36,7 @@ pub fn sample(folder: &str) -> MemoryDisk {
 
 /// A new desk's folder, with keys of its own.
 pub fn new_desk(rig: &mut Rig) -> (MemoryDisk, Login) {
-    let keys = DeskKeys::generate(&rig.root(), &mut rig.rng);
+    let keys = DeskKeys::generate(&rig.root(), &mut rig.rng).with_recovery_key(&RECOVERY);
     let setup =
         Setup { network: rig.coalition.network.clone(), directory: None, keys, work_bits: 8 };
     let mut disk = MemoryDisk::new();
@@ -185,6 +187,19 @@ impl Office {
         self.rig.restart_on(self.desk, disk);
         self.rig.run(6);
         old
+    }
+
+    pub fn take_over(&mut self) {
+        self.with(|desk, ada, io| desk.take_over(ada, io)).unwrap();
+        self.rig.run(6);
+    }
+
+    /// Takes over with the root key. Returns whether the tips that wait open here.
+    pub fn succeed(&mut self, recovery: Secret) -> bool {
+        let offline = Offline { root: self.rig.root(), recovery: Some(recovery) };
+        let opens = self.with(|desk, ada, io| desk.succeed(ada, &offline, io)).unwrap();
+        self.rig.run(8);
+        opens
     }
 
     pub fn restart(&mut self) {

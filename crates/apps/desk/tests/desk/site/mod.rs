@@ -19,9 +19,9 @@ pub struct Site {
     origin: String,
     url: String,
     pub thread: ThreadId,
-    /// The newsroom's root key.
+    /// The desk's own key.
     #[allow(dead_code, reason = "only the search of memory reads it")]
-    pub root: Sought,
+    pub key: Sought,
     /// Stands for the replicas, and never answers.
     _silent: TcpListener,
     _home: tempfile::TempDir,
@@ -44,12 +44,9 @@ pub fn site_with(tips: &[&str]) -> Site {
     let (mut spec, rng) = (Spec::named(Params::default(), 1, 0, 1), &mut Rng::seed_from_u64(1));
     spec.newsrooms[0].replicas.fill(silent.local_addr().unwrap().to_string().parse().unwrap());
     let Coalition { network, newsrooms, .. } = Coalition::generate(spec, rng).unwrap();
-    let setup = Setup {
-        network,
-        directory: None,
-        keys: DeskKeys::generate(&newsrooms[0].root, rng),
-        work_bits: 0,
-    };
+    let keys = DeskKeys::generate(&newsrooms[0].root, rng);
+    let key = Sought::new(keys.identity().seed());
+    let setup = Setup { network, directory: None, keys, work_bits: 0 };
     lanternwire_desk::create(home.path(), setup, "Ada", PASSPHRASE).unwrap();
 
     let service = Arc::new(Service::new(home.path(), false).unwrap());
@@ -64,15 +61,7 @@ pub fn site_with(tips: &[&str]) -> Site {
     let (origin, url) = (format!("http://{}", server.address()), server.url());
     let routes = web::routes(service.clone(), web::IDLE_LIMIT);
     std::thread::spawn(move || server.run(routes));
-    Site {
-        service,
-        origin,
-        url,
-        thread,
-        root: Sought::new(newsrooms[0].root.seed()),
-        _silent: silent,
-        _home: home,
-    }
+    Site { service, origin, url, thread, key, _silent: silent, _home: home }
 }
 
 fn tip(source: u8, number: u8, text: impl Into<Body>) -> Event {

@@ -23,7 +23,8 @@ impl Rig {
             .with(self.desk, |desk, io| *desk.0.keys_mut() = DeskKeys::generate(&root, io.rng));
         self.run(10);
         assert_eq!(self.tips(), before);
-        self.world.with(self.desk, |desk, _| desk.0.keys_mut().take_over());
+        self.world
+            .with(self.desk, |desk, io| lanternwire_rig::replace_keys(&mut desk.0, &root, io));
     }
 
     /// A journalist opens the first tip that was shown, and the phone looks for letters.
@@ -312,7 +313,7 @@ fn tips_that_the_replicas_lose_with_their_disks_go_again_once_the_desk_is_back()
 }
 
 #[test]
-fn so_do_they_for_a_backup_that_is_only_on_trial() {
+fn so_do_they_for_a_restored_backup_once_it_has_taken_over() {
     let mut rig = Rig::new(long_days());
     rig.world.kill(rig.desk);
     rig.send("lost");
@@ -322,6 +323,9 @@ fn so_do_they_for_a_backup_that_is_only_on_trial() {
     rig.run(20);
     rig.world.start(rig.desk).unwrap();
     rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().set_on_trial(true));
+    rig.run(20);
+    assert_eq!(rig.world.status(rig.desk)["recall_waits"], true);
+    rig.world.with(rig.desk, |desk, _| desk.0.keys_mut().take_over());
     rig.until(200, "it arrives", |rig| rig.tips() == ["lost"]);
     assert_eq!(rig.card().reading_key, key);
 }

@@ -298,32 +298,6 @@ fn a_reply_that_is_erased_after_a_second_take_over_comes_from_no_former_table() 
 }
 
 #[test]
-fn a_reply_that_a_displaced_desk_erases_does_not_come_from_its_locked_heirs_table() {
-    let mut rig = Rig::new(params());
-    rig.deliver("tip");
-    rig.lock();
-    rig.answer(0, "erased");
-    let (old, thread) = (rig.desk, rig.shown.borrow()[0].thread.clone());
-    let erased = rig.world.get(old).unwrap().0.live_replies().unwrap();
-    rig.answer(0, "kept");
-    let keys = rig.world.get(old).unwrap().0.keys().clone();
-    rig.change_desk();
-    rig.world.with(rig.desk, |desk, _| desk.0.serve(&thread, 0));
-    rig.run(20);
-    assert_eq!(rig.world.get(rig.desk).unwrap().0.live_replies().unwrap().len(), 2);
-    rig.world.kill(rig.desk);
-    let root = rig.coalition.newsrooms[0].root.clone();
-    let old = add_desk(&mut rig.world, &rig.coalition.network, &root, 8, &rig.shown);
-    rig.world.with(old, |desk, _| {
-        *desk.0.keys_mut() = keys;
-        erased.iter().for_each(|id| desk.0.mark_deleted(*id));
-    });
-    rig.run(20);
-    rig.unlock();
-    assert_eq!(rig.look(), ["kept"]);
-}
-
-#[test]
 fn a_phone_that_is_restored_after_a_take_over_gets_the_former_desks_replies() {
     let mut rig = Rig::new(params());
     rig.deliver("tip");
