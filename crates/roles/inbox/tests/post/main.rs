@@ -101,9 +101,15 @@ fn newsroom_with(params: Params) -> (Rig, Desk) {
 }
 
 fn with_desk(mut rig: Rig) -> (Rig, Desk) {
+    let desk = add_desk(&mut rig, None);
+    rig.run(4);
+    (rig, desk)
+}
+
+fn add_desk(rig: &mut Rig, first: Option<DeskKeys>) -> Desk {
     let events = Rc::<RefCell<Vec<Event>>>::default();
     let (network, root, log) = (rig.coalition.network.clone(), rig.root(), events.clone());
-    let keys = Rc::<RefCell<Keys>>::default();
+    let keys = Rc::new(RefCell::new(Keys { stored: None, next: first }));
     let held = keys.clone();
     let node = rig.world.add(Place::server(root.id()), move |io| {
         let mut config =
@@ -115,8 +121,7 @@ fn with_desk(mut rig: Rig) -> (Rig, Desk) {
             keys: held.clone(),
         })
     });
-    rig.run(4);
-    (rig, Desk { node, events, keys })
+    Desk { node, events, keys }
 }
 
 impl Desk {

@@ -2,7 +2,10 @@
 //! confirmed tip has been shown once, and every confirmed reply waits at each replica.
 //!
 //! Its phones send a tip again only for a new card, so a loss that nobody notices fails the test.
+//! A second test also draws [copies of the desk, thieves and generations](desks).
 //! `CHURN_SEEDS=100..200` runs other seeds.
+
+mod desks;
 
 use std::collections::BTreeSet;
 
@@ -14,7 +17,6 @@ use lanternwire_message::{
 };
 use lanternwire_protocol::Params;
 use lanternwire_rig::newsroom::{MAILBOX, Rig};
-use lanternwire_rig::replace_keys;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Fate, World};
 use rand::seq::IndexedRandom;
@@ -37,6 +39,7 @@ struct Churn {
     forgotten: usize,
     /// How many the former desks had shown.
     former_tips: usize,
+    desks: desks::Desks,
 }
 
 /// Each has one tip.
@@ -71,6 +74,7 @@ impl Churn {
             copies,
             forgotten,
             former_tips,
+            desks: Default::default(),
         }
     }
 
@@ -264,11 +268,8 @@ impl Churn {
         let desks = |rig: &Rig| take_overs(rig.keys().card(MAILBOX).unwrap().serial);
         let before = desks(&self.rig);
         self.desk.unlock(&mut self.rig, 4);
-        let root = self.rig.root();
-        self.rig
-            .world
-            .with(self.desk.node, |reader, io| replace_keys(&mut reader.inbox, &root, io));
-        self.rig.run(10);
+        self.desks.lose_the_recovery_key();
+        self.begin_a_generation();
         assert_eq!(desks(&self.rig), before + 1);
     }
 
@@ -361,7 +362,7 @@ impl Churn {
                 .filter(|phone| tips.iter().all(|tip| tip.text != phone.text))
                 .count()
         };
-        // A desk calls for lost tips only three times in an era.
+        // A desk that has often called for lost tips waits for up to an era.
         let limit = self.rig.round() + ERA + 100;
         loop {
             self.settle();
@@ -424,19 +425,37 @@ impl Churn {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, changes_desks: bool) {
     let mut churn = Churn::new(seed);
+    if changes_desks {
+        churn.begin_a_generation();
+    }
     for _ in 0..3 {
         let (unlocks, rounds) =
             (churn.rng.random_range(40..100), *[0, 0, 0, 100].choose(&mut churn.rng).unwrap());
         churn.stay_away(unlocks, rounds);
-        (0..60).for_each(|_| churn.step());
+        for _ in 0..60 {
+            match changes_desks && churn.rng.random_ratio(1, 5) {
+                true => churn.change_desks(),
+                false => churn.step(),
+            }
+        }
         churn.check();
+        churn.desks.check();
     }
 }
 
 #[test]
 fn confirmed_mail_arrives_once_after_any_order_of_faults() {
+    run_seeds(false);
+}
+
+#[test]
+fn so_it_does_amid_copies_thieves_and_lost_generations() {
+    run_seeds(true);
+}
+
+fn run_seeds(changes_desks: bool) {
     let seeds = std::env::var("CHURN_SEEDS").unwrap_or("0..8".into());
     let ends = Vec::from_iter(seeds.split("..").map(|end| end.parse::<u64>().unwrap()));
     let mut failed = Vec::new();
@@ -444,7 +463,7 @@ fn confirmed_mail_arrives_once_after_any_order_of_faults() {
         let start = |&seed| {
             std::thread::Builder::new()
                 .name(format!("seed {seed}"))
-                .spawn(move || run(seed))
+                .spawn(move || run(seed, changes_desks))
                 .unwrap()
         };
         let runs = Vec::from_iter(seeds.iter().map(start));
