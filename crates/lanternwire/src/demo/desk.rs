@@ -15,16 +15,18 @@ use super::fleet::Fleet;
 
 pub const NAME: &str = "editor";
 
-/// Enough to show the work, and too little to wait for.
-const WORK_BITS: u8 = 12;
-
 pub struct Desk {
     home: PathBuf,
     pub passphrase: String,
 }
 
 impl Desk {
-    pub fn start(folder: &Path, coalition: &Coalition, fleet: &mut Fleet) -> Result<Self> {
+    pub fn start(
+        folder: &Path,
+        coalition: &Coalition,
+        work_bits: u8,
+        fleet: &mut Fleet,
+    ) -> Result<Self> {
         let passphrase = lanternwire_source::new_passphrase();
         let desk = Self { home: folder.join("lanternwire-desk"), passphrase };
         // A real newsroom keeps it offline. Here it lets a visitor try `desk take-over --key`.
@@ -33,7 +35,7 @@ impl Desk {
             network: coalition.network.clone(),
             directory: None,
             keys: DeskKeys::generate(&coalition.newsrooms[0].root, &mut Rng::from_os_rng()),
-            work_bits: WORK_BITS,
+            work_bits,
         };
         lanternwire_desk::create(&desk.home, setup, NAME, &desk.passphrase)?;
         fleet.start(

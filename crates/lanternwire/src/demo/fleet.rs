@@ -15,15 +15,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-/// The longest that one step may take. On an idle machine each takes a few seconds.
-const PATIENCE: Duration = Duration::from_secs(90);
-
 const GLANCE: Duration = Duration::from_millis(50);
 
 pub struct Fleet {
     logs: PathBuf,
     children: Vec<(String, Child)>,
     interrupted: Arc<AtomicBool>,
+    /// The longest that one step may take.
+    patience: Duration,
 }
 
 /// A process has ended, with what it said.
@@ -37,7 +36,7 @@ impl std::fmt::Display for Stopped {
 }
 
 impl Fleet {
-    pub fn new(folder: &Path) -> Result<Self> {
+    pub fn new(folder: &Path, patience: Duration) -> Result<Self> {
         let interrupted = Arc::new(AtomicBool::new(false));
         for signal in [SIGHUP, SIGINT, SIGTERM] {
             signal_hook::flag::register(signal, interrupted.clone())?;
@@ -45,7 +44,7 @@ impl Fleet {
         let logs = folder.join("logs");
         // The pages print their secret addresses there.
         DirBuilder::new().recursive(true).mode(0o700).create(&logs)?;
-        Ok(Self { logs, children: Vec::new(), interrupted })
+        Ok(Self { logs, children: Vec::new(), interrupted, patience })
     }
 
     /// This program, in a process group of its own so that Ctrl-C reaches only the demo.
@@ -98,7 +97,7 @@ impl Fleet {
         mut look: impl FnMut(&Self) -> Result<Option<T>>,
     ) -> Result<T> {
         let start = Instant::now();
-        while start.elapsed() < PATIENCE {
+        while start.elapsed() < self.patience {
             if let Some(found) = look(self)? {
                 return Ok(found);
             }
@@ -114,7 +113,7 @@ impl Fleet {
             }
             std::thread::sleep(GLANCE);
         }
-        bail!("waited {} s for {what}; use --dir to keep the logs", PATIENCE.as_secs())
+        bail!("waited {} s for {what}; use --dir to keep the logs", self.patience.as_secs())
     }
 
     /// Waits for Ctrl-C. A server may be stopped meanwhile, to see what the network does.

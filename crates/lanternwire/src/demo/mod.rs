@@ -12,6 +12,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_founding::Spec;
+use lanternwire_message::DEFAULT_WORK_BITS;
 use lanternwire_node::{Home, LocalCoalition, Role, files};
 use lanternwire_protocol::{HOPS, Params};
 use lanternwire_source::{Progress, Route, Source, new_passphrase};
@@ -28,6 +29,12 @@ const REPLY: &str = "Thank you. Do you have a copy with the date on it?";
 
 const FOUNDINGS: u32 = 5;
 
+/// Enough to show the work, and too little to wait for.
+const QUICK_WORK_BITS: u8 = 12;
+
+/// The longest that one step may take. On an idle machine each takes a few.
+const PATIENCE_ROUNDS: u64 = 180;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Check the round trip, stop everything and exit
@@ -39,6 +46,9 @@ pub struct Args {
     /// Print one line of JSON when the round trip is done, and the story on standard error
     #[arg(long)]
     json: bool,
+    /// Use a real network's rounds, slots and proof of work. The round trip then takes minutes
+    #[arg(long)]
+    default_timing: bool,
     /// The package for browsers, for the example news site [default: where bindings/build-web leaves it]
     #[arg(long, value_name = "FOLDER", env = "LANTERNWIRE_WEB_PACKAGE")]
     web_package: Option<PathBuf>,
@@ -64,6 +74,8 @@ struct Summary {
 
 struct Demo {
     folder: PathBuf,
+    spec: Spec,
+    work_bits: u8,
     fleet: Fleet,
     site: Option<NewsSite>,
     start: Instant,
@@ -86,9 +98,19 @@ impl Args {
                 temporary.path().to_owned()
             }
         };
-        let fleet =
-            Fleet::new(&folder).with_context(|| format!("can't use {}", folder.display()))?;
-        let mut demo = Demo { folder, fleet, site: None, start: Instant::now(), json: self.json };
+        let spec = spec(self.default_timing);
+        let work_bits = if self.default_timing { DEFAULT_WORK_BITS } else { QUICK_WORK_BITS };
+        let fleet = Fleet::new(&folder, spec.params.rounds(PATIENCE_ROUNDS))
+            .with_context(|| format!("can't use {}", folder.display()))?;
+        let mut demo = Demo {
+            folder,
+            spec,
+            work_bits,
+            fleet,
+            site: None,
+            start: Instant::now(),
+            json: self.json,
+        };
         let summary = demo.play(self.web_package.or_else(site::built_package))?;
         if self.json {
             println!("{}", serde_json::to_string(&summary)?);
@@ -104,9 +126,10 @@ impl Args {
     }
 }
 
-fn spec() -> Spec {
+fn spec(default_timing: bool) -> Spec {
+    let usual = Params { epoch_rounds: 40, lanes: 2, ..Params::default() };
     let params =
-        Params { round_ms: 500, epoch_rounds: 40, slot_rounds: 1, lanes: 2, ..Params::default() };
+        if default_timing { usual } else { Params { round_ms: 500, slot_rounds: 1, ..usual } };
     let mut spec = Spec::named(params, 4, 2 * HOPS, 1);
     spec.version = lanternwire_protocol::Version::NEWEST;
     spec.name = "Demo coalition".into();
@@ -133,12 +156,13 @@ impl Demo {
         let genesis = self.folder.join(Home::GENESIS);
         let serve = |package: PathBuf| NewsSite::start(&package, &local.coalition.network);
         self.site = web_package.map(serve).transpose()?;
-        let desk = Desk::start(&self.folder, &local.coalition, &mut self.fleet)?;
+        let desk = Desk::start(&self.folder, &local.coalition, self.work_bits, &mut self.fleet)?;
         self.start_page(&genesis)?;
         let phone = self.folder.join("phone");
         // No proxy elsewhere could reach servers on this machine's loopback.
         let phone =
             Source::open_with(phone.display().to_string(), &files::read(&genesis)?, Route::Direct)?;
+        phone.stay_active()?;
         phone.create(new_passphrase())?;
 
         let newsroom = self.fleet.wait_for("the first epoch", |_| {
@@ -201,7 +225,8 @@ impl Demo {
     /// The genesis names ports before their servers take them, and any program may come between.
     /// So a network that doesn't start is founded again, on other ports.
     fn found(&mut self, tries: u32) -> Result<LocalCoalition> {
-        let local = LocalCoalition::create(&self.folder, spec(), &mut Rng::from_os_rng())?;
+        let local =
+            LocalCoalition::create(&self.folder, self.spec.clone(), &mut Rng::from_os_rng())?;
         let homes = || local.homes.iter().map(|home| &home.path);
         for path in homes() {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
