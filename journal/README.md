@@ -98,6 +98,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 
 ## Pages and the desk
 
+- [A phone in a browser](the-browser.md)
 - [Keeping a local page from other local programs](local-pages.md)
 - [Translating the source's page](translating-the-page.md)
 - [Deletions and drafts at the desk](deletions-and-drafts.md)

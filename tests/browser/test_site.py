@@ -1,6 +1,7 @@
 """The package for browsers, on the demo's news site."""
 
 import io
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -9,7 +10,7 @@ from PIL import Image
 from playwright.sync_api import BrowserType, Page, expect
 
 from support import AWKWARD, until
-from terminal import Demo
+from terminal import Demo, at_desk, found
 
 from .site_steps import (
     attach,
@@ -28,6 +29,9 @@ from .site_steps import (
 )
 from .steps import shoot
 from .test_round_trip import answer
+
+# A new card has reached every gateway by then.
+CARD_SECONDS = 10
 
 
 @pytest.fixture
@@ -100,15 +104,41 @@ def test_a_confirmed_tip_leaves_at_the_next_visit_without_its_passphrase(
 
 
 def test_closing_the_panel_straight_after_send_does_not_hold_the_tip_back(
-    page: Page, demo: Demo, desk: Page
+    chromium: BrowserType, own_demo: Demo, tmp_path: Path
 ) -> None:
-    screen = open_screens(page)
-    start(screen)
-    write(screen, demo, "Sent in a hurry")
-    press(screen, "Send")
-    page.keyboard.press("Escape")
-    expect(desk.locator("#threads li", has_text="Sent in a hurry")).to_have_count(1)
-    expect(screen.locator("#phrase")).to_be_attached()
+    # So much work that it is not done by the lock.
+    at_desk(own_demo, "set", "--work-bits", "21")
+    time.sleep(CARD_SECONDS)
+    with reading(chromium, tmp_path / "profile", own_demo) as page:
+        screen = open_screens(page)
+        start(screen)
+        write(screen, own_demo, "Sent in a hurry")
+        press(screen, "Send")
+        page.keyboard.press("Escape")
+        expect(screen.locator("#phrase")).to_be_attached()
+        until(lambda: found(own_demo, "hurry"))
+
+
+def test_a_phone_out_of_sight_runs_on_for_a_while_and_then_rests(page: Page) -> None:
+    def set_hidden(is_hidden: bool) -> None:
+        """A browser without a screen hides no tab."""
+        frame_of(page).evaluate(
+            """(value) => {
+              Object.defineProperty(document, "hidden", { value, configurable: true });
+              document.dispatchEvent(new Event("visibilitychange"));
+            }""",
+            is_hidden,
+        )
+
+    page.wait_for_event("request", lambda sent: sent.url.endswith("/submit"))
+    times = list[float]()
+    page.on("request", lambda _: times.append(time.monotonic()))
+    hidden_at = time.monotonic()
+    set_hidden(True)
+    page.wait_for_timeout(40_000)
+    assert 15 < times[-1] - hidden_at < 35
+    with page.expect_request("**/submit"):
+        set_hidden(False)
 
 
 def test_tabs_are_one_phone_which_outlasts_the_tab_that_ran_it(page: Page, demo: Demo) -> None:

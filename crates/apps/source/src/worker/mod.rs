@@ -19,16 +19,12 @@ use lanternwire_transport::reach::Reach;
 use rand::SeedableRng;
 use tokio::sync::Notify;
 use wasm_bindgen::prelude::*;
-use web_time::Instant;
 
 use self::calls::Calls;
 use self::clock::Clock;
 use self::disk::BlockDisk;
 use crate::hosted::Hosted;
 use crate::{Handset, SourceError};
-
-/// The most of a turn that goes to a newsroom's work. A slot can be this late because of it.
-const WORK_SLICE: Duration = Duration::from_millis(4);
 
 #[wasm_bindgen(js_namespace = host)]
 extern "C" {
@@ -96,8 +92,6 @@ fn drive<R>(work: impl FnOnce(&mut Driver) -> R) -> R {
 impl Driver {
     fn turn(&mut self) -> Duration {
         let Self { hosted, calls, lent } = self;
-        let began = Instant::now();
-        while began.elapsed() < WORK_SLICE && hosted.phone.seal_next(&mut lent.io()) {}
         for call in std::mem::take(&mut calls.ended) {
             hosted.handle(Input::Ended { call }, &mut lent.io());
         }
