@@ -71,6 +71,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Packet size and the hybrid layer, against 2 TB a month](packet-size.md)
 - [Replicating a mailbox without showing its tips](mailbox-replication.md)
 - [Reading keys](reading-keys.md)
+- [One desk at a time](one-desk.md)
 - [Showing a tip once, on a desk that can lose its disk](showing-a-tip-once.md)
 - [Confirming a tip without showing that it was written](confirming-without-showing.md)
 - [Measuring anonymity, and the leaks that it found](measuring-anonymity.md)

@@ -92,7 +92,7 @@ GUARDS = [
     ),
     Guard(
         "the removal of duplicates",
-        [("roles/inbox/src/tips.rs", "!marked(Mark::Shown)", "true")],
+        [("roles/inbox/src/tips.rs", "!was_shown && !may_be", "!may_be")],
         "--workspace --test sim lost_disks::a_desk",
         "shown twice",
     ),

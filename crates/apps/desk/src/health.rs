@@ -46,7 +46,7 @@ impl Line {
             Self::LeftBehind => "This copy of the desk only reads",
             Self::MailboxUnreachable => "Mailbox unreachable",
             Self::MailboxStalled => "The mailbox can't store",
-            Self::TipsLost => "Lost tips wait for a rotation",
+            Self::TipsLost => "Lost tips are still to come",
             Self::Fetching => "Fetching tips…",
             Self::CanaryMissing => "Tips may not get through",
             Self::Reaching => "Reaching the mailbox…",
@@ -208,8 +208,8 @@ impl Desk {
             );
         } else if self.awaits_lost_tips() {
             warnings.push(
-                "The mailbox has lost its mail over three times in five days, so phones have not been \
-                 asked to send their tips again. Mend its disks, then run `lanternwire desk rotate`."
+                "The mailbox keeps losing its mail, so phones have yet to be asked for their tips again. \
+                 Mend its disks. Then `lanternwire desk rotate` asks them at once."
                     .into(),
             );
         }

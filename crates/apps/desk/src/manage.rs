@@ -213,6 +213,15 @@ impl Desk {
         self.change_settings(io, |new| new.keys.take_over())
     }
 
+    /// For a desk that can't hear its mailbox, and is to [succeed](Desk::succeed): a thief may have taken
+    /// its links. For a minute it calls under another key, and fetches no tips.
+    pub fn visit(&mut self, login: &Login, offline: &Offline, io: &mut Io) -> Result<(), Error> {
+        self.check_admin(login)?;
+        self.settings.take_keys_of(&self.inbox);
+        self.reopen_inbox(io)?;
+        Ok(self.inbox.visit(&offline.root, io)?)
+    }
+
     /// Whether a new generation with these keys would give up tips that another recovery key may open.
     pub fn needs_recovery_key(&self, offline: &Offline, io: &mut Io) -> Result<bool, Error> {
         let keys = self.inbox.successor(offline, io.rng)?;

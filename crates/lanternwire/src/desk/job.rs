@@ -215,6 +215,11 @@ impl Action {
         {
             reached = service.settle(patience, progress)?;
         }
+        if let (Self::TakeOver(Some(keys)), false) = (&self, reached) {
+            let (login, offline) = (login.clone(), keys.offline());
+            service.with(move |desk, io| desk.visit(&login, &offline, io))?;
+            reached = service.settle(patience, progress)?;
+        }
         is_wanted()?;
         let only_looks = match &self {
             Self::NoteShowing(showing) => !showing.is_reading(),

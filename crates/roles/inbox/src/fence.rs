@@ -44,7 +44,6 @@ impl Fence {
             papers.card.as_ref().is_some_and(|card| !keys.holds(&card.body.reading_key));
         let own = self.token().map_or(keys.count, |token| token.body.count);
         let reasons = [
-            (papers.shut_out(keys.id()), ReadOnly::ShutOut),
             (lacks_key && !keys.is_taking_over(), ReadOnly::LacksKey),
             (keys.is_on_trial(), ReadOnly::Restored),
             (highest(papers, config) > own && !keys.displaces, ReadOnly::LeftBehind),

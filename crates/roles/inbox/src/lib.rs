@@ -36,6 +36,7 @@ mod series;
 mod spares;
 mod spool;
 mod stored_keys;
+mod succession;
 mod sync;
 mod tips;
 mod unfinished;
@@ -43,7 +44,7 @@ mod unfinished;
 use std::collections::BTreeSet;
 
 use lanternwire_follower::Confirmed;
-use lanternwire_machine::{Action, Disk, Duration, Input, Io, Machine, NodeId, Peer, Rng, Steady};
+use lanternwire_machine::{Disk, Duration, Input, Io, Machine, NodeId, Steady};
 use lanternwire_message::{
     DEFAULT_WORK_BITS, Era, MessageId, Seen, TAKE_OVER, ThreadId, ThreadKey,
 };
@@ -72,6 +73,7 @@ use posting::Posting;
 use publisher::Publisher;
 use reader::Reader;
 use register::{Name, Register};
+pub use succession::NoSuccession;
 
 /// More than this waits only for a desk that is catching up. A busy period has about half as much.
 pub const BACKLOG_BYTES: u64 = 64 << 20;
@@ -94,22 +96,11 @@ pub struct Config {
 )]
 pub struct NoNewsroom;
 
-/// Why a desk can't begin a generation.
-#[derive(Debug, thiserror::Error)]
-pub enum NoSuccession {
-    #[error("that is not the root key of this desk's newsroom")]
-    WrongRoot,
-    #[error(
-        "nothing was done, since two replicas of the mailbox must first say what the last desk left \
-         there; run `lanternwire desk take-over --key` when they answer"
-    )]
-    Unheard,
-}
-
 /// Runs on links of its own, which prove [`DeskKeys::identity`].
 pub struct Inbox {
-    /// The key that those prove.
-    linked_as: NodeId,
+    /// That key, as it was at the opening. A visit ends by clearing it.
+    linked_as: Option<NodeId>,
+    visit_ends: Option<Steady>,
     fence: Fence,
     config: Config,
     params: Params,
@@ -253,15 +244,9 @@ impl Inbox {
     pub fn open(config: Config, io: &mut Io) -> Result<Self, Error> {
         let (register, replicas) = (Register::open(io.disk)?, &config.newsroom.replicas);
         let params = config.network.genesis().params;
-        let peers =
-            replicas.iter().map(|one| Peer { id: one.id, address: Some(one.address.clone()) });
-        io.actions.extend([
-            Action::Identify(config.keys.identity().clone()),
-            Action::Credential(codec::encode(&config.keys.id())),
-            Action::Admit(peers.collect()),
-        ]);
-        Ok(Self {
-            linked_as: config.keys.id().key,
+        let inbox = Self {
+            linked_as: Some(config.keys.id().key),
+            visit_ends: None,
             fence: Fence::default(),
             feeds: replicas.iter().map(|one| Feed::new(one.id, io.now.steady)).collect(),
             posting: Posting::new(io.rng.random()),
@@ -286,7 +271,9 @@ impl Inbox {
             confirmed: Confirmed::default(),
             register,
             config,
-        })
+        };
+        inbox.link(inbox.keys().identity(), inbox.keys().id().generation, io);
+        Ok(inbox)
     }
 
     /// As a restart would, with the keys that it has now.
@@ -344,34 +331,8 @@ impl Inbox {
 
     /// Why it writes nothing to the mailbox, if that is so.
     pub fn read_only(&self) -> Option<ReadOnly> {
-        self.fence.read_only(&self.publisher.papers, &self.config)
-    }
-
-    /// The keys of the next generation, which shuts every other desk and backup out. They hold what the
-    /// recovery key opens at the mailbox, and neither offline key. The owner stores them, and opens a new inbox.
-    pub fn successor(&self, offline: &Offline, rng: &mut Rng) -> Result<DeskKeys, NoSuccession> {
-        let (mut keys, round) =
-            (self.config.keys.clone(), self.status.round.filter(|_| self.caught_up));
-        if offline.root.id() != keys.root() {
-            return Err(NoSuccession::WrongRoot);
-        }
-        keys.succeed(offline, (&self.publisher.papers, round.ok_or(NoSuccession::Unheard)?), rng);
-        Ok(keys)
-    }
-
-    /// Whether a desk with these keys opens the tips that sources are writing now.
-    pub fn would_open(&self, keys: &DeskKeys) -> bool {
-        self.publisher.papers.card.as_ref().is_none_or(|card| keys.holds(&card.body.reading_key))
-    }
-
-    /// Whether a desk of 0.7.0 or later has left spares, as it does for its recovery key.
-    pub fn may_be_recoverable(&self) -> bool {
-        self.publisher.papers.spares.as_ref().is_some_and(|it| it.body.generation.is_some())
-    }
-
-    /// Whether it has been given another generation's keys, and does nothing until it is opened again.
-    pub fn must_reopen(&self) -> bool {
-        self.linked_as != self.config.keys.id().key
+        let shut_out = self.is_shut_out().then_some(ReadOnly::ShutOut);
+        shut_out.or_else(|| self.fence.read_only(&self.publisher.papers, &self.config))
     }
 
     /// Replaces the reading key. The old one goes on opening the tips that were sealed to it.
@@ -439,10 +400,6 @@ impl Inbox {
                 && self.reader.has_read(&feed.index)
                 && feed.wanted.iter().all(|key| self.has_fetched(key))
         })
-    }
-
-    fn is_shut_out(&self) -> bool {
-        self.publisher.papers.shut_out(self.config.keys.id())
     }
 
     pub fn keys(&self) -> &DeskKeys {
@@ -525,6 +482,7 @@ impl Machine for Inbox {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        self.linked_as.take_if(|_| self.visit_ends.is_some_and(|end| io.now.steady >= end));
         if self.must_reopen() {
             return self.params.round();
         }

@@ -9,7 +9,7 @@
 //! the replicas lost with their disks. Such a card keeps the key, as does one with new words, since a
 //! new key shuts out every plain copy of the desk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Io, Rng, Steady};
@@ -30,9 +30,6 @@ const LISTING_ROUNDS: u64 = 8;
 
 /// No tip is stored within this many rounds of its card, and a desk's time may be as far out.
 const MARGIN_ROUNDS: u64 = 2;
-
-/// The most cards for lost disks in an era's time, since broken replicas can feign those. A further one waits.
-const MAX_RECALLS: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Publisher {
@@ -347,10 +344,14 @@ pub(crate) fn first_use(card: &NewsroomCard, params: &Params) -> Round {
     card.lapses - 2 * params.keep_rounds + MARGIN_ROUNDS
 }
 
+/// Broken replicas can feign losses, and every phone fetches each card. So the wait after one doubles
+/// with each in an era's time. That allows 17 in five days.
 fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Round) -> bool {
     let era = Era(1).start(&config.network.genesis().params).0;
-    let recent = register.recalls(card.serial).filter(|(_, round)| now < *round + era);
-    BTreeSet::from_iter(recent.map(|(serial, _)| serial)).len() < MAX_RECALLS
+    let recalls = register.recalls(card.serial).filter(|(_, round)| now < *round + era);
+    let recent = BTreeMap::from_iter(recalls);
+    let wait = 1u64.checked_shl(recent.len() as u32).unwrap_or(era);
+    recent.values().all(|round| now >= *round + wait.min(era))
 }
 
 /// Whether a card is as the desk's owner wants it.

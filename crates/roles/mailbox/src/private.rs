@@ -40,7 +40,7 @@ impl Replica {
             .filter(|talk| !self.is_unplaced || peer.is_some() && asks_nothing(talk));
         let is_shut_out = desk.is_some_and(|desk| self.papers.shut_out(desk));
         let talk = talk.filter(|talk| match is_shut_out {
-            true => matches!(talk, Talk::List { .. }),
+            true => matches!(talk, Talk::List { .. } | Talk::Fetch { .. }),
             false => desk.is_none() || self.obeys(from, talk, follower, io),
         });
         match (talk, peer) {
@@ -129,7 +129,9 @@ impl Replica {
                 }
                 self.peers[peer].listed(*listing, &self.depot, io.now.steady)
             }
-            (Some(Talk::Fetch { id, wanted }), _) => {
+            (Some(Talk::Fetch { id, mut wanted }), _) => {
+                // Without an answer, it would never list again.
+                wanted.retain(|_| !is_shut_out);
                 // After a failed read it says nothing, and is asked again.
                 if let Ok(fetched) = self.fetch(id, wanted, peer.is_none(), io) {
                     io.send(from, fetched.encode(&params, 2));

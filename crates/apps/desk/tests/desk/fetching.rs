@@ -117,7 +117,6 @@ fn lose_every_disk(office: &mut Office) {
 }
 
 #[test]
-#[should_panic(expected = "no new card follows loss 4")]
 fn phones_are_asked_for_their_tips_after_a_fourth_loss_in_five_days() {
     let mut office = office();
     let serial = |office: &Office| office.rig.keys().card(MAILBOX).unwrap().serial;
@@ -131,19 +130,19 @@ fn phones_are_asked_for_their_tips_after_a_fourth_loss_in_five_days() {
 #[test]
 fn the_digest_tells_of_lost_tips_that_wait_for_a_rotation() {
     let mut office = office();
-    for losses in 1..=4 {
+    for losses in 1..=7 {
         lose_every_disk(&mut office);
         let digest = office.with(|desk, ada, io| desk.digest(ada, io.now.steady)).unwrap();
-        assert_eq!(digest.contains("Lost tips wait for a rotation"), losses == 4, "{digest}");
+        assert_eq!(digest.contains("Lost tips are still to come"), losses == 7, "{digest}");
     }
 }
 
 #[test]
 fn a_desk_says_when_the_mailbox_has_lost_tips_too_often_to_ask_for_them_until_it_is_rotated() {
     let mut office = office();
-    for losses in 1..=4 {
+    for losses in 1..=7 {
         lose_every_disk(&mut office);
-        assert_eq!(office.warns("lost its mail"), losses == 4);
+        assert_eq!(office.warns("keeps losing its mail"), losses == 7);
     }
     office.with(|desk, ada, io| desk.rotate(ada, io)).unwrap();
     office.rig.run(8);

@@ -152,6 +152,36 @@ fn one_command_with_the_offline_keys_shuts_out_a_thief_who_has_taken_over() {
 }
 
 #[test]
+fn so_it_does_while_the_thief_keeps_the_desks_links() {
+    for goes_on in [true, false] {
+        let mut office = office();
+        let (copy, real, id) = (office.disk(), office.desk, office.rig.desk_id());
+        let mut office = office::office_on(office.rig, copy, "ada", PASSPHRASE);
+        rotate(&mut office);
+        office.tip("sealed to the thief's key");
+        let thief = std::mem::replace(&mut office.desk, real);
+        office.rig.run(8);
+        assert_eq!(office.report().line, Line::MailboxUnreachable);
+
+        let offline = Offline { root: office.rig.root(), recovery: Some(RECOVERY) };
+        office.with(|desk, ada, io| desk.visit(ada, &offline, io)).unwrap();
+        office.rig.run(4);
+        if !goes_on {
+            office.rig.run(16);
+            assert_eq!(office.rig.world.node_of(id), Some(real.0), "it is itself again");
+            continue;
+        }
+        assert!(office.with(|desk, _, _| desk.is_idle()) && office.succeed(RECOVERY));
+        office.tip("later");
+        assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (2, false));
+        office.desk = thief;
+        office.restart();
+        office.rig.run(6);
+        assert_eq!((office.list(Folder::All, "").total, alarm(&mut office)), (1, true));
+    }
+}
+
+#[test]
 fn a_new_desk_opens_what_the_lost_one_could_and_serves_its_replies_from_one_table() {
     let mut office = office();
     let (mut source, thread) = office.tip("shown");
@@ -202,10 +232,12 @@ fn no_generation_begins_with_another_root_key_or_before_the_mailbox_has_answered
     };
     assert!(tries(&mut office, Identity::from_seed([1; 32])).contains("not the root key"));
     office.rig.replicas.clone()[1..].iter().for_each(|one| office.rig.world.kill(*one));
-    office.restart();
-    office.rig.run(6);
-    let root = office.rig.root();
-    assert!(tries(&mut office, root).contains("two replicas"));
+    for _ in 0..2 {
+        office.rig.run(6);
+        let root = office.rig.root();
+        assert!(tries(&mut office, root).contains("two replicas"));
+        office.restart();
+    }
 }
 
 #[test]

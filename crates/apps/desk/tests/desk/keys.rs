@@ -571,19 +571,19 @@ fn lose_disks(office: &mut Office) {
 }
 
 #[test]
-fn disks_that_are_lost_again_and_again_get_three_cards_in_five_days_and_the_last_loss_has_its_own()
-{
+fn disks_that_are_lost_again_and_again_get_ever_rarer_cards_and_the_last_loss_has_its_own() {
     let mut office = office();
     let before = card(&office).serial;
-    for _ in 0..8 {
+    for _ in 0..16 {
         lose_disks(&mut office);
         office.restart();
     }
-    assert_eq!(card(&office).serial, before + 3);
+    // They took 384 rounds, and the ninth card comes over 500 after the first.
+    assert_eq!(card(&office).serial, before + 8);
     for _ in 0..2 {
         office.pass(6);
         office.rig.run(10);
-        assert_eq!(card(&office).serial, before + 4);
+        assert_eq!(card(&office).serial, before + 9);
     }
 }
 
