@@ -10,8 +10,8 @@ use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Receipt, Signed};
 use zeroize::Zeroize;
 
-use crate::Draft;
 use crate::phrase::Seed;
+use crate::{Draft, Leaving};
 
 const CLEARED: &str = "You have cleared its text.";
 const LATE: &str = "It was delayed, and came after a reply that the newsroom wrote later.";
@@ -111,6 +111,9 @@ pub struct Message {
     pub hindrance: Option<String>,
     /// The picture itself is kept only to be sent again, and only until a journalist has read it.
     pub has_picture: bool,
+    /// Only while it is in the outbox.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leaving: Option<Leaving>,
 }
 
 impl BorshSerialize for Message {
@@ -182,6 +185,7 @@ impl Message {
             text: body.to_string(),
             state,
             hindrance: None,
+            leaving: None,
             has_picture: body.picture().is_some(),
         }
     }

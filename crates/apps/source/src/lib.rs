@@ -43,7 +43,7 @@ pub use handset::{Handset, Newsroom, Status, check_body, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::{Body, MAX_TEXT};
 pub use lanternwire_picture::{BadPicture, MAX_FILE};
-pub use outlook::{LONG_TEXT, Outlook, outlook, seconds_for};
+pub use outlook::{LONG_TEXT, Leaving, Outlook, outlook, seconds_for};
 pub use phrase::new_passphrase;
 #[cfg(unix)]
 pub use proxy::{Route, forget_proxy, proxy_of};

@@ -80,7 +80,16 @@ pub struct Seed {
 
 impl Seed {
     pub fn draw(mailbox: MailboxId) -> Self {
-        Self { secret: OsRng.unwrap_err().random(), mailbox }
+        Self::draw_from(mailbox, &mut OsRng.unwrap_err())
+    }
+
+    pub fn draw_from(mailbox: MailboxId, rng: &mut impl rand::CryptoRng) -> Self {
+        Self { secret: rng.random(), mailbox }
+    }
+
+    pub fn begin(self) -> (Self, Conversation) {
+        let conversation = self.conversation();
+        (self, conversation)
     }
 
     pub fn conversation(&self) -> Conversation {

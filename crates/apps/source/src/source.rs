@@ -103,7 +103,7 @@ impl Source {
     }
 
     /// Queues a first contact, and returns its conversation. It needs no network. The newsroom's
-    /// work takes about a second on a phone.
+    /// work takes about a second on a phone, unless that was done after `keep_draft`.
     pub fn send(&self, newsroom: u16, text: String) -> Result<u32, SourceError> {
         self.send_body(newsroom, text.into())
     }
@@ -232,8 +232,9 @@ impl Source {
             phone.check_room(place, &text).map(|()| (text, phone.choice(newsroom)))
         })?;
         leaving_no_trace(|| {
-            let seed = Seed::draw(MailboxId(newsroom));
-            let conversation = self.worked(seed.conversation())?;
+            let (seed, conversation) =
+                self.with(move |phone, _| Ok(phone.take_prepared(MailboxId(newsroom))))?;
+            let conversation = self.worked(conversation)?;
             self.with(move |phone, io| {
                 // The phone may have caught up during the work.
                 phone.standing(choice)?;

@@ -180,7 +180,7 @@ impl Session {
     fn weigh(&self, text: Prepared) -> Result<Body> {
         let (yes, text) = (text.yes, text.read()?);
         check_body(&text)?;
-        let outlook = outlook(text.len() as u32, self.source.status()?.slot_ms);
+        let outlook = outlook(text.len() as u32, self.source.status()?.packet_ms);
         if !self.output.json {
             eprintln!("This takes about {} min to send.", outlook.seconds.div_ceil(60));
         }
@@ -290,7 +290,7 @@ impl Session {
                 return Ok(status.full);
             }
             if let Some(long) = threads.iter().find(|one| one.long_reply > 0) {
-                let minutes = seconds_for(long.long_reply, status.slot_ms).div_ceil(60);
+                let minutes = seconds_for(long.long_reply, status.packet_ms).div_ceil(60);
                 let warning = format!(
                     "A long reply waits. Fetching it takes about {minutes} min, and hides among fewer \
                      phones if {ENEMY}."
@@ -475,6 +475,7 @@ mod tests {
                 state,
                 hindrance: None,
                 has_picture: false,
+                leaving: None,
             };
             let thread = Thread {
                 id: 1,

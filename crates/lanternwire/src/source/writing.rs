@@ -67,7 +67,7 @@ pub fn preview(source: &Source, file: &Path, out: &Path, output: Output) -> Resu
     let (jpeg, width, height) = (picture.jpeg(), picture.width(), picture.height());
     files::write_secret(out, &jpeg)?;
     let (bytes, seconds) =
-        (jpeg.len(), outlook(jpeg.len() as u32, source.status()?.slot_ms).seconds);
+        (jpeg.len(), outlook(jpeg.len() as u32, source.status()?.packet_ms).seconds);
     let words = format!(
         "{} is just what the newsroom would see: {width} by {height} pixels, in {} KiB. It takes \
          about {} min to send.\n{PICTURE_RISK}",

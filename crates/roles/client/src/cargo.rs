@@ -19,6 +19,8 @@ pub struct Cargo {
     pub is_accepted: bool,
     /// That packet's.
     pub round: Round,
+    /// A complaint's place in its slot.
+    pub place: u8,
     /// The tag that its piece has spent on this slot, and whether any packet has held that.
     pub query: Option<(Query, Slot)>,
     pub was_shown: bool,
@@ -48,6 +50,7 @@ impl Cargo {
             has_left: false,
             is_accepted: false,
             round: Round(0),
+            place: 0,
             query: None,
             was_shown: false,
         }

@@ -39,7 +39,7 @@ pub use lanternwire_caller::MOST_SEATS;
 pub use mail::{
     Addressee, Latecomer, Latecomers, Looking, Mail, ReleasedMail, ReleasedSealings, is_founder,
 };
-pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure};
+pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure, Way};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};
 pub use phones::{Config, Phones};

@@ -174,7 +174,9 @@ impl Post {
         self.stock(cx);
         let lot: f64 = cx.rng.random();
         let has_won = lot >= 0.5;
-        if let Some(Some(cargo)) = self.with_complaints(cx.phone, |held| held.load(has_won, cx)) {
+        if let Some(Some(cargo)) =
+            self.with_complaints(cx.phone, |held| held.load(slot, has_won, cx))
+        {
             return Some(cargo);
         }
         let is_urgent =
@@ -218,7 +220,7 @@ impl Post {
         match std::mem::replace(&mut cargo.purpose, Purpose::Cover) {
             Purpose::Cover => {}
             Purpose::Complaint => {
-                self.with_complaints(cx.phone, |held| held.settle(answer(), cargo.is_accepted, cx));
+                self.with_complaints(cx.phone, |held| held.settle(cargo, answer(), cx));
             }
             Purpose::Piece(id) => {
                 let outcome = match heard {

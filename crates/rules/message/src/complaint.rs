@@ -1,4 +1,4 @@
-//! A complaint's way to a witness, and its finding's way back, a packet at a time.
+//! A complaint's way to a witness, and its finding's way back, in ordinary packets.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -41,13 +41,17 @@ impl Filing {
 
     /// What to send next. It stays the same until [`Filing::take`] has its answer.
     pub fn payload(&self, params: &Params) -> Payload {
-        let name = MessageId::of(&self.bytes);
-        match Piece::of(&self.bytes, Fragment::room_in(params), self.stored) {
-            Some(piece) => Payload::Complaint(Fragment { name, piece }),
-            None => {
-                Payload::WantFinding { complaint: name, piece: self.finding.missing().unwrap_or(0) }
-            }
-        }
+        self.piece(params, 0).unwrap_or_else(|| Payload::WantFinding {
+            complaint: MessageId::of(&self.bytes),
+            piece: self.finding.missing().unwrap_or(0),
+        })
+    }
+
+    /// The piece that follows the next by so many. It needn't wait for their answers.
+    pub fn piece(&self, params: &Params, after: u16) -> Option<Payload> {
+        let piece =
+            Piece::of(&self.bytes, Fragment::room_in(params), self.stored.checked_add(after)?)?;
+        Some(Payload::Complaint(Fragment { name: MessageId::of(&self.bytes), piece }))
     }
 
     /// The packets that the complaint takes.

@@ -21,6 +21,9 @@ use crate::{SourceError, patch};
 const BEATS_A_SLOT: u32 = 16;
 const BEAT: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(3));
 
+/// The last before a slot is a round's time, divided by this, ahead of it.
+const LAST_BEAT: u32 = 16;
+
 /// Is told once what it waits for is on disk, or why it can't be.
 pub type Waiter = mpsc::Sender<Option<String>>;
 
@@ -215,6 +218,12 @@ impl Handset {
             }
             self.tell_waiters();
         }
+        // One comes just before each of an active phone's slots, so that no tip or read misses that.
+        let lead = self.roster().params.round() / LAST_BEAT;
+        let slot = self.phones.next_slot().filter(|_| self.phones.is_active());
+        let last =
+            slot.map(|at| Steady(at.0.saturating_sub(lead))).filter(|at| *at > io.now.steady);
+        self.beat_at = last.map_or(self.beat_at, |last| last.min(self.beat_at));
         self.beat_at - io.now.steady
     }
 }

@@ -4,6 +4,7 @@ mod first_listings;
 mod first_roots;
 mod keeping;
 mod news;
+mod preparing;
 mod resting;
 mod room;
 mod succession;
@@ -16,6 +17,7 @@ use lanternwire_client::{
     Addressee, Config, Ending, Event, MessageId, PhoneId, Phones, Refused, Slot, ThreadId, voids,
 };
 use lanternwire_machine::{Awake, CallId, Duration, Input, Io, Machine, Rng, Steady};
+use lanternwire_message::Conversation;
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{MailboxId, Network, Roster, Schedule};
 use lanternwire_store::Error;
@@ -31,9 +33,10 @@ use crate::contents::{self, Contents, Decoded, Papers};
 use crate::diary::{Diary, Entry};
 use crate::drafts::Waiting;
 use crate::history::{self, Record};
+use crate::phrase::Seed;
 use crate::recent::Recent;
 use crate::vault::{CAPACITY, Key, Plain, Salt, Vault};
-use crate::{Connection, Progress, SourceError, Thread, Trace, wipe};
+use crate::{Connection, Leaving, Progress, SourceError, Thread, Trace, wipe};
 
 /// A slot has ended within this many rounds, however many repairs came meanwhile.
 const SLOT_LIFE_ROUNDS: u64 = 64;
@@ -108,6 +111,7 @@ struct Unlocked {
     /// What the disk will hold once `recent` is written.
     noted: Plain,
     may_lack_changes: bool,
+    prepared: BTreeMap<MailboxId, (Seed, Conversation)>,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -132,6 +136,8 @@ pub struct Status {
     pub slots: u64,
     pub answered: u64,
     pub slot_ms: u64,
+    /// The mean time that each packet of a message takes at the present pace. `outlook` needs it.
+    pub packet_ms: u64,
     /// A message is on its way, or a look for replies that was asked for is not over.
     pub busy: bool,
     /// Why the vault could not be written last time.
@@ -214,8 +220,13 @@ impl Handset {
         self.recent.resume(&key);
         self.waiting = Some(Waiting::new(&key));
         let papers = Papers { tenure: self.phones.tenure().copied(), ..Papers::default() };
-        self.unlocked =
-            Some(Unlocked { key, papers, noted: Plain::default(), may_lack_changes: false });
+        self.unlocked = Some(Unlocked {
+            key,
+            papers,
+            noted: Plain::default(),
+            may_lack_changes: false,
+            prepared: BTreeMap::new(),
+        });
         self.begin_replacing();
         // No change can follow a damaged vault, and such a phone is unlike others already.
         if std::mem::take(&mut self.damaged) {
@@ -272,7 +283,8 @@ impl Handset {
             self.recent.mend(&key, io.rng);
         }
         let papers = Papers { tenure, ..papers };
-        self.unlocked = Some(Unlocked { key, papers, noted, may_lack_changes });
+        self.unlocked =
+            Some(Unlocked { key, papers, noted, may_lack_changes, prepared: BTreeMap::new() });
         *self.phones.mail(ME) = mail;
         self.phones.mail(ME).room = Some(self.spare());
         self.catch_up(io);
@@ -377,6 +389,8 @@ impl Handset {
             let card = self.phones.likely_card(record.seed.mailbox).ok().flatten();
             let desk = card.map(|card| Addressee::of(card, self.roster()));
             for (number, one) in (0..).zip(own) {
+                let way = self.phones.way_of(MessageId { phone: ME, thread: id, number });
+                one.leaving = way.map(|way| Leaving::new(way, self.packet_ms()));
                 let is_stranded = desk.is_some_and(|desk| mail.is_stranded(id, number, desk));
                 if mail.orphaned_from(id, self.roster()).is_some() {
                     one.hindrance = (one.state != Progress::Read).then(|| ORPHANED.to_owned());
@@ -482,6 +496,7 @@ impl Handset {
             slots: self.slots,
             answered: self.answered,
             slot_ms: self.slot().as_millis() as u64,
+            packet_ms: self.packet_ms(),
             busy: self.unlocked.is_some() && !self.full && self.phones.is_busy(ME),
             problem: self.problem.clone(),
             connection,
@@ -492,6 +507,10 @@ impl Handset {
             may_lack_changes: self.unlocked.as_ref().is_some_and(|open| open.may_lack_changes),
             proxy: None,
         }
+    }
+
+    fn packet_ms(&self) -> u64 {
+        self.phones.packet_time().as_millis() as u64
     }
 
     fn slot(&self) -> Duration {

@@ -9,7 +9,8 @@ impl Handset {
     /// Does the work that needs no network, and says how long it is until there is more.
     pub(crate) fn keep_house(&mut self, io: &mut Io) -> Duration {
         self.heed_wipe(io);
-        let wait = if self.phones.seal_next(ME, io) { BREATH } else { Duration::MAX };
+        let has_work = self.phones.seal_next(ME, io) || self.prepare(io);
+        let wait = if has_work { BREATH } else { Duration::MAX };
         self.take_events(io);
         wait.min(self.keep_beat(io))
     }

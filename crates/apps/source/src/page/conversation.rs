@@ -155,7 +155,7 @@ pub async fn receipts(visit: SignedIn, Path(id): Path<u32>) -> Response {
 }
 
 pub async fn ask_fetch(visit: SignedIn, t: Words, Path(id): Path<u32>) -> Screen {
-    Ok(views::ask_fetch(t, &visit.thread(id)?, visit.page.source.status()?.slot_ms))
+    Ok(views::ask_fetch(t, &visit.thread(id)?, visit.page.source.status()?.packet_ms))
 }
 
 pub async fn fetch(visit: SignedIn, Path(id): Path<u32>) -> Reply {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Rng;
-use lanternwire_message::{Answer, Filing, Fragment, Progress};
+use lanternwire_message::{Answer, Filing, Fragment, Payload, Progress};
 use lanternwire_protocol::packet::{Sent, answer_digest, answer_len, packet_digest};
 use lanternwire_protocol::{
     ByRelay, Complaint, Digest, Finding, HOPS, Hop, MailboxId, NodeId, Params, Roster, Round,
@@ -21,9 +21,9 @@ use lanternwire_protocol::{
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 
-use crate::Event;
 use crate::cargo::{Cargo, Purpose};
 use crate::mail::Context;
+use crate::{Event, Slot};
 
 /// The complaints that one phone holds. Past this, newer damage takes the place of one that every
 /// witness has had a turn at, or goes unreported.
@@ -49,13 +49,19 @@ const MAX_FINDING: usize = 3072;
 #[derive(Default)]
 pub struct Complaints {
     queue: VecDeque<Case>,
-    /// A packet of the first case is in flight.
-    out: bool,
+    /// The first case's packets in the slot that is in flight, in their order.
+    out: Vec<Out>,
     /// Cases that a witness says are won, each with the round by which a directory will show it.
     resting: Vec<(Round, Case)>,
     borrowed: u8,
-    /// The packet in flight has a borrowed slot, which counts only if an entry accepts it.
+}
+
+struct Out {
+    slot: Slot,
+    /// It has a borrowed place, which counts only if an entry accepts it.
     on_credit: bool,
+    /// Its answer, and whether an entry signed for it.
+    end: Option<(Option<Answer>, bool)>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -140,8 +146,8 @@ impl Complaints {
         rng: &mut Rng,
     ) {
         if self.is_full()
-            && let Some(stale) =
-                (self.out.into()..self.queue.len()).rfind(|at| self.queue[*at].used().turns > 0)
+            && let Some(stale) = (usize::from(!self.out.is_empty())..self.queue.len())
+                .rfind(|at| self.queue[*at].used().turns > 0)
         {
             self.queue.remove(stale);
         }
@@ -175,18 +181,20 @@ impl Complaints {
         self.queue.extend(due.map(|(_, case)| case).filter(|case| case.both_still_serve(newest)));
     }
 
-    /// Notes a slot, and fills it if complaints have `won` it or may borrow it.
-    pub fn load(&mut self, won: bool, cx: &mut Context) -> Option<Cargo> {
+    /// Notes a place in a slot, and fills it if complaints have `won` it or may borrow it.
+    pub fn load(&mut self, slot: Slot, won: bool, cx: &mut Context) -> Option<Cargo> {
         self.review(cx.view.newest(), &cx.view.newest().settings());
         if self.queue.is_empty() && cx.rng.random_bool(REPAID) {
             self.borrowed = self.borrowed.saturating_sub(1);
         }
-        while !self.out {
+        if let Some(last) = self.out.last() {
+            return (last.slot.round == slot.round).then(|| self.load_more(slot, won, cx))?;
+        }
+        loop {
             self.queue.make_contiguous().sort_by_key(|case| case.used().turns);
             let case = self.queue.front_mut()?;
             let forgotten =
                 cx.view.confirmed.ago(case.setting.params.list_rounds) > case.complaint.batch.round;
-            let credit = if case.is_cheap() { CHEAP_CREDIT } else { CREDIT };
             match case.witnesses.last().copied().filter(|_| !forgotten) {
                 Some(_) if case.used().packets >= case.most_packets() => case.drop_witness(),
                 Some(gone) if cx.view.newest().seat(gone).is_none() => case.drop_witness(),
@@ -194,13 +202,10 @@ impl Complaints {
                     case.patience.pause -= 1;
                     return None;
                 }
-                Some(_) if !won && self.borrowed >= credit => return None,
+                Some(_) if !won && self.borrowed >= case.credit() => return None,
                 Some(witness) if cx.reaches(witness) => {
-                    (self.out, self.on_credit) = (true, !won);
-                    self.borrowed += u8::from(!won);
-                    case.tally.used.entry(witness).or_default().packets += 1;
                     let payload = case.filing.payload(cx.view.params());
-                    return Some(Cargo::new(witness, Purpose::Complaint, &payload));
+                    return self.send((slot, won), witness, &payload);
                 }
                 // One entry's word that a witness is down must not use that witness up.
                 Some(_) if case.patience.idle < IDLE_SLOTS => {
@@ -214,20 +219,64 @@ impl Complaints {
                 }
             }
         }
-        None
     }
 
-    /// Takes the answer to the packet in flight. `accepted` says whether an entry signed for it.
-    pub fn settle(&mut self, answer: Option<Answer>, accepted: bool, cx: &mut Context) {
-        self.out = false;
-        self.borrowed = self.borrowed.saturating_sub((self.on_credit && !accepted).into());
-        let Some(case) = self.queue.front_mut() else { return };
-        let params = cx.view.params();
+    /// A complaint's pieces share a slot, since relays' lists may be gone by the phone's next wake.
+    fn load_more(&mut self, slot: Slot, won: bool, cx: &Context) -> Option<Cargo> {
+        let case = self.queue.front()?;
+        let may_go =
+            (won || self.borrowed < case.credit()) && case.used().packets < case.most_packets();
+        let piece =
+            case.filing.piece(cx.view.params(), self.out.len() as u16).filter(|_| may_go)?;
+        self.send((slot, won), *case.witnesses.last()?, &piece)
+    }
+
+    fn send(
+        &mut self,
+        (slot, won): (Slot, bool),
+        witness: MailboxId,
+        payload: &Payload,
+    ) -> Option<Cargo> {
+        self.queue.front_mut()?.used_mut()?.packets += 1;
+        self.borrowed += u8::from(!won);
+        self.out.push(Out { slot, on_credit: !won, end: None });
+        Some(Cargo { place: slot.place, ..Cargo::new(witness, Purpose::Complaint, payload) })
+    }
+
+    /// Takes the end of a packet in flight. The slot's answers count together, once all are in.
+    pub fn settle(
+        &mut self,
+        cargo: &Cargo,
+        answer: Option<Answer>,
+        cx: &mut Context,
+    ) -> Option<()> {
+        let accepted = cargo.is_accepted;
+        let out = self.out.iter_mut().find(|out| out.slot.place == cargo.place)?;
+        out.end = Some((answer, accepted));
+        self.borrowed = self.borrowed.saturating_sub((out.on_credit && !accepted).into());
         // An entry may pass on a packet that it didn't sign for, so only one turn has those free.
-        if let Some(used) = case.used_mut().filter(|used| !accepted && used.turns == 0) {
+        let used = self.queue.front_mut().and_then(Case::used_mut);
+        if let Some(used) = used.filter(|used| !accepted && used.turns == 0) {
             used.packets = used.packets.saturating_sub(1);
         }
-        let patience = &mut case.patience;
+        self.out.iter().all(|out| out.end.is_some()).then_some(())?;
+        let mut ends = Vec::from_iter(self.out.drain(..).filter_map(|out| out.end));
+        // Whichever piece came last has made the complaint whole. Otherwise the first that failed counts.
+        let is_whole =
+            |(answer, _): &(_, _)| matches!(answer, Some(Answer::Pending | Answer::Finding(_)));
+        let failed = ends.iter().position(|(answer, _)| *answer != Some(Answer::Stored));
+        match ends.iter().rposition(is_whole) {
+            Some(last) => ends = vec![ends.swap_remove(last)],
+            None => ends.truncate(failed.map_or(usize::MAX, |first| first + 1)),
+        }
+        ends.into_iter().for_each(|(answer, accepted)| self.take(answer, accepted, cx));
+        Some(())
+    }
+
+    /// `accepted` says whether an entry signed for the packet.
+    fn take(&mut self, answer: Option<Answer>, accepted: bool, cx: &mut Context) {
+        let Some(case) = self.queue.front_mut() else { return };
+        let (params, patience) = (cx.view.params(), &mut case.patience);
         if let Some(Answer::Finding(_)) = answer {
             patience.finding_bytes += Fragment::room_out(params);
         }
@@ -325,9 +374,10 @@ impl Case {
         }
     }
 
-    /// Whether an entry can bring it about at no risk, by keeping an answer.
-    fn is_cheap(&self) -> bool {
-        self.complaint.hop == Hop::ENTRY && self.complaint.answer.is_empty()
+    /// It has less if an entry can bring it about at no risk, by keeping an answer.
+    fn credit(&self) -> u8 {
+        let is_cheap = self.complaint.hop == Hop::ENTRY && self.complaint.answer.is_empty();
+        if is_cheap { CHEAP_CREDIT } else { CREDIT }
     }
 
     /// What the witness in hand has had.

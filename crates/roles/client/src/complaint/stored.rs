@@ -51,7 +51,7 @@ impl Complaints {
         let (tallies, vouchers) =
             cases.map(|case| (case.tally.clone(), case.vouchers.clone())).unzip();
         let padding = codec::bare(&Tail { borrowed: self.borrowed, tallies, vouchers });
-        let mut stored = Stored { queue, out: self.out, resting, padding };
+        let mut stored = Stored { queue, out: !self.out.is_empty(), resting, padding };
         let zeros = room(params).saturating_sub(codec::bare(&stored).len());
         stored.padding.resize(stored.padding.len() + zeros, 0);
         snapshot::save(disk, FILE, VERSION, &stored)
@@ -71,6 +71,6 @@ impl Complaints {
         if let Some(case) = queue.front_mut().filter(unsure) {
             case.put_off_witness();
         }
-        Ok(Self { queue, out: false, resting, borrowed, on_credit: false })
+        Ok(Self { queue, out: Vec::new(), resting, borrowed })
     }
 }

@@ -236,10 +236,14 @@ fn only_a_restart_with_a_piece_in_flight_ends_a_witnesss_turn() {
     let mut order = phone.case().witnesses.clone();
     phone.restart();
     assert_eq!(phone.case().witnesses, order);
-    phone.complaints.out = true;
+    phone.complaints.out.push(Out {
+        slot: Slot::first(Round(2), PhoneId(0)),
+        on_credit: false,
+        end: None,
+    });
     phone.restart();
     order.rotate_right(1);
-    assert_eq!((&phone.case().witnesses, phone.complaints.out), (&order, false));
+    assert_eq!((&phone.case().witnesses, phone.complaints.out.len()), (&order, 0));
 }
 
 #[test]

@@ -93,6 +93,15 @@ pub enum Course {
     Unknown,
 }
 
+/// How far a tip's envelope has got, in pieces that are not padding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Way {
+    pub pieces: usize,
+    pub left: usize,
+    /// Those of the tips before it.
+    pub ahead: usize,
+}
+
 /// What became of one try at a piece.
 #[derive(Clone, Copy)]
 pub enum Outcome {
@@ -512,6 +521,17 @@ impl Outbox {
             None if self.drops.wrapping_sub(drops) as usize > DROPS_KEPT => Course::Unknown,
             None => Course::Stored,
         }
+    }
+
+    /// `None` unless some of that message is still to be stored.
+    pub fn way_of(&self, id: MessageId) -> Option<Way> {
+        let mut ahead = 0;
+        self.queue.iter().chain(&self.arriving).find_map(|one| {
+            let (mark, left) = (one.tip()?, one.pieces.iter().take(one.real()?).flatten().count());
+            let way = Way { pieces: mark.stub.real_from(mark.stub.first), left, ahead };
+            ahead += left;
+            (mark.id == id).then_some(way)
+        })
     }
 
     /// Ends every envelope's pause.

@@ -1,7 +1,7 @@
 //! What a host does with a phone's conversations, and with the outbox that they fill.
 
 use lanternwire_crypto::Secret;
-use lanternwire_machine::{Disk, Io, Rng};
+use lanternwire_machine::{Disk, Duration, Io, Rng};
 use lanternwire_message::{Answer, Body, Conversation};
 use lanternwire_protocol::{MailboxId, NodeId, Round};
 use lanternwire_store::Error;
@@ -9,7 +9,7 @@ use rand::Rng as _;
 
 use super::Phones;
 use crate::mail::{Context, Latecomer, Latecomers, Occasion};
-use crate::outbox::{Notch, Outbox, OutboxFile, Tenure};
+use crate::outbox::{Notch, Outbox, OutboxFile, Tenure, Way};
 use crate::{Label, Mail, MessageId, PhoneId, Refused, ThreadId};
 
 /// The only phone of a host that has a disk.
@@ -217,6 +217,16 @@ impl Phones {
     /// Whether a sealed tip waits for room, and so for an unlock if the program stops.
     pub fn has_no_room_for(&self, id: MessageId) -> bool {
         self.post.outboxes.get(&id.phone).is_some_and(|outbox| outbox.has_no_room_for(id))
+    }
+
+    pub fn way_of(&self, id: MessageId) -> Option<Way> {
+        self.post.outboxes.get(&id.phone)?.way_of(id)
+    }
+
+    /// The mean time that each piece of a message takes, at the present pace.
+    pub fn packet_time(&self) -> Duration {
+        let (slot, packets) = self.pace();
+        slot.div_f64(if self.is_active() { packets.max(1) as f64 } else { crate::PACE })
     }
 
     /// Whether a restart would send a tip that has been deleted.

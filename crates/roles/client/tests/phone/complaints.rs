@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_adversary::relay::{Behaviour, Plan};
-use lanternwire_client::{Ending, Event, State};
+use lanternwire_client::{Ending, Event, Pace, State};
 use lanternwire_evidence::{Outcome, check_verdict};
 use lanternwire_founding::Spec;
+use lanternwire_machine::Duration;
 use lanternwire_message::dense_text;
 use lanternwire_protocol::wire::{Decline, Message, Request, Response, Status};
 use lanternwire_protocol::{
@@ -160,6 +161,28 @@ fn one_harmed_loop_is_traced_to_its_relay_at_any_position() {
                 other => panic!("{what}: {other:?}"),
             }
         }
+    }
+}
+
+/// Its next run would be hours later, when relays have their lists no longer.
+#[test]
+fn a_drop_in_a_runs_first_slot_convicts_though_the_phone_never_runs_again() {
+    let params = Params { round_ms: 4000, slot_rounds: 12, lanes: 3, ..params() };
+    for cheat in 0..15 {
+        let plan = Plan {
+            rounds: OFFENCE..Round(u64::MAX),
+            once: true,
+            ..Plan::new(Behaviour::AckThenDrop)
+        };
+        let mut rig = Rig::of(Spec::named(params, 4, 15, 1), [(cheat, plan)].into());
+        rig.run(OFFENCE.0 + 2);
+        let (phone, run) = (rig.add_phones(1), Duration::from_secs(25));
+        rig.world.with(phone, |one, io| {
+            one.phones.set_pace(Pace::Active { until: Some(io.now.steady + run) }, io.now);
+        });
+        rig.world.run_for(run);
+        rig.world.kill(phone);
+        rig.until(20, &format!("relay {cheat} is convicted"), |rig| provers(rig) == 4);
     }
 }
 

@@ -1,5 +1,6 @@
 //! A phone with its vault, on a simulated network with one newsroom.
 
+mod active;
 mod disks;
 mod lives;
 mod locked;
@@ -70,10 +71,15 @@ impl Rig {
 
     /// Any newsrooms with lower numbers are listed, and never start.
     fn with_newsroom(params: Params, mailbox: MailboxId) -> Self {
-        let (mut world, coalition) = found(Spec::named(params, 1, 5, mailbox.0.into()), 1);
+        Self::sized(params, mailbox, 5, 8)
+    }
+
+    fn sized(params: Params, mailbox: MailboxId, relays: usize, work_bits: u8) -> Self {
+        let (mut world, coalition) = found(Spec::named(params, 1, relays, mailbox.0.into()), 1);
         let (network, shown) = (coalition.network.clone(), Tips::default());
-        let mut servers =
-            Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open).0));
+        let mut servers = Vec::from_iter(
+            (0..relays).map(|n| add_relay(&mut world, &coalition, n, Relay::open).0),
+        );
         let witness = add_witness(&mut world, &coalition, 0, Witness::open);
         let seat = add_authority(&mut world, &network, &coalition.authorities[0], Authority::open);
         let authority = seat.0;
@@ -82,7 +88,7 @@ impl Rig {
         let add = |one| add_replica(&mut world, &network, one, Mailbox::open);
         let replicas = Vec::from_iter(keys.replicas.iter().map(add));
         servers.extend(replicas.iter().map(|one| one.0));
-        let desk = add_desk(&mut world, &network, &keys.root, 8, &shown);
+        let desk = add_desk(&mut world, &network, &keys.root, work_bits, &shown);
         let phone = world.add(Place::default(), move |io| Handset::open(network.clone(), io));
         let mut rig = Self {
             world,

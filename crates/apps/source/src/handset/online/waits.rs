@@ -1,4 +1,4 @@
-//! How long a tip and a reply take, at the default settings.
+//! How long a tip and a reply take at the default settings, with one packet in a slot.
 
 use lanternwire_message::dense_text;
 
@@ -49,11 +49,11 @@ impl Rig {
 }
 
 #[track_caller]
-fn assert_within(median: f64, p95: f64, trials: impl IntoIterator<Item = f64>) {
-    let mut minutes = Vec::from_iter(trials);
-    minutes.sort_by(f64::total_cmp);
-    let found = (minutes[minutes.len() / 2], minutes[minutes.len() * 95 / 100 - 1]);
-    println!("{found:.1?} of {minutes:.1?}");
+pub(super) fn assert_within(median: f64, p95: f64, trials: impl IntoIterator<Item = f64>) {
+    let mut waits = Vec::from_iter(trials);
+    waits.sort_by(f64::total_cmp);
+    let found = (waits[waits.len() / 2], waits[waits.len() * 95 / 100 - 1]);
+    println!("{found:.1?} of {waits:.1?}");
     assert!(found.1 <= p95, "p95 is too long: {found:.1?}");
     assert!(found.0 <= median, "the median is too long: {found:.1?}");
 }

@@ -188,6 +188,12 @@ fn steps(t: Words, message: &Message) -> Markup {
                     }
                 }
             }
+            @if let Some(way) = message.leaving.filter(|way| way.seconds >= 30) {
+                p.muted.small {
+                    progress max=(way.packets) value=(way.stored) aria-label=(t.say("state-stored-short")) {} " "
+                    (t.count("script-minutes", &[("count", way.seconds.div_ceil(60) as usize)]))
+                }
+            }
         } @else if message.state == Progress::Expired {
             p.notice.bad.small { (t.say("expired-advice")) }
         } @else if message.state == Progress::InDoubt {
@@ -240,8 +246,8 @@ pub fn ask_receipts(t: Words, id: u32, notice: Option<Notice>) -> Markup {
     ask(t, &t.say("receipts"), "receipts", id, notice, question)
 }
 
-pub fn ask_fetch(t: Words, thread: &Thread, slot_ms: u64) -> Markup {
-    let minutes = crate::seconds_for(thread.long_reply, slot_ms).div_ceil(60) as usize;
+pub fn ask_fetch(t: Words, thread: &Thread, packet_ms: u64) -> Markup {
+    let minutes = crate::seconds_for(thread.long_reply, packet_ms).div_ceil(60) as usize;
     let question = html! {
         p { (t.count("long-reply-advice", &[("count", minutes)])) }
         p.notice.warn { (t.say("long-reply-risk")) }

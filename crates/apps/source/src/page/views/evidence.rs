@@ -28,7 +28,7 @@ pub(super) fn attachment(
     Attached { id, picture, .. }: &Attached,
 ) -> Markup {
     let bytes = picture.jpeg().len();
-    let minutes = outlook(bytes as u32, status.slot_ms).seconds.div_ceil(60) as usize;
+    let minutes = outlook(bytes as u32, status.packet_ms).seconds.div_ceil(60) as usize;
     html! {
         input type="hidden" name="picture" value=(id);
         label #picture {

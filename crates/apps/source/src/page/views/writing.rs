@@ -1,6 +1,5 @@
 //! The editor, and the screen for a new tip.
 
-use lanternwire_client::PACE;
 use lanternwire_message::SealedTip;
 use lanternwire_message::envelope::PIECE_ROOM;
 use lanternwire_web::{inert, unrecorded};
@@ -95,7 +94,7 @@ pub(super) fn editor(t: Words, status: &Status, label: &str, sheet: &Sheet, rows
         // A browser drops one line break after the opening tag.
         textarea #text name="text" rows=(rows) dir="auto" required[picture == 0] data-picture=(picture) autocomplete="off"
             spellcheck="false" data-draft="./draft" data-limit=(MAX_TEXT - picture) data-fits=(sheet.room.now) data-could-fit=(sheet.room.without_drafts) data-room=(PIECE_ROOM)
-            data-overhead=(SealedTip::OVERHEAD + picture) data-packet-ms=(status.slot_ms as f64 / PACE) {
+            data-overhead=(SealedTip::OVERHEAD + picture) data-packet-ms=(status.packet_ms) {
             "\n" (sheet.draft.text)
         }
         div.meter hidden { meter #meter optimum="0" value="0" aria-label=(t.say("length")) {} output #length for="text" {} }
