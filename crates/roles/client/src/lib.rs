@@ -39,11 +39,11 @@ pub use lanternwire_caller::MOST_SEATS;
 pub use mail::{
     Addressee, Latecomer, Latecomers, Looking, Mail, ReleasedMail, ReleasedSealings, is_founder,
 };
-pub use outbox::{FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure, Way};
+pub use outbox::{AT_ONCE, FILE as OUTBOX_FILE, Label, Notch, PieceId, Stub, Tenure, Way};
 #[cfg(feature = "fuzzing")]
 pub use outbox::{Outbox, OutboxFile, Outcome};
 pub use phones::{Config, Phones};
-pub use post::PACE;
+pub use post::{PACE, THINNING};
 pub use rides::Allowance;
 pub use saved_flight::FILE as FLIGHT_FILE;
 pub use view::{KEYS_FILE, VERSION as KEYS_VERSION};

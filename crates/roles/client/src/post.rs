@@ -24,6 +24,10 @@ use crate::{Event, PhoneId, Slot, ThreadId};
 /// of a full network's mailboxes. The others go to witnesses.
 pub const PACE: f64 = 40.0 / 49.0;
 
+/// The share of an active phone's packets in which a blank's piece goes ahead of an envelope's later
+/// ones. With no cover between them, a long run would stand out more than it does off screen.
+pub const THINNING: f64 = 0.25;
+
 /// The share of blanks' pieces that are openers: one over a blank's mean length.
 const OPENERS: f64 = 0.21;
 
@@ -182,13 +186,15 @@ impl Post {
         let is_urgent =
             is_hurried && self.outboxes.get(&cx.phone).is_some_and(Outbox::has_own_ready);
         let is_piece = is_wide || lot < PACE || is_urgent;
-        let cargo = is_piece.then(|| self.load_piece(slot, cx)).flatten();
+        let is_thinned = is_wide && !is_urgent && cx.rng.random_bool(THINNING);
+        let cargo = is_piece.then(|| self.load_piece(slot, is_thinned, cx)).flatten();
         cargo.or_else(|| Some(Cargo::new(anywhere, Purpose::Cover, &Payload::cover(cx.rng))))
     }
 
-    fn load_piece(&mut self, slot: Slot, cx: &mut Context) -> Option<Cargo> {
+    fn load_piece(&mut self, slot: Slot, is_thinned: bool, cx: &mut Context) -> Option<Cargo> {
         let outbox = self.outboxes.get_mut(&cx.phone);
         let is_open = |mailbox| open_card(mailbox, cx).is_some();
+        let outbox = outbox.filter(|one| !(is_thinned && one.is_at_a_later_piece(is_open)));
         let front = outbox.and_then(|one| one.next(period(slot.round, cx), is_open));
         let Leaving { id, mailbox, is_stored, piece, tip, query } =
             front.or_else(|| lone_blank(cx))?;
@@ -286,7 +292,7 @@ impl Post {
     }
 }
 
-/// A blank's piece that is in no envelope, for a slot in which the outbox has none ready.
+/// A blank's piece that is in no envelope, for a packet that takes none from the outbox.
 fn lone_blank(cx: &mut Context) -> Option<Leaving> {
     let open = cx.view.newest().newsroom_mailboxes().filter_map(|(id, _)| open_card(id, cx));
     let card = *Vec::from_iter(open).choose(cx.rng)?;

@@ -46,8 +46,8 @@ const LOW: usize = MAX_PIECES;
 /// An envelope is dropped once it has been refused through this many exits in a row.
 const REFUSALS: u32 = 12;
 
-/// The first pieces of an envelope, which don't wait for its opener's answer.
-const AT_ONCE: usize = 4;
+/// The first pieces of an envelope, which wait neither for its opener's answer nor for other blanks.
+pub const AT_ONCE: usize = 4;
 
 /// In packets.
 const LONGEST_PAUSE: u16 = 2048;
@@ -182,6 +182,8 @@ struct Envelope {
     lapses: Option<Round>,
     /// What the disk has instead: the day of the newest card that it would bear if it were a tip.
     latest_day: Option<u32>,
+    /// How many pieces, from its front, are among those that go [`AT_ONCE`].
+    pressing: usize,
     /// The period whose pool has its opener, if that was stored since the start.
     opened_in: Round,
 }
@@ -268,8 +270,9 @@ impl Envelope {
     }
 
     fn of(header: Header, pieces: VecDeque<Option<Held>>) -> Self {
+        let pressing = if header.is_opened { 0 } else { AT_ONCE };
         let (mark, lapses, latest_day, opened_in) = Default::default();
-        Self { header, pieces, mark, lapses, latest_day, opened_in }
+        Self { header, pieces, mark, lapses, latest_day, pressing, opened_in }
     }
 
     fn len(&self) -> usize {
@@ -332,6 +335,7 @@ impl Envelope {
         let erased = stored.count() as u32;
         while self.pieces.pop_front_if(|one| one.is_none()).is_some() {
             self.header.front = self.header.front.wrapping_sub(1);
+            self.pressing = self.pressing.saturating_sub(1);
         }
         erased
     }
@@ -552,6 +556,11 @@ impl Outbox {
             let may_go = pause == 0 && is_open(mailbox) && !one.is_stale(self.oldest_lapse);
             Some((place, may_go.then(|| one.next())??))
         })
+    }
+
+    /// Whether the front piece comes after those that go [`AT_ONCE`].
+    pub fn is_at_a_later_piece(&self, is_open: impl Fn(MailboxId) -> bool) -> bool {
+        self.front(is_open).is_some_and(|(place, at)| at >= self.queue[place].pressing)
     }
 
     /// Fills a packet of this `period` with the front piece.

@@ -10,7 +10,7 @@ use lanternwire_message::envelope::{MAX_PIECES, Piece};
 use lanternwire_protocol::{MailboxId, NewsroomCard};
 use rand::Rng as _;
 
-use super::{CAPACITY, Envelope, Held, Label, Outbox};
+use super::{AT_ONCE, CAPACITY, Envelope, Held, Label, Outbox};
 
 /// Reads get no blank of their own while so many envelopes are ahead of it.
 const MOST_AHEAD: usize = 32;
@@ -110,6 +110,14 @@ impl Envelope {
         Some(())
     }
 
+    /// Its first reads go at once, as they would in a new envelope.
+    fn take_read(&mut self, at: usize, query: Query) -> Option<()> {
+        if !self.pieces.iter().flatten().any(|held| held.carried.is_read) {
+            self.pressing = AT_ONCE;
+        }
+        self.pieces[at].as_mut().map(|held| held.carried.replace(query, true))
+    }
+
     /// The first piece that could take a read.
     fn vacancy(&self) -> Option<usize> {
         let is_free = |held: &Held| held.is_to_go() && !held.carried.is_read;
@@ -205,8 +213,7 @@ impl Outbox {
         let mut waiting = std::mem::take(&mut self.reads.waiting);
         waiting.retain(|&(mailbox, query)| {
             let vacancy = self.vacancy(mailbox);
-            let held = vacancy.and_then(|(place, at)| self.queue[place].pieces[at].as_mut());
-            held.map(|held| held.carried.replace(query, true)).is_none()
+            vacancy.and_then(|(place, at)| self.queue[place].take_read(at, query)).is_none()
         });
         while let Some(&(mailbox, _)) = waiting.first() {
             let own = self.queue.iter().map(Envelope::own_len).filter(|len| *len > 0);

@@ -223,10 +223,14 @@ impl Phones {
         self.post.outboxes.get(&id.phone)?.way_of(id)
     }
 
-    /// The mean time that each piece of a message takes, at the present pace.
+    /// The mean time that each piece of a long message takes, at the present pace.
     pub fn packet_time(&self) -> Duration {
         let (slot, packets) = self.pace();
-        slot.div_f64(if self.is_active() { packets.max(1) as f64 } else { crate::PACE })
+        slot.div_f64(if self.is_active() {
+            packets.max(1) as f64 * (1.0 - crate::THINNING)
+        } else {
+            crate::PACE
+        })
     }
 
     /// Whether a restart would send a tip that has been deleted.

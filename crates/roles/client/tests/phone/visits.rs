@@ -113,6 +113,21 @@ fn a_wakes_first_packet_rides_though_it_is_refused_and_the_others_take_no_for_an
     assert_eq!(rig.phone(phone).count(rode), 1);
 }
 
+#[test]
+fn blanks_stand_between_a_long_tips_later_pieces_and_no_packet_is_cover() {
+    let mut rig = network();
+    let phone = wake(&mut rig, Duration::from_secs(3600));
+    rig.until(8, "a slot", |rig| rig.phone(phone).waits().len() == 3);
+    rig.world.with(phone, |one, _| one.events.clear());
+    rig.send(phone, &dense_text(60_000));
+    rig.until(200, "it is stored", |rig| rig.phone(phone).states().contains(&State::Stored));
+    let phone = rig.phone(phone);
+    let packets = phone.count(|event| matches!(event, Event::Offered(_)));
+    assert_eq!(phone.count(|event| matches!(event, Event::Piece(..))), packets);
+    let own = phone.count(|event| matches!(event, Event::Carries(..)));
+    assert!((own + 6..own + 36).contains(&packets), "{own} of {packets}");
+}
+
 /// Thirteen slots pass the end of a period.
 #[test]
 fn three_pieces_always_leave_in_one_slot_and_the_desk_finds_them() {

@@ -22,6 +22,7 @@ const NEWSROOMS: usize = 8;
 const ALONE: Setting = Setting {
     newsrooms: NEWSROOMS as f64,
     pace: PACE,
+    thinning: 0.0,
     reads: false,
     stored: 1.0,
     batch: 0.0,

@@ -5,6 +5,7 @@
 //! the forward algorithm over a phone's hidden state: where its envelope goes, and how old that is.
 //! The rest of a batch is taken to be Poisson noise, and the other newsrooms are counted together.
 
+use lanternwire_client::{AT_ONCE, THINNING};
 use lanternwire_machine::Rng;
 use lanternwire_message::envelope::{MAX_PIECES, padded_len};
 use lanternwire_protocol::Share;
@@ -59,6 +60,8 @@ pub struct Setting {
     pub newsrooms: f64,
     /// The share of slots that carry a piece.
     pub pace: f64,
+    /// The share of an envelope's turns, after its first pieces, that it gives to a blank.
+    pub thinning: f64,
     /// Whether the source sends reads. Those are stored as blanks are, and have no padding.
     pub reads: bool,
     /// The share of blanks that are stored.
@@ -83,6 +86,7 @@ pub struct Belief {
     places: [f64; PLACES],
     turns: [[f64; 3]; PLACES],
     stored: f64,
+    thinning: f64,
     idle: [[f64; MAX_PIECES]; PLACES],
     /// For cells and for loops, by the pieces that have gone.
     sending: [Vec<f64>; 2],
@@ -118,6 +122,10 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ("busy", busy, 2, Kind::Limit, most(0.17)),
         ("busy", busy, 10, Kind::Limit, most(0.39)),
         ("busy", busy, 63, Kind::Limit, most(0.87)),
+        ("sleepy, on screen", sleepy.active(), 10, Kind::Limit, most(0.18)),
+        ("sleepy, on screen", sleepy.active(), 63, Kind::Limit, most(0.32)),
+        ("busy, on screen", busy.active(), 10, Kind::Limit, most(0.39)),
+        ("busy, on screen", busy.active(), 63, Kind::Limit, most(0.87)),
         ("busy, with forced rides", busy_riding, 2, Kind::Limit, most(0.19)),
         ("busy, with forced rides", busy_riding, 10, Kind::Limit, missed(0.39, 0.53)),
         ("busy, with forced rides", busy_riding, 63, Kind::Limit, missed(0.87, 0.97)),
@@ -185,6 +193,7 @@ impl Setting {
         Self {
             newsrooms: 40.0,
             pace: PACE,
+            thinning: 0.0,
             reads: false,
             stored,
             batch,
@@ -194,6 +203,11 @@ impl Setting {
             refused: 0.0,
             paused: 0.0,
         }
+    }
+
+    /// With phones that are on screen or in a run. Each of their packets counts as a slot.
+    fn active(self) -> Self {
+        Self { pace: 1.0, thinning: THINNING, ..self }
     }
 
     fn places(self, stored: f64) -> [f64; PLACES] {
@@ -225,7 +239,9 @@ impl Setting {
 
     /// The slots for which a suspect is watched.
     pub fn slots(self, pieces: usize) -> usize {
-        WINDOW + (pieces as f64 / self.pace / self.turns()[0][2]) as usize + 24
+        WINDOW
+            + (pieces as f64 / self.pace / (1.0 - self.thinning) / self.turns()[0][2]) as usize
+            + 24
     }
 
     /// For each of so many sources, the likelihood ratio that the enemy gives it.
@@ -254,12 +270,12 @@ impl Setting {
     /// What a source's slots carry. Its tip takes the place of whatever blank is leaving.
     fn source(self, pieces: usize, rng: &mut Rng) -> Vec<Carried> {
         use Carried::*;
-        let (mut place, mut left, mut is_new) = (OtherCell, 0, false);
+        let (mut place, mut left, mut gone, mut is_new) = (OtherCell, 0, 0, false);
         let settling = (4.0 * MAX_PIECES as f64 / self.turns()[0][2]) as usize;
         let begins = rng.random_range(0..WINDOW);
         let slot = |slot| {
             if slot == settling + begins {
-                is_new = true;
+                (is_new, gone) = (true, 0);
                 (place, left) = match self.reads {
                     true => (if rng.random_bool(self.stored) { OwnCell } else { OwnLoop }, pieces),
                     false => (OwnCell, padded_len(pieces, rng)),
@@ -270,7 +286,9 @@ impl Setting {
             }
             let ([passes, repeats, _], lot) = (self.turns()[place as usize], rng.random::<f64>());
             let is_begun = !std::mem::take(&mut is_new);
-            if is_begun && lot < passes {
+            let is_thinned =
+                gone >= AT_ONCE && self.thinning > 0.0 && rng.random_bool(self.thinning);
+            if is_thinned || is_begun && lot < passes {
                 return if rng.random_bool(self.stored) { OtherCell } else { OtherLoop };
             } else if is_begun && lot < passes + repeats {
                 return place;
@@ -278,8 +296,9 @@ impl Setting {
                 let kinds = [[OtherLoop, OtherCell], [OwnLoop, OwnCell]];
                 let [own, stored] = [1.0 / self.newsrooms, self.stored].map(|p| rng.random_bool(p));
                 (place, left) = (kinds[usize::from(own)][usize::from(stored)], padded_len(1, rng));
+                gone = 0;
             }
-            left -= 1;
+            (left, gone) = (left - 1, gone + 1);
             place
         };
         Vec::from_iter((0..settling + self.slots(pieces)).map(slot)).split_off(settling)
@@ -305,18 +324,24 @@ impl Setting {
     }
 }
 
+/// The share of its turns that an envelope keeps, once so many of its pieces have gone.
+fn keeps(thinning: f64, gone: usize) -> f64 {
+    if gone < AT_ONCE { 1.0 } else { 1.0 - thinning }
+}
+
 impl Belief {
     pub fn new(setting: Setting, pieces: usize) -> Self {
         let places = setting.places(setting.stored);
         // An envelope lasts for its n-th piece with chance 1/n.
-        let mean: f64 = (1..=MAX_PIECES).map(|n| 1.0 / n as f64).sum();
-        let idle = setting
-            .fronts()
-            .map(|place| std::array::from_fn(|age| place / (age + 1) as f64 / mean));
+        let time = |n: usize| 1.0 / n as f64 / keeps(setting.thinning, n);
+        let mean: f64 = (1..=MAX_PIECES).map(time).sum();
+        let idle =
+            setting.fronts().map(|place| std::array::from_fn(|age| place * time(age + 1) / mean));
         Self {
             places,
             turns: setting.turns(),
             stored: setting.stored,
+            thinning: setting.thinning,
             idle,
             sending: [vec![0.0; pieces], vec![0.0; pieces]],
             own: match setting.reads {
@@ -332,20 +357,21 @@ impl Belief {
     pub fn observe(&mut self, fits: [f64; PLACES + 1]) {
         let passed = self.stored * fits[Carried::OtherCell as usize]
             + (1.0 - self.stored) * fits[Carried::OtherLoop as usize];
-        let stays = |place: usize| {
-            let [passes, repeats, _] = self.turns[place];
-            fits[PLACES] + passes * passed + repeats * fits[place]
+        let keeps = |gone| keeps(self.thinning, gone);
+        let stays = |place: usize, gone| {
+            let ([passes, repeats, _], kept) = (self.turns[place], keeps(gone));
+            fits[PLACES] + (1.0 - kept + kept * passes) * passed + kept * repeats * fits[place]
         };
         for state in [&mut self.idle, &mut self.done] {
             let mut ended = 0.0;
             for (place, ages) in state.iter_mut().enumerate() {
                 for age in (0..MAX_PIECES).rev() {
                     let ends = if age + 1 == MAX_PIECES { 1.0 } else { 1.0 / (age + 2) as f64 };
-                    let moves = ages[age] * self.turns[place][2];
+                    let moves = ages[age] * self.turns[place][2] * keeps(age + 1);
                     ended += moves * ends;
                     let goes_on = moves * (1.0 - ends) * fits[place];
                     ages.get_mut(age + 1).into_iter().for_each(|next| *next += goes_on);
-                    ages[age] *= stays(place);
+                    ages[age] *= stays(place, age + 1);
                 }
             }
             (0..PLACES).for_each(|at| state[at][0] += ended * self.places[at] * fits[at]);
@@ -354,8 +380,11 @@ impl Belief {
         for (own, sending) in self.sending.iter_mut().enumerate() {
             sending[0] += chances[own] * f64::from(self.slot < WINDOW) / WINDOW as f64;
             for gone in (0..sending.len()).rev() {
-                let (moves, stays) =
-                    if gone == 0 { (1.0, fits[PLACES]) } else { (self.turns[own][2], stays(own)) };
+                let (moves, stays) = if gone == 0 {
+                    (1.0, fits[PLACES])
+                } else {
+                    (self.turns[own][2] * keeps(gone), stays(own, gone))
+                };
                 let moved = sending[gone] * moves * fits[own];
                 *sending.get_mut(gone + 1).unwrap_or(&mut self.done[own][age]) += moved;
                 sending[gone] *= stays;
