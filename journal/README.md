@@ -64,6 +64,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 ## Mail
 
 - [An outbox that sends while the phone is locked](the-outbox.md)
+- [A tip in one slot](a-tip-in-one-slot.md)
 - [Pools and notes](pools-and-notes.md)
 - [Replies in tables](tables-and-editions.md)
 - [How a phone reads replies from a table](reading-from-a-table.md)

@@ -195,7 +195,8 @@ fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
         rig.world.crash(phone);
         rig.world.start(phone).unwrap();
         let ended = |event: &Event| matches!(event, Event::Ended { .. });
-        rig.until(20, "a slot ends", |rig| rig.phone(phone).count(ended) > 0);
+        // A conviction closes the only cascade.
+        rig.until(20, "a slot ends", |rig| rig.phone(phone).count(ended) > 0 || provers(rig) > 0);
         provers(&rig) > 0
     });
     assert!(is_heard);
