@@ -21,7 +21,7 @@ pub struct Checks {
     network: Network,
     /// By seat, the newest first.
     bulletins: Vec<Vec<Signed<Bulletin>>>,
-    batches: BTreeMap<(Round, BatchId), Checked>,
+    batches: BTreeMap<(Round, BatchId), Box<Checked>>,
 }
 
 #[derive(Default)]

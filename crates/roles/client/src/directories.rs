@@ -13,7 +13,7 @@ use lanternwire_protocol::{
 };
 use lanternwire_store::snapshot;
 
-use crate::PhoneId;
+use crate::{PhoneId, sharing};
 
 pub const FILE: &str = "directory";
 const VERSION: u16 = 1;
@@ -62,9 +62,12 @@ impl Directories {
         disk: &mut dyn Disk,
     ) -> Result<Self, lanternwire_store::Error> {
         let stored: Vec<Certified> = snapshot::salvage(disk, FILE, VERSION)?.unwrap_or_default();
-        let mut taken: Vec<_> =
-            stored.into_iter().filter_map(|one| one.verify(network).ok()).collect();
-        let first = [&[Roster::founding(network)], &taken[..]].concat();
+        let mut taken: Vec<_> = stored
+            .into_iter()
+            .filter_map(|one| one.verify(network).ok())
+            .map(sharing::roster)
+            .collect();
+        let first = [&[sharing::roster(Roster::founding(network))], &taken[..]].concat();
         if let Some(shipped) = network.checkpoint_after(&first[first.len() - 1]) {
             taken = vec![shipped.clone()];
         } else if taken.is_empty() {
@@ -166,7 +169,7 @@ impl Directories {
         self.refused = Some(match new.verify(network) {
             Ok(new) if new.has_lapsed(network, now.wall.0) => Unusable::Expired,
             Err(BadDirectory::Version(_)) if is_ahead => Unusable::Version,
-            checked => return checked.ok(),
+            checked => return checked.ok().map(sharing::roster),
         });
         None
     }

@@ -14,7 +14,7 @@ use lanternwire_protocol::wire::Request;
 pub struct Errands<K> {
     next_call: u64,
     connection: Connection,
-    open: BTreeMap<K, Errand>,
+    open: BTreeMap<K, Box<Errand>>,
     calls: BTreeMap<CallId, K>,
     /// Each open errand under its `wake`, since a crowd may have thousands.
     wakes: BTreeSet<(Steady, K)>,
@@ -97,7 +97,7 @@ impl<K: Ord + Copy> Errands<K> {
         self.open.entry(key).or_insert_with(|| {
             let untried = servers.len();
             let (call, rival, window, shared, shared_until, rested, wake) = Default::default();
-            Errand {
+            Box::new(Errand {
                 connection,
                 servers,
                 untried,
@@ -109,7 +109,7 @@ impl<K: Ord + Copy> Errands<K> {
                 shared_until,
                 rested,
                 wake,
-            }
+            })
         });
         self.set_wake(key);
     }
@@ -139,7 +139,7 @@ impl<K: Ord + Copy> Errands<K> {
     }
 
     pub fn turn(&self, call: CallId) -> Option<&Turn> {
-        let Errand { call: first, rival, .. } = self.open.get(&self.owner(call)?)?;
+        let Errand { call: first, rival, .. } = &**self.open.get(&self.owner(call)?)?;
         first.iter().chain(rival).find(|one| one.id == call).map(|one| &one.server)
     }
 

@@ -11,6 +11,7 @@ mod refresh;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use lanternwire_caller::{Checks, home_at};
 use lanternwire_follower::Confirmed;
@@ -34,7 +35,7 @@ use crate::clock::Clock;
 use crate::directories::Directories;
 use crate::errand::Errands;
 use crate::timekeeper::{Asked, Timekeeper};
-use crate::{PhoneId, Refused};
+use crate::{PhoneId, Refused, sharing};
 
 pub const KEYS_FILE: &str = "keys";
 pub const VERSION: u16 = 1;
@@ -68,7 +69,7 @@ pub struct View {
     device_date: Wall,
     /// The rounds by which that was ahead when the phone last had the network's time.
     pub fast_by: u64,
-    pub keys: KeyRing,
+    pub keys: Arc<KeyRing>,
     pub directories: Directories,
     /// The mailboxes that a loop may go to, and the key periods for which that and `keys_digest` hold.
     reachable: (Option<RangeInclusive<u64>>, Vec<MailboxId>),
@@ -167,6 +168,8 @@ impl View {
         let round = Round(period.saturating_mul(directories.newest().params.key_rounds));
         let mut keys = KeyRing::default();
         keys.merge(stored_keys, directories.newest(), round);
+        let mut keys = Arc::new(keys);
+        sharing::ring(&mut keys);
         Ok(Self {
             device: DeviceClock::open(io.disk)?,
             confirmed: overrun.date(directories.newest(), 0),
@@ -501,7 +504,8 @@ impl View {
         let before = self.newest().digest();
         let held = self.directories.take(response, phone, &self.network, io);
         if self.newest().digest() != before {
-            self.keys.disown_cards(self.directories.newest());
+            Arc::make_mut(&mut self.keys).disown_cards(self.directories.newest());
+            sharing::ring(&mut self.keys);
             self.overrun.end(io.disk);
             self.confirmed = Confirmed::by_directory(self.newest());
             (self.reachable.0, self.directory_taken) = (None, io.now.awake);
@@ -518,8 +522,9 @@ impl View {
         // A newsroom's card says whose keys count.
         self.unmerged.sort_by_key(|bundle| bundle.cards.is_empty());
         for bundle in self.unmerged.drain(..).chain((!has_fetched).then(Bundle::default)) {
-            self.keys.merge(bundle, roster, round);
+            Arc::make_mut(&mut self.keys).merge(bundle, roster, round);
         }
+        sharing::ring(&mut self.keys);
         if has_fetched && self.keys.digest() != before {
             (self.keys_pace.misses, self.other_keys, self.false_alarms) = (0, 0, 0);
             // The cache only saves a download, so a full disk is no reason to stop.

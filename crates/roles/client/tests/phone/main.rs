@@ -1,5 +1,6 @@
 //! Phones on a whole simulated network.
 
+mod bytes;
 mod charters;
 mod cohorts;
 mod cold;

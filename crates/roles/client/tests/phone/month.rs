@@ -34,11 +34,11 @@ const SEGMENT: usize = 1280 - HEADERS;
 const CONNECTION: usize = 7 * HEADERS + 400;
 
 /// What each relay adds to a draw's delta.
-const RELAY_BYTES: usize = 35;
+pub const RELAY_BYTES: usize = 35;
 
 type Bytes = Rc<RefCell<BTreeMap<String, usize>>>;
 
-fn kind(message: &impl std::fmt::Debug) -> String {
+pub fn kind(message: &impl std::fmt::Debug) -> String {
     format!("{message:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 

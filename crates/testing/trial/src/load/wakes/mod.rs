@@ -15,7 +15,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use lanternwire_client::{Config, Event, Mail, Pace, PhoneId, Phones};
-use lanternwire_crypto::HybridKey;
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine as _, Steady, Timers, Wall};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::{Receipt, Signed};
@@ -38,7 +37,7 @@ pub struct Wakes {
     started: u32,
     alarms: Alarms,
     past: Past,
-    awake: BTreeMap<u32, Wake>,
+    awake: BTreeMap<u32, Box<Wake>>,
     /// When to poll each, and those that have had an input since they were.
     timers: Timers<u32>,
     stirred: BTreeSet<u32>,
@@ -141,7 +140,7 @@ impl Wakes {
     fn process(&mut self, call: CallId, now: Wall) -> Option<&mut Process> {
         let number = process::owner(call)?;
         match self.awake.get_mut(&number) {
-            Some(Wake { term: Some(term), .. }) if term.ends <= now => None,
+            Some(wake) if wake.term.as_ref().is_some_and(|term| term.ends <= now) => None,
             Some(wake) => Some(&mut wake.process),
             None => self.past.scout(number),
         }
@@ -161,16 +160,16 @@ impl Wakes {
     /// woken for either.
     pub fn unsent(&self) -> usize {
         let unsent = |wake: &Wake| wake.unsent() + usize::from(wake.term.is_some());
-        self.asleep.len() + self.awake.values().map(unsent).sum::<usize>()
+        self.asleep.len() + self.awake.values().map(|wake| unsent(wake)).sum::<usize>()
     }
 
     /// Has each phone that is awake after the load look for its reply.
     pub fn ask_again(&mut self) {
-        self.awake.values_mut().filter(|wake| wake.term.is_none()).for_each(Wake::hurry);
+        self.awake.values_mut().filter(|wake| wake.term.is_none()).for_each(|wake| wake.hurry());
     }
 
     pub fn poll(&mut self, io: &mut Io) -> Duration {
-        HybridKey::share_decoded();
+        lanternwire_client::share_equal_copies();
         let (Stage { cast, cue, recorder, .. }, now) = (self.stage.clone(), io.now);
         let (plan, time) = (&cast.plan, cue.time(now.wall));
         let least_sleep = Duration::from_secs_f64(plan.scenario.traffic.asleep_s[0]);
@@ -237,7 +236,7 @@ impl Wakes {
             has_fresh_tip,
         });
         self.bytes.insert(number, 0);
-        self.awake.insert(number, wake);
+        self.awake.insert(number, wake.into());
     }
 
     /// A phone with no tip makes each blank as it leaves, which looks the same on the wire and
@@ -270,7 +269,7 @@ impl Wakes {
             let ((number, mut wake), cue) = (self.resume(sleeper, io), cue.clone());
             wake.process.phone.set_awake(move |_, is_busy| is_busy && !cue.is_closed());
             wake.hurry();
-            self.awake.insert(number, wake);
+            self.awake.insert(number, wake.into());
             self.roused += 1;
         }
     }
@@ -299,7 +298,7 @@ impl Wakes {
     fn stop(&mut self, number: u32, io: &mut Io) {
         let Some(mut wake) = self.awake.remove(&number) else { return };
         let (is_done, mail) = (wake.is_done(), std::mem::take(wake.process.phone.mail(ALONE)));
-        let Wake { process, term, source, tries, .. } = wake;
+        let Wake { process, term, source, tries, .. } = *wake;
         self.news.extend(tries.into_iter().map(|(sent, receipt)| News::Abandoned(sent, receipt)));
         let flash = process.stop(io);
         let Some(Term { ends, next_sleep, .. }) = term else { return };
