@@ -60,6 +60,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A one-shot seal on the phone's link, against TLS](the-seal.md)
 - [When a phone sends, and when it tries again](phones-and-retries.md)
 - [A phone's clock](a-phones-clock.md)
+- [A cold wake on one connection](a-cold-wake.md)
 
 ## Mail
 

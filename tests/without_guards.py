@@ -115,7 +115,7 @@ GUARDS = [
         "two documents",
     ),
     Guard(
-        "a phone's survey on waking",
+        "a phone's refresh on waking",
         [("roles/client/src/view.rs", "self.note_waking(now);", "")],
         LIVES,
         "short runs carry too few pieces",

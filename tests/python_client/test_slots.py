@@ -231,6 +231,7 @@ def test_a_phone_whose_connections_hang_gives_up_its_slot_and_fills_the_next(dem
 
     async def two_slots():
         await slots.wait()
+        slots.network.kept.close()
         with monkeypatch.context() as patch:
             patch.setattr(asyncio, "open_connection", full_port)
             assert await slots.carry(0, encode(cover(), Payload)) is None

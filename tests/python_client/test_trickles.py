@@ -34,6 +34,7 @@ def test_neither_a_question_nor_a_slot_waits_for_a_server_that_trickles(
         network = cli.open_network(Path(demo["genesis"]))
         slots, open_ = Slots(network, 0, 0), Connection.open
         await slots.wait()
+        network.kept.close()
         with gateway(lambda: trickle(is_whole)) as server:
             site = Site(Address("127.0.0.1", server.server_address[1]), "", bytes(32))
             monkeypatch.setattr(Connection, "open", lambda *_: open_(site, False))

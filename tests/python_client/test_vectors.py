@@ -127,8 +127,12 @@ def test_each_group_has_its_cascade_and_its_understudy(case):
     directory: Any = SimpleNamespace(seed=case["seed"], params=params)
     directory.cascades = range(case["cascades"])
     own = Group.of(case["number"])
-    assert [[one.lane, one.index] for one in Group.of_slot(directory, case["number"])] == case["slot"]
-    orders = [[*cascades_of(directory, Group(own.lane, index), case["round"])] for index in range(6)]
+    assert [[one.lane, one.index] for one in Group.of_slot(directory, case["number"])] == case[
+        "slot"
+    ]
+    orders = [
+        [*cascades_of(directory, Group(own.lane, index), case["round"])] for index in range(6)
+    ]
     assert (orders, own.index) == (case["by_group"], case["group"])
     news = set(case["closed"]), set(case["troubled"])
     for rounds, by_draw in enumerate(case["rides"], 1):

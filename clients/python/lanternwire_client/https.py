@@ -1,5 +1,6 @@
 """Requests to a gateway, over HTTP/1.1 (docs/spec/http.md)."""
 
+import asyncio
 from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 
@@ -36,6 +37,7 @@ class Exchange:
     def __init__(self, connection: Connection) -> None:
         self.connection, self._http = connection, h11.Connection(h11.CLIENT)
         self._held, self._allowed = bytearray(), 0
+        self.loop = asyncio.get_running_loop()
 
     async def begin(self, site: Site, network: bytes, request: Request) -> None:
         """Sends the request, and takes the head of its answer."""
@@ -90,7 +92,7 @@ class Session:
         self._idle: tuple[Site, Exchange] | None = None
 
     def close(self) -> None:
-        if self._idle:
+        if self._idle and not self._idle[1].loop.is_closed():
             self._idle[1].connection.close()
         self._idle = None
 
@@ -108,6 +110,9 @@ class Session:
                 exchange.connection.close()
 
     async def _begin(self, site: Site, request: Request) -> Exchange:
+        # A connection ends with the event loop that made it.
+        if self._idle and self._idle[1].loop.is_closed():
+            self._idle = None
         idle = self._idle[1] if self._idle and self._idle[0] == site else None
         if idle:
             self._idle = None
