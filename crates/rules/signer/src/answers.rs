@@ -5,7 +5,9 @@
 use lanternwire_evidence::List;
 use lanternwire_machine::Bytes;
 
-use lanternwire_protocol::packet::answer_digest;
+use lanternwire_protocol::packet::{answer_digest, answer_digests};
+
+use crate::cores;
 
 /// Answers of one length, laid end to end.
 pub struct AnswerSet {
@@ -17,7 +19,9 @@ pub struct AnswerSet {
 impl AnswerSet {
     /// `None` if the last is cut short.
     pub fn new(bytes: Bytes, each: usize) -> Option<Self> {
-        Some(Self { list: List::of_answers(&bytes, each)?, bytes, each })
+        bytes.len().is_multiple_of(each).then_some(())?;
+        let list = List::new(cores::digests((&bytes, each), |run| answer_digests(run, each)));
+        Some(Self { list, bytes, each })
     }
 
     /// What the packets of a failed slice get.

@@ -35,6 +35,7 @@
 //! handed back after a lost disk, since that server holds it.
 
 mod answers;
+mod cores;
 mod keys;
 mod ledger;
 mod once;
@@ -277,7 +278,8 @@ impl StepSigner {
         }
         wiring.failed.clone_from(&failed);
         let answers = Bytes::from(self.mixer.unmix(&batch, &wiring, taken.bytes()));
-        let tree = Tree::new(answer_digests(&answers, length(hop.index())));
+        let each = length(hop.index());
+        let tree = Tree::new(cores::digests((&answers, each), |run| answer_digests(run, each)));
         let (answers_in, answers_out) = (taken.list().commitment(), tree.commitment());
         let receipt = receipt.digest();
         let body = Return { batch, hop, boot, receipt, onward, failed, answers_in, answers_out };

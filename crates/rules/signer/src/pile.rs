@@ -12,6 +12,8 @@ use lanternwire_protocol::{Digest, Token, codec};
 use lanternwire_store::Contents;
 use rand::SeedableRng;
 
+use crate::cores;
+
 /// The packets in one write.
 const WRITTEN: usize = 170;
 
@@ -123,7 +125,8 @@ impl Hashed {
     /// Sixteen at once take no longer than two alone.
     pub fn all(packets: impl IntoIterator<Item = Bytes>) -> impl Iterator<Item = Self> {
         let packets = Vec::from_iter(packets);
-        let digests = packet_digests(0, &Vec::from_iter(packets.iter().map(|packet| &packet[..])));
+        let whole = Vec::from_iter(packets.iter().map(|packet| &packet[..]));
+        let digests = cores::digests((&whole, 1), |run| packet_digests(0, run));
         digests.into_iter().zip(packets).map(|(digest, packet)| Self(digest, packet))
     }
 

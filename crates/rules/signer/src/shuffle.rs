@@ -7,6 +7,8 @@ use lanternwire_machine::Bytes;
 use lanternwire_protocol::packet::{AnswerKey, Peeled, answer_len, packet_digests};
 use lanternwire_protocol::{BatchId, Digest, Hop, MailboxId, Params};
 
+use crate::cores;
+
 /// Answers are copied together this many at a time. The cipher would wait for memory at every line.
 const GATHERED: usize = 32;
 
@@ -69,7 +71,8 @@ impl Load<'_> {
             .chain(self.added.into_iter().map(|one| Some(one.into())))
             .enumerate();
         let all = Vec::from_iter(all.filter_map(|(from, packet)| Some((from, packet?))));
-        let digests = packet_digests(link, &Vec::from_iter(all.iter().map(|(_, one)| &one[..])));
+        let whole = Vec::from_iter(all.iter().map(|(_, one)| &one[..]));
+        let digests = cores::digests((&whole, 1), |run| packet_digests(link, run));
         let mut order = Vec::from_iter(digests.into_iter().zip(all));
         // Sorted by digest: arrival order would reveal which input became which output.
         order.sort_unstable_by_key(|(digest, ..)| *digest);
@@ -96,25 +99,51 @@ impl Load<'_> {
 impl Wiring {
     /// Seals one answer for each input. An input that didn't peel gets zeros.
     pub fn seal(&self, answers: &[u8]) -> Vec<u8> {
-        let (mut sealed, mut near) =
-            (Vec::with_capacity(self.wires.len() * self.answer_out), Vec::new());
-        for wires in self.wires.chunks(GATHERED) {
+        let (mut sealed, run) =
+            (vec![0; self.wires.len() * self.answer_out], cores::run_len(self.wires.len()));
+        let runs = self.wires.chunks(run).zip(sealed.chunks_mut(run * self.answer_out));
+        cores::each(runs, |(wires, sealed)| self.seal_run(wires, answers, sealed));
+        sealed
+    }
+
+    fn seal_run(&self, wires: &[Option<(usize, AnswerKey)>], answers: &[u8], sealed: &mut [u8]) {
+        let mut near = Vec::new();
+        let gathered = wires.chunks(GATHERED).zip(sealed.chunks_mut(GATHERED * self.answer_out));
+        for (wires, sealed) in gathered {
             near.clear();
             for (place, _) in wires.iter().flatten() {
                 near.extend_from_slice(&answers[place * self.answer_in..][..self.answer_in]);
             }
-            let start = sealed.len();
-            sealed.resize(start + wires.len() * self.answer_out, 0);
-            let outs = wires.iter().zip(sealed[start..].chunks_exact_mut(self.answer_out));
+            let outs = wires.iter().zip(sealed.chunks_exact_mut(self.answer_out));
             let outs = outs.filter_map(|(wire, out)| Some((&wire.as_ref()?.1, out)));
             for ((key, out), answer) in outs.zip(near.chunks_exact(self.answer_in)) {
                 key.pass_into(answer, &self.failed, out);
             }
         }
-        sealed
     }
 
     pub fn inputs(&self) -> usize {
         self.wires.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_input_of_a_batch_that_takes_several_threads_gets_its_own_answer_under_its_own_key() {
+        let (count, answer_in) = (20_003, 40);
+        let key = |n: usize| borsh::from_slice(&Digest::of("key", &[&n.to_le_bytes()]).0).unwrap();
+        let wire = |n: usize| (!n.is_multiple_of(1000)).then(|| (n * 7 % count, key(n)));
+        let answer_out = AnswerKey::default().pass(&vec![0; answer_in], &[]).len();
+        let wires = (0..count).map(wire).collect();
+        let wiring = Wiring { wires, answer_in, answer_out, failed: Vec::new() };
+        let answers = Vec::from_iter((0..10 * count as u32).flat_map(u32::to_le_bytes));
+        let alone = |n| match wire(n) {
+            Some((place, key)) => key.pass(&answers[place * answer_in..][..answer_in], &[]),
+            None => vec![0; answer_out],
+        };
+        assert!(wiring.seal(&answers).into_iter().eq((0..count).flat_map(alone)));
     }
 }
