@@ -128,6 +128,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A thousand relays](a-thousand-relays.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [HTTPS in the driver](https-driver.md)
+- [A cheaper gateway, and one that sheds handshakes](a-cheaper-gateway.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
 - [Where a trip's time goes](the-trip.md)
 - [The siege with doors](the-siege.md)

@@ -69,7 +69,7 @@ This is the third run with gateways, the median by cost. A slot waited 0.89 roun
 | A process of phones | 36.9% | 2.0% | 0.0% | 7.6 Mbit/s | 61.1%, for slots and answers |
 
 One profile of a witness under light load, in a development build on a busy host, was flat. It had 59% of its samples in the eight HTTPS threads, and nearly half of those
-in the kernel, waking and switching threads. That is what stands in the way of a cheaper gateway.
+in the kernel, waking and switching threads. [Fewer threads, in turns,](a-cheaper-gateway.md) took three tenths off.
 
 ### An earlier benchmark collapsed
 
@@ -133,6 +133,6 @@ The simulator's overload test found one more. Rides come before a round's first 
 - **An entry that ignores a few packets** is judged only by loops, as before. Gateways could count what it leaves unanswered.
 - **The time** is asked of five seats at each start, which is most of a sleepy phone's 45 MB a month.
 - **Obstructors are weaker than they were.** A relay's `obstruct`, `strip` and `divert` also acted as doors, and no scenario yet pairs them with hostile gateways.
-- **Three of the fixes above have no test:** the excuse with nine seats, the bounds on a gateway's memory, and handing in a change past a wrong list.
+- **Two of the fixes above have no test:** the excuse with nine seats, and handing in a change past a wrong list.
 - **A flood of requests for many batches' trails** has no test. Nor has one caller spending a capped relay's month through gateways.
 - `coalition show` doesn't say which of a seat's gateways has failed, and doesn't check their keys. `new-gateway` ignores `--listen` and `--behind` on an existing folder.

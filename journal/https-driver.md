@@ -5,6 +5,8 @@ The aims for one core were 15,000 requests a second over HTTP/2 and 2,000 cold p
 
 ## What a core serves
 
+These are the first version's figures. [Turns](a-cheaper-gateway.md) have since replaced the gathering.
+
 `cargo run --release -p lanternwire-node --example gateway`, on an idle AMD EPYC virtual machine, over loopback. The server's threads share one core, and its
 machine only returns responses of the right sizes. So these are the driver's figures, without the gateway's own logic. Each connection has one request open at a time, so nothing is saved
 by multiplexing. Each figure is the median of three runs, with their range, and the two columns ran alternately.

@@ -42,3 +42,15 @@ A port that the kernel had picked could go to a phone's connection while its nod
 into a connection whose other end was gone. `235a9c0` sends again what a dead connection took, and two tests through a
 proxy fail without it. The next run (`0368bab`), with six power cuts and two partitions, named no sound link. That is one
 run, and many other things had changed, so the cause is likely and not proved.
+
+## With gateways, wakes and regions
+
+Cut-down copies of `push-fifth` and `siege-world-fifth`, with 20 relays, ran to full reports on four hosts that were one machine's loopback addresses.
+Placement, lines, phones' delay and loss, and the blackout needed no change. Four busy cores carried only some tens of wakes a second, so
+the three changes below come from reading and from counting packets. None has a measured gain.
+
+| Change | Why |
+| --- | --- |
+| One turn's IP packets for a host share a datagram | A wake is a few hundred small packets, and a network between virtual machines pays for each datagram |
+| A host with few devices shares their writes among threads, by address, and reads its tunnel on another | A write does the receiver's half of TCP. We estimate 130,000 IP packets a second for a gateway of `push-fifth`, at about 7 µs each |
+| The tunnel binds to loopback only if every host is there | A host's own name often leads to loopback, where no other could reach it |

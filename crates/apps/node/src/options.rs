@@ -125,11 +125,6 @@ impl Options {
         (self.round / 8).clamp(Duration::from_millis(10), Duration::from_millis(250))
     }
 
-    /// How often one of the public port's threads wakes, at most.
-    pub(crate) fn turn(&self) -> Duration {
-        (self.round / 200).min(Duration::from_millis(5))
-    }
-
     /// How long the machine's actions may wait for it to take further inputs.
     pub(crate) fn gather(&self) -> Duration {
         Params { round_ms: self.round.as_millis() as u64, ..Params::default() }.schedule().step()

@@ -35,6 +35,10 @@ use crate::{Error, Options};
 /// With more, the machine's own share of each request would be the limit.
 const MOST_THREADS: usize = 8;
 
+/// How often each wakes, at most. A request and its response may each wait that long.
+const TURNS_A_ROUND: u32 = 200;
+const LONGEST_TURN: Duration = Duration::from_millis(5);
+
 /// What a request's headers may take, and the requests that one connection may have open.
 const HEADER_BYTES: u32 = 16 << 10;
 const MOST_STREAMS: u32 = 1024;
@@ -82,7 +86,7 @@ impl Threads {
         #[cfg(target_os = "linux")]
         SockRef::from(&listener).set_tcp_notsent_lowat(SEND_BUFFER as u32)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let start = |_| Thread::start("https", options.turn());
+        let start = |_| Thread::start("https", (options.round / TURNS_A_ROUND).min(LONGEST_TURN));
         let threads = (0..(cores - 1).clamp(1, MOST_THREADS)).map(start);
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
         let entered = threads[0].tasks.runtime.enter();
