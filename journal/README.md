@@ -8,6 +8,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Ten steps, and one timer a link](ten-steps.md)
 - [Verdicts as chains of steps](verdicts-as-chains.md)
 - [Rides](rides.md)
+- [The width](the-width.md)
 - [The slots that faults and enemies cost](the-tail.md)
 - [A fifth of the siege, on volunteers' lines](the-fifth.md)
 - [The siege with steps and rides](the-siege-with-rides.md)

@@ -328,7 +328,7 @@ VERDICT = choice(
 )
 NAME = fixed(8)
 STATUS = record(time_ms=U64, epoch=U64, keys=NAME)
-LISTINGS = many(record(epoch=U64, round=U64, closed=blob, parts=U8))
+LISTINGS = many(record(epoch=U64, round=U64, closed=blob))
 BULLETIN = signed("bulletin", time_ms=U64, epoch=U64, listings=LISTINGS, troubled=blob, keys=NAME)
 BULLETINS = many(BULLETIN)
 PLACARD = signed(

@@ -14,8 +14,8 @@ from lanternwire_client.signed import Signed
 ROUND, EPOCH = 10, 3
 
 
-def bulletin(key, round=ROUND, closed=b"\x02\x02", parts=3):
-    body = Bulletin(1000 * round, EPOCH, [Listing(EPOCH, ROUND, closed, parts)])
+def bulletin(key, round=ROUND, closed=b"\x02\x02"):
+    body = Bulletin(1000 * round, EPOCH, [Listing(EPOCH, ROUND, closed)])
     unsigned = Signed(key.public_key().public_bytes_raw(), body, b"")
     return replace(unsigned, signature=key.sign(unsigned.digest))
 
@@ -29,11 +29,10 @@ def believed(*shown):
 def test_only_what_they_all_say_is_believed():
     both = believed(bulletin(SEATS[0]), bulletin(SEATS[1], ROUND - 2))
     assert [cascade for cascade in range(99) if both.lists(EPOCH, ROUND, cascade)] == [1, 9]
-    assert both.parts(EPOCH, ROUND) == 3 and both.time_ms == 1000 * (ROUND - 2)
+    assert both.time_ms == 1000 * (ROUND - 2)
     assert not both.lists(EPOCH + 1, ROUND, 1) and not both.lists(EPOCH, ROUND + 1, 1)
-    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03", parts=1))
+    split = believed(bulletin(SEATS[0]), bulletin(SEATS[1], closed=b"\x03"))
     assert [cascade for cascade in range(99) if split.lists(EPOCH, ROUND, cascade)] == [1]
-    assert split.parts(EPOCH, ROUND) is None
 
 
 @pytest.mark.parametrize(

@@ -286,7 +286,7 @@ def test_a_listed_cascades_lane_moves_to_its_understudy_and_no_further():
     own, understudy = cascades_of(directory, Group(0, 0), 100)
 
     def routes(*said):
-        listings = [Listing(3, at, closed.to_bytes(2, "little"), 1) for at, closed in said]
+        listings = [Listing(3, at, closed.to_bytes(2, "little")) for at, closed in said]
         news = Bulletins([Bulletin(0, 3, [listing]) for listing in listings])
         return {route(directory, Group(0, index), 100, news) for index in range(6)}
 

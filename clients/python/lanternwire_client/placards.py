@@ -42,7 +42,6 @@ class Listing:
     epoch: U64
     round: U64
     closed: bytes
-    parts: U8
 
 
 @dataclass(frozen=True)
@@ -95,10 +94,3 @@ class Bulletins:
             one.epoch == epoch and _has(one.troubled, cascade) or one.lists(epoch, round, cascade)
             for one in self.all
         )
-
-    def parts(self, epoch: int, round: int) -> int | None:
-        """The groups in which a listed cascade's phones move on."""
-        first, *rest = (one.listing(epoch, round) for one in self.all)
-        if first and all(one and one.parts == first.parts for one in rest):
-            return min(max(first.parts, 1), GROUPS)
-        return None

@@ -24,7 +24,7 @@ pub struct Amend {
     /// The petition to create
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Change a parameter, such as lanes=2. Give it once for each
+    /// Change a parameter, such as slot_rounds=8. Give it once for each
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<String>,
     /// Add the seat of this file from `new-seat`
@@ -88,7 +88,7 @@ fn fields(params: Params) -> toml::Table {
 fn set(params: Params, setting: &str) -> Result<Params> {
     let wrong = || format!("--set {}", quoted(setting));
     let (name, value) =
-        setting.split_once('=').context("write it like lanes=2").with_context(wrong)?;
+        setting.split_once('=').context("write it like slot_rounds=8").with_context(wrong)?;
     let mut fields = fields(params);
     let names = Vec::from_iter(fields.keys().cloned()).join(", ");
     let field = fields.get_mut(&name.trim().replace('-', "_"));

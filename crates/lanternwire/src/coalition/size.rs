@@ -16,7 +16,7 @@ pub struct Size {
     /// How many people use the members' apps on a usual day
     #[arg(long, default_value_t = 2_000_000, value_parser = readers)]
     readers: u64,
-    /// For how many minutes a day a reader's app runs, in the background too
+    /// For how many minutes a day a reader's app runs, in the background too. 1440 is for phones that never sleep
     #[arg(long, default_value_t = 15, value_parser = value_parser!(u32).range(1..=1440))]
     minutes: u32,
     /// How many relays volunteers will run
@@ -49,9 +49,11 @@ impl Size {
         println!(
             "  lanes = {lanes}, slot_rounds = {slot_rounds}, stored_share = {stored_share}, least_line = {least_line}\n"
         );
+        println!("The width     follows the load, and is {} lanes on average", forecast.lanes);
         println!("The crowd     {:.0} phones share a batch, on average", forecast.crowd);
+        println!("A surge       of {:.1} times the average load fills the relays", forecast.surge);
         println!(
-            "A short tip   leaves in {tip} min of the app's running, and a reply comes in {reply}"
+            "Off screen    a short tip takes {tip} min of the app's running, and a reply {reply}"
         );
         println!(
             "A volunteer   sends up to {relay} a month, and needs {} Mbit/s",
@@ -68,6 +70,11 @@ impl Size {
                 "\nTHE CROWD IS TOO SMALL. In quiet hours under {} phones will share a batch, and no setting\n\
                  mends that. Find more members, or have the apps run for longer in the background.",
                 Params::LEAST_CROWD
+            );
+        }
+        if readership.lacks_relays(&params) {
+            println!(
+                "\nTHERE ARE TOO FEW RELAYS. In busy hours tips will be slow to leave. Find more volunteers."
             );
         }
         params

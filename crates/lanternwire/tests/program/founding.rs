@@ -22,9 +22,9 @@ impl Founders {
         let (folder, ports) =
             (tempfile::tempdir().unwrap(), lanternwire_node::free_ports(54).unwrap());
         let mut it = Self { running: Vec::new(), folder, ports, commands: 0 };
-        let size = format!("--readers 100,000 --relays 10 --newsrooms 2 --seats {seats}");
+        let size = format!("--readers 30,000 --relays 10 --newsrooms 2 --seats {seats}");
         let said = it.enter(&format!("coalition begin ceremony --name Test --meet @ {size}"));
-        assert!(said.contains("260 phones share a batch") && said.contains("TOO SMALL"), "{said}");
+        assert!(said.contains("78 phones share a batch") && said.contains("TOO SMALL"), "{said}");
         // Every 64 s, three replicas get 4 MiB of rows, a sixteenth of that in letters, and half a MiB of note.
         assert!(said.contains("sends 143 GB a month, if it is open"), "{said}");
         let charter = it.read("ceremony/charter.toml").replace("round_ms = 4000", "round_ms = 500");

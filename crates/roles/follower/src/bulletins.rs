@@ -71,18 +71,13 @@ impl Follower {
         let unsound = batches.filter(|batch| count(&|one| is_unsound(one, batch)) >= enough);
         let (closed, troubled): (Vec<_>, Vec<_>) =
             unsound.partition(|batch| count(&|one| one.lists(batch)) >= enough);
-        // A liar must not spoil them with another `parts`, or with an epoch that is still to come.
-        let parts =
-            |one: &Bulletin, batch: &BatchId| one.listing(batch).map(|listing| listing.parts);
+        // A liar must not spoil them with an epoch that is still to come.
         let running = self.running(self.round(now)).epoch;
         let mut given = all.clone();
         given.sort_by_cached_key(|Signed { body, .. }| {
-            let is_spoilt = |batch: &&BatchId| {
-                !body.lists(batch) || count(&|one| parts(one, batch) == parts(body, batch)) < enough
-            };
             (
                 body.epoch > running,
-                closed.iter().filter(is_spoilt).count(),
+                closed.iter().filter(|batch| !body.lists(batch)).count(),
                 body.keys != self.keys.name,
                 troubled.iter().filter(|batch| !is_unsound(body, batch)).count(),
                 std::cmp::Reverse(body.time_ms),

@@ -102,7 +102,7 @@ impl Listings {
             let epoch = station.follower.running(round).epoch;
             let listed = &self.0.get(&(round, epoch))?.listed;
             let closed = listed.iter().copied().collect();
-            (!listed.is_empty()).then(|| Listing { epoch, round, closed, parts: self.parts(round) })
+            (!listed.is_empty()).then_some(Listing { epoch, round, closed })
         };
         [station.round, station.round + 1].into_iter().filter_map(listing).collect()
     }
@@ -112,15 +112,6 @@ impl Listings {
         self.0.get(&(round, epoch)).is_some_and(|sheet| {
             sheet.listed.contains(&cascade) || sheet.offered.get(&cascade) == Some(&0)
         })
-    }
-
-    /// The median of an earlier round's open offers, which no placard can change once `round` is listed.
-    fn parts(&self, round: Round) -> u8 {
-        let last = self.0.iter().filter(|((of, _), _)| *of + (SETTLED_ROUNDS + 1) == round);
-        let offers = last.flat_map(|(_, sheet)| sheet.offered.values().copied());
-        let mut open: Vec<u8> = offers.filter(|parts| *parts > 0).collect();
-        open.sort_unstable();
-        open.get(open.len() / 2).copied().unwrap_or(1)
     }
 }
 

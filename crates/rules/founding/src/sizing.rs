@@ -6,8 +6,12 @@ use lanternwire_protocol::{HOPS, Params, Share};
 const DAY_S: f64 = 86_400.0;
 const MONTH_S: f64 = 30.0 * DAY_S;
 
-/// The crowd for which the threat model's figures hold. A lane is added only if it can have as many.
-const FULL_CROWD: f64 = 2500.0;
+/// 50 Mbit/s, which most volunteers have, and about the packets that it carries in a round.
+const LINE: u64 = 6_250_000;
+const ROOM: f64 = 6000.0;
+
+/// An app that is on screen, or in a run, sends three packets in every fourth round.
+const ACTIVE_PACKETS: f64 = 0.75;
 
 /// How far the quiet hours fall below the day's average, and a spike rises above it.
 const SWING: f64 = 3.0;
@@ -25,7 +29,8 @@ const SLOT_BYTES: f64 = 950.0;
 #[derive(Clone, Copy, Debug)]
 pub struct Readership {
     pub readers: u64,
-    /// For how long a reader's app runs in a day.
+    /// For how long a reader's app is on screen, or in a run, in a day. All 1,440 stand for a
+    /// phone that never sleeps, and sends at the pace of `slot_rounds`.
     pub minutes: u32,
     pub relays: u32,
     pub seats: u32,
@@ -35,8 +40,12 @@ pub struct Readership {
 /// Averages over a day, on a healthy network.
 #[derive(Clone, Copy, Debug)]
 pub struct Forecast {
+    /// The width that this load calls for.
+    pub lanes: u16,
     /// The phones that share a round of one cascade.
     pub crowd: f64,
+    /// How many times this load would fill every cascade.
+    pub surge: f64,
     /// What the busiest hop of a cascade sends in 30 days.
     pub relay_bytes: f64,
     /// The cells that a desk fetches in 30 days.
@@ -49,42 +58,46 @@ impl Readership {
     /// How many a newsroom usually runs.
     pub const REPLICAS: f64 = 3.0;
 
-    /// Large crowds come first, and then the least traffic.
+    /// The width follows the load, so it starts at the least. Large crowds come first, and then the least traffic.
     pub fn params(&self) -> Params {
-        let usual = Params::proposed();
-        let cohorts = |crowd: f64| self.awake() / crowd;
-        let lanes =
-            (cohorts(FULL_CROWD) / usual.slot_rounds as f64).floor().clamp(1.0, self.cascades());
-        let longest = (cohorts(SWING * f64::from(Params::LEAST_CROWD)) / lanes) as u64;
-        let shortest = (cohorts(2.0 * FULL_CROWD) / lanes).ceil() as u64;
+        let usual = Params { lanes: Params::LEAST_LANES, least_line: LINE, ..Params::proposed() };
+        let lanes = self.cascades().min(usual.lanes.into());
+        let longest = (self.awake() / lanes / (SWING * f64::from(Params::LEAST_CROWD))) as u64;
+        // Only phones that never sleep can be slowed to suit the relays.
+        let shortest = (self.awake() / self.cascades() / (ROOM / 2.0)).ceil() as u64;
+        let shortest = if self.never_sleeps() { shortest } else { 0 };
         let slot_rounds = longest.clamp(SHORTEST_SLOT, usual.slot_rounds).max(shortest);
-        let mut params = Params { lanes: lanes as u16, slot_rounds, ..usual };
+        let mut params = Params { slot_rounds, ..usual };
         while params.stored_share > Share(100) && self.forecast(&params).desk_bytes > DESK_BYTES {
             params.stored_share.0 -= 50;
         }
-        // The usual line suits a full crowd. It is asked for in fifths.
-        let batch = |crowd: f64| SWING * crowd + self.noise(&params);
-        let fifths = (5.0 * batch(self.forecast(&params).crowd) / batch(1.2 * FULL_CROWD)).ceil();
-        Params { least_line: usual.least_line / 5 * fifths as u64, ..params }
+        params
     }
 
     pub fn forecast(&self, params: &Params) -> Forecast {
         let rounds = MONTH_S / params.round().as_secs_f64();
-        let used = self.cascades().min(params.lanes.into());
         // All of these are for a round of the whole network.
-        let slots = self.awake() / params.slot_rounds as f64;
+        let slots = match self.never_sleeps() {
+            true => self.awake() / params.slot_rounds as f64,
+            false => self.awake() * ACTIVE_PACKETS * self.cascades().min(3.0) / 3.0,
+        };
+        let lanes = params.lanes_for(slots as u32, self.cascades() as usize);
+        let used = self.cascades().min(lanes.into());
         let noise = used * self.noise(params);
         let each = params.witness_loops_in((2.0 * slots / used) as u32, self.seats as usize);
         let hops = HOPS as u32 * u32::from(Params::MOST_LOOPS);
-        let loops = self.cascades() * f64::from(self.seats * u32::from(each) + hops);
-        let share = f64::from(params.stored_share.0) / f64::from(Share::ALL.0);
+        let loops = used * f64::from(self.seats * u32::from(each) + hops)
+            + (self.cascades() - used) * HOPS as f64;
+        let share = f64::from(params.stored_share_at(lanes));
         let cells = share * (slots + (2.0 - share) * noise) * params.room_in() as f64;
 
         let both_ways = |link| (packet_len(params, link) + answer_len(params, link)) as f64;
         let carried = (slots + noise + loops) * both_ways(2) + slots * SLOT_BYTES;
         let served = (slots + noise + loops) * both_ways(HOPS) + 2.0 * cells;
         Forecast {
+            lanes,
             crowd: slots / used,
+            surge: ROOM * self.cascades() / slots,
             relay_bytes: rounds * carried / self.cascades(),
             desk_bytes: rounds * cells / self.mailboxes(),
             replica_bytes: rounds * served / self.mailboxes() / Self::REPLICAS,
@@ -94,6 +107,15 @@ impl Readership {
     /// Whether the quiet hours are likely to leave too few phones in a batch.
     pub fn is_too_small(&self, params: &Params) -> bool {
         self.forecast(params).crowd < SWING * f64::from(Params::LEAST_CROWD)
+    }
+
+    /// Whether the busy hours are likely to bring more than the relays can carry.
+    pub fn lacks_relays(&self, params: &Params) -> bool {
+        self.forecast(params).surge < 2.0
+    }
+
+    fn never_sleeps(&self) -> bool {
+        f64::from(self.minutes) * 60.0 >= DAY_S
     }
 
     fn awake(&self) -> f64 {
@@ -123,24 +145,31 @@ mod tests {
     }
 
     #[test]
-    fn the_full_network_gets_the_parameters_that_it_was_measured_with() {
-        let busy = Params { stored_share: Share(100), ..Params::proposed() };
-        assert_eq!(of(2_000_000, 1440, 300).params(), busy);
-        let sleepy = of(2_000_000, 15, 300).params();
-        assert_eq!((sleepy.lanes, sleepy.slot_rounds, sleepy.stored_share), (1, 12, Share::ALL));
+    fn the_full_network_gets_the_width_and_the_share_that_it_was_measured_with() {
+        let busy = of(2_000_000, 1440, 300);
+        let (params, lanes) = (busy.params(), busy.forecast(&busy.params()).lanes);
+        assert_eq!(
+            (lanes, params.slot_rounds, params.stored_share_at(lanes)),
+            (96, 12, Share(100))
+        );
+        let sleepy = of(2_000_000, 15, 300);
+        assert_eq!(
+            (sleepy.params().stored_share, sleepy.forecast(&sleepy.params()).lanes),
+            (Share::ALL, 6)
+        );
     }
 
     #[test]
-    fn no_readership_gets_a_thin_lane_or_a_batch_that_a_spike_would_overfill() {
+    fn every_readership_starts_with_three_lanes_and_50_mbit_or_is_told_what_it_lacks() {
         for readers in (0..60).map(|step| 1.4_f64.powi(step) as u64) {
             for (minutes, relays) in [(1, 5), (15, 12), (15, 300), (1440, 5), (1440, 1000)] {
                 let readership = of(readers, minutes, relays);
                 let params = readership.params();
-                let crowd = readership.forecast(&params).crowd;
+                let Forecast { crowd, lanes, .. } = readership.forecast(&params);
                 params.check().unwrap();
-                assert!(SWING * crowd < params.max_batch.into(), "{readership:?}");
-                assert!(params.lanes == 1 || crowd >= FULL_CROWD, "{readership:?}");
-                assert!(!readership.is_too_small(&params) || params.slot_rounds == SHORTEST_SLOT);
+                assert_eq!((params.lanes, params.least_line / 125_000), (3, 50));
+                assert!(crowd < ROOM || readership.lacks_relays(&params), "{readership:?}");
+                assert!(lanes == 3 || crowd >= 2300.0, "{readership:?}");
             }
         }
     }

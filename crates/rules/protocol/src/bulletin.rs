@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BatchId, Epoch, GROUPS, Health, ObjectName, Round};
+use crate::{BatchId, Epoch, Health, ObjectName, Round};
 
 crate::statements!(Bulletin => "bulletin");
 
@@ -34,9 +34,6 @@ pub struct Listing {
     pub epoch: Epoch,
     pub round: Round,
     pub closed: Cascades,
-    /// How many batches most rounds have. A closed cascade's phones move on in as many groups, so it
-    /// is the same in each of a round's listings.
-    pub parts: u8,
 }
 
 impl Bulletin {
@@ -54,7 +51,7 @@ impl Bulletin {
     }
 
     /// The listing for this batch's round.
-    pub fn listing(&self, batch: &BatchId) -> Option<&Listing> {
+    fn listing(&self, batch: &BatchId) -> Option<&Listing> {
         self.listings.iter().find(|one| (one.epoch, one.round) == (batch.epoch, batch.round))
     }
 }
@@ -90,13 +87,6 @@ impl Consensus {
 
     pub fn health(&self, batch: &BatchId) -> Health {
         self.0.iter().map(|one| one.health(batch)).min().unwrap_or_default()
-    }
-
-    /// The groups in which a listed cascade's phones move on, in this batch's round.
-    pub fn parts(&self, batch: &BatchId) -> Option<u8> {
-        let mut said = self.0.iter().map(|one| Some(one.listing(batch)?.parts));
-        let parts = said.next()??;
-        said.all(|other| other == Some(parts)).then_some(parts.clamp(1, GROUPS))
     }
 }
 

@@ -55,6 +55,7 @@ pub fn measure(effort: Effort, threads: usize, progress: impl Fn(usize, usize) +
         running::drawing::jobs,
         running::cohort::jobs,
         scale::intersection::jobs,
+        scale::wakes::jobs,
         scale::placement::jobs,
         scale::repairs::jobs,
         scale::fishing::jobs,

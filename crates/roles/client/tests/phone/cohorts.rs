@@ -91,7 +91,7 @@ fn closing_every_other_cascade_steers_a_lane_only_to_its_understudy() {
     let roster = rig.roster(phone);
     let steered = (0..400).map(Round).filter(|&round| {
         let (epoch, troubled) = (roster.epoch, Cascades::default());
-        let listings = vec![Listing { epoch, round, closed: (1..8).collect(), parts: 1 }];
+        let listings = vec![Listing { epoch, round, closed: (1..8).collect() }];
         let news =
             Consensus::of([Bulletin { time_ms: 0, epoch, listings, troubled, keys: [0; 8] }]);
         let order = Order::new(&roster, round).unwrap();

@@ -43,10 +43,15 @@ impl Arrival {
     ) -> Result<Departure, Unsigned> {
         let Self { mut chain, input, grants } = self;
         let (batch, mut loops) = (*chain.batch(), Loops::default());
+        let is_in_use = noise::is_in_use(place, &batch, input.tree().leaves().len(), news);
         let add = |rng: &mut _| {
             let mut added;
             (loops, added) = Loops::derive(place, batch, ring, rng);
-            added.extend(noise::derive(place, batch, (ring, news), rng));
+            match is_in_use {
+                true => added.extend(noise::derive(place, batch, ring, rng)),
+                // All are made, so that a restart recalls the same ones whatever was in use.
+                false => added.truncate(noise::IDLE_LOOPS),
+            }
             added
         };
         let Output { receipt, input, output, packets, pending } =

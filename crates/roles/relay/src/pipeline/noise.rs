@@ -1,27 +1,25 @@
 //! Packets that a hop adds so that a batch's counts hide where any one phone's packet went, even
 //! if the entry let in no other. A mailbox can't tell them from phones'.
 //!
-//! Desks must fetch what mailboxes store, so a cascade that no lane is using gets none. The hop
-//! judges that by the directory and the witnesses' bulletins, and never by what the entry sends.
+//! Desks must fetch what mailboxes store, so a cascade that no lane is using gets none. The hop judges
+//! that by the directory and the witnesses' bulletins. What the entry sends can only add noise.
 
 use lanternwire_crypto::Rng;
 use lanternwire_message::Payload;
 use lanternwire_protocol::packet::{Route, Sent, build_all};
-use lanternwire_protocol::{BatchId, Consensus, KeyRing, Order, Params, Roster};
+use lanternwire_protocol::{BatchId, Consensus, KeyRing, Order};
 use rand::seq::IndexedRandom;
 
 use super::loops::routes;
 use crate::node::Place;
 
-/// The packets to add to a batch, if `relay_loops` leaves room for any beside the loops.
-pub fn derive(
-    place: &Place,
-    batch: BatchId,
-    (ring, news): (&KeyRing, Option<&Consensus>),
-    rng: &mut Rng,
-) -> Vec<Vec<u8>> {
+/// The loops that each hop adds in a cascade that no lane is using.
+pub const IDLE_LOOPS: usize = 1;
+
+/// The packets to add to a batch that is in use, if `relay_loops` leaves room for any beside the loops.
+pub fn derive(place: &Place, batch: BatchId, ring: &KeyRing, rng: &mut Rng) -> Vec<Vec<u8>> {
     let (roster, params) = (&place.roster, &place.roster.params);
-    if params.relay_loops <= Params::MOST_LOOPS || !is_in_use(roster, &batch, news) {
+    if !params.has_noise() {
         return Vec::new();
     }
     let routes = routes(place, batch, ring);
@@ -34,10 +32,14 @@ pub fn derive(
     build_all(params, &packets, rng).iter_mut().map(Sent::take_packet).collect()
 }
 
-/// A lane's own cascade counts even if it is listed, since a phone may not have been shown that.
-fn is_in_use(roster: &Roster, batch: &BatchId, news: Option<&Consensus>) -> bool {
-    let Some(order) = Order::new(roster, batch.round) else { return false };
+/// Whether a phone's packet may be among these. Phones and hops may be shown different bulletins. So a lane's
+/// own cascade counts even if it is listed, and so does an understudy that has more than the earlier hops' loops.
+pub fn is_in_use(place: &Place, batch: &BatchId, packets: usize, news: Option<&Consensus>) -> bool {
+    let Some(order) = Order::new(&place.roster, batch.round) else { return false };
+    let has_more = packets > IDLE_LOOPS * place.hop.index();
     order.groups().any(|group| {
-        [order.own(group), order.route(roster, group, news).cascade].contains(&batch.cascade)
+        order.own(group) == batch.cascade
+            || order.understudy(group) == batch.cascade
+                && (has_more || order.route(&place.roster, group, news).cascade == batch.cascade)
     })
 }

@@ -39,7 +39,7 @@ fn only_the_cascade_that_a_lane_is_using_gets_noise_even_if_no_phone_sends() {
     let noise = 5 * u32::from(roster.mailbox_count());
     assert!(added.len() >= 15);
     for (batch, added) in added {
-        assert_eq!(added, 4 + if is_the_lanes_own(&roster, &batch) { noise } else { 0 }, "{batch}");
+        assert_eq!(added, if is_the_lanes_own(&roster, &batch) { 4 + noise } else { 1 }, "{batch}");
     }
 }
 

@@ -103,7 +103,7 @@ fn run(effort: Effort, trick: Trick) -> Score {
         if trick == Trick::BelievedRefusal {
             let (time_ms, epoch) = (round.0 * net.params.round_ms, batch.epoch);
             let (closed, troubled) = (Cascades::from_iter([batch.cascade]), Cascades::default());
-            let listings = vec![Listing { epoch, round, closed, parts: 1 }];
+            let listings = vec![Listing { epoch, round, closed }];
             keep(
                 &hoard,
                 Signed::new(Bulletin { time_ms, epoch, listings, troubled, keys: [0; 8] }, &honest),

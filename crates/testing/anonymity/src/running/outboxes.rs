@@ -20,6 +20,7 @@ const PIECES: usize = 10;
 const NEWSROOMS: usize = 8;
 
 const ALONE: Setting = Setting {
+    window: WINDOW,
     newsrooms: NEWSROOMS as f64,
     pace: PACE,
     thinning: 0.0,

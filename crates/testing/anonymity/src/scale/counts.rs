@@ -34,7 +34,7 @@ type Forcing = fn(usize, bool) -> usize;
 
 pub const NO_RIDES: Forcing = |_, _| 0;
 
-/// With one lane a slot has one ride, whose cascade is no secret. So the enemy picks those that suit it.
+/// On a narrow network a slot has one ride. The enemy is told its cascade, and picks those that suit it.
 const CHOSEN_RIDES: Forcing = |saved, is_alone| saved.min(is_alone.into());
 
 const MOST_RIDES: Forcing = |saved, _| if saved >= 2 { 2 } else { 0 };
@@ -78,6 +78,8 @@ pub struct Setting {
     /// The share of its turns that an envelope for that newsroom then gives to others. The shipped
     /// pauses make it at least `refused`.
     pub paused: f64,
+    /// The slots in one of which the enemy knows that the tip begins.
+    pub window: usize,
 }
 
 /// The enemy's belief about one phone, in three hypotheses: no tip, a tip under way, and one that
@@ -94,6 +96,7 @@ pub struct Belief {
     own: ([f64; 2], usize),
     done: [[f64; MAX_PIECES]; PLACES],
     slot: usize,
+    window: usize,
 }
 
 pub fn jobs(effort: Effort) -> Vec<Job> {
@@ -106,6 +109,12 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         (Setting { rides: CHOSEN_RIDES, ..sleepy }, Setting { rides: MOST_RIDES, ..busy });
     let refusing = |refused, setting| Setting { refused, paused: refused, ..setting };
     let eager = Setting { refused: 0.8, ..riding };
+    // Each of a wake's packets counts as a slot, since each has a batch of its own.
+    let told = |stored, batch| Setting { window: 1, ..Setting::of(stored, batch) };
+    let (day, night, flooded) =
+        (told(Share(500), 4000.0), told(Share::ALL, 400.0), told(Share(100), 20.0));
+    let bare = |setting| Setting { stored: 1e-6, noise: (0.0, 0.0), ..setting };
+    let three_lanes = Setting { batch: sleepy.batch / 3.0, ..riding };
     let (most, missed) = (Bound::AtMost, |aim, most| Bound::Missed { aim, most });
     let cases = [
         ("sleepy", sleepy, 2, Kind::Limit, most(0.1)),
@@ -133,6 +142,14 @@ pub fn jobs(effort: Effort) -> Vec<Job> {
         ("sleepy, with honest entries", honest, 10, Kind::Limit, most(0.14)),
         ("sleepy, with no noise", quiet, 10, Kind::Limit, most(0.9)),
         ("sleepy, with mixing defeated", unmixed, 10, Kind::Limit, most(0.95)),
+        ("sleepy, in three lanes, with forced rides", three_lanes, 10, Kind::Limit, most(0.2)),
+        ("told the wake, at width 12", day, 3, Kind::Limit, most(0.12)),
+        ("told the wake, at width 12", day, 6, Kind::Limit, most(0.15)),
+        ("told the wake, in three lanes at night", night, 3, Kind::Limit, most(0.13)),
+        ("told the wake, in three lanes at night", night, 6, Kind::Limit, most(0.17)),
+        ("told the wake, as a flood widens the night", flooded, 3, Kind::Limit, most(0.35)),
+        ("told the wake, as a flood widens the night", flooded, 6, Kind::Limit, most(0.5)),
+        ("told the wake, with no blank stored", bare(day), 3, Kind::Control, Bound::AtLeast(0.95)),
         ("no blank is stored", no_blanks, 10, Kind::Control, Bound::AtLeast(0.95)),
     ];
     let case = |(name, setting, pieces, kind, bound): (&'static str, Setting, usize, _, _)| {
@@ -202,6 +219,7 @@ impl Setting {
             rides: NO_RIDES,
             refused: 0.0,
             paused: 0.0,
+            window: WINDOW,
         }
     }
 
@@ -239,7 +257,7 @@ impl Setting {
 
     /// The slots for which a suspect is watched.
     pub fn slots(self, pieces: usize) -> usize {
-        WINDOW
+        self.window
             + (pieces as f64 / self.pace / (1.0 - self.thinning) / self.turns()[0][2]) as usize
             + 24
     }
@@ -272,7 +290,7 @@ impl Setting {
         use Carried::*;
         let (mut place, mut left, mut gone, mut is_new) = (OtherCell, 0, 0, false);
         let settling = (4.0 * MAX_PIECES as f64 / self.turns()[0][2]) as usize;
-        let begins = rng.random_range(0..WINDOW);
+        let begins = rng.random_range(0..self.window);
         let slot = |slot| {
             if slot == settling + begins {
                 (is_new, gone) = (true, 0);
@@ -350,6 +368,7 @@ impl Belief {
             },
             done: [[0.0; MAX_PIECES]; PLACES],
             slot: 0,
+            window: setting.window,
         }
     }
 
@@ -378,7 +397,7 @@ impl Belief {
         }
         let (chances, age) = self.own;
         for (own, sending) in self.sending.iter_mut().enumerate() {
-            sending[0] += chances[own] * f64::from(self.slot < WINDOW) / WINDOW as f64;
+            sending[0] += chances[own] * f64::from(self.slot < self.window) / self.window as f64;
             for gone in (0..sending.len()).rev() {
                 let (moves, stays) = if gone == 0 {
                     (1.0, fits[PLACES])

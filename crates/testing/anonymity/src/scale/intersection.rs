@@ -3,14 +3,13 @@
 
 use lanternwire_client::{Cohort, MOST_SEATS};
 use lanternwire_directory::place;
-use lanternwire_founding::{Coalition, Spec};
 use lanternwire_machine::Rng;
-use lanternwire_protocol::{Digest, Directory, Group, Order, Params, Roster, Round};
+use lanternwire_protocol::{Digest, Directory, Group, Order, Params, Round};
 use rand::seq::IndexedRandom;
 use rand::seq::index::sample;
 use rand::{Rng as _, SeedableRng};
 
-use super::{PACE, PHONES, candidates, is_hostile};
+use super::{PACE, PHONES, candidates, founding, is_hostile};
 use crate::{Bound, Curve, Effort, Job, Kind, Plot, Report, Row, Suspects, Unit, job};
 
 pub const QUESTION: &str = "Who sent packets that a mailbox with the desk's keys can link?";
@@ -169,8 +168,7 @@ impl Model {
     /// After each packet, every trial's suspects.
     fn run(self, seed: u64, trials: usize, packets: usize) -> Vec<Vec<Suspects>> {
         let (rng, params) = (&mut Rng::seed_from_u64(seed), Params::default());
-        let coalition = Coalition::generate(Spec::named(params, 1, 0, 0), rng);
-        let founding = Roster::founding(&coalition.expect("the genesis is valid").network);
+        let founding = founding(params, rng);
         let everyone: Vec<Cohort> = (0..PHONES).map(|_| Cohort::draw(rng)).collect();
         let mut phases = vec![Vec::new(); params.slot_rounds as usize];
         let phase = |one: &Cohort| u64::from(one.phase) % params.slot_rounds;

@@ -11,10 +11,15 @@ pub mod placement;
 pub mod repairs;
 pub mod riding;
 pub mod slices;
+pub mod wakes;
 
 use lanternwire_crypto::MixKey;
 use lanternwire_directory::Candidate;
-use lanternwire_protocol::{Address, Digest, Endpoint, NodeId, RelayEntry};
+use lanternwire_founding::{Coalition, Spec};
+use lanternwire_machine::Rng;
+use lanternwire_protocol::{
+    Address, Digest, Directory, Endpoint, NodeId, Params, RelayEntry, Roster,
+};
 
 const WITNESSES: usize = 9;
 const MAILBOXES: usize = WITNESSES + 40;
@@ -38,6 +43,12 @@ fn candidates() -> Vec<Candidate> {
         Candidate { entry, operator: number.to_string() }
     };
     (0..RELAYS).map(candidate).collect()
+}
+
+/// A directory with these parameters, and no cascades yet.
+fn founding(params: Params, rng: &mut Rng) -> Directory {
+    let coalition = Coalition::generate(Spec::named(params, 1, 0, 0), rng);
+    Directory::clone(&Roster::founding(&coalition.expect("the genesis is valid").network))
 }
 
 fn is_hostile(relay: &RelayEntry) -> bool {

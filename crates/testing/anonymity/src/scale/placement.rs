@@ -14,7 +14,7 @@ use super::{HOSTILE, RELAYS, candidates, is_hostile};
 use crate::report::Score;
 use crate::{Bound, Effort, Job, Kind, Row, Unit, job};
 
-const QUESTION: &str = "Can hostile relays steer their placement?";
+pub const QUESTION: &str = "Can hostile relays steer their placement?";
 
 const EPOCHS: usize = 1000;
 
