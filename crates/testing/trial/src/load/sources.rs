@@ -84,8 +84,10 @@ impl Sources {
                 let Cohort { lane, phase } = Cohort::draw(rng);
                 let lanes = plan.params.lanes.into();
                 let own = own_lane(lane, lanes, (node.index, plan.phone_nodes), plan.spread());
-                // The rest of the number stays random, for its group and for any greater width.
-                let (rest, all) = (phase.swap_bytes() / 2, u32::from(Group::LANES));
+                // The rest of the number stays random, for its group and for any greater width. It is
+                // mixed, or a round's phones would all fall in two lanes of three.
+                let rest = phase.wrapping_mul(0x9e37_79b1).rotate_left(16) / 2;
+                let all = u32::from(Group::LANES);
                 let within = own + lanes * (rest % all % (all / lanes));
                 Cohort { lane: within + rest / all * all, phase }
             };
