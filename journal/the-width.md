@@ -46,7 +46,7 @@ A slot's lanes are a third of the ring apart, so the same three go together for 
 Two linked wakes leave one suspect whatever we do. A group's lane is a number below 61,440 that each directory reduces, so a cold phone that meets a new width in mid-call needs no new group.
 Of 2,400 phones that stay awake as floods come and go, 21 stay together through ten slots. If each width dealt the lanes anew, one would.
 
-Broken mailboxes that count, and are told the wake, rank three pieces first of 20 in 10.4% of trials by day, 11.0% at night, and 31.0% in that flood. A flood thins the night's crowd and lowers `stored_share`, and we know no cure.
+With each packet taken as one slot of a phone off screen, broken mailboxes that count, and are told the wake, rank three pieces first of 20 in 10.4% of trials by day, 11.0% at night, and 31.0% in that flood. A flood thins the night's crowd and lowers `stored_share`, and we know no cure.
 Phones that send one packet a slot lose a little by three lanes in place of one: ten pieces with forced rides come first in 17.7%, where they did in 16.5%.
 
 ## More lanes than cascades
@@ -68,7 +68,6 @@ The width is the directory's own `lanes`, so phones parse nothing new. A report 
 No repair may start in the last `lead_rounds` of a term, so a surge that begins then waits up to about ten rounds for its lanes.
 
 In the simulator, a step from 40 to 500 packets a second on lines of 2 Mbit/s loses over 40% for its first two rounds, and under 0.1% from the fourth.
-ONE_LANE
 
 The lab keeps every cascade in use in scenarios whose load stands for a larger one, such as `siege-small.toml`. So most fault tests don't run on a narrow network.
 
