@@ -65,6 +65,17 @@ Now it reads the hello, which is cheap, and then puts the connection in its thre
 | A hello that has waited half a second is dropped, unless it is among the last 16 | Its phone is about to call another seat. A backlog so ends with its cause |
 | One whose caller has closed is dropped | After a pause, most are such |
 
+We flooded the benchmark's server, on one core of a busy machine, with one recorded hello from many loopback addresses for six seconds. That is about three times what it can answer.
+One connection that was already open kept asking for the present.
+
+| Development builds | Hellos a second | The open connection's median wait, ms | Its longest |
+| --- | --- | --- | --- |
+| Before, three runs | 7,200 to 8,100 | 1,045, 324, 130 | 3,323, 3,064, 3,684 |
+| After, seven runs | 9,400 to 11,300 | 14 to 17 | 22 to 68 |
+
+A handshake that began as the flood ended took 23 to 103 ms in those seven. In two further runs the script ended with a reset, and gave no figures. The one that we looked at was that last handshake, dropped.
+A port that is out of descriptors still closes its oldest idle connections to make room for new ones.
+
 We didn't give handshakes threads of a lower priority. They would starve on a busy host, and each connection would have to move between pollers.
 
 ## Large batches on several cores
