@@ -62,7 +62,7 @@ These stay, against the plan:
 
 `so_it_does_amid_copies_thieves_and_lost_generations` makes one step in five a change of desks: a plain copy is put back, a thief takes over and rotates, the desk is lost with its backups,
 or a generation is begun and the replicas go back to before it. The newsroom does only what its desk advises. Half the phones are wiped once their tip is stored, and never send it again.
-Seeds 0 to 67 pass, with 180 steps each: every confirmed tip is shown, none is new twice, every reply waits at each replica, and no thief reads a later tip.
+Seeds 0 to 67 passed when it was written, with 180 steps each, and CI runs the first eight: every confirmed tip is shown, none is new twice, every reply waits at each replica, and no thief reads a later tip.
 Each change of desks begins from a settled mailbox, so it doesn't draw the loss of a desk together with that of two replicas.
 
 ## The known losses
