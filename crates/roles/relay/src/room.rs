@@ -205,8 +205,16 @@ mod tests {
     }
 
     #[test]
-    fn the_usual_line_has_room_for_over_three_lanes_of_the_spike() {
-        let params = Params::proposed();
+    fn a_new_network_asks_no_more_than_50_mbit_s_and_has_room_for_two_full_parts() {
+        assert_eq!(usual_room(&Params::proposed()), usual_room(&with_line(50)));
+        assert!(
+            fit_for_exit(usual_room(&Params::proposed()), (9, 49), &Params::proposed()) >= 6800
+        );
+    }
+
+    #[test]
+    fn a_line_of_250_mbit_s_has_room_for_over_three_lanes_of_the_spike() {
+        let params = Params { least_line: 31_250_000, ..Params::proposed() };
         assert!(fit_for_exit(usual_room(&params), (9, 49), &params) >= 24_800);
     }
 

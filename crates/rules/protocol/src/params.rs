@@ -144,12 +144,20 @@ impl Params {
     const LEAST_ROOM_IN: u16 = 1218;
     const LEAST_ROOM_OUT: u16 = 505;
 
-    /// 250 Mbit/s, which a relay needs in a spike at full size.
+    /// 250 Mbit/s, which every charter has that is too old to state a line.
     const USUAL_LINE: u64 = 31_250_000;
+
+    /// 50 Mbit/s, which most volunteers have. Relays on faster lines grant more room by themselves.
+    const PROPOSED_LINE: u64 = 6_250_000;
 
     /// What a new coalition's charter proposes.
     pub fn proposed() -> Self {
-        Self { rules: Rules::CURRENT, relay_loops: Self::WITH_NOISE, ..Self::default() }
+        Self {
+            rules: Rules::CURRENT,
+            relay_loops: Self::WITH_NOISE,
+            least_line: Self::PROPOSED_LINE,
+            ..Self::default()
+        }
     }
 
     /// These parameters as a genesis holds them: under rules that can state them all.

@@ -249,6 +249,11 @@ mod tests {
     use super::*;
     use crate::path::Probe;
 
+    fn small_flight(gauge: &mut Gauge, sent: Duration) -> Flight {
+        let (trial, after_pause, side, piece) = (gauge.trial(true, sent), true, None, None);
+        Flight { probe: Probe(0), sent, bytes: SMALL, trial, after_pause, side, piece, behind: 0 }
+    }
+
     #[test]
     fn the_sure_rate_follows_a_new_charters_line() {
         let mut gauge = Gauge::new(1_000_000);
@@ -257,21 +262,23 @@ mod tests {
     }
 
     #[test]
+    fn a_queue_that_two_peers_report_soon_brings_a_false_proof_down_to_the_charters_line() {
+        let (mut gauge, late) = (Gauge::new(6_250_000), Duration::from_millis(100));
+        gauge.best = [Best::of(17e6); 2];
+        for turn in 0..20 {
+            let (peer, sent) = (NodeId([turn as u8; 32]), TRIAL * turn);
+            let flight = small_flight(&mut gauge, sent);
+            gauge.arrived(peer, flight, late, Queue::new(late, sent + late), sent + late);
+        }
+        assert_eq!(gauge.rate(None), gauge.promised);
+    }
+
+    #[test]
     fn echoes_that_are_always_late_leave_an_eighth_of_the_charters_line() {
         let (mut gauge, late) = (Gauge::new(32_000_000), Duration::from_millis(300));
         for turn in 0..100_000 {
             let (peer, sent) = (NodeId([turn as u8; 32]), TRIAL * turn);
-            let (trial, after_pause, side, piece) = (gauge.trial(true, sent), true, None, None);
-            let flight = Flight {
-                probe: Probe(0),
-                sent,
-                bytes: SMALL,
-                trial,
-                after_pause,
-                side,
-                piece,
-                behind: 0,
-            };
+            let flight = small_flight(&mut gauge, sent);
             gauge.arrived(peer, flight, late, Queue::new(late, sent + late), sent + late);
         }
         assert_eq!(gauge.rate(None), 4e6);
