@@ -69,7 +69,14 @@ impl Begin {
 
 pub fn read_charter(ceremony: &Path) -> Result<FoundingCharter> {
     let path = ceremony.join(CHARTER);
-    let charter = files::read_toml(&path).context("the ceremony needs its charter")?;
+    let mut charter: FoundingCharter =
+        files::read_toml(&path).context("the ceremony needs its charter")?;
+    // The first releases wrote no line, and their founders signed for the one that was then fixed.
+    let written: toml::Table = files::read_toml(&path)?;
+    let has_line = written.get("params").is_some_and(|params| params.get("least_line").is_some());
+    if !has_line && !charter.params.rules.has_third_layout() {
+        charter.params.least_line = Params::default().least_line;
+    }
     // `finish` may be run again years later, on a backup of the keys.
     let is_signed = ceremony
         .read_dir()?
