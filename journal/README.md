@@ -22,6 +22,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Whom a witness may report as silent](who-is-reported.md)
 - [A relay that can't hear](a-hindered-relay.md)
 - [Naming a slow line](naming-a-slow-line.md)
+- [A full cascade on thin lines](thin-lines.md)
+- [A provider's outage](a-providers-outage.md)
 - [Close a cascade on a notice, or carry its link?](close-or-carry.md)
 - [How fast a cascade closes on a cheat](how-fast-a-cascade-closes.md)
 - [Opening a cascade with a knock](opening-a-cascade.md)

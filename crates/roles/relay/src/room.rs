@@ -22,8 +22,9 @@ const UNCUT_PERCENT: u64 = 65;
 const PROOF_BYTES: usize = 500;
 /// Slow links can bring the room down to this fraction of the usual, and no further.
 const FLOOR: usize = 16;
-/// A full cascade's batches and answers bunch, so a link that keeps up is still late in a few rounds.
-const FREE_LATE_ROUNDS: usize = 3;
+/// A full cascade's batches and answers bunch, so a link that keeps up is still late in a few of its last rounds.
+const FREE_LATE_ROUNDS: usize = 2;
+pub const LATE_ROUNDS_COUNTED: u64 = 8;
 /// Under overload each further one takes this fraction off the usual room, down to half.
 const LATE_CUT: usize = 8;
 
@@ -201,7 +202,7 @@ mod tests {
     fn a_few_late_rounds_cost_no_room_and_many_cost_half() {
         let (params, usual) = (with_line(50), usual_room(&with_line(50)));
         let grant = |late_rounds| Room { late_rounds, ..Room::default() }.grant([], &params);
-        assert_eq!([3, 5, 16].map(grant), [usual, usual - usual / 4, usual - usual / 2]);
+        assert_eq!([2, 4, 8].map(grant), [usual, usual - usual / 4, usual - usual / 2]);
     }
 
     #[test]

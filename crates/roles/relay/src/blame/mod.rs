@@ -38,7 +38,7 @@ pub use self::waits::Spent;
 use crate::admission::Sender;
 use crate::node::{Cx, Place};
 use crate::pipeline::{Cause, Loss, Sighting};
-use crate::room::usual_room;
+use crate::room::{LATE_ROUNDS_COUNTED, usual_room};
 use crate::{admission, pipeline};
 
 #[derive(Default)]
@@ -294,7 +294,7 @@ impl Blame {
             *self = Self::default();
         }
         let is_new = std::mem::replace(&mut self.round, round) != round;
-        self.late_rounds.retain(|(late, _)| *late + Schedule::HOLD_ROUNDS > round);
+        self.late_rounds.retain(|(late, _)| *late + LATE_ROUNDS_COUNTED > round);
         // A neighbour that has since died or been rested shows nothing of what the present links carry.
         let is_mate = |with: &NodeId| running.is_some_and(|one| one.place.has(*with));
         let late = self.late_rounds.iter().filter(|(_, with)| is_mate(with));

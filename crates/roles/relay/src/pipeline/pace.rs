@@ -18,6 +18,8 @@ use crate::room::{Room, allowance, least_room, way_back};
 const LATENCY: Duration = Duration::from_millis(250);
 /// How often a queue may cut the room to ⅝, which leaves about a 16th.
 const MOST_CUTS: u128 = 6;
+/// A full cascade that keeps up has each batch back within this many rounds.
+const USUAL_JOURNEY: u64 = 4;
 
 #[derive(Default)]
 pub struct Pace {
@@ -130,12 +132,17 @@ impl Pace {
 
     /// The room to offer. A queue at a link shows in no batch's own time, and would make every round
     /// too late for the hop after it, so the entry lets it drain. Each hop allows a round more.
+    ///
+    /// Short queues at many links add up too. So the room also shrinks as the journey grows, which keeps
+    /// about as many packets on their way.
     pub fn offered(&self, room: usize, params: &Params, now: Awake) -> usize {
         let lag = |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.signed as u64));
         let on_their_way = self.out.values().filter(|out| out.signed < HOPS);
         let halves = on_their_way.map(lag).max().unwrap_or_default().as_millis() * 2
             / params.round().as_millis();
-        (0..halves.min(MOST_CUTS)).fold(room, |room, _| (room * 5).div_ceil(8))
+        let usual = params.rounds(USUAL_JOURNEY);
+        let room = (room as f64 * usual.div_duration_f64(self.oldest(now).max(usual))).ceil();
+        (0..halves.min(MOST_CUTS)).fold(room as usize, |room, _| (room * 5).div_ceil(8))
     }
 
     /// How long the oldest batch has been out.
@@ -212,7 +219,8 @@ mod tests {
     }
 
     #[test]
-    fn an_entry_offers_less_only_while_a_batch_is_late_at_some_link_and_less_the_later_it_is() {
+    fn an_entry_offers_less_only_while_a_batch_is_late_at_a_link_or_overall_and_less_the_later_it_is()
+     {
         let (params, mut pace, mut room) = (Params::default(), Pace::default(), Room::default());
         let mut offer = |(quarters, signed)| {
             let (now, batch) = (Awake(params.round() * quarters / 4), sighting(0, 0, 800, signed));
@@ -221,7 +229,7 @@ mod tests {
         };
         assert_eq!([(0, 1), (3, 1), (5, 1), (7, 1)].map(&mut offer), [800, 800, 800, 500]);
         assert_eq!([(9, 2), (11, 2), (13, 2)].map(&mut offer), [800, 500, 313]);
-        assert_eq!([(15, 5), (25, 5), (35, 5)].map(&mut offer), [800; 3]);
+        assert_eq!([(15, 5), (20, 5), (32, 5)].map(&mut offer), [800, 640, 400]);
     }
 
     #[test]
