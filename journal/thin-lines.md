@@ -67,9 +67,20 @@ A strict order starved answers on a line that was never idle, or so we suspect: 
 
 Room and waits trade against each other, and a wake is short. So a slot's extra packets get only seven eighths of the room, and only first packets can fill a line.
 
+### Thinner still
+
+Two cascades on 30 Mbit/s, 200 ms apart, are nearly full at the steady 1,334 packets a second. They were then offered 4,000 for a minute.
+
+| | Confirmed in the spike, a second | Journey | Rounds to recover |
+| --- | --- | --- | --- |
+| With the five faults mended | 1,230 | Up to 7.7. Both entries then closed for four rounds or more | It had not after 11: the room stayed halved |
+| The room also shrinks once a journey is over 4 rounds, and late rounds count for 8 in place of 16 | 1,375 | Up to 7.3 in the one cascade that we read, falling to 5 | 0 |
+
+The second row changed nothing on 50 Mbit/s (82%). Before the spike these lines confirm only 91% to 100% of a round, in either row, so 30 Mbit/s is too little for that load.
+
 ## What failed
 
-**A window.** The entry offered less for each packet that was still out, weighted by the steps that it had to go. A batch shows its effect two rounds after the offer, so this swung between 3,200 and 7,600 packets, and confirmed 66%.
+**A window.** The entry offered less for each packet that was still out, weighted by the steps that it had to go. A batch shows its effect two rounds after the offer, so this swung between 3,200 and 7,600 packets, and confirmed 66%. The rule that we kept looks only at the oldest batch, and cuts far less.
 
 ## What stands in the way
 
