@@ -75,7 +75,7 @@ pub fn read_charter(ceremony: &Path) -> Result<FoundingCharter> {
     let written: toml::Table = files::read_toml(&path)?;
     let has_line = written.get("params").is_some_and(|params| params.get("least_line").is_some());
     if !has_line && !charter.params.rules.has_third_layout() {
-        charter.params.least_line = Params::default().least_line;
+        charter.params.least_line = lanternwire_protocol::Params::default().least_line;
     }
     // `finish` may be run again years later, on a backup of the keys.
     let is_signed = ceremony

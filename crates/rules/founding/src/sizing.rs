@@ -6,8 +6,7 @@ use lanternwire_protocol::{HOPS, Params, Share};
 const DAY_S: f64 = 86_400.0;
 const MONTH_S: f64 = 30.0 * DAY_S;
 
-/// 50 Mbit/s, which most volunteers have, and about the packets that it carries in a round.
-const LINE: u64 = 6_250_000;
+/// About the packets that the proposed line carries in a round.
 const ROOM: f64 = 6000.0;
 
 /// An app that is on screen, or in a run, sends three packets in every fourth round.
@@ -60,7 +59,7 @@ impl Readership {
 
     /// The width follows the load, so it starts at the least. Large crowds come first, and then the least traffic.
     pub fn params(&self) -> Params {
-        let usual = Params { lanes: Params::LEAST_LANES, least_line: LINE, ..Params::proposed() };
+        let usual = Params { lanes: Params::LEAST_LANES, ..Params::proposed() };
         let lanes = self.cascades().min(usual.lanes.into());
         let longest = (self.awake() / lanes / (SWING * f64::from(Params::LEAST_CROWD))) as u64;
         // Only phones that never sleep can be slowed to suit the relays.
