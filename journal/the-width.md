@@ -69,6 +69,10 @@ No repair may start in the last `lead_rounds` of a term, so a surge that begins 
 
 In the simulator, a step from 40 to 500 packets a second on lines of 2 Mbit/s loses over 40% for its first two rounds, and under 0.1% from the fourth.
 
+A network founded with one lane and six cascades, on lines of 100 Mbit/s, was given 217, then 2,170 and then 4,340 packets a second, for 64 s in all. It went to three lanes and then six, and confirmed all 169,149,
+with a median batch of 2,914 and a p99 wait of 2.64 rounds. Twice that load, or a run of 140 s, needs more memory than the simulator had. A first try used only two of the three lanes,
+because the lab derived its phones' lanes from their phases.
+
 The lab keeps every cascade in use in scenarios whose load stands for a larger one, such as `siege-small.toml`. So most fault tests don't run on a narrow network.
 
 ## Idle cascades
