@@ -63,7 +63,7 @@ of 7,000 packets, over eight cascades or, where marked, four:
 | Batches before answers; answers before batches; the oldest first (four) | 4.86; 4.88; 4.61 |
 | Thirteen other windows, gains and queue targets (four) | 4.46 to 5.73 |
 
-A strict order starved answers on a line that was never idle, or so we suspect: one of four long overloads on 3 Mbit/s then rested a sound entry. A batch now overtakes only what was queued under a second before it.
+A strict order starved answers on a line that was never idle, or so we suspect: one of four long overloads on 3 Mbit/s then rested a sound entry. A batch now overtakes only what was queued under a second before it. Over eight more such overloads, one honest relay rested with these changes and one without them, for its own restarts. Goodput there was the same: 86 a second against 88.
 
 Room and waits trade against each other, and a wake is short. So a slot's extra packets get only seven eighths of the room, and only first packets can fill a line.
 
