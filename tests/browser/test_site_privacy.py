@@ -4,13 +4,14 @@ import json
 import re
 import sqlite3
 from collections import Counter
-from contextlib import closing
+from contextlib import AbstractContextManager, closing
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 from playwright.sync_api import BrowserType, Page, expect
 
+from support import until
 from terminal import Demo
 
 from .site_steps import (
@@ -83,20 +84,9 @@ def requests_in(log: Path) -> list[dict[str, Any]]:
     return [one for one in requests if one["headers"][0].startswith("Host: 127.0.0.1")]
 
 
-def traces(chromium: BrowserType, demo: Demo, folder: Path, is_source: bool) -> dict[str, Any]:
-    profile, log = folder / "profile", folder / "network.json"
-    secrets = [SECRET, "ledger.png"]
-    folder.mkdir()
-    with reading(chromium, profile, demo, args=[f"--log-net-log={log}"]) as page:
-        frame = frame_of(page)
-        if is_source:
-            open_screens(page)
-            secrets.append(send_a_picture(page, demo, folder))
-            page.keyboard.press("Escape")
-        page.wait_for_timeout(10_000)
-        found = {"stores": frame.evaluate(STORES), "blocks": stored_blocks(frame)}
-        package = urlsplit(frame.url).netloc
-
+def traces(demo: Demo, folder: Path, package: str, secrets: list[str]) -> dict[str, Any]:
+    """What a browser that has been closed has left in its profile and its log."""
+    profile, log, found = folder / "profile", folder / "network.json", dict[str, Any]()
     for file in filter(Path.is_file, profile.rglob("*")):
         for secret in secrets:
             for encoding in ["utf-8", "utf-16-le"]:
@@ -122,9 +112,25 @@ def traces(chromium: BrowserType, demo: Demo, folder: Path, is_source: bool) -> 
 def test_a_source_leaves_no_request_storage_or_history_that_a_reader_lacks(
     chromium: BrowserType, demo: Demo, tmp_path: Path
 ) -> None:
-    source = traces(chromium, demo, tmp_path / "source", is_source=True)
-    reader = traces(chromium, demo, tmp_path / "reader", is_source=False)
-    print(source, reader)
+    def browse(name: str) -> AbstractContextManager[Page]:
+        (tmp_path / name).mkdir()
+        log = f"--log-net-log={tmp_path / name / 'network.json'}"
+        return reading(chromium, tmp_path / name / "profile", demo, args=[log])
+
+    # Side by side, since the directories and keys that they hold change with the epoch.
+    with browse("source") as page, browse("reader") as other:
+        ours, theirs = frame_of(page), frame_of(other)
+        open_screens(page)
+        secrets = [SECRET, "ledger.png", send_a_picture(page, demo, tmp_path)]
+        page.keyboard.press("Escape")
+        page.wait_for_timeout(10_000)
+        assert ours.evaluate(STORES) == theirs.evaluate(STORES)
+        until(lambda: stored_blocks(ours) == stored_blocks(theirs))
+        assert 1_000_000 < sum(stored_blocks(ours).values()) < 2_000_000
+        package = urlsplit(ours.url).netloc
+
+    source = traces(demo, tmp_path / "source", package, secrets)
+    reader = traces(demo, tmp_path / "reader", package, secrets)
     assert source == reader
     assert {"GET", "POST"} == {method for method, *_ in reader["to gateways"]}
 
