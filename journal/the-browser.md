@@ -50,7 +50,7 @@ and responses wait for it. A worker's claim is checked in each transaction, so a
 
 A phone's files were 11.2 MB, and all are read at each page view. With shorter rings, and no spare vault, they are 1.85 MB.
 The cost: a browser that stays locked remembers its last 512 answers, not 16,384, and reads the rest again. Chromium's own
-count was 7.6 MB after nine minutes, presumably old copies of blocks that it had not compacted. Old copies also show that a
+count was 7.6 and 10.5 MB after some minutes, presumably old copies of blocks that it had not compacted. Old copies also show that a
 vault has changed. We have no cure for that: a key to erase them by would lie in the same database.
 
 ## The download
@@ -69,12 +69,13 @@ A build from nothing, in another folder on the same machine, gave the same tarba
 
 ## Time
 
-`python -m browser.measure_site`, in `tests/`, sends 20 short tips at default timing, each at a random time between slots. It
+`python -m browser.measure_site`, in `tests/`, sends short tips at default timing, each at a random time between slots. It
 ran on four cores that it shared with the demo's 23 processes, on a busy machine.
 
-| From Send | Median | p95 |
-| --- | --- | --- |
-| To its confirmation | 6.8 s | 13.9 s |
-| To "stored" on the screen | 18.6 s | 25.5 s |
+| The newsroom's 22 bits of work | Tips | Confirmed, at the median and p95 | "Stored" on the screen |
+| --- | --- | --- | --- |
+| All after Send | 20 | 6.8 s, 13.9 s | 18.6 s, 25.5 s |
+| Begun while the tip is typed, with other changes to the client | 10 | 2.1 s, 7.1 s | 6.8 s, 14.2 s |
 
-That was with all 22 bits of work done after Send, which is most of the first row.
+The second sample is small, and lucky: with a slot every 16 seconds, the wait for one is 8 s at the median. We have not
+tuned the hash for WebAssembly, and a phone's processor will be slower at it.
