@@ -3,10 +3,8 @@
 //! The choice never follows the service that seats give, or hostile entries could drive phones to
 //! hostile seats.
 
-use lanternwire_machine::{Rng, Session, Site};
+use lanternwire_machine::{Session, Site};
 use lanternwire_protocol::{Digest, Roster};
-use rand::SeedableRng as _;
-use rand::seq::IteratorRandom as _;
 
 /// Whose connections a try may use.
 #[derive(Clone, Copy)]
@@ -54,14 +52,11 @@ impl Sender {
         Session(self.number.into())
     }
 
-    /// One that is not among the seats `called`, if there is any. A try's `lot` gives one for each `turn`.
-    pub(crate) fn choose(
-        &self,
-        roster: &Roster,
-        called: &[usize],
-        (lot, turn): (u64, usize),
-    ) -> Option<Way> {
-        let rng = || Rng::seed_from_u64(lot ^ (turn as u64).rotate_right(8));
+    /// One that is not among the seats `called`, if there is any. A try's `lot` puts them in order.
+    pub(crate) fn choose(&self, roster: &Roster, called: &[usize], lot: u64) -> Option<Way> {
+        let place = |seat: &usize| {
+            Digest::of("lanternwire/1/seat-order", &[&lot.to_le_bytes(), &[*seat as u8]])
+        };
         let lots = self.home.map(|home| lots_of(home, roster));
         let home = lots.map(|[seat, _]| seat % roster.seats.len());
         let is_first = called.is_empty();
@@ -69,9 +64,9 @@ impl Sender {
         let seat = match home {
             Some(home) if is_first && !self.strays => home,
             Some(home) if is_first => {
-                others.filter(|seat| *seat != home).choose(&mut rng()).unwrap_or(home)
+                others.filter(|seat| *seat != home).min_by_key(place).unwrap_or(home)
             }
-            _ => others.choose(&mut rng())?,
+            _ => others.min_by_key(place)?,
         };
         let own_site = lots.filter(|_| home == Some(seat)).map(|[_, site]| site);
         let mut sites = roster.sites_of(&roster.seats[seat]);

@@ -25,6 +25,8 @@ pub struct Try {
     /// When [`Try::wake`] has work.
     pub due: Option<Steady>,
     has_heard: bool,
+    /// Whether it uses the connections of its lot.
+    has_session: bool,
     /// The seats that have said that they are busy.
     busy: usize,
     /// What the packet is built for.
@@ -53,6 +55,8 @@ struct Line {
     /// Whether a status of its has been reported, from before it had the packet and from after. Each
     /// may nudge the sender's clock.
     has_told_time: [bool; 2],
+    /// Whether the seat has said that the entry has yet to speak.
+    awaits_entry: bool,
     state: State,
 }
 
@@ -71,7 +75,7 @@ enum State {
 impl Try {
     pub fn new(plan: Plan) -> Self {
         let (lines, due, has_heard, busy, aim, sent, packet, receipt) = Default::default();
-        Self { plan, lines, due, has_heard, busy, aim, sent, packet, receipt }
+        Self { has_session: false, plan, lines, due, has_heard, busy, aim, sent, packet, receipt }
     }
 
     pub fn accepted(&self) -> Option<Accepted> {
@@ -106,7 +110,10 @@ impl Try {
         }
         let is_token = |token| self.sent.as_ref().is_some_and(|sent| sent.token() == token);
         match response {
-            Some(Response::Status(_)) if state != State::Open => None,
+            Some(Response::Status(_)) if state != State::Open => {
+                self.lines[line].awaits_entry = true;
+                None
+            }
             Some(Response::Status(status)) => {
                 self.tell_time(line, (status, Some(asked)), cx);
                 None
@@ -116,7 +123,7 @@ impl Try {
                 (cx.report)(Report::Stopped);
                 None
             }
-            Some(Response::Taken(token)) if is_token(token) => self.wait(cx),
+            Some(Response::Taken(token)) if is_token(token) => self.wait(line, cx),
             Some(Response::Accepted(acceptance)) => self.accept(line, acceptance, cx),
             Some(Response::Answered(answered)) => {
                 let (accepted, place) = (self.accepted(), self.receipt.as_ref().map(|one| one.1));
@@ -310,12 +317,18 @@ impl Try {
             self.receipt = Some((receipt, acceptance.path.first));
             (cx.report)(Report::Accepted(self.accepted()?, acceptance));
         }
-        self.wait(cx)
+        self.wait(line, cx)
     }
 
-    /// The entry has the packet.
-    fn wait(&mut self, cx: &mut Cx) -> Option<End> {
+    /// The entry has the packet. If the home has brought word of that, a hedge only holds a connection.
+    fn wait(&mut self, line: usize, cx: &mut Cx) -> Option<End> {
         if self.packet.take().is_some() {
+            if self.lines[line].way.is_kept {
+                (0..self.lines.len())
+                    .filter(|other| *other != line)
+                    .for_each(|other| self.leave(other, cx));
+                self.leave_session(cx);
+            }
             (cx.report)(Report::Taken);
             self.due = Some(self.at(Schedule::COLLECTED_FROM) + self.scatter(cx));
         }
@@ -344,7 +357,11 @@ impl Try {
         // Once an honest seat is busy, only hostile ones may have room, if a hostile entry so divides its credit.
         let enough = self.plan.roster.thresholds().some_honest;
         let is_full = self.busy >= if self.plan.rank == Rank::Extra { 1 } else { enough };
-        match (is_in_time && !is_full).then(|| self.dial(MOST_SEATS - 1, cx)).flatten() {
+        // When a provider fails, most entries are silent, and every phone would call every seat that it may.
+        let awaiting = |one: &&Line| one.awaits_entry && matches!(one.state, State::Asking(_));
+        let is_dead = self.lines.iter().filter(awaiting).count() >= 2;
+        match (is_in_time && !is_full && !is_dead).then(|| self.dial(MOST_SEATS - 1, cx)).flatten()
+        {
             Some(line) if self.aim.is_none() => return self.ask_for_placard(line, None, cx),
             Some(line) => _ = self.hand_over(line, cx),
             None => self.due = Some(self.given_up_at()),
@@ -407,15 +424,14 @@ impl Try {
     fn dial(&mut self, most: usize, cx: &mut Cx) -> Option<usize> {
         (self.lines.len() < most).then_some(())?;
         let Plan { sender, roster, lot, .. } = &self.plan;
-        let lots = (*lot, self.lines.len());
         let choose = |is_out: &dyn Fn(&Line) -> bool| {
             let called = self.lines.iter().filter(|one| is_out(one)).map(|one| one.way.seat);
-            sender.choose(roster, &Vec::from_iter(called), lots)
+            sender.choose(roster, &Vec::from_iter(called), *lot)
         };
         let again = self.is_taken() || self.lines.len() < 2;
         let way = choose(&|_| true)
             .or_else(|| again.then(|| choose(&|one| one.state != State::Spent)).flatten())?;
-        if !way.is_kept && !self.has_left_home() {
+        if !way.is_kept && !std::mem::replace(&mut self.has_session, true) {
             cx.join_session(self.plan.lot);
         }
         let (asked, state) = (cx.io.now.steady, State::Spent);
@@ -426,6 +442,7 @@ impl Try {
             preliminaries: 0,
             has_packet: false,
             has_told_time: [false; 2],
+            awaits_entry: false,
             state,
         });
         Some(self.lines.len() - 1)
@@ -433,13 +450,13 @@ impl Try {
 
     pub fn hang_up(&mut self, cx: &mut Cx) {
         self.leave_all(cx);
-        if self.has_left_home() {
-            cx.leave_session(self.plan.lot);
-        }
+        self.leave_session(cx);
     }
 
-    fn has_left_home(&self) -> bool {
-        self.lines.iter().any(|one| !one.way.is_kept)
+    fn leave_session(&mut self, cx: &mut Cx) {
+        if std::mem::take(&mut self.has_session) {
+            cx.leave_session(self.plan.lot);
+        }
     }
 
     fn leave_all(&mut self, cx: &mut Cx) {

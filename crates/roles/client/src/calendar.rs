@@ -113,6 +113,10 @@ impl Calendar {
         self.visit.as_ref()
     }
 
+    pub fn visit_mut(&mut self) -> Option<&mut Visit> {
+        self.visit.as_mut()
+    }
+
     /// The time between its slots.
     pub fn period(&self, params: &Params) -> u64 {
         if self.visit.is_some() { params.active_rounds() } else { params.slot_rounds }

@@ -92,6 +92,8 @@ pub struct Journey {
     pub has_free_ride: bool,
     /// Whether its phone is active.
     pub is_wide: bool,
+    /// Whether its newest try has ended on the entry's own word, so that no seat is to blame.
+    pub clears_home: bool,
     /// Whether it will make no further ride.
     is_done: bool,
     /// Its newest try, and how far that has got.
@@ -116,6 +118,7 @@ impl Journey {
             has_free_ride: due.is_first,
             is_wide: due.is_wide,
             is_done: false,
+            clears_home: false,
             newest,
             reached,
             planned,
@@ -132,6 +135,7 @@ impl Journey {
     /// Notes how one of its tries has ended. Returns whether the slot has been answered without a ride.
     pub fn note_end(&mut self, end: &End) -> bool {
         self.open_tries -= 1;
+        self.clears_home = self.open_tries == 0 && matches!(end, End::Full | End::Failed(..));
         if matches!(end, End::Answered(..)) {
             (self.is_answered, self.planned) = (true, None);
         }

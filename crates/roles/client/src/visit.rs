@@ -5,7 +5,7 @@
 //! can only make the phone miss a round, and the slot then takes lanes that nobody could foresee.
 
 use lanternwire_machine::{Duration, Rng, Steady};
-use lanternwire_protocol::{Params, Round, Schedule};
+use lanternwire_protocol::{Directory, Params, Round, Schedule};
 use rand::Rng as _;
 
 use crate::clock::Clock;
@@ -31,6 +31,10 @@ pub struct Visit {
     pub until: Option<Steady>,
     /// Its next slot, once the phone has the time.
     next: Option<Turn>,
+    /// The last slot that has had an answer, and when that came, in percent of a round from the start of its
+    /// own. The time is 0 while some cascade is idle.
+    answered: (Round, u32),
+    has_hung_up: bool,
 }
 
 /// A slot of a visit.
@@ -47,7 +51,7 @@ pub struct Turn {
 
 impl Visit {
     pub fn new(woke: Steady, until: Option<Steady>) -> Self {
-        Self { woke, until, next: None }
+        Self { woke, until, next: None, answered: (Round(0), 0), has_hung_up: false }
     }
 
     pub fn age(&self, now: Steady) -> Duration {
@@ -91,8 +95,33 @@ impl Visit {
     /// When the next slot is due, unless the phone will stop too soon for its answer.
     pub fn due(&self, clock: &Clock) -> Option<Steady> {
         let Turn { round, moment, .. } = self.next?;
-        let is_in_time = self.until.is_none_or(|until| clock.at(round, ANSWERED_BY) <= until);
-        is_in_time.then(|| clock.at(round, moment))
+        self.has_time_for(round, clock).then(|| clock.at(round, moment))
+    }
+
+    /// Whether a packet of this round can be answered before the phone stops.
+    pub fn has_time_for(&self, round: Round, clock: &Clock) -> bool {
+        self.until.is_none_or(|until| clock.at(round, ANSWERED_BY.max(self.answered.1)) <= until)
+    }
+
+    /// Notes that a packet of `slot` that left in `round` is back. Once every cascade is in use, a packet whose
+    /// answer would come too late only makes others' later still. Until then it is cover, and may bring a piece.
+    pub fn note_answer(
+        &mut self,
+        (slot, round): (Round, Round),
+        directory: &Directory,
+        (clock, now): (&Clock, Steady),
+    ) {
+        if slot > self.answered.0 {
+            let is_busy = usize::from(directory.params.lanes) >= directory.cascades.len();
+            let took = (now - clock.at(round, 0)).div_duration_f32(directory.params.round());
+            self.answered = (slot, if is_busy { (100.0 * took) as u32 } else { 0 });
+        }
+    }
+
+    /// Whether it has just become clear that no further slot will come.
+    pub fn is_finishing(&mut self, clock: &Clock) -> bool {
+        let is_over = self.has_sent() && self.due(clock).is_none();
+        !std::mem::replace(&mut self.has_hung_up, is_over) && is_over
     }
 
     /// Gives the next slot, and plans the one after it.

@@ -411,6 +411,7 @@ impl Machine for Phones {
             wakes.push(self.inquiries.poll(&self.view, &mut self.events, io));
             self.take_reports(io);
             self.save_complaints(io);
+            self.finish_visit(&clock, io);
             wakes.extend([self.searches.poll(io), self.exits.poll(io), self.ride_timers.wake()]);
             self.is_asking = wakes.iter().any(Option::is_some);
             let slot = self.calendar.wake(&clock, self.view.params());

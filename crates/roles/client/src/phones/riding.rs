@@ -36,10 +36,10 @@ impl Phones {
             _ => Rank::Ride,
         };
         journey.has_free_ride &= ride == 0;
-        let lot = journey.lot.wrapping_add(ride.into());
+        let lot = journey.lot;
         let (path, usual) = (calendar.path(phone), calendar.sender(phone));
         // Its home may be why the last try has brought nothing.
-        let sender = Sender { strays: usual.strays || ride > 0, ..usual };
+        let sender = Sender { strays: usual.strays || ride > 0 && !journey.clears_home, ..usual };
         journey.reached = Stage::Nothing;
         journey.open_tries += 1;
         if ride < Ride::last(&roster) {
@@ -95,7 +95,9 @@ impl Phones {
     fn ride(&mut self, attempt: Attempt, clock: &Clock, io: &mut Io) -> Option<()> {
         let (phone, round) = (attempt.slot.phone, attempt.round());
         let roster = self.view.directories.running_for(phone, round)?.clone();
-        let is_open = attempt.ride <= Ride::last(&roster) && self.round <= round;
+        let is_open = attempt.ride <= Ride::last(&roster)
+            && self.round <= round
+            && self.calendar.visit().is_none_or(|visit| visit.has_time_for(round, clock));
         let is_free = self.journeys.get(&attempt.slot)?.has_free_ride;
         (is_open && (is_free || self.calendar.rides(phone).spend())).then_some(())?;
         let cargo = reload(&self.journeys.get(&attempt.slot)?.spare, context!(self, phone, io.rng));

@@ -15,7 +15,7 @@ use crate::mail::Context;
 use crate::outbox::OutboxFile;
 use crate::post::Heard;
 use crate::rides::{Attempt, Journey, Stage};
-use crate::{Ending, Event, Slot};
+use crate::{Ending, Event, PhoneId, Slot};
 
 /// The rounds for which a wake's first slot waits for the cards to be current.
 const CARDS_AWAITED: u64 = 3;
@@ -38,6 +38,14 @@ impl Phones {
             if let Some(roster) = running.filter(|_| !self.journeys.contains_key(&slot)) {
                 self.begin_slot(&due, roster, clock, io);
             }
+        }
+    }
+
+    /// A gateway can hold only so many connections, so a phone that has no more to send closes its own.
+    pub(super) fn finish_visit(&mut self, clock: &Clock, io: &mut Io) {
+        let is_idle = self.in_flight() == 0 && self.view.is_settled();
+        if is_idle && self.calendar.visit_mut().is_some_and(|visit| visit.is_finishing(clock)) {
+            self.hang_up(PhoneId(0), io);
         }
     }
 
@@ -168,7 +176,10 @@ impl Phones {
             self.calendar.note_end(slot.phone, &end);
         }
         if matches!(end, End::Unheard) && slot.place == 0 {
-            self.view.note_unheard();
+            // A short run has no use for a better clock, and a survey would add five connections to any crush.
+            if self.calendar.visit().is_none_or(|visit| visit.until.is_none()) {
+                self.view.note_unheard();
+            }
             self.calendar.note_silence(slot.phone, self.view.params());
         }
         let is_crowded_out = slot.place > 0 && matches!(end, End::Full | End::Crowded);
@@ -180,6 +191,11 @@ impl Phones {
         let is_prompt = self.round <= slot.round + u64::from(Schedule::RIDE_ROUNDS);
         if self.journeys.get_mut(&slot).is_some_and(|journey| journey.note_end(&end)) && is_prompt {
             allowance.earn();
+        }
+        if let (End::Answered(one, _), Some(visit), Some(clock)) =
+            (&end, self.calendar.visit_mut(), &self.view.clock)
+        {
+            visit.note_answer((slot.round, attempt.round()), &one.roster, (clock, io.now.steady));
         }
         self.inquiries.withdraw(attempt, io);
         let ended = match end {
