@@ -116,8 +116,8 @@ impl Link {
     /// Whether there is credit for a packet, which then takes it.
     pub fn admit(&mut self, origin: Origin, kind: TryKind, cx: &mut Cx) -> bool {
         let paced = cx.schedule().let_in(self.credit.packets, cx.time_into(self.first.round));
-        // A line that is this much emptier brings every answer over a round sooner, and a wake is short.
-        let paced = if kind == TryKind::Extra { paced - paced * 3 / 8 } else { paced };
+        // A line that is this much emptier brings every answer half a round sooner, and a wake is short.
+        let paced = if kind == TryKind::Extra { paced - paced / 8 } else { paced };
         // Rides come early in a round, before any first try has been refused.
         let is_crowded_out = kind == TryKind::Ride && self.full.is_some();
         let is_admitted = !is_crowded_out && self.credit.admit(origin, kind, paced);
