@@ -134,6 +134,11 @@ impl<K: Ord + Copy> Errands<K> {
         })
     }
 
+    /// The same, and none of them is to have another.
+    pub fn is_straggling_alone(&self, key: K, now: Steady) -> bool {
+        self.is_straggling(key, now) && self.open[&key].servers.is_empty()
+    }
+
     pub fn owner(&self, call: CallId) -> Option<K> {
         self.calls.get(&call).copied()
     }

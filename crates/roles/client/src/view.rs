@@ -408,6 +408,7 @@ impl View {
         checks: &mut Checks,
         io: &mut Io,
     ) -> Option<Duration> {
+        let server = self.errands.turn(call).map(|(site, _)| site.clone());
         match (self.errands.take(call, |_| Duration::ZERO, io), response) {
             (Some(need @ Need::Time(index)), response) => {
                 self.errands.finish(need, io);
@@ -425,7 +426,7 @@ impl View {
                 return self.hear_present(index, response, io);
             }
             (Some(Need::Object(object)), Some(response)) => {
-                self.hear_object(object, Some(response), io)
+                self.hear_object(object, server.zip(Some(response)), io)
             }
             _ => {}
         }

@@ -10,7 +10,7 @@ use lanternwire_caller::Checks;
 use lanternwire_crypto::Signature;
 use lanternwire_machine::{Connection, Duration, Io, Site, Steady};
 use lanternwire_protocol::wire::{Present, Request, Response};
-use lanternwire_protocol::{Bundle, Catalogue, Consensus, Object};
+use lanternwire_protocol::{Bundle, Catalogue, Consensus, Epoch, Object};
 
 use super::{Need, View};
 use crate::clock::Span;
@@ -46,6 +46,10 @@ struct Shown {
     /// The objects that are still to come, and whether any has failed to.
     awaited: BTreeSet<Object>,
     is_short: bool,
+    /// Those that a server has answered without.
+    denied: BTreeSet<Object>,
+    /// Whether another seat has sent any in this one's place.
+    has_stand_in: bool,
     /// They are taken together, since their signers may be only in the new directory.
     bundles: Vec<Bundle>,
 }
@@ -74,6 +78,7 @@ impl View {
     /// Says when it next calls a seat.
     pub(super) fn mind_refresh(&mut self, checks: &mut Checks, io: &mut Io) -> Option<Steady> {
         let now = io.now.steady;
+        self.give_up_on_trickles(io);
         if let Some(shown) = self.refresh.as_mut()?.shown.take_if(|it| it.awaited.is_empty())
             && self.conclude(shown, checks, io)
         {
@@ -95,6 +100,17 @@ impl View {
             self.refresh = None;
         }
         next_call
+    }
+
+    /// A seat could name an object that doesn't exist, and trickle it for minutes.
+    fn give_up_on_trickles(&mut self, io: &mut Io) {
+        let shown = self.refresh.iter().flat_map(|refresh| &refresh.shown);
+        let denied = shown.flat_map(|shown| &shown.denied).copied();
+        let is_alone =
+            |it: &Object| self.errands.is_straggling_alone(Need::Object(*it), io.now.steady);
+        for object in Vec::from_iter(denied.filter(is_alone)) {
+            self.hear_object(object, None, io);
+        }
     }
 
     /// Takes a seat's answer, or `None` if it gave none. Gives the time that this took, if it is the first.
@@ -120,23 +136,34 @@ impl View {
         let (site, asked) = refresh.called[index].clone();
         let stand_ins = refresh.seats.iter().rev().take(STAND_INS);
         let servers = Vec::from_iter([&site].into_iter().chain(stand_ins).cloned());
-        let (awaited, how) = (self.lacking(&present, &catalogue), Connection::Shared(self.session));
+        let (awaited, how) =
+            (self.lacking(present.epoch, &catalogue), Connection::Shared(self.session));
         for object in &awaited {
             let (need, request) = (Need::Object(*object), Request::Object(*object));
             self.errands.start_on((need, how), &request, servers.clone(), 2 * self.patience());
         }
-        let (span, present, bundles) = (Span { asked, came: now }, *present, Vec::new());
+        let (span, present) = (Span { asked, came: now }, *present);
+        let (is_short, denied, has_stand_in, bundles) = Default::default();
         let refresh = self.refresh.as_mut()?;
         refresh.open = 0;
-        refresh.shown =
-            Some(Shown { site, span, present, catalogue, awaited, is_short: false, bundles });
+        refresh.shown = Some(Shown {
+            site,
+            span,
+            present,
+            catalogue,
+            awaited,
+            is_short,
+            denied,
+            has_stand_in,
+            bundles,
+        });
         let took = self.time.trusted.is_none().then(|| self.time.note_path(now - asked))?;
         // A slow path's delay may all be on the way up, which a slot takes twice.
         Some(if took > self.params().round() / 2 { took * 4 / 3 } else { took })
     }
 
-    fn lacking(&self, present: &Present, catalogue: &Catalogue) -> BTreeSet<Object> {
-        let base = self.directories.all().rfind(|held| held.epoch <= present.epoch);
+    fn lacking(&self, epoch: Epoch, catalogue: &Catalogue) -> BTreeSet<Object> {
+        let base = self.directories.all().rfind(|held| held.epoch <= epoch);
         let base = base.map(|held| held.name()).filter(|base| *base != catalogue.directory);
         let directory = base.map(|base| Object::Directory { name: catalogue.directory, base });
         // A phone that is too old would be sent the same directory each time.
@@ -145,8 +172,14 @@ impl View {
         directory.filter(|_| !is_outdated).into_iter().chain(keys).collect()
     }
 
-    /// Takes a response to the request for an object, or `None` once no server is left to ask.
-    pub(super) fn hear_object(&mut self, object: Object, response: Option<Response>, io: &mut Io) {
+    /// Takes a server's response to the request for an object, or `None` once no server is left to ask.
+    pub(super) fn hear_object(
+        &mut self,
+        object: Object,
+        answer: Option<(Site, Response)>,
+        io: &mut Io,
+    ) {
+        let (server, response) = answer.unzip();
         let (mut bundle, is_short) = (None, response.is_none());
         let has_come = match (object, response) {
             (_, None) => true,
@@ -157,17 +190,21 @@ impl View {
                 self.take_directory(response, None, io) || self.directories.refused.is_some()
             }
         };
-        if has_come && let Some(shown) = self.refresh.as_mut().and_then(|it| it.shown.as_mut()) {
+        let Some(shown) = self.refresh.as_mut().and_then(|it| it.shown.as_mut()) else { return };
+        if has_come {
             self.errands.finish(Need::Object(object), io);
             shown.awaited.remove(&object);
             shown.bundles.extend(bundle);
             shown.is_short |= is_short;
+            shown.has_stand_in |= server.is_some_and(|server| server != shown.site);
+        } else {
+            shown.denied.insert(object);
         }
     }
 
     /// Takes what one seat has sent. Returns whether the refresh is over.
     fn conclude(&mut self, shown: Shown, checks: &mut Checks, io: &mut Io) -> bool {
-        let Shown { site, span, present, catalogue, is_short, bundles, .. } = shown;
+        let Shown { site, span, present, catalogue, is_short, has_stand_in, bundles, .. } = shown;
         let (now, params) = (io.now.steady, self.newest().settings());
         let news = checks.bulletins(present.bulletins, self.directories.newest());
         // Those of an epoch that is over may show that the seats have been put back, which a survey looks into.
@@ -191,6 +228,10 @@ impl View {
             return true;
         };
         self.take_keys(clock.round(now), io);
+        // A hostile stand-in must not speak for an honest seat. A name covers only signatures, so the
+        // test is what the phone holds once it has checked them.
+        let is_short =
+            is_short || has_stand_in && !self.lacking(present.epoch, &catalogue).is_empty();
         self.currency.hear(self.longest_silence(), now);
         let news = news.filter(|news| clock.is_recent(news, span.asked));
         news.iter().for_each(|news| self.overrun.hear(news, self.directories.newest()));

@@ -2,13 +2,14 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::rc::Rc;
 
 use lanternwire_client::Event;
-use lanternwire_machine::{Connection, Disk as _, Duration, Site};
-use lanternwire_protocol::wire::{Present, Request, Response};
+use lanternwire_machine::{CallId, Connection, Disk as _, Duration, Machine as _, Site};
+use lanternwire_protocol::wire::{Decline, Present, Request, Response};
 use lanternwire_protocol::{Bulletin, Object, Params, Signed, codec};
-use lanternwire_world::{Fate, Handle, Via};
+use lanternwire_world::{Fate, Handle, Via, World};
 
 use crate::rig::{Phone, Rig, params};
 
@@ -43,7 +44,7 @@ fn wake(rig: &mut Rig, phone: Handle<Phone>) -> Duration {
     rig.world.kill(phone);
     rig.world.start(phone).unwrap();
     let (began, newsroom) = (rig.world.elapsed(), rig.newsroom());
-    let is_ready = |world: &mut lanternwire_world::World| {
+    let is_ready = |world: &mut World| {
         let phones = &world.get(phone).unwrap().phones;
         phones.ready() && phones.is_current() && phones.card(newsroom).is_ok()
     };
@@ -164,7 +165,7 @@ fn two_hostile_seats_can_keep_neither_a_directory_nor_a_card_from_a_waking_phone
             }
         };
         rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
-        let is_ready = |world: &mut lanternwire_world::World| {
+        let is_ready = |world: &mut World| {
             let phones = &world.get(phone).unwrap().phones;
             phones.ready() && phones.is_current()
         };
@@ -172,4 +173,98 @@ fn two_hostile_seats_can_keep_neither_a_directory_nor_a_card_from_a_waking_phone
         assert!(serial(&rig, phone) > 0 && rig.roster(phone).epoch > old_epoch, "case {case}");
         assert_eq!(*told.borrow(), 3, "case {case}");
     }
+}
+
+/// Starts it, and changes those of its first presents whose turns, from 0, are in `turns`.
+fn start_with_lies(
+    rig: &mut Rig,
+    phone: Handle<Phone>,
+    turns: Range<u32>,
+    lie: impl Fn(&mut Present) + 'static,
+) {
+    rig.world.start(phone).unwrap();
+    let mut turn = 0..;
+    let forge = move |response: &mut Response, _: &[Event]| {
+        if let Response::Present(shown) = response
+            && shown.catalogue.is_some()
+            && turns.contains(&turn.next().unwrap())
+        {
+            lie(shown);
+        }
+    };
+    rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
+}
+
+/// The first seat names a directory that doesn't exist, and sends 2.5 kB of it a second. The first
+/// `silent` of its stand-ins say nothing.
+fn trickle_a_false_directory(silent: usize) {
+    const FALSE: [u8; 8] = [7; 8];
+    let (mut rig, phone, old) = slept();
+    let mut asked = Vec::new();
+    rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Object(Object::Directory { name: FALSE, .. }))) => {
+            asked.push(passing.to);
+            let is_hostile = asked.iter().take(1 + silent).any(|one| *one == passing.to);
+            if is_hostile { Fate::Lose } else { Fate::Pass }
+        }
+        _ => Fate::Pass,
+    });
+    start_with_lies(&mut rig, phone, 0..1, |shown| {
+        shown.catalogue.as_mut().unwrap().directory = FALSE;
+    });
+    let has_heard = |world: &mut World| world.get(phone).unwrap().heard_on.is_some();
+    assert!(rig.world.run_until(rig.params.round(), has_heard));
+    let call = CallId(rig.phone(phone).heard_on.unwrap().0 + 1);
+    for tenth in 1..=100 {
+        rig.world.run_for(Duration::from_millis(100));
+        rig.world.with(phone, |one, io| one.phones.arriving(call, 250 * tenth, io));
+    }
+    let phones = &rig.phone(phone).phones;
+    assert!(phones.ready() && phones.is_current(), "it is held up");
+    assert!(serial(&rig, phone) > 0 && rig.roster(phone).epoch > old.epoch);
+}
+
+#[test]
+fn a_seat_that_trickles_a_false_object_costs_only_its_turn() {
+    trickle_a_false_directory(0);
+}
+
+#[test]
+#[should_panic(expected = "it is held up")]
+fn so_does_one_whose_stand_in_is_silent() {
+    trickle_a_false_directory(1);
+}
+
+/// The first seat is honest but fails to send the new card. The next two are hostile, and the first of
+/// those is its stand-in.
+#[test]
+fn a_stand_in_that_sends_something_else_does_not_make_old_cards_current() {
+    let (mut rig, phone, old) = slept();
+    let (mut asked, status) = (Vec::new(), old.status);
+    rig.lie(move |node, request| {
+        let Request::Object(Object::Keys(_)) = request else { return None };
+        asked.extend((!asked.contains(&node)).then_some(node));
+        match asked.iter().position(|one| *one == node)? {
+            0 => Some(Response::Declined(Decline::Unknown, status)),
+            1 => Some(Response::Keys(Default::default())),
+            _ => None,
+        }
+    });
+    start_with_lies(&mut rig, phone, 1..3, move |shown| {
+        shown.catalogue.as_mut().unwrap().ring = old.catalogue.clone().unwrap().ring;
+    });
+    let is_current = |world: &mut World| world.get(phone).unwrap().phones.is_current();
+    assert!(rig.world.run_until(rig.params.round(), is_current));
+    assert!(serial(&rig, phone) > 0, "the old card is current");
+}
+
+#[test]
+#[should_panic(expected = "the old card is current")]
+fn one_seat_cannot_replay_the_past_to_a_phone_whose_date_is_slow() {
+    let (mut rig, phone, old) = slept();
+    rig.world.skew(phone, old.status.time_ms as i64 - rig.world.elapsed().as_millis() as i64);
+    start_with_lies(&mut rig, phone, 0..1, move |shown| *shown = old.clone());
+    let is_current = |world: &mut World| world.get(phone).unwrap().phones.is_current();
+    assert!(rig.world.run_until(rig.params.rounds(3), is_current));
+    assert!(serial(&rig, phone) > 0, "the old card is current");
 }
