@@ -30,8 +30,12 @@ The round is in the exit's receipt, so no clock is trusted, and one slot's piece
 reads a period again when it gains a pool. The phone keeps an early piece until its opener is stored, and sends it again if
 the opener's period is later. That needs nothing on the disk: after a restart the three simply go again, in one slot.
 
-A pool now waits two rounds after its period, where it waited one. Later cells wait until the eleventh, or slow exits could
-make a pool with each slice. An early piece that is stored ends no pause, and a refused opener goes alone. Otherwise a
+A pool now waits two rounds after its period, where it waited one. Later cells must wait too, or slow exits could make a pool
+with each slice. At first they all waited until 21 rounds after the period. In a simulated surge, five tips of 1,402
+missed their pool by under a round. They were shown 18 rounds after they were stored, and none was lost. The waits now double
+(4, 8, 16, 21), so a cell waits no longer than it was late, and late slices have a replica make at most four further pools.
+
+An early piece that is stored ends no pause, and a refused opener goes alone. Otherwise a
 broken mailbox that refused each slot's first packet would draw three in every slot for ever.
 
 ## Cover

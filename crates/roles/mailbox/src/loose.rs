@@ -19,8 +19,15 @@ const MAX_CELLS: usize = 100_000;
 /// How long after its end a period waits for its last slices, and for the copies that peers have sent.
 const GRACE_ROUNDS: u64 = 2;
 
-/// Later cells wait until no more can come, so that slow exits make only one further pool.
+/// After this, no more slices can come for it, and any cell that does is pooled at once.
 const LATE_ROUNDS: u64 = Schedule::SLICE_ROUNDS + 1;
+
+/// When a period's cells are pooled, in rounds after its end. The waits double, so that a late cell
+/// waits no longer than it was late, and yet slow exits make few further pools.
+const POOLINGS: [u64; 5] =
+    [GRACE_ROUNDS, 2 * GRACE_ROUNDS, 4 * GRACE_ROUNDS, 8 * GRACE_ROUNDS, LATE_ROUNDS];
+
+const _: () = assert!(8 * GRACE_ROUNDS < LATE_ROUNDS && LATE_ROUNDS <= 16 * GRACE_ROUNDS);
 
 /// The numbers that each round has for its writes.
 const ROUND_NUMBERS: u64 = 1 << 32;
@@ -40,8 +47,8 @@ pub(crate) struct Loose {
     periods: BTreeMap<Span, BTreeSet<Cell>>,
     /// The period in which the journal was last begun afresh, unless it holds cells that are in pools.
     begun: Option<Span>,
-    /// The periods that end by this round have had their grace.
-    closed: Round,
+    /// The last round in which it made all the pools that were due.
+    pooled_in: Round,
     /// Whether it opened without something that it had held.
     pub(crate) opened_short: bool,
 }
@@ -64,7 +71,7 @@ impl Loose {
             first_floor: None,
             periods,
             begun: None,
-            closed: Round(0),
+            pooled_in: Round(0),
         })
     }
 
@@ -108,11 +115,14 @@ impl Loose {
         self.periods.keys().next().map(|span| span.from)
     }
 
-    /// Whether it makes this period's own pool within a round.
+    /// Whether one of a period's [`POOLINGS`] that it has yet to make comes by this round.
+    fn is_due(&self, span: Span, by: Round) -> bool {
+        POOLINGS.iter().any(|wait| self.pooled_in < span.to + *wait && span.to + *wait <= by)
+    }
+
+    /// Whether it makes a pool of this period within a round.
     pub(crate) fn is_about_to_pool(&self, span: Span, now: Round) -> bool {
-        self.periods.contains_key(&span)
-            && span.to > self.closed
-            && span.to + GRACE_ROUNDS <= now + 1
+        self.periods.contains_key(&span) && self.is_due(span, now + 1)
     }
 
     /// Makes a pool of each period that is over, or with `all` of every one.
@@ -124,9 +134,8 @@ impl Loose {
         all: bool,
     ) -> Result<(), Error> {
         let all = all || self.periods.values().map(BTreeSet::len).sum::<usize>() >= MAX_CELLS;
-        let wait = |span: &Span| if span.to > self.closed { GRACE_ROUNDS } else { LATE_ROUNDS };
-        let due = self.periods.keys().copied().filter(|span| all || span.to + wait(span) <= now);
-        for span in Vec::from_iter(due) {
+        let is_due = |span: &Span| all || self.is_due(*span, now) || span.to + LATE_ROUNDS <= now;
+        for span in Vec::from_iter(self.periods.keys().copied().filter(is_due)) {
             // A late copy has mostly come in a peer's pool already. A further pool of it would have
             // the desk read all later ones again.
             let cells = self.periods.entry(span).or_default();
@@ -143,7 +152,7 @@ impl Loose {
             self.begun = None;
         }
         let period = Span::period(params, now - GRACE_ROUNDS);
-        self.closed = period.from;
+        self.pooled_in = now;
         if self.begun != Some(period) {
             let segment = self.journal.roll(disk)?;
             let lots = self.periods.iter().map(|(at, it)| (at.from, it.iter().cloned().collect()));

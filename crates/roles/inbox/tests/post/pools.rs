@@ -99,6 +99,34 @@ fn a_tip_is_shown_whose_opener_comes_after_its_period_has_been_pooled_and_read()
 }
 
 #[test]
+fn a_tip_whose_slice_is_late_waits_for_its_pool_no_longer_than_it_was_late() {
+    for late in [3, 5, 7] {
+        let (mut rig, desk) = newsroom_with(Params::default());
+        let tip = sealed(&mut rig, "tip");
+        let cells = rig.cells(&tip);
+        run_to(&mut rig, 47);
+        let slow = rig.slice(&cells);
+        run_to(&mut rig, 48 + late);
+        assert!(rig.offer_from(rig.exit, 1, &slow.slice).is_some());
+        // The desk takes two rounds to read a pool.
+        run_to(&mut rig, 48 + 2 * late + 2);
+        assert_eq!(desk.shown(), ["tip"], "{late} rounds late");
+    }
+}
+
+#[test]
+fn late_cells_in_every_round_make_a_replica_only_four_further_pools() {
+    let (mut rig, _desk) = newsroom_with(Params::default());
+    for round in 47..68 {
+        run_to(&mut rig, round);
+        let cells = noise(&mut rig, 1);
+        hand(&mut rig, 0, Round(47), cells);
+    }
+    run_to(&mut rig, 80);
+    assert_eq!(pool_files(&mut rig, 0).len(), 5);
+}
+
+#[test]
 fn a_desk_that_is_asked_does_not_wait_for_the_period_to_end() {
     let (mut rig, desk) = newsroom_with(Params::default());
     send(&mut rig, 0, "tip");
