@@ -49,6 +49,27 @@ fn of_two_copies_only_the_first_to_be_used_goes_on_until_the_other_takes_over() 
 }
 
 #[test]
+fn a_tip_that_a_copy_has_shown_is_new_at_a_restored_desk_only_if_that_copy_never_took_over() {
+    for (takes_over, state) in [(true, State::Recovered), (false, State::Unread)] {
+        let mut office = office();
+        let (saved, copy) = (office.backup(), office.disk());
+        office.restart();
+        office.settle();
+        office.swap(copy);
+        let (_, thread) = office.tip("tip");
+        assert_eq!(office.report().line, Line::LeftBehind);
+        assert_eq!(office.states(thread), [State::Unread]);
+        if takes_over {
+            office.take_over();
+            office.settle();
+        }
+        office.restore(&saved);
+        office.settle();
+        assert_eq!(office.states(thread), [state]);
+    }
+}
+
+#[test]
 fn a_restored_desk_sends_its_mailbox_nothing_but_requests() {
     let mut office = office();
     let saved = office.backup();

@@ -3,7 +3,7 @@
 //! A tip that is offered as new a second time is a second showing, whatever has happened between.
 
 use lanternwire_crypto::MixSecret;
-use lanternwire_desk::{Desk, Login, ThreadId};
+use lanternwire_desk::{Desk, Line, Login, ThreadId};
 use lanternwire_inbox::Event;
 use lanternwire_machine::{Duration, Input, Io, Machine, Steady};
 use lanternwire_message::MessageId as LetterId;
@@ -76,6 +76,10 @@ impl Machine for Journalist {
         // The network's round, because this machine's wall clock may be wrong.
         let (all, round) = (cast.rounds_from(0.0, cue), self.desk.round());
         let is_over = all.zip(round).is_some_and(|(all, now)| now >= all.end);
+        // As its warning advises. Its folder was put back, since no newsroom here has a second desk.
+        if self.desk.line().0 == Line::LeftBehind && self.desk.take_over(&self.login, io).is_ok() {
+            recorder.with(|record| record.count("times a desk that was put back took over", 1));
+        }
         if !is_over {
             self.backups.tend(&mut self.desk, &self.login, io);
         }
