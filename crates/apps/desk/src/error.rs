@@ -62,11 +62,28 @@ pub enum Error {
     )]
     NeedsRoot,
     #[error(
-        "nothing was done, since the tips that wait need the newsroom's recovery key; put recovery.key \
+        "nothing was done, since this needs the newsroom's recovery key; put recovery.key \
          beside the root key, or name it with --recovery-key. If it is lost, name a new file there: \
          phones then send their unread tips again"
     )]
     NeedsRecoveryKey,
+    #[error(
+        "nothing was done, since the recovery.key beside the root key is not the last desk's recovery \
+         key; put that one there, or name it with --recovery-key. If it is lost, name a new file there: \
+         phones then send their unread tips again"
+    )]
+    WrongRecoveryKey,
+    #[error(
+        "nothing was done, since this desk lacks the key to the tips that wait; run `lanternwire desk \
+         take-over --key root.key`, with recovery.key beside that file. If those keys are lost, use \
+         --without-keys: the tips that wait then stay shut for good"
+    )]
+    NeedsOfflineKeys,
+    #[error(
+        "nothing was done, since two replicas of the mailbox must first say whether this desk opens \
+         the tips that wait; run this again when they answer, or add `--key root.key`"
+    )]
+    TakeOverUnheard,
     #[error(transparent)]
     Succession(#[from] lanternwire_inbox::NoSuccession),
     #[error(

@@ -222,10 +222,23 @@ impl Desk {
         Ok(self.inbox.visit(&offline.root, io)?)
     }
 
-    /// Whether a new generation with these keys would give up tips that another recovery key may open.
+    /// Whether a new generation with these keys would give up tips that another recovery key may open,
+    /// or put a new recovery key in place of the newsroom's.
     pub fn needs_recovery_key(&self, offline: &Offline, io: &mut Io) -> Result<bool, Error> {
         let keys = self.inbox.successor(offline, io.rng)?;
-        Ok(!self.inbox.would_open(&keys) && self.inbox.may_be_recoverable())
+        let gives_up_tips = !self.inbox.would_open(&keys) && self.inbox.may_be_recoverable();
+        Ok(gives_up_tips || self.inbox.would_replace_recovery_key(&keys))
+    }
+
+    /// Refuses a [take-over](Desk::take_over) that may shut tips for good which the recovery key still opens.
+    pub fn check_take_over_loses_nothing(&self, login: &Login) -> Result<(), Error> {
+        self.check_admin(login)?;
+        self.check_can_send()?;
+        match self.inbox.read_only() {
+            _ if !self.settings.keys.has_recovery_key() => Ok(()),
+            Some(ReadOnly::LacksKey) => Err(Error::NeedsOfflineKeys),
+            _ => self.inbox.is_heard().then_some(()).ok_or(Error::TakeOverUnheard),
+        }
     }
 
     /// Begins a generation, which shuts every other desk, copy and backup out. Neither key is stored.

@@ -57,6 +57,8 @@ pub enum Action {
     Link(bool),
     Digest,
     Team(TeamCommand),
+    /// Even if that shuts tips which the recovery key would open.
+    TakeOverWithoutKeys,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -77,6 +79,8 @@ pub struct Done {
     pub ticket: Option<String>,
     /// Nothing was done, because the member has a second factor and gave no code.
     pub needs_code: bool,
+    /// The desk has not taken the offline keys, for the reason in `unfinished`.
+    pub was_refused: bool,
 }
 
 /// What is left to say of an action once the mailbox has had its time.
@@ -88,6 +92,7 @@ enum Sequel {
     /// With why the command is unfinished, if it is.
     Shows(Option<Showing>, Option<String>),
     Unfinished(String),
+    Refused(Error),
 }
 
 /// Who runs an action, and how.
@@ -195,7 +200,10 @@ impl Action {
                 eprint!("Fetching mail: {} MB to go \x1b[K\r", bytes / 1_000_000);
             }
         };
-        let changes_key = matches!(self, Self::Rotate(_) | Self::TakeOver(_));
+        let changes_key =
+            matches!(self, Self::Rotate(_) | Self::TakeOver(_) | Self::TakeOverWithoutKeys);
+        let changes_card = matches!(self, Self::Set(_, Some(_), _) | Self::Set(_, _, Some(_)));
+        let may_delete = matches!(self, Self::Set(Some(_), ..));
         let shows_tips = matches!(self, Self::List(..) | Self::Read(_) | Self::Export(..));
         // Whoever won't wait at all has asked for just what the desk has.
         let wants_all = shows_tips && timeout > 0;
@@ -257,6 +265,7 @@ impl Action {
         };
         let (mut unfinished, mut recovery, mut showing) =
             (unfinished.map(str::to_owned), None, None);
+        let was_refused = matches!(sequel, Sequel::Refused(_));
         match sequel {
             Sequel::Reply(id, saved) => {
                 let thread = saved.id;
@@ -282,8 +291,14 @@ impl Action {
             Sequel::Packed(key) => recovery = Some(key),
             Sequel::Shows(news, why) => (showing, unfinished) = (news, why.or(unfinished)),
             Sequel::Unfinished(why) => unfinished = Some(why),
-            Sequel::None if changes_key && (!reached || only_reads) => {
-                output = say(json, &json!({ "done": false }), "Not done yet.".into());
+            Sequel::Refused(why) => unfinished = Some(why.to_string()),
+            Sequel::None
+                if changes_key && !reached
+                    || (changes_key || changes_card && reached) && only_reads =>
+            {
+                if !may_delete {
+                    output = say(json, &json!({ "done": false }), "Not done yet.".into());
+                }
                 unfinished = Some(if reached { ONLY_READS } else { KEY_WAITS }.into());
             }
             Sequel::None => {}
@@ -307,6 +322,7 @@ impl Action {
             recovery,
             showing,
             needs_code: false,
+            was_refused,
         })
     }
 
@@ -433,11 +449,19 @@ impl Action {
                 desk.cut_off_backups(login, io)?;
                 say(json, &json!({ "done": true }), "Done. Now make a new backup.".into())
             }
-            Self::TakeOver(None) => desk.take_over(login, io).map(done)?,
+            Self::TakeOver(None) => {
+                desk.check_take_over_loses_nothing(login)?;
+                desk.take_over(login, io).map(done)?
+            }
+            Self::TakeOverWithoutKeys => desk.take_over(login, io).map(done)?,
             Self::TakeOver(Some(keys)) => {
                 let offline = keys.offline();
-                if keys.is_unasked() && desk.needs_recovery_key(&offline, io)? {
-                    return Err(Error::NeedsRecoveryKey);
+                let refusal = match desk.needs_recovery_key(&offline, io) {
+                    Ok(needs) => (needs && keys.is_unasked()).then(|| keys.fault()),
+                    Err(why) => Some(why),
+                };
+                if let Some(why) = refusal {
+                    return Ok((Vec::new(), Sequel::Refused(why)));
                 }
                 let opens = desk.succeed(login, &offline, io)?;
                 let text = format!("{SUCCEEDED}{}", if opens { "" } else { UNRECOVERED });

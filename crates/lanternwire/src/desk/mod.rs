@@ -25,7 +25,7 @@ use rand::SeedableRng;
 
 use self::digest::Digest;
 use self::job::{Action, Done, Job};
-use self::offline::KeyFiles;
+use self::offline::{KeyFiles, NewKey};
 use self::team::TeamCommand;
 use self::witnesses::{has_a_desk, newest_directory};
 use crate::typed::{Passphrase, Text};
@@ -213,6 +213,9 @@ enum Command {
         /// The key that opens the last desk's tips. It is made if missing [default: recovery.key, beside the root key]
         #[arg(long, value_name = "FILE", requires = "key")]
         recovery_key: Option<PathBuf>,
+        /// The offline keys are lost. Tips that wait under a key which this desk lacks stay shut for good
+        #[arg(long, conflicts_with = "key")]
+        without_keys: bool,
     },
     /// Add a colleague
     AddStaff {
@@ -303,6 +306,11 @@ impl Args {
             Command::Backup { file } => (Action::Backup, Some(file)),
             other => (other.action(json)?, None),
         };
+        // A desk that has just been made has its recovery key already.
+        let mut new_key = match &action {
+            Action::TakeOver(Some(keys)) if chosen.is_none() => keys.new_key(),
+            _ => NewKey::default(),
+        };
         let service = Service::new(&home, false)?;
         ensure!(
             !matches!(action, Action::Link(_)) || socket::connect(service.home()).is_some(),
@@ -340,6 +348,9 @@ impl Args {
             job.code = crate::typed::ask_secret("Code from your app: ", NO_CODE)?;
             done = run(job.clone())?;
             ensure!(!done.needs_code, NO_CODE);
+        }
+        if done.was_refused {
+            new_key.discard();
         }
         let is_backup = file.is_some();
         // One wait for a mailbox that is away is enough.
@@ -455,7 +466,8 @@ impl Command {
                 Action::Set(retention_days, work_bits, hand_over)
             }
             Self::Rotate { cut_off_backups } => Action::Rotate(cut_off_backups),
-            Self::TakeOver { key, recovery_key } => {
+            Self::TakeOver { without_keys: true, .. } => Action::TakeOverWithoutKeys,
+            Self::TakeOver { key, recovery_key, .. } => {
                 let open =
                     |key: PathBuf| KeyFiles::open(&files::read_identity(&key)?, &key, recovery_key);
                 Action::TakeOver(key.map(open).transpose()?)

@@ -199,6 +199,10 @@ impl Session {
     fn was_kept<T>(taken: Result<T, SourceError>) -> Result<bool> {
         match taken {
             Err(SourceError::SentNotKept(_)) => Ok(false),
+            Err(SourceError::Refused(Refused::OutboxFull(waiting))) => bail!(
+                "{waiting} messages are still on their way; run `lanternwire source read`, which \
+                 sends them, and then try again"
+            ),
             taken => Ok(taken.map(|_| true)?),
         }
     }

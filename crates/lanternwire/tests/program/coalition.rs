@@ -405,6 +405,7 @@ fn carry_a_tip(it: &Coalition) {
     assert!(fails(it.path(), &format!("{desk} take-over")).contains("--key"));
     passes(it.path(), &format!("{desk} take-over --key post/root.key"));
     assert!(!passes(it.path(), &format!("{desk} status")).contains("Another desk"));
+    assert!(fails(it.path(), &format!("{second} set --hand-over Post")).contains("only reads"));
 }
 
 /// The old desk and its replicas stay up, as a thief's would.

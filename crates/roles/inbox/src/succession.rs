@@ -4,7 +4,7 @@ use lanternwire_machine::{Action, Io, Peer, Rng};
 use lanternwire_post::talk::copies;
 use lanternwire_protocol::{DeskId, Generation, Identity, codec};
 
-use crate::{DeskKeys, Inbox, Offline};
+use crate::{DeskKeys, Inbox, Offline, spares};
 
 /// How long a [visit](Inbox::visit) lasts.
 const VISIT_ROUNDS: u64 = 16;
@@ -26,11 +26,23 @@ impl Inbox {
     /// recovery key opens at the mailbox, and neither offline key. The owner stores them, and opens a new inbox.
     pub fn successor(&self, offline: &Offline, rng: &mut Rng) -> Result<DeskKeys, NoSuccession> {
         self.check_root(&offline.root)?;
-        let is_heard = self.caught_up && self.status.replicas_up >= copies(self.feeds.len());
-        let round = self.status.round.filter(|_| is_heard).ok_or(NoSuccession::Unheard)?;
+        let round = self.status.round.filter(|_| self.is_heard()).ok_or(NoSuccession::Unheard)?;
         let mut keys = self.config.keys.clone();
         keys.succeed(offline, (&self.publisher.papers, round), rng);
         Ok(keys)
+    }
+
+    /// Whether enough replicas have said what the last desk left with them.
+    pub fn is_heard(&self) -> bool {
+        self.caught_up && self.status.replicas_up >= copies(self.feeds.len())
+    }
+
+    /// Whether these keys have another recovery key than this desk has, and than the last desk had.
+    pub fn would_replace_recovery_key(&self, keys: &DeskKeys) -> bool {
+        let (own, new) = (&self.config.keys.ring.offline, &keys.ring.offline);
+        let left = self.publisher.papers.spares.iter();
+        let mut heirs = left.flat_map(|left| spares::named(&left.body));
+        own.is_some() && own != new && !heirs.any(|(_, heir)| Some(heir) == *new)
     }
 
     /// For an inbox that has just been opened. Replicas answer a key's newest link, so a thief can keep
