@@ -62,6 +62,7 @@ class Journey:
         has_wanted_ride = False
         while ride := await self._await_ride(plan.round, last):
             has_wanted_ride, certified = True, network.running(plan.round + ride)
+            has_free_ride = has_free_ride and not self.tries[-1].was_crowded
             if not (certified and (has_free_ride or allowance.may_ride)):
                 break
             allowance.saved -= not has_free_ride

@@ -420,8 +420,12 @@ impl Inquiries {
         let turns = match need {
             Need::Directory => of_witnesses(Request::Directory(Some(batch.epoch))).collect(),
             Need::Trail => {
-                let relays = through_seats(batch, Hop::all(), Question::Trail, view, io.rng);
-                relays.into_iter().chain(of_witnesses(Request::Trail(batch))).collect()
+                // One order of seats serves both, so none that is silent costs a second turn before all have had one.
+                let ask =
+                    |hop| codec::encode(&Request::Ask { batch, hop, question: Question::Trail });
+                let own =
+                    std::iter::repeat_n(codec::encode(&Request::Trail(batch)), witnesses.len());
+                witnesses.iter().cloned().cycle().zip(Hop::all().map(ask).chain(own)).collect()
             }
             _ => {
                 // Witnesses drop a returned batch's verdict with its lists. Its entry keeps it.

@@ -135,6 +135,8 @@ impl Journey {
     /// Notes how one of its tries has ended. Returns whether the slot has been answered without a ride.
     pub fn note_end(&mut self, end: &End) -> bool {
         self.open_tries -= 1;
+        self.has_free_ride &=
+            self.is_wide || !matches!(end, End::Full | End::Crowded | End::Unheard);
         self.clears_home = self.open_tries == 0 && matches!(end, End::Full | End::Failed(..));
         if matches!(end, End::Answered(..)) {
             (self.is_answered, self.planned) = (true, None);

@@ -2,7 +2,7 @@
 //! `docs/spec/phones.md`.
 //!
 //! They follow from when the app woke, and from nothing that a message or a server can change. A gateway
-//! can only make the phone miss a round, and the slot then takes lanes that nobody could foresee.
+//! can only make the phone miss a round, and it then takes lanes that nobody could foresee, until it next wakes.
 
 use lanternwire_machine::{Duration, Rng, Steady};
 use lanternwire_protocol::{Directory, Params, Round, Schedule};
@@ -45,7 +45,7 @@ pub struct Turn {
     moment: u32,
     /// Whether it is the visit's first.
     pub is_first: bool,
-    /// The number that gives its lanes in place of its cohort's, if it has missed its own round.
+    /// The number that gives its lanes in place of its cohort's, once a slot has missed its own round.
     pub lanes: Option<u32>,
 }
 
@@ -127,7 +127,8 @@ impl Visit {
     /// Gives the next slot, and plans the one after it.
     pub fn take(&mut self, params: &Params, rng: &mut Rng) -> Option<Turn> {
         let turn = self.next?;
-        self.next = Some(Turn::of(turn.round + params.active_rounds(), rng));
+        self.next =
+            Some(Turn { lanes: turn.lanes, ..Turn::of(turn.round + params.active_rounds(), rng) });
         Some(turn)
     }
 }
@@ -170,6 +171,16 @@ mod tests {
             assert_eq!(turn.round == Round(0), turn.lanes.is_none());
             assert_eq!(turn.round == Round(0), ready <= 3600);
         }
+    }
+
+    #[test]
+    fn nor_can_it_foresee_the_lanes_of_the_slots_that_follow() {
+        let (params, rng) = (Params::default(), &mut Rng::seed_from_u64(1));
+        let (mut visit, clock) =
+            (Visit::new(Steady::default(), None), Clock::steady(params.round()));
+        visit.plan((&clock, &params), (None, Duration::ZERO), Steady(params.rounds(3)), rng);
+        let [first, second] = [(); 2].map(|()| visit.take(&params, rng).unwrap().lanes);
+        assert!(first.is_some() && first == second);
     }
 
     #[test]

@@ -223,8 +223,7 @@ fn a_home_that_dies_or_restarts_between_slots_costs_no_slot() {
     rig.world.partition([home]);
     rig.run(3 * SLOT + 1);
     // The home is a witness too, and cover that is sent to it comes back as a failed slice.
-    let is_for_home =
-        |event: &Event| matches!(event, Event::Ended { ending: Ending::SliceFailed, .. });
+    let is_for_home = |event: &Event| matches!(event, Event::Ended { ending: Ending::SliceFailed, sent, .. } if rig.witnesses.get(usize::from(sent.mailbox.0)).is_some_and(|id| rig.node(*id) == home));
     let (phone, lost) = (rig.phone(phone), unconfirmed(&rig, phone));
     assert_eq!((phone.waits().len() + lost, lost), (10, phone.count(is_for_home)));
 }

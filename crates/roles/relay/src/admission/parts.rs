@@ -43,7 +43,9 @@ impl LaneLoad {
     /// the round before seems to be bringing, and counts only if it shows a change.
     fn parts(&self, running: Option<usize>, groups: usize, room: usize, least: usize) -> u8 {
         let last = self.last();
-        let load = running.filter(|load| load.abs_diff(last) > last / 4).unwrap_or(last);
+        // The count runs high where paths are short, and a part that is too small hides less.
+        let is_change = |load: &usize| *load < last - last / 4 || *load > last + last * 3 / 4;
+        let load = running.filter(is_change).unwrap_or(last);
         // A small dip changes nothing either, since a phone builds its packet for the parts that it last saw.
         let near = self.rounds.iter().map(|(_, one)| *one).filter(|one| *one <= load + load / 12);
         let load = near.fold(load, usize::max);

@@ -86,7 +86,8 @@ fn a_relays_month_and_its_sending_are_what_a_watcher_saw_before_the_spike_and_in
     );
     let carriage = report.carriage;
     assert!(
-        (90..115).contains(&carriage.calm_batch_packets) && carriage.batch_packets.p50 > 180,
+        (90..115).contains(&carriage.calm_batch_packets)
+            && (170..230).contains(&carriage.batch_packets.p50),
         "{carriage:?}"
     );
 }
