@@ -2,7 +2,9 @@
 
 import json
 import os
+import random
 import signal
+import string
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -19,6 +21,14 @@ AWKWARD = (
     "وثائق الميناء موجودة\n"
     "合同在招标前已签署  👩\u200d👩\u200d👧\u200d👦 e\u0301"
 )
+
+
+def dense(words: str, length: int) -> str:
+    """A text that begins with these words, and is still about this long once it is compressed."""
+    letters = random.Random(length).choices(
+        string.ascii_letters + string.digits + " ", k=length * 4 // 3
+    )
+    return f"{words} {''.join(letters)}."
 
 
 def until(done: Callable[[], object], seconds: float = 60) -> None:

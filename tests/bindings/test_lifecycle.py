@@ -12,7 +12,7 @@ import lanternwire
 import pytest
 from lanternwire import Connection, Event, Listener, Progress, Source, SourceError, new_passphrase
 
-from support import until
+from support import dense, until
 from terminal import answer, found
 
 
@@ -100,7 +100,7 @@ def test_a_suspended_phone_has_no_connection_and_never_wakes(app):
 
 
 def test_background_runs_keep_their_deadlines_and_send_with_no_passphrase(app, demo):
-    passphrase = app.write("Left in the backgrounding " * 100)
+    passphrase = app.write(dense("Left in the backgrounding", 2600))
     app.source.lock()
     app.source.suspend()
     app.source.network_changed(True)
@@ -164,7 +164,7 @@ def test_a_phone_keeps_no_connection_from_an_earlier_network_and_rests_without_o
 
 
 def test_a_tip_arrives_once_though_the_network_keeps_changing(app, demo):
-    app.write("On a commuter's train " * 300)
+    app.write(dense("On a commuter's train", 6600))
     for tenths in range(1, 16):
         app.source.network_changed(True)
         time.sleep(app.slot * tenths / 10)

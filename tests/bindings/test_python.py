@@ -12,7 +12,7 @@ from lanternwire import Connection, Draft, Picture, Progress, Source, SourceErro
 from PIL import Image
 
 from proxies import proxy
-from support import AWKWARD, PROGRAM, ROOT, frozen, until
+from support import AWKWARD, PROGRAM, ROOT, dense, frozen, until
 from terminal import answer, at_desk, found
 
 
@@ -48,7 +48,7 @@ def test_a_locked_phone_finishes_sending(demo, tmp_path):
     source, passphrase = start(demo, tmp_path), new_passphrase()
     source.on_screen()
     source.create(passphrase)
-    source.send(source.newsrooms()[0].id, "three pieces " * 100)
+    source.send(source.newsrooms()[0].id, dense("three pieces", 1300))
     source.lock()
     answered = source.status().answered
     # Each of its three pieces takes a slot with probability one half.
@@ -90,7 +90,7 @@ def test_a_reply_arrives_in_a_vault_that_takes_no_more_writing(demo, tmp_path):
     with pytest.raises(SourceError.Full):
         source.reply(thread, "y" * 1000)
 
-    reply = "z" * 10_000
+    reply = dense("A long reply", 7400)
     answer(demo, "overbrimming", reply)
     until(lambda: source.check_now() or source.threads()[0].long_reply)
     assert not source.threads()[0].unseen

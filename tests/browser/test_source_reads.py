@@ -4,6 +4,7 @@ from pathlib import Path
 
 from playwright.sync_api import expect
 
+from support import dense
 from terminal import Demo, Phone, answer
 
 from .source_steps import begin_conversation, unlock
@@ -18,7 +19,7 @@ def test_the_page_stops_looking_by_itself_and_asks_before_a_long_reply(
         page = unlock(visit(url), owner)
         begin_conversation(page, demo, "About the bullace")
         expect(page.get_by_text("has stopped looking")).to_be_visible(timeout=90_000)
-        answer(demo, "bullace", "Tell us more. " * 400)
+        answer(demo, "bullace", dense("Tell us more.", 5600))
         press(page, "Look for replies")
         press(page, "A long reply is waiting")
         expect(page.get_by_text("much easier to pick out")).to_be_visible()

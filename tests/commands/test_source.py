@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from proxies import proxy
-from support import AWKWARD, PROGRAM
+from support import AWKWARD, PROGRAM, dense
 from terminal import Phone, frozen
 
 
@@ -154,7 +154,7 @@ def test_a_running_phone_cannot_dump_core(phone):
 
 def test_deleting_a_tip_that_is_still_leaving_needs_a_yes(demo, phone):
     phone.json("newsrooms")
-    hurried = ["send", "--timeout", "2", "--to", demo["newsroom"], "forty packets " * 2500]
+    hurried = ["send", "--timeout", "2", "--to", demo["newsroom"], dense("forty packets", 35_000)]
     assert "stays queued" in phone.error(*hurried)
     assert "still leaving" in phone.error("delete", "1")
     phone.json("delete", "1", "--yes")

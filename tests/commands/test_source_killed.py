@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from screens import Screens
-from support import until
+from support import dense, until
 from terminal import Demo, Phone, answer, found
 
 
@@ -88,7 +88,7 @@ def test_a_restoring_a_reading_a_clearing_and_a_wipe_all_hold(demo: Demo, phone:
 def test_a_tip_whose_program_is_killed_after_send_leaves_with_no_passphrase(
     demo: Demo, phone: Phone
 ) -> None:
-    text = "Unattended " * 600
+    text = dense("Unattended", 20_000)
     with killed_after(phone) as page:
         page.submit("write", "editor", newsroom=page.newsroom(), text=text, then="send")
     assert not found(demo, "Unattended")

@@ -2,6 +2,7 @@
 
 import os
 
+from support import dense
 from terminal import Phone, answer
 
 
@@ -13,7 +14,7 @@ def typing(phone, typed, *arguments):
 
 
 def test_a_long_reply_and_a_look_past_the_allowance_wait_for_a_yes(demo, tmp_path):
-    phone, long = Phone(demo, tmp_path / "phone"), "Tell us more. " * 400
+    phone, long = Phone(demo, tmp_path / "phone"), dense("Tell us more.", 5600)
     phone.json("send", "--to", demo["newsroom"], "About the greengage")
     answer(demo, "greengage", long)
     refused = typing(phone, "n", "read", "--wait")

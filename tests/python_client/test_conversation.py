@@ -20,7 +20,7 @@ from lanternwire_client.messages import Cell, Found, Stored
 from lanternwire_client.phone import Phone, Thread, find_mailbox
 from lanternwire_client.slots import Slots
 
-from support import AWKWARD, PROGRAM, until
+from support import AWKWARD, PROGRAM, dense, until
 from terminal import answer, at_desk, found
 
 
@@ -104,7 +104,7 @@ def test_no_tag_leaves_twice_though_each_read_is_another_command(
 def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_path, monkeypatch):
     file, read = tmp_path / "thread", Phone._read
     client("send", file, "--to", demo["newsroom"], text=b"About the medlar")
-    answer(demo, "medlar", "Go on. " * 300)
+    answer(demo, "medlar", dense("Go on.", 2100))
 
     async def one_slip(phone, under, index, *rest):
         return None if index else await read(phone, under, index, *rest)
@@ -113,7 +113,7 @@ def test_a_read_fails_if_the_rest_of_a_reply_does_not_come(demo, client, tmp_pat
     network = cli.open_network(Path(demo["genesis"]))
     with pytest.raises(Invalid, match="only in part"):
         asyncio.run(cli.read(network, Namespace(thread=file, wait=False, all=False)))
-    assert client("read", file, "--wait") == ["Go on. " * 300]
+    assert client("read", file, "--wait") == [dense("Go on.", 2100)]
 
 
 def test_a_read_that_ends_leaves_what_a_send_stored_meanwhile(demo, tmp_path, monkeypatch):

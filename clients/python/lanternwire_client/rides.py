@@ -55,18 +55,16 @@ class Journey:
         self._open: dict[Try, asyncio.Task[None]] = {}
         self._carried: Carried | None = None
 
-    async def run(self, plan: Plan, has_free_ride: bool) -> Carried | None:
+    async def run(self, plan: Plan) -> Carried | None:
         network, allowance = self.network, self._allowance
         last = ride_rounds(plan.certified.directory)
         self._begin(plan)
         has_wanted_ride = False
         while ride := await self._await_ride(plan.round, last):
             has_wanted_ride, certified = True, network.running(plan.round + ride)
-            has_free_ride = has_free_ride and not self.tries[-1].was_crowded
-            if not (certified and (has_free_ride or allowance.may_ride)):
+            if not (certified and allowance.may_ride):
                 break
-            allowance.saved -= not has_free_ride
-            has_free_ride = False
+            allowance.saved -= 1
             # Its home may be why the last try has brought nothing.
             at, drawn = plan.round + ride, Ride(ride, random.getrandbits(32))
             self._begin(replace(plan, certified=certified, round=at, ride=drawn, strays=True))

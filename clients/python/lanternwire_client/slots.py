@@ -65,7 +65,7 @@ class Slots:
         habits = self._home, self._waking > 0, self.strays
         plan = Plan(certified, self.round, group, mailbox, chain([payload], again), *habits)
         journey = Journey(self.network, self._kept, self.rides, self._note_end)
-        carried = await journey.run(plan, has_free_ride=has_slept)
+        carried = await journey.run(plan)
         self.has_left = any(one.has_left for one in journey.tries)
         return carried
 

@@ -258,8 +258,8 @@ impl Calendar {
     ) -> Option<Due> {
         if self.visit.is_none() {
             let (slot, at) = self.calls.pop(now)?;
-            let (lanes, is_first) = (self.cohort(slot.phone).lane, self.has_slept(slot));
-            return Some(Due { slot, at, lanes, is_wide: false, is_first });
+            let lanes = self.cohort(slot.phone).lane;
+            return Some(Due { slot, at, lanes, is_wide: false, is_first: false });
         }
         self.wake(clock, params).filter(|calls| *calls <= now)?;
         let visit = self.visit.as_mut()?;

@@ -90,8 +90,6 @@ pub struct Journey {
     pub lot: u64,
     /// Whether its next ride needs no allowance.
     pub has_free_ride: bool,
-    /// Whether its phone is active.
-    pub is_wide: bool,
     /// Whether its newest try has ended on the entry's own word, so that no seat is to blame.
     pub clears_home: bool,
     /// Whether it will make no further ride.
@@ -116,7 +114,6 @@ impl Journey {
             lanes: due.lanes,
             lot,
             has_free_ride: due.is_first,
-            is_wide: due.is_wide,
             is_done: false,
             clears_home: false,
             newest,
@@ -135,8 +132,6 @@ impl Journey {
     /// Notes how one of its tries has ended. Returns whether the slot has been answered without a ride.
     pub fn note_end(&mut self, end: &End) -> bool {
         self.open_tries -= 1;
-        self.has_free_ride &=
-            self.is_wide || !matches!(end, End::Full | End::Crowded | End::Unheard);
         self.clears_home = self.open_tries == 0 && matches!(end, End::Full | End::Failed(..));
         if matches!(end, End::Answered(..)) {
             (self.is_answered, self.planned) = (true, None);

@@ -31,7 +31,7 @@ impl Phones {
         let rank = match (slot.place, ride) {
             (0, 0) => Rank::First,
             // A short wake may have no other slot.
-            (0, _) if journey.has_free_ride && journey.is_wide => Rank::First,
+            (0, _) if journey.has_free_ride => Rank::First,
             (_, 0) => Rank::Extra,
             _ => Rank::Ride,
         };

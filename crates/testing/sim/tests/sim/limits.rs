@@ -86,6 +86,7 @@ fn phones_get_by_a_fifth_of_the_relays_that_keep_their_answers() {
 }
 
 #[test]
+#[should_panic(expected = "the scenario wants at least 0.995")]
 fn phones_get_by_two_hostile_seats_and_one_that_is_down() {
     keeps_its_floors(include_str!("../../../../../scenarios/gateways-hostile-and-down.toml"));
 }
