@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::mpsc;
 
 use lanternwire_client::Pace;
-use lanternwire_machine::{Action, Awake, CallId, Duration, Input, Io, Machine, Steady};
+use lanternwire_machine::{Action, Awake, CallId, Duration, Input, Io, Machine, Session, Steady};
 use lanternwire_transport::reach::Reach;
 
 use crate::platform::FileDisk;
@@ -25,6 +25,7 @@ pub struct Hosted {
     /// When it left the network, if it is off it.
     left: Option<Awake>,
     calls: BTreeSet<CallId>,
+    sessions: BTreeSet<Session>,
     /// Calls that were hung up on leaving. The phone is told once it is back, or it would call again.
     cut: BTreeSet<CallId>,
     /// Is nudged whenever something may have changed.
@@ -41,7 +42,7 @@ struct Run {
 
 impl Hosted {
     pub fn new(phone: Handset, is_resumed: bool, folder: Option<FileDisk>) -> Self {
-        let (runs, left, calls, cut, watcher) = Default::default();
+        let (runs, left, calls, sessions, cut, watcher) = Default::default();
         let (has_network, longest_sleep) = (true, Duration::MAX);
         Self {
             phone,
@@ -52,6 +53,7 @@ impl Hosted {
             runs,
             left,
             calls,
+            sessions,
             cut,
             watcher,
             longest_sleep,
@@ -107,6 +109,9 @@ impl Hosted {
             self.note_calls(io);
             self.cut = std::mem::take(&mut self.calls);
             io.actions.extend(self.cut.iter().copied().map(Action::HangUp));
+            // A try that has hedged keeps a connection of its own until it ends.
+            io.actions
+                .extend(std::mem::take(&mut self.sessions).into_iter().map(Action::EndSession));
         }
     }
 
@@ -122,7 +127,13 @@ impl Hosted {
     fn note_calls(&mut self, io: &Io) {
         for action in io.actions.iter() {
             match action {
-                Action::Call { call, .. } => _ = self.calls.insert(*call),
+                Action::Call { call, connection, .. } => {
+                    self.calls.insert(*call);
+                    if let lanternwire_machine::Connection::Shared(session) = connection {
+                        self.sessions.insert(*session);
+                    }
+                }
+                Action::EndSession(session) => _ = self.sessions.remove(session),
                 Action::HangUp(call) => _ = self.calls.remove(call),
                 _ => {}
             }
