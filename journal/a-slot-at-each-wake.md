@@ -12,7 +12,7 @@ An app that is on screen or in a run has a slot as it wakes, and then in every f
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |
 | When in its round is a wake's slot? | At once if the round's slots have begun, and otherwise at a random moment | A random moment in what is left. By calculation that piles slots up at 75%, where there is no time for a second seat. The chosen rule is exactly even |
-| What if a gateway stalls the phone past its round? | The first round that it can reach, with a fresh lane | The same lane, which lets the gateway wait for a round in which that meets its cascade. Or three rides, of which two share a cascade 78% of the time when three are in use |
+| What if a gateway stalls the phone past its round? | The first round that it can reach, with a fresh lane for the rest of the wake. At first only that slot had one, until a reader saw that the delay then chose the next slot's cascades | The same lane, which lets the gateway wait for a round in which that meets its cascade. Or three rides, of which two share a cascade 78% of the time when three are in use |
 | How do first packets get in first? | The others may not use the burst that a gateway's credit allows. That is one threshold, and needs no forecast | Holding the others until the last slot. They would get no token in time, so phones would hedge, and a thin line would get them all at once |
 | What does a refused second packet do? | Nothing more | Trying *f* + 1 seats, as a first does. In a surge that is up to four more handshakes for each slot |
 | Where do three packets hedge? | To the same seats, on one connection | Each by itself, which triples the handshakes when a seat is down |
@@ -43,13 +43,14 @@ a hostile client asked about a batch of that epoch during the outage, and witnes
 | --- | --- | --- | --- | --- |
 | Before | | 98.3% | | |
 | A free ride in a phone's first slot | 92.3% | 98.69% | 1.68% | 0.35% |
-| And the next two together | 94.9% | **99.75%** | 0.12% | 0.19% |
+| And the next two together | 94.9% | 99.75% | 0.12% | 0.19% |
+| Those two without the free ride, which we kept | | **99.45%** | | |
 
 The guess had been that new phones lacked rides. That was the small part. Rides failed, because they began at 65% to 75% of their round, where one bad seat uses up the time.
 A try with no token now rides at 25% to 45%. And a late upload was given twice a bundle's 250 ms, though no bundle waits past the last slot. The two were not measured apart, but only the second can move
 the first column, and the first must account for most of the third. The cost is 1.38 uploads a packet, where it was 1.31.
 
-## The question for a cluster
+The free ride for phones off screen was taken out when `overload-third` let in 1.9% of rides, against a bound of 1%. That was a wrong guess: the count stayed the same without it. A gateway now admits no ride
+while it refuses most first tries. The free ride has not been tried again beside that rule, and would probably meet the aim of 99.5%.
 
-Do `push-fifth` and `siege-world-fifth` keep their bounds on real processes, and what gives first? At the last measured costs, their spikes need about 55 cores for gateways and phones alone,
-and handshakes come on top. One machine has 32.
+[The fifths on real processes](the-fifths-on-real-processes.md) has what came of this under load.
