@@ -107,8 +107,10 @@ fn a_mailboxs_outage_rests_no_entry_whose_line_is_busy() {
 #[should_panic(expected = "late verdicts")]
 fn a_verdict_is_in_time_though_most_seats_keep_pausing() {
     let scenario = Scenario::parse(include_str!("../seeds/open/360000347.toml")).unwrap();
-    // About one deal in two hundred shows it.
-    Simulation::new(Scenario { seed: 60, ..scenario }).unwrap().finish().assert_passed();
+    // About one deal in twelve shows it.
+    for seed in 7..60 {
+        Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().assert_passed();
+    }
 }
 
 #[test]

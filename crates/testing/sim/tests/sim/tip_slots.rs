@@ -136,13 +136,17 @@ tips_get_past! {
 #[test]
 #[should_panic(expected = "the slowest tips took too many slots")]
 fn tips_get_past_a_mix() {
-    let misses = misses(&[
-        "keep_answers",
-        "gateway shut_door",
-        "gateway swallow",
-        "fail_slice",
-        "gateway lie_about_time",
-    ]);
+    // About one deal in three shows it.
+    let misses = misses_on(
+        15,
+        &[
+            "keep_answers",
+            "gateway shut_door",
+            "gateway swallow",
+            "fail_slice",
+            "gateway lie_about_time",
+        ],
+    );
     assert!(misses.iter().all(|one| one.starts_with(SLOWEST)), "{misses:?}");
     assert!(misses.is_empty(), "the slowest tips took too many slots: {misses:?}");
 }
