@@ -118,6 +118,12 @@ impl Link {
         let paced = cx.schedule().let_in(self.credit.packets, cx.time_into(self.first.round));
         // A line that is this much emptier brings every answer half a round sooner, and a wake is short.
         let paced = if kind == TryKind::Extra { paced - paced / 8 } else { paced };
+        // What is let in before the first slot is for first tries. Rides that had waited for the round to open would take it all.
+        let (all, early) =
+            (self.credit.packets, cx.schedule().let_in(self.credit.packets, Duration::ZERO));
+        let evenly = u64::from(paced.saturating_sub(early)) * u64::from(all)
+            / u64::from((all - early).max(1));
+        let paced = if kind == TryKind::Ride { evenly as u32 } else { paced };
         // Rides come early in a round, before any first try has been refused.
         let is_crowded_out = kind == TryKind::Ride && self.full.is_some();
         let is_admitted = !is_crowded_out && self.credit.admit(origin, kind, paced);

@@ -85,20 +85,11 @@ fn with_two_skimmers(seed: u64) -> Vec<String> {
     if skimming == 2 { simulation.finish().broken } else { Vec::new() }
 }
 
-const SLOW_DEAL: u64 = 245;
-
 /// An entry is compared with others, and a second that skims must not make the first seem less bad.
 #[test]
 fn an_entry_that_skims_rests_in_time_though_another_of_the_three_skims_too() {
-    let seeds = [12..SLOW_DEAL, SLOW_DEAL + 1..600];
-    let failures = seeds.into_iter().flat_map(|some| run_seeds(some, threads(), with_two_skimmers));
-    assert_eq!(Vec::from_iter(failures.map(|one| one.to_string())), [""; 0]);
-}
-
-#[test]
-#[should_panic(expected = "kept its place")]
-fn so_does_a_skimmer_whose_loops_are_lucky() {
-    assert_eq!(with_two_skimmers(SLOW_DEAL), [""; 0]);
+    let failures = run_seeds(12..600, threads(), with_two_skimmers);
+    assert_eq!(Vec::from_iter(failures.iter().map(|one| one.to_string())), [""; 0]);
 }
 
 /// It fails for exits that fail slices, and on a deal in which every entry is hostile at once.
