@@ -51,6 +51,6 @@ A try with no token now rides at 25% to 45%. And a late upload was given twice a
 the first column, and the first must account for most of the third. The cost is 1.38 uploads a packet, where it was 1.31.
 
 The free ride for phones off screen was taken out when `overload-third` let in 1.9% of rides, against a bound of 1%. That was a wrong guess: the count stayed the same without it. A gateway now admits no ride
-while it refuses most first tries, which left 1.4%. Most of those came in one burst, so rides no longer get what is let in before the first slot. The free ride has not been tried again beside that rule, and would probably meet the aim of 99.5%.
+while it refuses most first tries, which left 1.4%. Most of those came in one burst, so rides no longer get what is let in before the first slot. That left 1.6%, so neither rule is shown to help, and nor did later rides (about 1.8%). It is an open bug. The free ride has not been tried again beside those rules, and would probably meet the aim of 99.5%.
 
 [The fifths on real processes](the-fifths-on-real-processes.md) has what came of this under load.

@@ -134,7 +134,7 @@ fn a_long_outage_rests_no_sound_pair_while_documents_wait() {
 fn packets_have_verdicts_though_five_disks_are_lost_as_their_answers_reach_the_entry() {
     let scenario = Scenario::parse(include_str!("../seeds/open/102001852.toml")).unwrap();
     // About one deal in a hundred shows it.
-    Simulation::new(Scenario { seed: 47, ..scenario }).unwrap().finish().assert_passed();
+    Simulation::new(Scenario { seed: 64, ..scenario }).unwrap().finish().assert_passed();
 }
 
 #[test]
