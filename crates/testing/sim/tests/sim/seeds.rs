@@ -114,6 +114,12 @@ fn a_verdict_is_in_time_though_most_seats_keep_pausing() {
 }
 
 #[test]
+#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
+fn a_trace_brings_its_proof_in_time() {
+    Simulation::of(include_str!("../seeds/open/9921575.toml")).finish().assert_passed();
+}
+
+#[test]
 #[should_panic(expected = "sound relays that rested alone")]
 fn a_sound_relay_that_disputes_and_restarts_does_not_rest_alone() {
     Simulation::of(include_str!("../seeds/open/360000419.toml")).finish().assert_passed();
