@@ -157,11 +157,15 @@ fn one_address_that_asks_a_witness_about_many_old_batches_keeps_no_other_from_a_
     assert!(is_pursued(Request::Verdict, Message::WantStatements));
 }
 
-/// Each gateway asks each relay only once for them all.
+/// Each gateway asks each relay only once for them all. Not every deal shows the fault.
 #[test]
 #[should_panic(expected = "traces were held up")]
 fn requests_for_the_same_trails_from_thousands_of_addresses_hold_up_no_trace() {
-    let mut net = Net::of(&scenario(1, 20, &adversary("relay", "ack_then_drop", 1, "")));
+    (1..12).for_each(flood_with_requests_for_trails);
+}
+
+fn flood_with_requests_for_trails(seed: u64) {
+    let mut net = Net::of(&scenario(seed, 20, &adversary("relay", "ack_then_drop", 1, "")));
     let old = net.round() - 2;
     let batches = [0, 1].map(|cascade| net.roster.batch(cascade, old));
     let of_relays =
