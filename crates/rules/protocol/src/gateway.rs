@@ -64,7 +64,7 @@ pub type Ticket = u32;
 pub struct Requests {
     /// The packets that this gateway has been offered for the round so far, taken or not.
     pub callers: u32,
-    /// How many of those that it took were first tries through their lane's own cascade.
+    /// How many of those were first tries through their lane's own cascade, as far as it can tell.
     pub own: u32,
     /// Each with its part. Their packets are in `packets`, in the same order.
     pub submits: Vec<(Ticket, u8)>,

@@ -13,11 +13,13 @@ pub struct Credit {
     pub packets: u32,
     /// The most that it has been. Answers go by this, since a gateway that had few callers gets those of one that fails.
     pub highest: u32,
-    /// The packets that it has been offered, those that it has taken, and the first tries among those
-    /// that came through their lane's own cascade.
+    /// The packets that it has been offered, and those that it has taken.
     pub callers: u32,
     pub taken: u32,
-    pub own: u32,
+    /// The first tries that it has been offered, of each kind.
+    own: u32,
+    moved: u32,
+    extra: u32,
     /// Whether it has had no room for a slot's first try.
     pub has_refused_slots: bool,
     /// How many packets it has taken from each address, never iterated, and the most from any.
@@ -54,9 +56,22 @@ impl Credit {
         if has_room {
             self.origins.insert(origin, own + 1);
             (self.taken, self.heaviest) = (self.taken + 1, self.heaviest.max(own + 1));
-            self.own += u32::from(kind == TryKind::Own);
+        }
+        match kind {
+            TryKind::Own => self.own = self.own.saturating_add(1),
+            TryKind::Moved => self.moved = self.moved.saturating_add(1),
+            TryKind::Extra => self.extra = self.extra.saturating_add(1),
+            TryKind::Ride => {}
         }
         has_room
+    }
+
+    /// The first tries that the cascade's own lanes have offered. Refused ones count, or an entry whose
+    /// room is too small would never learn that. Extras don't say whether they have moved, so they count
+    /// in the same proportion as first packets.
+    pub fn own(&self) -> u32 {
+        let [own, moved, extra] = [self.own, self.moved, self.extra].map(u64::from);
+        u32::try_from(own + extra * own / (own + moved).max(1)).unwrap_or(u32::MAX)
     }
 
     /// Counts a request for the answer to one of a round's packets, of which there are `room` at most.
@@ -107,6 +122,16 @@ mod tests {
         }
         assert_eq!(admitted[0], 1200);
         assert!(admitted[1] >= 295, "{admitted:?}");
+    }
+
+    #[test]
+    fn a_lanes_load_has_its_extras_and_refused_packets_but_no_other_lanes() {
+        let credit = &mut Credit { packets: 800, ..Credit::default() };
+        for kind in [TryKind::Own, TryKind::Moved, TryKind::Ride] {
+            admitted(credit, 0..300, kind);
+        }
+        admitted(credit, 0..1200, TryKind::Extra);
+        assert_eq!(credit.own(), 900);
     }
 
     #[test]

@@ -213,11 +213,10 @@ impl Link {
     }
 
     fn send_bundle(&mut self, cx: &mut Cx) {
-        let ((requests, packets), Credit { callers, own, .. }) =
-            (std::mem::take(&mut self.bundle), &self.credit);
-        let requests =
-            Requests { callers: *callers, own: *own, packets: packets.into(), ..requests };
-        self.reported = *callers;
+        let (requests, packets) = std::mem::take(&mut self.bundle);
+        let (callers, own) = (self.credit.callers, self.credit.own());
+        let requests = Requests { callers, own, packets: packets.into(), ..requests };
+        self.reported = callers;
         cx.totals.gateway_bundles += 1;
         cx.send(self.entry, FromGateway::Requests(self.first, requests));
         let schedule = cx.schedule();

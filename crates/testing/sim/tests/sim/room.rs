@@ -102,3 +102,24 @@ fn the_lane_of_a_relay_that_is_killed_moves_in_that_very_round() {
     // Nobody can take back a dead entry's placard.
     assert!((1..=10).filter(moves).count() >= 4);
 }
+
+/// A tenth of a cascade's share of `push.toml`'s surge, on a tenth of its line. One batch has room for
+/// the first packets, but not for all three.
+#[test]
+fn a_surge_of_wakes_has_room_for_every_packet_of_its_slots() {
+    let report = Simulation::of(
+        r#"name = "three"
+        seed = 1
+        duration_s = 60
+        part_packets = 260
+        network = { relays = 15, authorities = 4, newsrooms = 2, round_ms = 4000, epoch_rounds = 50 }
+        limits = { relay_mbit_s = 5, rtt_ms = 40 }
+        traffic = { phones = 100000, wakes_per_s = 112, wake_s = 18, asleep_s = [20, 30], tip_share = 0.001 }
+        params = { witness_loops = 1, relay_loops = 4, lanes = 3 }"#,
+    )
+    .finish();
+    let last = Vec::from_iter(report.series.iter().filter(|it| (32.0..56.0).contains(&it.at_s)));
+    let offered: u64 = last.iter().map(|round| round.offered).sum();
+    let accepted: u64 = last.iter().map(|round| round.confirmed).sum();
+    assert!(100 * accepted >= 97 * offered, "{accepted} of {offered}");
+}

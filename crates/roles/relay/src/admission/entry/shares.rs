@@ -48,7 +48,7 @@ struct Seat {
 #[derive(Default)]
 struct Share {
     credit: u32,
-    /// The packets that it says it has been offered, and that it has taken from their lanes' own phones.
+    /// The packets that it says it has been offered: by all, and by the cascade's own lanes.
     callers: u32,
     own: u32,
 }
@@ -90,9 +90,11 @@ impl Shares {
         all.map(|(gateway, share)| (*gateway, share.credit))
     }
 
-    /// The first tries that have come through their lanes' own cascade, within each seat's credit.
+    /// The first tries that its own lanes have offered. A seat's word counts for no more than its credit,
+    /// and for a quarter more than it has sent.
     pub fn own_packets(&self) -> u32 {
-        let own = |seat: &Seat| seat.sum(|one| one.own).min(seat.submits).min(seat.credit());
+        let most = |seat: &Seat| seat.submits.saturating_add(seat.submits / 4).min(seat.credit());
+        let own = |seat: &Seat| seat.sum(|one| one.own).min(most(seat));
         self.seats.values().map(own).sum()
     }
 
