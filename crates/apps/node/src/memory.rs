@@ -3,6 +3,9 @@
 //! By default glibc hands large freed blocks back to the kernel, so each round's buffers are
 //! faulted in and zeroed afresh, a page at a time. It also keeps a heap for each thread. But in a
 //! spike a third of a heap that keeps everything is holes (`journal/a-relays-memory.md`).
+//!
+//! A server with a public port keeps the defaults. Its threads would queue for the one heap's lock, and
+//! stand still at each sweep.
 
 /// The allocator's settings, which apply to the whole process.
 pub struct Memory {

@@ -85,7 +85,7 @@ impl<M: Machine + 'static> Node<M> {
         build: impl FnOnce(&mut Io) -> Result<M, E>,
     ) -> Result<Self, Error> {
         let descriptor_limit = crate::raise_descriptor_limit()?;
-        let memory = options.peers.or(options.public).is_some().then(Memory::keep_freed);
+        let memory = (options.peers.is_some() && options.public.is_none()).then(Memory::keep_freed);
         let poller = Poll::new()?;
         let waker = Arc::new(Waker::new(poller.registry(), Source::Waker.into())?);
         let mut clock = Clock::of(&options);
