@@ -72,10 +72,10 @@ groups:
         annotations:
           summary: The replica takes no tips, or may lack some. `lanternwire status` says why.
       - alert: LanternwireMailboxFlooded
-        expr: lanternwire_flooded == 1
+        expr: lanternwire_flooded == 1 or increase(lanternwire_refused_packets_total[10m]) > 0
         labels: { severity: critical }
         annotations:
-          summary: The replica is rationing cells, so tips may be slow to get in. Tell the newsroom.
+          summary: The replica is rationing cells, so tips may be slow to get in. Tell the newsroom. If the load is real, raise the charter's `mailbox_cells`.
       - alert: LanternwireGatewayFull
         expr: rate(lanternwire_driver_connections_shed_total[5m]) > 0.05 * rate(lanternwire_driver_requests_total[5m])
         for: 10m

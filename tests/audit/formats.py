@@ -157,6 +157,7 @@ OLD_PARAMS = record(
 )
 PARAMS = extended(OLD_PARAMS, lambda params: params.rules, 3, least_line=U64)
 PARAMS = extended(PARAMS, lambda params: params.rules, 5, stored_share=U16)
+PARAMS = extended(PARAMS, lambda params: params.rules, 6, mailbox_cells=U32)
 SEAT = signed(
     "seat", serial=U32, name=blob, authority=KEY, address=ADDRESS, witness=KEY, endpoint=ENDPOINT
 )

@@ -4,13 +4,13 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from .codec import U8, U16, U32, U64, Bytes32, Signature, digest, encode, require
-from .packet import FOURTH, SECOND
+from .packet import FIFTH, FOURTH, SECOND
 from .signed import verifies
 
 FIRST_VERSION, NEWEST_VERSION = 1, 3
 DAY_MS = 86_400_000
 LIFE_MS, GRACE_MS = 730 * DAY_MS, 90 * DAY_MS
-FIXED = "round_ms room_in room_out max_batch max_in_flight key_rounds list_rounds keep_rounds"
+FIXED = "round_ms room_in room_out max_in_flight key_rounds list_rounds keep_rounds"
 
 
 def liars(seats: int) -> int:
@@ -44,6 +44,7 @@ class Params:
     stored_thousandths: U16 = field(
         default=1000, metadata={"present": lambda one: one.rules > FOURTH}
     )
+    mailbox_cells: U32 = field(default=512, metadata={"present": lambda one: one.rules > FIFTH})
 
     @property
     def payload_size(self) -> int:

@@ -347,6 +347,7 @@ impl<M: Machine + 'static> Node<M> {
                     links.admit(peers);
                 }
                 (Action::LeastLine(rate), _, _) => net.shaper.set_least_line(rate),
+                (Action::LargestBatch(packets), _, _) => net.options.limits.make_room(packets),
                 (Action::Identify(identity), Some(links), _) => links.identify(&identity),
                 (Action::Credential(bytes), Some(links), _) => links.set_credential(bytes),
                 (Action::Reserve(peers), Some(links), _) => links.reserve(peers),

@@ -147,6 +147,8 @@ pub enum Action {
     Credential(Bytes),
     /// Sets the bytes a second that the line is sure to carry, where a charter has changed them.
     LeastLine(u64),
+    /// Makes room for messages about batches of this many packets, which is more than the genesis allowed.
+    LargestBatch(usize),
     /// Has work done on another thread. [`Io::spawn`] makes one.
     Job(Job),
 }

@@ -25,6 +25,11 @@ impl Rate {
         Self { per_second, burst, repaid: Steady(Duration::ZERO) }
     }
 
+    /// Changes the pace of later spending. A debt keeps its length in time.
+    pub fn set_per_second(&mut self, per_second: u64) {
+        self.per_second = per_second;
+    }
+
     /// How long it is until more may be spent. Zero if it may now.
     pub fn wait(&self, now: Steady) -> Duration {
         self.repaid - (now + self.burst)

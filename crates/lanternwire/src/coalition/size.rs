@@ -36,7 +36,7 @@ impl Size {
         let Self { readers, minutes, relays, seats, newsrooms } = *self;
         let readership = Readership { readers, minutes, relays, seats, newsrooms };
         let params = readership.params();
-        let Params { lanes, slot_rounds, least_line, .. } = params;
+        let Params { lanes, slot_rounds, least_line, mailbox_cells, .. } = params;
         let (forecast, slot_ms) = (readership.forecast(&params), slot_rounds * params.round_ms);
         let stored_share = f64::from(params.stored_share.0) / f64::from(Share::ALL.0);
         let (tip, reply) =
@@ -47,7 +47,7 @@ impl Size {
             "For {readers} readers at {minutes} minutes a day, {relays} relays, {seats} seats and {newsrooms} newsrooms:"
         );
         println!(
-            "  lanes = {lanes}, slot_rounds = {slot_rounds}, stored_share = {stored_share}, least_line = {least_line}\n"
+            "  lanes = {lanes}, slot_rounds = {slot_rounds}, stored_share = {stored_share}, least_line = {least_line}, mailbox_cells = {mailbox_cells}\n"
         );
         println!("The width     follows the load, and is {} lanes on average", forecast.lanes);
         println!("The crowd     {:.0} phones share a batch, on average", forecast.crowd);

@@ -100,6 +100,8 @@ pub enum Event {
         slot: Slot,
         wait: Duration,
         by_ride: bool,
+        /// The answer says that the mailbox didn't take what the packet held.
+        is_refused: bool,
     },
     /// The slot is over, and didn't bring the mailbox's answer.
     Unconfirmed(Slot),

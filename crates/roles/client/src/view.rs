@@ -98,6 +98,8 @@ pub struct View {
     /// Whether it has the time, and has asked for any newer directory that it was then told of.
     pub has_caught_up: bool,
     keys_pace: Pace,
+    /// What its driver was last told of, since a batch's trail grows with it.
+    largest_batch: Option<usize>,
     polled: Steady,
     /// The first slot since a gateway last gave its status.
     silent_since: Option<Steady>,
@@ -198,6 +200,7 @@ impl View {
             time: Timekeeper::default(),
             directory: Pace::default(),
             has_caught_up: false,
+            largest_batch: None,
             keys_pace: Pace::default(),
             polled: io.now.steady,
             silent_since: None,
@@ -549,6 +552,10 @@ impl View {
     pub fn poll(&mut self, checks: &mut Checks, io: &mut Io) -> Option<Steady> {
         let params = *self.params();
         let now = io.now.steady;
+        if self.newest().larger_batch(&self.network) > self.largest_batch {
+            self.largest_batch = self.newest().larger_batch(&self.network);
+            io.actions.extend(self.largest_batch.map(lanternwire_machine::Action::LargestBatch));
+        }
         self.age(io.now);
         self.note_waking(now);
         if self.time.tries_device_clock(&params, io.now) {

@@ -95,6 +95,11 @@ pub enum BadChange {
     Relisted,
     #[error("the network has as many {0} as it can hold")]
     Full(&'static str),
+    #[error(
+        "the relays' noise hides as many newsrooms as their lines allow; raise `least_line` with \
+         `coalition amend` first"
+    )]
+    TooLittleNoise,
     #[error("another charter has taken effect since it was proposed; propose it again")]
     Overtaken,
     #[error(transparent)]
@@ -334,6 +339,11 @@ impl Ledger {
             && usize::from(self.roster().mailbox_count()) >= MAX_MAILBOXES
         {
             Err(BadChange::Full("newsrooms"))
+        } else if listed.iter().all(|one| one.root != *root)
+            && self.rulebook.rules().has_sixth_layout()
+            && !self.roster().hides_another()
+        {
+            Err(BadChange::TooLittleNoise)
         } else {
             Ok(Subject::Newsroom(*root))
         }

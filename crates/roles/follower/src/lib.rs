@@ -483,6 +483,8 @@ impl Follower {
         };
         let peers = peers.into_values().filter(|peer| peer.id != self.me).filter_map(reached);
         io.actions.push(Action::Admit(peers.collect()));
+        let batches = self.rosters().filter_map(|one| one.larger_batch(&self.network));
+        io.actions.extend(batches.max().map(Action::LargestBatch));
         let neighbours = self.neighbours(self.shelf.under_way());
         io.actions.push(Action::Reserve(neighbours.into_iter().collect()));
     }

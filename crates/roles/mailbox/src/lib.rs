@@ -469,6 +469,7 @@ impl Replica {
     fn poll(&mut self, follower: &Follower, io: &mut Io) -> Duration {
         let (now, params) = (io.now.steady, self.params);
         self.keep_time(follower, io);
+        self.ration.follow(&follower.newest().params);
         if follower.clock().is_settled(io.now) {
             self.origin.note_time(self.totals.round, io.disk);
         }

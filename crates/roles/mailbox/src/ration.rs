@@ -8,9 +8,6 @@ use lanternwire_machine::{Duration, Rate, Rng, Steady};
 use lanternwire_protocol::{Params, Round};
 use rand::Rng as _;
 
-/// 53 GB a day, which is over three times what a busy network stores.
-const CELLS_A_SECOND: u64 = 512;
-
 /// For how long an unused ration may be saved up.
 const SAVED: Duration = Duration::from_hours(6);
 
@@ -19,17 +16,30 @@ const MAX_DEBT: Duration = Duration::from_mins(10);
 
 pub(crate) struct Ration {
     rate: Rate,
+    replicas: u64,
     /// This replica's share of one round's cells.
     share: u64,
     round: Round,
     /// The cells that it was offered in the last round, and so far in this one.
     offered: [u64; 2],
+    /// The packets that it has turned away since the start.
+    pub(crate) refused: u64,
 }
 
 impl Ration {
     pub(crate) fn new(params: &Params, replicas: usize) -> Self {
-        let share = (CELLS_A_SECOND * params.round_ms / 1000 / replicas as u64).max(1);
-        Self { rate: Rate::new(CELLS_A_SECOND, SAVED), share, round: Round(0), offered: [0; 2] }
+        let (rate, replicas) = (Rate::new(1, SAVED), replicas as u64);
+        let mut ration =
+            Self { rate, replicas, share: 1, round: Round(0), offered: [0; 2], refused: 0 };
+        ration.follow(params);
+        ration
+    }
+
+    /// Takes the size that the charter in force gives it.
+    pub(crate) fn follow(&mut self, params: &Params) {
+        let cells = u64::from(params.mailbox_cells);
+        self.rate.set_per_second(cells);
+        self.share = (cells * params.round_ms / 1000 / self.replicas).max(1);
     }
 
     /// Counts cells that this replica or a peer has taken.
@@ -53,8 +63,10 @@ impl Ration {
         }
         self.offered[1] += u64::from(is_cell);
         let offered = self.offered[0].max(self.offered[1]).max(1);
-        !self.is_flooded(now)
-            || self.rate.wait(now) < MAX_DEBT && rng.random_range(0..offered) < self.share
+        let is_taken = !self.is_flooded(now)
+            || self.rate.wait(now) < MAX_DEBT && rng.random_range(0..offered) < self.share;
+        self.refused += u64::from(!is_taken);
+        is_taken
     }
 }
 
@@ -63,6 +75,8 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+
+    const CELLS_A_SECOND: u64 = 512;
 
     #[test]
     fn a_flood_gets_no_more_than_the_ration_and_the_last_packet_as_good_a_chance_as_the_first() {
@@ -81,5 +95,18 @@ mod tests {
         }
         let fair = rounds * each / 2;
         assert!(taken.iter().all(|half| half.abs_diff(fair) < fair / 50), "{taken:?} of {fair}");
+        assert!(ration.refused.abs_diff(19 * rounds * each) < rounds * each / 2);
+    }
+
+    #[test]
+    fn a_new_charters_ration_counts_from_then_on() {
+        let (params, now) = (Params::default(), Steady::default());
+        let is_flooded = |mailbox_cells| {
+            let mut ration = Ration::new(&params, 3);
+            ration.follow(&Params { mailbox_cells, ..params });
+            ration.spend(1000 * SAVED.as_secs() as usize, now);
+            ration.is_flooded(now)
+        };
+        assert_eq!([999, 1001].map(is_flooded), [true, false]);
     }
 }

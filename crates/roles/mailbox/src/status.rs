@@ -29,6 +29,8 @@ pub struct Status {
     pub problems: Vec<String>,
     pub key_periods: usize,
     pub packets: u64,
+    /// Packets that it turned away because its ration was spent.
+    pub refused_packets: u64,
     pub slices: u64,
     pub refused_slices: u64,
     pub lapsed_slices: u64,
@@ -119,8 +121,8 @@ impl Replica {
             ),
             (
                 flooded,
-                "It is offered more mail than it has room for, most likely junk, so tips may be \
-                 slow to get in. Tell the newsroom.",
+                "It is offered more mail than it has room for, so tips may be slow to get in. Tell \
+                 the newsroom. If it isn't junk, the coalition must raise `mailbox_cells`.",
             ),
             (
                 self.is_whole && self.origin.loss != Loss::None,
@@ -159,6 +161,7 @@ impl Replica {
             problems: problems.iter().filter(|one| one.0).map(|one| one.1.to_owned()).collect(),
             key_periods: self.keys.periods().len(),
             packets: totals.packets,
+            refused_packets: self.ration.refused,
             slices: totals.slices,
             refused_slices: totals.refused_slices + self.backlog.refused,
             lapsed_slices: self.backlog.lapsed,

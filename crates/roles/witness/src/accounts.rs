@@ -42,7 +42,7 @@ impl Accounts {
         let bytes = 2 * Params::ANSWER_RATE * params.round_ms.max(1000) / 1000;
         Self {
             decoded: Allowance::new(bytes),
-            longest: LONGEST.max(Lists::ALL.bytes(params.max_packets(HOPS) as u32) + bulk::PIECE),
+            longest: longest(params),
             relays: Allowance::new(RELAY_ALLOWANCE),
             witnesses: Allowance::new(WITNESS_ALLOWANCE),
             strikes: Allowance::new(STRIKES),
@@ -69,10 +69,15 @@ impl Accounts {
         self.strikes.charge(from, 1);
     }
 
-    pub fn renew(&mut self) {
+    pub fn renew(&mut self, params: &Params) {
+        self.longest = self.longest.max(longest(params));
         self.relays.renew();
         self.witnesses.renew();
         self.strikes.renew();
         self.decoded.renew();
     }
+}
+
+fn longest(params: &Params) -> usize {
+    LONGEST.max(Lists::ALL.bytes(params.max_packets(HOPS) as u32) + bulk::PIECE)
 }

@@ -187,7 +187,7 @@ impl Witness {
     fn keep_time(&mut self, io: &mut Io) {
         let beat = self.station.follower.beat(io.now);
         if std::mem::replace(&mut self.renewed, beat) != beat {
-            self.accounts.renew();
+            self.accounts.renew(&self.station.follower.newest().params);
         }
         if !self.station.keep_time(io.now) {
             return;

@@ -6,6 +6,9 @@ use lanternwire_protocol::{HOPS, Params, Share};
 const DAY_S: f64 = 86_400.0;
 const MONTH_S: f64 = 30.0 * DAY_S;
 
+/// In bytes a second.
+const MBIT: u64 = 125_000;
+
 /// About the packets that the proposed line carries in a round.
 const ROOM: f64 = 6000.0;
 
@@ -66,11 +69,15 @@ impl Readership {
         let shortest = (self.awake() / self.cascades() / (ROOM / 2.0)).ceil() as u64;
         let shortest = if self.never_sleeps() { shortest } else { 0 };
         let slot_rounds = longest.clamp(SHORTEST_SLOT, usual.slot_rounds).max(shortest);
-        let mut params = Params { slot_rounds, ..usual };
+        let for_noise = usual.line_for_noise(self.mailboxes() as usize).next_multiple_of(MBIT);
+        let least_line = usual.least_line.max(for_noise);
+        let mut params = Params { slot_rounds, least_line, ..usual };
         while params.stored_share > Share(100) && self.forecast(&params).desk_bytes > DESK_BYTES {
             params.stored_share.0 -= 50;
         }
-        params
+        let cells = self.forecast(&params).desk_bytes / MONTH_S / params.room_in() as f64;
+        let mailbox_cells = ((SWING * cells) as u32).clamp(usual.mailbox_cells, Params::MOST_CELLS);
+        Params { mailbox_cells, ..params }
     }
 
     pub fn forecast(&self, params: &Params) -> Forecast {
@@ -131,7 +138,8 @@ impl Readership {
 
     /// What all five hops add to a round of a cascade that is in use.
     fn noise(&self, params: &Params) -> f64 {
-        (HOPS * params.noise_for(self.mailboxes() as usize)) as f64
+        let mailboxes = self.mailboxes() as usize;
+        (HOPS * params.hiding(mailboxes).noise_for(mailboxes)) as f64
     }
 }
 
@@ -156,6 +164,18 @@ mod tests {
             (sleepy.params().stored_share, sleepy.forecast(&sleepy.params()).lanes),
             (Share::ALL, 6)
         );
+    }
+
+    #[test]
+    fn the_ration_follows_the_load_and_the_line_follows_the_newsrooms() {
+        let cells = |readers, relays| of(readers, 1440, relays).params().mailbox_cells;
+        assert_eq!(of(2_000_000, 15, 300).params().mailbox_cells, 512);
+        assert!((1500..1700).contains(&cells(20_000_000, 1000)), "{}", cells(20_000_000, 1000));
+        for newsrooms in [150, 400] {
+            let params = Readership { newsrooms, ..of(2_000_000, 15, 300) }.params();
+            assert!(params.most_mailboxes() >= newsrooms as usize + 9);
+            assert_eq!(params.least_line == 50 * MBIT, newsrooms == 150);
+        }
     }
 
     #[test]

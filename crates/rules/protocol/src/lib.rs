@@ -18,6 +18,7 @@ mod lanes;
 mod mailboxes;
 mod membership;
 mod name;
+mod noise;
 pub mod packet;
 mod params;
 mod placard;

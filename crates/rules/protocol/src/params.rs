@@ -31,7 +31,8 @@ pub struct Params {
     pub max_batch: u32,
     /// The most batches that a relay holds in one cascade before they return.
     pub max_in_flight: u8,
-    /// The most packets that a hop adds to a batch: up to four loops, and then noise.
+    /// The most packets that a hop adds to a batch: up to four loops, and then noise. A directory
+    /// raises a charter's [`Params::WITH_NOISE`] to what its mailboxes need.
     pub relay_loops: u16,
     /// The fewest loops that each witness sends into each cascade in each round.
     pub witness_loops: u16,
@@ -47,6 +48,9 @@ pub struct Params {
     /// The chance that a phone has a blank stored, with these `lanes`. Rules 1 to 4 can't state one, and
     /// store all.
     pub stored_share: Share,
+    /// A mailbox's ration: the cells that it takes in a second, on average. Rules 1 to 5 can't state
+    /// one, and have the default.
+    pub mailbox_cells: u32,
 }
 
 /// The encoding: these fields in order, and then those that the `rules` add.
@@ -61,6 +65,9 @@ macro_rules! layout {
                 if self.rules.has_fifth_layout() {
                     BorshSerialize::serialize(&self.stored_share, writer)?;
                 }
+                if self.rules.has_sixth_layout() {
+                    BorshSerialize::serialize(&self.mailbox_cells, writer)?;
+                }
                 Ok(())
             }
         }
@@ -71,12 +78,16 @@ macro_rules! layout {
                     $($field: BorshDeserialize::deserialize_reader(reader)?,)*
                     least_line: Self::USUAL_LINE,
                     stored_share: Share::ALL,
+                    mailbox_cells: Self::USUAL_CELLS,
                 };
                 if params.rules.has_third_layout() {
                     params.least_line = u64::deserialize_reader(reader)?;
                 }
                 if params.rules.has_fifth_layout() {
                     params.stored_share = Share::deserialize_reader(reader)?;
+                }
+                if params.rules.has_sixth_layout() {
+                    params.mailbox_cells = u32::deserialize_reader(reader)?;
                 }
                 Ok(params)
             }
@@ -110,6 +121,7 @@ impl Default for Params {
             keep_rounds: 648_000,
             least_line: Self::USUAL_LINE,
             stored_share: Share::ALL,
+            mailbox_cells: Self::USUAL_CELLS,
         }
     }
 }
@@ -137,8 +149,11 @@ impl Params {
     /// Of `relay_loops`, this many are loops and the rest is noise.
     pub const MOST_LOOPS: u16 = 4;
 
-    /// The `relay_loops` with which hops add all the noise that they may.
+    /// The `relay_loops` with which hops add all the noise that the mailboxes need.
     pub const WITH_NOISE: u16 = 256;
+
+    /// The highest `mailbox_cells`.
+    pub const MOST_CELLS: u32 = 1_000_000;
 
     /// A cell with its tag, and the answer to one.
     const LEAST_ROOM_IN: u16 = 1218;
@@ -149,6 +164,9 @@ impl Params {
 
     /// 50 Mbit/s, which most volunteers have. Relays on faster lines grant more room by themselves.
     const PROPOSED_LINE: u64 = 6_250_000;
+
+    /// 53 GB a day, which is over three times what a busy network's mailbox stores.
+    const USUAL_CELLS: u32 = 512;
 
     /// What a new coalition's charter proposes.
     pub fn proposed() -> Self {
@@ -165,6 +183,7 @@ impl Params {
         let needed = [
             (self.least_line != Self::USUAL_LINE, Rules::THIRD),
             (self.stored_share != Share::ALL, Rules::FIFTH),
+            (self.mailbox_cells != Self::USUAL_CELLS, Rules::CURRENT),
         ];
         let needed = needed.into_iter().filter_map(|(is_needed, rules)| is_needed.then_some(rules));
         Self { rules: needed.fold(self.rules, Rules::max), ..self }
@@ -182,13 +201,14 @@ impl Params {
             ("room_out", self.room_out.into(), 250, 4000),
             ("max_batch", self.max_batch.into(), 16, 200_000),
             ("max_in_flight", self.max_in_flight.into(), 2, 16),
-            ("relay_loops", self.relay_loops.into(), 0, 256),
+            ("relay_loops", self.relay_loops.into(), 0, Self::WITH_NOISE.into()),
             ("witness_loops", self.witness_loops.into(), 0, 256),
             ("key_rounds", self.key_rounds, 30, 100_000_000),
             ("list_rounds", self.list_rounds, 3 * Schedule::DELIVERY_ROUNDS, 100_000_000),
             ("keep_rounds", self.keep_rounds, self.list_rounds, 100_000_000),
             ("least_line", self.least_line, 10_000, 10_000_000_000),
             ("stored_share, in thousandths,", self.stored_share.0.into(), 1, Share::ALL.0.into()),
+            ("mailbox_cells", self.mailbox_cells.into(), 1, Self::MOST_CELLS.into()),
         ];
         match ranges.into_iter().find(|(_, value, least, most)| value < least || value > most) {
             Some((name, value, least, most)) => Err(BadParam { name, value, least, most }),
@@ -203,7 +223,6 @@ impl Params {
             ("round_ms", self.round_ms == last.round_ms),
             ("room_in", self.room_in == last.room_in),
             ("room_out", self.room_out == last.room_out),
-            ("max_batch", self.max_batch == last.max_batch),
             ("max_in_flight", self.max_in_flight == last.max_in_flight),
             ("key_rounds", self.key_rounds == last.key_rounds),
             ("list_rounds", self.list_rounds == last.list_rounds),
@@ -247,15 +266,6 @@ impl Params {
     /// The most packets that may cross `link` in one batch.
     pub fn max_packets(&self, link: usize) -> usize {
         self.max_batch as usize + link * usize::from(self.relay_loops)
-    }
-
-    pub fn has_noise(&self) -> bool {
-        self.relay_loops > Self::MOST_LOOPS
-    }
-
-    /// The noise that a hop adds to a batch. Over five for each mailbox would cost desks more than it hid.
-    pub fn noise_for(&self, mailboxes: usize) -> usize {
-        usize::from(self.relay_loops.saturating_sub(Self::MOST_LOOPS)).min(5 * mailboxes)
     }
 
     /// What one witness sends into a batch of this size. Together they fill half of it, within bounds.

@@ -95,7 +95,8 @@ impl Certified {
             return Err(BadDirectory::Version(charter.version));
         }
         directory.params.rules.check()?;
-        Params { epoch_rounds: charter.params.epoch_rounds, ..directory.params }.check()?;
+        Params { epoch_rounds: charter.params.epoch_rounds, ..directory.params.as_chartered() }
+            .check()?;
         let charter = Arc::new(charter.clone());
         Ok(Roster { certified: Arc::new(self), digest, charter })
     }
@@ -180,6 +181,13 @@ impl Roster {
         wall.saturating_sub(Duration::from_millis(network.start_ms())) >= network.rounds(end)
     }
 
+    /// The most packets in one of its batches, if that is more than drivers have room for at their start.
+    pub fn larger_batch(&self, network: &Network) -> Option<usize> {
+        let [own, first] =
+            [self.params, network.genesis().params].map(|it| it.max_packets(crate::HOPS));
+        (own > first).then_some(own)
+    }
+
     /// The rounds from one draw to the next. A repair's `epoch_rounds` is only what is left of them.
     pub fn term_rounds(&self) -> u64 {
         self.charter.params.epoch_rounds
@@ -194,7 +202,7 @@ impl Roster {
     /// their coalitions have never chosen to do without it.
     pub fn next_settings(&self) -> Params {
         let Params { lanes, stored_share, .. } = self.charter.params;
-        let settings = Params { lanes, stored_share, ..self.settings() };
+        let settings = Params { lanes, stored_share, ..self.settings().as_chartered() };
         match self.epoch > Epoch(0) && !self.params.rules.has_fifth_layout() {
             true => Params { relay_loops: Params::WITH_NOISE, ..settings },
             false => settings,

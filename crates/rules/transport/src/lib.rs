@@ -24,6 +24,9 @@ const KEYS_BYTES: usize = 8 << 20;
 /// Statements, verdicts and answers. The longest are a batch's deliveries to the most mailboxes.
 const OTHER_BYTES: usize = 512 << 10;
 
+/// What a message on a link may hold besides a batch's packets.
+const BESIDES_PACKETS: usize = 16 << 20;
+
 /// Connections that one identity may hold. A newsroom's desks may share one.
 pub const MAX_LINKS: usize = 4;
 /// Those, the side connections each way, one that is being dialled, and a call.
@@ -39,6 +42,8 @@ pub struct Limits {
     /// The longest message on a server link, and the longest document. A link's send
     /// queue holds twice this, and so do all half-received messages together.
     pub message: usize,
+    /// What that allows for each packet of a batch.
+    pub packet: usize,
     /// The longest public request.
     pub request: usize,
     /// Public connections. The descriptor limit may lower it.
@@ -59,7 +64,8 @@ impl Limits {
         // Besides its room, a packet has under 1,500 bytes of layers and 500 of digest lists.
         let packet = params.room_in().max(params.room_out()) + 2000;
         Self {
-            message: params.max_packets(5) * packet + (16 << 20),
+            message: params.max_packets(5) * packet + BESIDES_PACKETS,
+            packet,
             request: 64 << 10,
             connections: 60_000,
             public_bytes: (params.max_packets(0) * packet).max(128 << 20),
@@ -67,6 +73,11 @@ impl Limits {
             least_line: params.least_line,
             kept_for: params.rounds(params.slot_rounds + 2).max(Duration::from_secs(30)),
         }
+    }
+
+    /// Allows batches of so many packets too. No bound falls, since larger batches may be under way.
+    pub fn make_room(&mut self, packets: usize) {
+        self.message = self.message.max(packets * self.packet + BESIDES_PACKETS);
     }
 
     /// The most bytes that a server may send in answer to a request, in all its responses.

@@ -107,6 +107,7 @@ impl Afflictions {
             | Action::HangUp(_)
             | Action::EndSession(_)
             | Action::LeastLine(_)
+            | Action::LargestBatch(_)
             | Action::Job(_) => true,
         });
         io.actions.extend(actions.into_iter().map(|action| {

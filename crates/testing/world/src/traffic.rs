@@ -204,8 +204,8 @@ impl World {
                     self.order(node, Duration::ZERO, Order::Expect { from, to, bytes });
                 }
             }
-            // No scenario with lines changes its least line.
-            Action::LeastLine(_) => {}
+            // No scenario with lines changes its least line or its largest batch.
+            Action::LeastLine(_) | Action::LargestBatch(_) => {}
             Action::Reserve(peers) => match &mut self.wires {
                 Some(wires) => wires.set_mates(node, peers),
                 None => {

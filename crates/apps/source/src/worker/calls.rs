@@ -63,6 +63,7 @@ impl Calls {
                 let cut = self.close(|_, call| call.connection == Connection::Shared(session));
                 self.ended.extend(cut);
             }
+            Action::LargestBatch(packets) => self.limits.make_room(packets),
             other => unreachable!("only a server would {other:?}"),
         }
     }

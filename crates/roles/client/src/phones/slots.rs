@@ -2,6 +2,7 @@
 
 use lanternwire_caller::{Accepted, End, Report};
 use lanternwire_machine::{CallId, Io, Steady};
+use lanternwire_message::Answer;
 use lanternwire_protocol::wire::{Answered, Response};
 use lanternwire_protocol::{Group, HOPS, Hop, Roster, Schedule, Verdict, Vouchers};
 use rand::Rng as _;
@@ -274,13 +275,20 @@ impl Phones {
         let purpose = cargo.purpose;
         self.post.settle(cargo, heard, context!(self, phone, io.rng));
         match opened {
-            Ok(_) => {
+            Ok(plain) => {
                 if let Some(journey) = self.journeys.get_mut(&slot).filter(|one| !one.is_confirmed)
                 {
                     (journey.is_confirmed, self.totals.confirmed) =
                         (true, self.totals.confirmed + 1);
                     let wait = io.now.steady - journey.due;
-                    self.events.push(Event::Confirmed { slot, wait, by_ride: ride > 0 });
+                    let is_refused = matches!(purpose, Purpose::Piece(_))
+                        && !Answer::decode(&plain).is_some_and(|one| one.is_stored());
+                    self.events.push(Event::Confirmed {
+                        slot,
+                        wait,
+                        by_ride: ride > 0,
+                        is_refused,
+                    });
                 }
                 Ending::Answered
             }

@@ -149,7 +149,7 @@ fn a_cohort_shares_every_batch_while_entries_are_closed_or_dead() {
     let possible = phone.count(|one| matches!(one, Event::Offered(slot) if has_way(slot)));
     assert!(possible >= 120 * 20 / 3);
     let waits = phone.all(|one| match one {
-        Event::Confirmed { slot, wait, by_ride: false } if has_way(slot) => Some(*wait),
+        Event::Confirmed { slot, wait, by_ride: false, .. } if has_way(slot) => Some(*wait),
         _ => None,
     });
     let longest = waits.iter().max().unwrap();

@@ -99,7 +99,8 @@ fn enrol(record: &mut Record, member: Member, ticket: NodeId) {
 /// A newsroom that is listed already gets new replicas, and keeps its mailbox.
 fn admit(ledger: &Ledger, directory: &mut Directory, record: &mut Record, admission: &Admission) {
     let new = admission.newsroom.clone();
-    let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES;
+    let room = usize::from(directory.mailbox_count()) < MAX_MAILBOXES
+        && (directory.hides_another() || !directory.params.rules.has_sixth_layout());
     let newsrooms = &mut directory.newsrooms;
     if ledger.takes_a_name(&new, newsrooms) {
         return;

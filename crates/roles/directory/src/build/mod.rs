@@ -86,6 +86,7 @@ pub fn build(ledger: &Ledger, checked: &Checked, beacon: SeedSignature) -> Docum
     changes::apply(ledger, checked, &grounds.items, &mut directory, &mut record);
     if directory.params.rules.has_sixth_layout() {
         width::apply(last, checked.basis(), &mut directory);
+        directory.params = directory.params.hiding(directory.mailbox_ids().count());
     }
     directory.record = record.digest(directory.params.rules);
     Document { certified: Certified { directory, signatures: Vec::new() }, record }

@@ -212,3 +212,27 @@ fn a_witness_refuses_an_old_petition_by_a_root_key_that_has_been_replaced() {
     let unrelated = newsroom(&mut rig, "Gazette");
     enact(&mut rig, 0, unrelated);
 }
+
+#[test]
+fn noise_grows_with_the_newsrooms_and_none_is_admitted_past_what_it_hides() {
+    let noisy = Params { relay_loops: Params::WITH_NOISE, ..spec(1, 5).params };
+    let params = Params { least_line: noisy.line_for_noise(151), ..noisy };
+    let mut rig = Rig::new(1, Spec::named(params, 1, 5, 149), &[]);
+    rig.next();
+    let noise = |rig: &Rig| roster(rig).params.noise_for(usize::from(roster(rig).mailbox_count()));
+    assert_eq!(noise(&rig), 5 * 150);
+    let last = newsroom(&mut rig, "Last");
+    enact(&mut rig, 0, last);
+    assert_eq!(noise(&rig), 5 * 151);
+    let extra = newsroom(&mut rig, "Extra");
+    assert_eq!(rig.hand_in(0, extra.clone()), Err(BadChange::TooLittleNoise));
+
+    let (least_line, max_batch) = (noisy.line_for_noise(152), 2 * params.max_batch);
+    let params = Params { least_line, max_batch, mailbox_cells: 2000, ..params };
+    let proposal = Proposal { params, ..unchanged(&rig) };
+    let charter = signed(&mut rig, proposal, 0..1);
+    enact(&mut rig, 0, charter);
+    enact(&mut rig, 0, extra);
+    let now = audited(&rig).roster().params;
+    assert_eq!((noise(&rig), now.max_batch, now.mailbox_cells), (5 * 152, max_batch, 2000));
+}

@@ -193,12 +193,13 @@ fn a_server_with_an_exported_genesis_neither_takes_nor_keeps_a_directory_by_reti
 }
 
 #[test]
-fn a_server_tells_its_driver_of_a_least_line_that_is_no_longer_the_founding_one() {
+fn a_server_tells_its_driver_of_a_least_line_and_a_batch_that_are_no_longer_the_founding_ones() {
     let rng = &mut Rng::seed_from_u64(1);
     let Coalition { network, authorities, relays, .. } =
         Coalition::generate(Spec::named(Params::default(), 4, 5, 1), rng).unwrap();
     let mut directory = rekeyed(&network, &authorities, &[]).directory;
     directory.params.least_line = 99_000_000;
+    directory.params.max_batch = 100_000;
     let signatures = authorities.iter().map(|one| one.authority.sign(&directory.digest()));
     let certified = Certified { signatures: (0..).zip(signatures).collect(), directory };
 
@@ -208,4 +209,5 @@ fn a_server_tells_its_driver_of_a_least_line_that_is_no_longer_the_founding_one(
     assert!(follower.adopt(certified.verify(&network).unwrap(), io));
     follower.poll(io);
     assert!(io.actions.iter().any(|one| matches!(one, Action::LeastLine(99_000_000))));
+    assert!(io.actions.iter().any(|one| matches!(one, Action::LargestBatch(100_020))));
 }

@@ -22,3 +22,19 @@ fn a_tip_is_shown_within_a_period_and_all_mail_within_ten_slots_of_the_loads_end
     // Its journalists answer as a period begins, and its table is up before the next one does.
     assert!((24.0..=40.0).contains(&waits.reply), "{waits:?}");
 }
+
+#[test]
+fn a_packet_that_its_mailbox_refuses_is_not_confirmed() {
+    let report = Simulation::of(
+        r#"name = "ration"
+        seed = 1
+        duration_s = 60
+        network = { relays = 5, authorities = 1, newsrooms = 1, round_ms = 4000, epoch_rounds = 900 }
+        params = { mailbox_cells = 1, stored_share = 1.0 }
+        traffic = { phones = 7200, rate = 600, tip_share = 0.0, reply_share = 0.0, tip_bytes = [100, 100] }"#,
+    )
+    .finish();
+    // A ration of one cell a second saves up to 21,600, and 36,000 packets are sent.
+    let confirmed = report.packets.confirmed_share;
+    assert!((0.6..0.85).contains(&confirmed), "{confirmed}");
+}

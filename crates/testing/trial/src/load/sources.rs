@@ -301,7 +301,8 @@ impl Sources {
         match event {
             Event::Directory(roster) => self.accounts.learn(roster),
             Event::Offered(slot) => self.waits.offered(slot, io.now.steady, record),
-            Event::Confirmed { slot, wait, by_ride } => {
+            Event::Confirmed { slot, is_refused: true, .. } => self.waits.refused(slot, record),
+            Event::Confirmed { slot, wait, by_ride, .. } => {
                 self.waits.arrived((slot, by_ride), wait, io.now.steady, record);
             }
             Event::RideDue { slot, is_made } => self.waits.ride_due(slot, is_made),

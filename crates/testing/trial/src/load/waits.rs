@@ -17,6 +17,8 @@ pub struct Waits {
     gap: Duration,
     /// The slots whose rides were answered later, and which their first tries may yet confirm.
     late_rides: BTreeSet<Slot>,
+    /// The slots whose mailboxes have just refused them.
+    refused: BTreeSet<Slot>,
     /// When each slot came that has had neither answer.
     waiting: BTreeMap<(PhoneId, Round, u8), Steady>,
     /// For each slot whose wait is not yet known: the batch that took its first try.
@@ -29,9 +31,18 @@ pub struct Waits {
 
 impl Waits {
     pub fn new(round: Duration, slot_rounds: u64) -> Self {
-        let (late_rides, waiting, tries, rides, overtaken) = Default::default();
+        let (late_rides, refused, waiting, tries, rides, overtaken) = Default::default();
         let gap = round * slot_rounds as u32 - round * Schedule::SLOTS.len() as u32 / 100;
-        Self { slow: round.mul_f64(SLOW_ROUNDS), gap, late_rides, waiting, tries, rides, overtaken }
+        Self {
+            slow: round.mul_f64(SLOW_ROUNDS),
+            gap,
+            late_rides,
+            refused,
+            waiting,
+            tries,
+            rides,
+            overtaken,
+        }
     }
 
     pub fn offered(&mut self, slot: Slot, now: Steady, record: &mut Record) {
@@ -54,7 +65,16 @@ impl Waits {
         record.slots.entry(slot.round).or_default().batches.entry(batch).or_default().accepted += 1;
     }
 
+    /// An answer that refuses a payload confirms nothing, so its slot waits for a later one.
+    pub fn refused(&mut self, slot: Slot, record: &mut Record) {
+        record.count("packets that mailboxes refused", 1);
+        self.refused.insert(slot);
+    }
+
     pub fn first_try_arrived(&mut self, slot: Slot, record: &mut Record) {
+        if self.refused.remove(&slot) {
+            return;
+        }
         let slots = record.slots.entry(slot.round).or_default();
         slots.first_try += 1;
         slots.confirmed += u64::from(self.late_rides.remove(&slot));

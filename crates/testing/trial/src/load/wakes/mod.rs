@@ -333,7 +333,7 @@ impl Wake {
             source.see(&event, self.term.is_none(), record, io);
         }
         if let Some(term) = &mut self.term {
-            let is_first = matches!(event, Event::Confirmed { .. })
+            let is_first = matches!(event, Event::Confirmed { is_refused: false, .. })
                 && !std::mem::replace(&mut term.is_confirmed, true);
             let is_stored = self.source.as_ref().is_some_and(|source| source.is_stored)
                 && std::mem::take(&mut term.has_fresh_tip);
