@@ -2,8 +2,8 @@
 //!
 //! Every quarter of a round it tries another replica, or a mate that passes the slice on. It goes on
 //! without a mailbox after a round in which it was itself unhindered, or just before its return's
-//! limit. It waits only a quarter for one that failed last time, so that delays the others little.
-//! Those waits are longer while many bytes are unanswered.
+//! limit. That wait is longer while many bytes are unanswered. It waits only a quarter, and the time of
+//! their own slices, for those that are **down**: they failed last time, or are witnesses that have fallen silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -45,8 +45,17 @@ impl Mailboxes {
     }
 
     /// Once a round, given the packets of the last one. So no exit can fill a mate's line.
-    pub fn renew(&mut self, place: &Place, load: usize) {
-        self.toll = SPARE_BYTES + 2 * load * packet_len(&place.roster.params, HOPS);
+    pub fn renew(&mut self, place: &Place, load: usize, cx: &Cx) {
+        let (roster, follower) = (&place.roster, &cx.node.follower);
+        self.toll = SPARE_BYTES + 2 * load * packet_len(&roster.params, HOPS);
+        // The exits that a repair makes would each learn of a dead seat by holding up their first batches.
+        if place.hop == Hop::EXIT && follower.hears_most_witnesses(cx.io.now) {
+            let heard = BTreeSet::from_iter(follower.pongs(cx.io.now).map(|(witness, _)| witness));
+            let is_silent = |id: &MailboxId| {
+                roster.seat(*id).is_some_and(|seat| !heard.contains(&seat.body.witness))
+            };
+            self.down.extend(roster.mailbox_ids().filter(is_silent));
+        }
     }
 
     pub fn pay_toll(&mut self, bytes: usize) -> bool {
@@ -229,9 +238,13 @@ impl Pipeline {
             *held.posted.get_or_insert((now.awake, now.hindered, in_line));
         // The last slice is in line here behind all the others, and a mailbox's work grows with its
         // own. A second copy would only add to both.
-        let (schedule, sizes) = (params.schedule(), held.parcels.iter().map(|one| one.len));
-        let work = schedule.transit(ahead + sizes.clone().sum::<usize>())
-            + schedule.slice_work(sizes.max().unwrap_or(0));
+        let schedule = params.schedule();
+        let work_of = |ahead: usize, is_counted: &dyn Fn(&&Parcel) -> bool| {
+            let sizes = held.parcels.iter().filter(is_counted).map(|one| one.len);
+            schedule.transit(ahead + sizes.clone().sum::<usize>())
+                + schedule.slice_work(sizes.max().unwrap_or(0))
+        };
+        let work = work_of(ahead, &|_| true);
         let nudge = schedule.nudge() + work;
         let unhindered = (now.awake - since).saturating_sub(now.hindered.saturating_sub(hindered));
         let mut missing = held.parcels.iter().filter(|one| one.is_awaited(&self.place)).peekable();
@@ -240,7 +253,8 @@ impl Pipeline {
             missing.all(|one| self.mailboxes.down.contains(&one.mailbox)),
         ) {
             (false, _) => Duration::ZERO,
-            (true, true) => nudge.saturating_sub(now.awake - since),
+            (true, true) => (schedule.nudge() + work_of(0, &|one| one.delivered.is_none()))
+                .saturating_sub(now.awake - since),
             (true, false) => (params.round() + work).saturating_sub(unhindered),
         };
         let limit = Schedule::limit(batch.round, Step::return_of(Hop::EXIT));

@@ -59,7 +59,7 @@ pub struct Pipeline {
 impl Pipeline {
     pub fn new(place: Place, cx: &Cx) -> Self {
         let mut mailboxes = Mailboxes::default();
-        mailboxes.renew(&place, cx.node.room.load());
+        mailboxes.renew(&place, cx.node.room.load(), cx);
         Self {
             tracker: Tracker::new(place.clone()),
             batches: BTreeMap::new(),
@@ -162,7 +162,7 @@ impl Pipeline {
     pub fn renew(&mut self, cx: &mut Cx) {
         self.repeat_late_deliveries(cx);
         self.tracker.forget_old(cx.round);
-        self.mailboxes.renew(&self.place, cx.node.room.load());
+        self.mailboxes.renew(&self.place, cx.node.room.load(), cx);
         self.early.tidy(&self.place, cx.round);
     }
 

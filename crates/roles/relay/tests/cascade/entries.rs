@@ -41,6 +41,18 @@ fn a_packet_for_a_closed_newsroom_holds_up_no_batch_and_costs_nobody_anything() 
 }
 
 #[test]
+fn a_new_exit_holds_up_no_batch_for_a_witness_that_has_fallen_silent() {
+    let mut rig = Rig::with(1, params(), 5, 40);
+    rig.next_draw();
+    rig.world.kill(rig.witnesses[3]);
+    rig.world.kill(rig.authorities[3]);
+    let starts = rig.next_draw().directory().starts;
+    rig.tally.longest_wait = Default::default();
+    rig.run_until(40, |rig| rig.round() >= starts + 6);
+    assert!(rig.tally.longest_wait < ROUND * 3 / 2, "{:?}", rig.tally.longest_wait);
+}
+
+#[test]
 fn a_busy_round_is_divided_into_batches_that_each_hold_the_least_or_more() {
     for (least, parts) in [(400, 1), (130, 2), (80, 3), (30, 6)] {
         let mut rig = Rig::with(1, Params { slot_rounds: 1, ..params() }, 5, 300);

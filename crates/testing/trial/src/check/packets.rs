@@ -69,6 +69,9 @@ pub struct Sample {
     pub slow: BTreeMap<crate::Rode, u64>,
     /// The connections that honest phones opened in this round.
     pub calls: u64,
+    /// The wakes that began in it, and those of them that had a packet confirmed.
+    pub wakes: u64,
+    pub wakes_confirmed: u64,
     pub wait_rounds: Waits,
     /// The epoch's cascades, and those whose entry signed for a phone's packet in this round.
     pub cascades: usize,
@@ -215,6 +218,10 @@ impl Run<'_> {
         for batch in self.record.batches.keys() {
             open.entry(batch.round).or_default().insert(batch.cascade);
         }
+        let wakes = |round: Round| {
+            let [from, to] = [round, round + 1].map(|one| self.seconds(one).round() as u64);
+            self.record.wakes.range(from..to).map(|(_, woken)| woken)
+        };
         let sample = |(round, slots): (&Round, &crate::Slots)| Sample {
             at_s: self.seconds(*round),
             offered: slots.offered,
@@ -222,6 +229,8 @@ impl Run<'_> {
             first_try: slots.first_try,
             slow: slots.slow.clone(),
             calls: self.record.calls.get(round).copied().unwrap_or(0),
+            wakes: wakes(*round).map(|one| one.wakes).sum(),
+            wakes_confirmed: wakes(*round).map(|one| one.confirmed).sum(),
             wait_rounds: self.waits(&slots.waits, slots.offered),
             cascades: self.running(*round).map_or(0, |one| one.certified.directory.cascades.len()),
             open_cascades: open.get(round).map_or(0, |cascades| cascades.len()),

@@ -2,7 +2,7 @@
 //! the plan says, however the network fares. A real phone is a share of one, with nothing changed.
 //! A share of the crowd also hosts its part of the [`Wakes`], and keeps the accounts of their packets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -36,6 +36,9 @@ const ASK_AGAIN_ROUNDS: u64 = 8;
 /// After the load, a phone whose last payload went unanswered takes up to this many more slots.
 const LAST_SLOTS: u64 = 2;
 
+/// Phones that have gone to sleep trace nothing, so the lab's own traces must not add to an overload.
+const AUDITS_AT_ONCE: usize = 8;
+
 pub struct Sources {
     stage: Stage,
     node: Node,
@@ -44,6 +47,8 @@ pub struct Sources {
     slices: Slices,
     /// The open tries that have been accounted for, since their slices are known to have failed.
     ended_early: BTreeSet<Digest>,
+    /// The tries of ended wakes that wait to be traced.
+    audits: VecDeque<(Arc<Sent>, Signed<Receipt>)>,
     waits: Waits,
     unanswered: Unanswered,
     part: Part,
@@ -105,6 +110,7 @@ impl Sources {
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
             ended_early: BTreeSet::new(),
+            audits: VecDeque::new(),
             waits: Waits::new(
                 plan.params.round(),
                 match plan.scenario.has_wakes() {
@@ -232,6 +238,14 @@ impl Sources {
             record.batches.entry((&sent.batch).into()).or_default().abandoned += 1;
         } else {
             self.accounts.abandoned(&sent, at, record);
+            self.audits.push_back((sent, receipt));
+        }
+    }
+
+    fn audit(&mut self) {
+        while self.accounts.tracing() < self.audits.len() + AUDITS_AT_ONCE
+            && let Some((sent, receipt)) = self.audits.pop_front()
+        {
             self.phones.trace_with(sent, Some(receipt));
         }
     }
@@ -408,7 +422,7 @@ impl Sources {
             self.wakes.as_ref().map_or((0, 0), |it| (it.in_flight(), it.unsent()));
         let unsent =
             self.unstored.len() + self.phones.complaints() + self.keep_awake(round) + waiting;
-        let flying = flying + self.phones.in_flight();
+        let flying = flying + self.phones.in_flight() + self.audits.len();
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
             in_flight: (flying + self.slices.waiting()) as u64 + u64::from(!cue.is_closed()),
@@ -520,6 +534,7 @@ impl Machine for Sources {
             own.wakes.as_mut().map_or(wait, |wakes| wakes.poll(io).min(wait))
         });
         self.take_events(io);
+        self.audit();
         if !is_settling {
             self.wake(io);
         }
