@@ -42,8 +42,7 @@ broken mailbox that refused each slot's first packet would draw three in every s
 
 We first let only an envelope's first four pieces displace cover, blanks' too, and gave later ones 5 packets in 7, which
 kept the witnesses' share. The anonymity suite refused it. A tip begins a new envelope, so it brings less cover, and a
-mailbox that saw all of one phone's packets told a tip from none **67.5%** of the time. The branch
-`tips-first-four-displace-cover` has that design.
+mailbox that saw all of one phone's packets told a tip from none **67.5%** of the time. That design's code was not kept.
 
 Whether a packet is cover must not depend on the outbox. So an active phone's slots have none, and a phone off screen is as
 before. Where all phones only wake, complaints then hide in the relays' noise alone, and newsrooms get 22% more packets.
