@@ -64,6 +64,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [When a phone sends, and when it tries again](phones-and-retries.md)
 - [A phone's clock](a-phones-clock.md)
 - [A cold wake on one connection](a-cold-wake.md)
+- [Timestamps: no replay of the past to a phone whose date is slow](timestamps.md)
 
 ## Mail
 

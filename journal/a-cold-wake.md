@@ -63,7 +63,7 @@ Wakes are no longer all that stands in the simulator's way. With 40 newsrooms it
 
 ## What is left
 
-- A present has no nonce, so that caches can keep it. One seat can therefore replay an old one to a phone whose date is slow by as much. Closing that takes a second seat's word at every wake.
+- A present has no nonce, so that caches can keep it. One seat could therefore replay an old one to a phone whose date was slow by as much. [Timestamps](timestamps.md) have since closed that.
 - A newsroom that keeps changing its card keeps bulletins from agreeing. Every wake then asks *f* + 1 seats.
 - A survey used to take the middle of each reading's span, which set the clock ahead on a path that is slow only on the way up. The device's clock has no such error. A waking's first slot allows for that path, and later ones don't.
 - Keys that a desk signed before 0.7.0 stay long, for up to 60 days.

@@ -375,6 +375,7 @@ RESPONSE = choice(
     Versions=many(record(server=KEY, version=U8)),
     Done=None,
     Declined=record(reason=U8, status=STATUS),
+    Timestamps=record(signed=many(signed("timestamp", nonces=COMMITMENT, time_ms=U64)), path=PATH),
 )
 
 # The start of a document: all that comes before its reports.

@@ -154,6 +154,7 @@ def test_each_request_has_the_path_of_its_vector():
     batch = BatchId(network, 3, b"\xcd" * 32, 12, 2701, 1)
     upload = wire.Upload(batch, wire.TryKind.OWN, b"packet")
     posts = [wire.submit_request(upload), wire.time_request(b"\5" * 16)]
+    posts += [wire.timestamp_request(b"\5" * 16)]
     gets = [wire.KEYS, wire.NEWEST_DIRECTORY, wire.directory_after_request(7)]
     gets += [wire.collect_request(batch, b"\xef" * 32), wire.offer_request(2701, 12)]
     gets += [wire.PRESENT, wire.named_keys_request(b"\x0c" * 8)]

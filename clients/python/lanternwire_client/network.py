@@ -10,7 +10,7 @@ from . import wire
 from .catalogue import Catalogue, RingNames, phones_periods
 from .charters import Params, liars
 from .clock import TOLERANCE, Survey, is_near
-from .codec import Invalid, require
+from .codec import Invalid, hashed, require
 from .documents import (
     Bundle,
     Certified,
@@ -328,7 +328,11 @@ class Network:
             news = self.believe(present.bulletins)
             news = None if news and self._is_over(news.epoch, news.time_ms) else news
             if self._offset is None and news:
-                self._try_device_clock(present.status, news, asked, came)
+                offset = self._device_offset(present.status, news, asked, came)
+                if offset is not None and not await self._is_timestamped(site, offset):
+                    continue
+                if offset is not None:
+                    self._offset, self._is_devices, self._borne_out = offset, True, came
             if self._offset is None or not self.held:
                 return
             served += await self._fetch_named_keys(site, present.catalogue)
@@ -339,16 +343,35 @@ class Network:
             if news and has_keys and news.epoch <= self.newest.epoch or served > self.liars:
                 return
 
-    def _try_device_clock(
+    def _device_offset(
         self, status: wire.Status, news: Bulletins, asked: float, came: float
-    ) -> None:
+    ) -> float | None:
+        """The device's, if a present bears it out."""
         round_ms = self.params.round_ms
         offset = (1000 * time.time() - self.genesis.start_ms) / round_ms - self._steady()
         told, signed = status.time_ms / round_ms, news.time_ms / round_ms
         # A cache may have held the present for a quarter of a round.
         latest = min(told + 1 / 4 + 2 * TOLERANCE, signed + BULLETIN_ROUNDS)
         if asked + offset <= latest and max(told, signed) <= came + offset + 2 * TOLERANCE:
-            self._offset, self._is_devices, self._borne_out = offset, True, came
+            return offset
+        return None
+
+    async def _is_timestamped(self, site: Site, offset: float) -> bool:
+        """Whether witnesses sign over a fresh nonce, at a time which that clock has reached."""
+        nonce = random.randbytes(16)
+        told = await self._ask(wire.Timestamps, site, wire.timestamp_request(nonce), self.kept)
+        if not told:
+            return False
+        leaf = hashed("lanternwire/1/nonce", self.genesis.id + nonce)
+        latest = (self._steady() + offset + 1) * self.params.round_ms
+        signers = {
+            one.signer
+            for one in told.signed[: self.liars + 1]
+            if told.path.places([leaf], one.body.nonces)
+            and one.body.time_ms <= latest
+            and one.authentic
+        }
+        return len(signers & {seat.body.witness for seat in self.seats}) > self.liars
 
     async def _fetch_named_directory(self, site: Site, epoch: int, catalogue: Catalogue) -> None:
         held = [each.directory for each in self.held] or [self.genesis.founding]

@@ -11,7 +11,7 @@ from .catalogue import Catalogue
 from .codec import U64, VERSION, Bytes16, Bytes32, Invalid, decode_file, encode, require
 from .documents import Bundle, Certified, Delta, Site
 from .https import OtherRelease, Request, Session
-from .merkle import Path
+from .merkle import Commitment, Path
 from .packet import BatchId
 from .placards import Bulletin, Placard
 from .signed import Signed
@@ -40,6 +40,10 @@ def offer_request(round: int, cascade: int) -> Request:
 
 def time_request(nonce: bytes) -> Request:
     return Request("time", VERSION + b"\x02" + encode(nonce, Bytes16))
+
+
+def timestamp_request(nonce: bytes) -> Request:
+    return Request("timestamp", VERSION + b"\x15" + encode(nonce, Bytes16))
 
 
 def directory_after_request(epoch: int) -> Request:
@@ -116,6 +120,18 @@ class Time:
 
 
 @dataclass(frozen=True)
+class Timestamp:
+    nonces: Commitment
+    time_ms: U64
+
+
+@dataclass(frozen=True)
+class Timestamps:
+    signed: list[Signed[Timestamp]]
+    path: Path
+
+
+@dataclass(frozen=True)
 class Stopped:
     pass
 
@@ -136,7 +152,7 @@ class Declined:
 
 # The other responses answer requests that this client never makes.
 RESPONSES = {0: Status, 1: Present, 2: Time, 3: Certified, 4: Delta, 5: Bundle, 6: Taken}
-RESPONSES |= {7: Acceptance, 8: Stopped, 9: Answered, 10: Judged, 16: Declined}
+RESPONSES |= {7: Acceptance, 8: Stopped, 9: Answered, 10: Judged, 16: Declined, 17: Timestamps}
 
 
 def read_response(body: bytes) -> object:

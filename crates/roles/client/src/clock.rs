@@ -50,6 +50,12 @@ impl Clock {
             && read >= self.time(asked)
     }
 
+    /// Whether a time that witnesses signed after the phone had asked, and before `came`, shows it to be slow.
+    /// The round's grace is for a liar's, which an honest gateway passes on if it is only a little ahead.
+    pub fn is_behind(&self, time_ms: u64, came: Steady) -> bool {
+        Duration::from_millis(time_ms) > self.time(came) + self.round
+    }
+
     /// How far it is ahead of another, unless they are as near as a survey can tell.
     pub fn lead_ms(&self, other: &Self) -> Option<i64> {
         let lead = self.offset - other.offset;

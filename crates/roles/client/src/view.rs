@@ -126,6 +126,7 @@ enum Need {
     /// epoch that should be over.
     Rival,
     Present(usize),
+    Timestamps(usize),
     Object(Object),
     HandBack,
 }
@@ -428,6 +429,10 @@ impl View {
                 self.errands.finish(need, io);
                 return self.hear_present(index, response, io);
             }
+            (Some(need @ Need::Timestamps(index)), response) => {
+                self.errands.finish(need, io);
+                self.hear_timestamps(index, response, io.now.steady);
+            }
             (Some(Need::Object(object)), Some(response)) => {
                 self.hear_object(object, server.zip(Some(response)), io)
             }
@@ -598,6 +603,7 @@ impl View {
                 Need::Time(_) => _ = self.note_time((None, None), io),
                 Need::Present(index) => _ = self.hear_present(index, None, io),
                 Need::Object(object) => self.hear_object(object, None, io),
+                Need::Timestamps(_) => {}
                 Need::Directory | Need::Rival | Need::HandBack => continue,
             }
             next_call = Some(now);

@@ -10,6 +10,7 @@
 //! | `entries` | Passes packets to the cascades' entries, and their responses back |
 //! | `forwards` | Puts a request to a relay or the witness, once for all who ask it |
 //! | `demand` | Counts the packets that it is offered, for the seats to set the width by |
+//! | `timestamps` | Has witnesses sign the time over its callers' nonces |
 //! | `downloads` | Sends long responses, with addresses taking turns |
 
 mod demand;
@@ -17,6 +18,7 @@ mod downloads;
 mod entries;
 mod forwards;
 mod service;
+mod timestamps;
 
 use lanternwire_follower::Follower;
 use lanternwire_machine::{Action, Duration, Input, Io, Machine, NodeId, Now};
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 pub use demand::Demand;
 pub use service::{Caller, Service, Totals};
+pub use timestamps::LISTS_A_ROUND;
 
 const UNCERTIFIED: &str = "The key that certified it holds no seat, so no other server lets it in. \
                            Have the seat's present authority certify it again.";

@@ -12,6 +12,7 @@ use crate::demand::Demand;
 use crate::downloads::{Download, Downloads};
 use crate::entries::{Entries, Wish, encoded, present};
 use crate::forwards::Forwards;
+use crate::timestamps::Notary;
 
 /// A signature takes about as long as sending this many bytes.
 const SIGNING_BYTES: usize = 4 << 10;
@@ -23,6 +24,7 @@ pub struct Service {
     entries: Entries,
     forwards: Forwards,
     downloads: Downloads,
+    notary: Notary,
     is_draining: bool,
     totals: Totals,
     pub demand: Demand,
@@ -60,8 +62,19 @@ pub(crate) struct Cx<'a, 'b> {
 impl Service {
     /// A witness needs no `certificate`, since the directory lists its key.
     pub fn new(identity: Identity, certificate: Option<Signed<GatewayCertificate>>) -> Self {
-        let (entries, forwards, downloads, is_draining, totals, demand) = Default::default();
-        Self { identity, certificate, entries, forwards, downloads, is_draining, totals, demand }
+        let (entries, forwards, downloads, notary, is_draining, totals, demand) =
+            Default::default();
+        Self {
+            identity,
+            certificate,
+            entries,
+            forwards,
+            downloads,
+            notary,
+            is_draining,
+            totals,
+            demand,
+        }
     }
 
     /// Sends new callers to other gateways, and finishes the requests that it holds.
@@ -78,7 +91,7 @@ impl Service {
     }
 
     fn open(&self) -> usize {
-        self.entries.open() + self.forwards.open() + self.downloads.open()
+        self.entries.open() + self.forwards.open() + self.downloads.open() + self.notary.open()
     }
 
     pub fn totals(&self) -> Totals {
@@ -103,6 +116,7 @@ impl Service {
                 Request::Present
                 | Request::Offer { .. }
                 | Request::Time(_)
+                | Request::Timestamp(_)
                 | Request::Submit(_)
                 | Request::Collect { .. },
             ) if !has_time => Err(Decline::Busy),
@@ -112,6 +126,7 @@ impl Service {
                 cx.io.finish(caller.request, encoded(present));
                 Ok(())
             }
+            Ok(Request::Timestamp(nonce)) => self.notary.take(caller.request, &nonce, cx),
             Ok(Request::Offer { round, cascade }) => {
                 self.entries.take(caller, Wish::Offer(round, cascade), cx)
             }
@@ -181,13 +196,14 @@ impl Service {
             Message::Forwarded(number, response) => {
                 self.forwards.hear(from, (number, response), &mut self.downloads, cx)
             }
+            Message::Timestamp(one) => self.notary.hear(from, *one, cx),
             other => return Some(other),
         }
         None
     }
 
     pub fn poll(&mut self, follower: &mut Follower, io: &mut Io) -> Duration {
-        let Self { identity, certificate, entries, forwards, downloads, totals, .. } = self;
+        let Self { identity, certificate, entries, forwards, downloads, notary, totals, .. } = self;
         let cx = &mut Cx::new(follower, totals, io);
         let own = |request: &Request, cx: &mut Cx| match request {
             Request::Time(nonce) => (time(*nonce, identity, certificate, cx), SIGNING_BYTES),
@@ -196,7 +212,7 @@ impl Service {
                 (copy.expect("only what the follower holds is queued"), 0)
             }
         };
-        let wait = downloads.poll(own, cx).min(forwards.poll(cx));
+        let wait = downloads.poll(own, cx).min(forwards.poll(cx)).min(notary.poll(identity, cx));
         if cx.follower.clock().is_settled(cx.io.now) { wait.min(entries.poll(cx)) } else { wait }
     }
 }

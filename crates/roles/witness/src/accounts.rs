@@ -30,6 +30,7 @@ pub struct Accounts {
     relays: Allowance<(NodeId, Spending)>,
     witnesses: Allowance<(NodeId, Spending)>,
     strikes: Allowance<NodeId>,
+    timestamps: Allowance<NodeId>,
     /// The bytes that are decoded, of long messages and of the rest. No trail may cost a statement.
     decoded: Allowance<(NodeId, bool)>,
     longest: usize,
@@ -46,6 +47,7 @@ impl Accounts {
             relays: Allowance::new(RELAY_ALLOWANCE),
             witnesses: Allowance::new(WITNESS_ALLOWANCE),
             strikes: Allowance::new(STRIKES),
+            timestamps: Allowance::new(2 * u64::from(lanternwire_gateway::LISTS_A_ROUND)),
             forgeries: 0,
         }
     }
@@ -64,6 +66,11 @@ impl Accounts {
         if is_witness { &mut self.witnesses } else { &mut self.relays }.take((from, kind), 1)
     }
 
+    /// Charges a gateway for a timestamp, and says whether to sign it.
+    pub fn allow_timestamp(&mut self, from: NodeId, station: &Station) -> bool {
+        station.follower.gateways_seat(from).is_some() && self.timestamps.take(from, 1)
+    }
+
     pub fn strike(&mut self, from: NodeId) {
         self.forgeries += 1;
         self.strikes.charge(from, 1);
@@ -74,6 +81,7 @@ impl Accounts {
         self.relays.renew();
         self.witnesses.renew();
         self.strikes.renew();
+        self.timestamps.renew();
         self.decoded.renew();
     }
 }

@@ -5,7 +5,7 @@ use lanternwire_evidence::batch_of;
 use lanternwire_gateway::Caller;
 use lanternwire_machine::{Bytes, CallId, Io, NodeId, Origin};
 use lanternwire_protocol::wire::{Decline, Message, Request, Response};
-use lanternwire_protocol::{Evidence, FromGateway, Standing, bulk};
+use lanternwire_protocol::{Evidence, FromGateway, Signed, Standing, Timestamp, bulk, codec};
 
 use crate::Witness;
 use crate::accounts::Spending;
@@ -41,6 +41,13 @@ impl Witness {
                 if station.is_own_gateway(from) =>
             {
                 self.gateway.demand.hear(from, round, packets)
+            }
+            Message::WantTimestamp(nonces)
+                if station.settled && accounts.allow_timestamp(from, station) =>
+            {
+                let time_ms = station.follower.status(io.now).time_ms;
+                let signed = Signed::new(Timestamp { nonces, time_ms }, &station.identity);
+                io.send(from, codec::encode(&Message::Timestamp(Box::new(signed))));
             }
             Message::Ping(ping) if accounts.allow(from, Spending::Pings, station) => {
                 station.answer_ping(from, &ping, self.bulletins.last.clone(), &self.loops, io);

@@ -3,13 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use lanternwire_crypto::Digest;
-use lanternwire_crypto::merkle::Path;
+use lanternwire_crypto::merkle::{Commitment, Path};
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Catalogue, Certified, Change, Delivery,
     Delta, Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId,
     NodeId, Object, ObjectName, Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round,
-    Signed, Slice, Standing, ToGateway, Token, Trail, Verdict, Version,
+    Signed, Slice, Standing, Timestamp, Timestamps, ToGateway, Token, Trail, Verdict, Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -75,6 +75,9 @@ pub enum Message {
     ToGateway(ToGateway),
     /// The encoded [`Response`] to a request that a gateway [forwarded](FromGateway::Forward) under this number.
     Forwarded(u64, Bytes),
+    /// A gateway to the witnesses, with a list of its callers' nonces.
+    WantTimestamp(Commitment),
+    Timestamp(Box<Signed<Timestamp>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -198,6 +201,9 @@ pub enum Request {
     CaughtUp(MailboxId),
     /// Answered by [`Response::Versions`].
     Versions,
+
+    /// With a nonce, for the gateway itself. Answered by [`Response::Timestamps`].
+    Timestamp([u8; 16]),
 }
 
 /// A packet, and what its gateway needs to know of it.
@@ -255,6 +261,7 @@ pub enum Response {
     Done,
     /// With the server's status, so that the caller can put itself right.
     Declined(Decline, Status),
+    Timestamps(Timestamps),
 }
 
 /// Whether an encoded response is a [`Response::Declined`], without decoding a long one.

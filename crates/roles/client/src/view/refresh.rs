@@ -2,7 +2,8 @@
 //!
 //! That is all that a waking phone usually needs, and its slot goes on the same connection. The seat is
 //! believed in nothing: the witnesses' bulletins must bear out the device's clock, the directory and the
-//! keys. Otherwise the phone asks other seats, until it has asked enough to include an honest one.
+//! keys, and their timestamps on the phone's nonce must show that none of that is a recording.
+//! Otherwise the phone asks other seats, until it has asked enough to include an honest one.
 
 use std::collections::BTreeSet;
 
@@ -10,10 +11,13 @@ use lanternwire_caller::Checks;
 use lanternwire_crypto::Signature;
 use lanternwire_machine::{Connection, Duration, Io, Site, Steady};
 use lanternwire_protocol::wire::{Present, Request, Response};
-use lanternwire_protocol::{Bundle, Catalogue, Consensus, Epoch, Object};
+use lanternwire_protocol::{
+    Bundle, Catalogue, Consensus, Digest, Epoch, Object, Timestamp, Timestamps,
+};
+use rand::Rng as _;
 
 use super::{Need, View};
-use crate::clock::Span;
+use crate::clock::{Clock, Span};
 
 /// After this much silence it also tries another seat.
 const HEDGE: Duration = Duration::from_secs(1);
@@ -27,8 +31,7 @@ const STAND_INS: usize = 2;
 pub struct Refresh {
     /// One way to each seat that is still to be called. The next is last.
     seats: Vec<Site>,
-    /// Those that have been called, and when.
-    called: Vec<(Site, Steady)>,
+    called: Vec<Called>,
     /// How many of those calls are open, and when the next is made.
     open: usize,
     next_call: Steady,
@@ -38,7 +41,18 @@ pub struct Refresh {
     served: usize,
 }
 
+struct Called {
+    site: Site,
+    asked: Steady,
+    /// What stands for the nonce of a phone that has no clock.
+    leaf: Option<Digest>,
+    /// With when they came.
+    timestamps: Option<(Timestamps, Steady)>,
+}
+
 struct Shown {
+    /// Its place in `called`.
+    index: usize,
     site: Site,
     span: Span,
     present: Present,
@@ -79,6 +93,9 @@ impl View {
     pub(super) fn mind_refresh(&mut self, checks: &mut Checks, io: &mut Io) -> Option<Steady> {
         let now = io.now.steady;
         self.give_up_on_trickles(io);
+        if let Some(until) = self.awaits_timestamps(io) {
+            return Some(until);
+        }
         if let Some(shown) = self.refresh.as_mut()?.shown.take_if(|it| it.awaited.is_empty())
             && self.conclude(shown, checks, io)
         {
@@ -92,7 +109,13 @@ impl View {
             let (need, how) =
                 (Need::Present(refresh.called.len()), Connection::Shared(self.session));
             self.errands.start_on((need, how), &Request::Present, vec![site.clone()], patience);
-            refresh.called.push((site, now));
+            let leaf = self.time.trusted.is_none().then(|| {
+                let (need, nonce) = (Need::Timestamps(refresh.called.len()), io.rng.random());
+                let request = Request::Timestamp(nonce);
+                self.errands.start_on((need, how), &request, vec![site.clone()], patience);
+                Timestamp::leaf(self.network.id(), &nonce)
+            });
+            refresh.called.push(Called { site, asked: now, leaf, timestamps: None });
             (refresh.open, refresh.next_call) = (refresh.open + 1, now + HEDGE.max(self.time.path));
         }
         let next_call = refresh.seats.last().map(|_| refresh.next_call);
@@ -100,6 +123,39 @@ impl View {
             self.refresh = None;
         }
         next_call
+    }
+
+    /// Until when it waits for the timestamps of the seat whose present it has. One that withholds them
+    /// costs as much as a silent one.
+    fn awaits_timestamps(&mut self, io: &mut Io) -> Option<Steady> {
+        let shown = self.refresh.as_ref()?.shown.as_ref()?;
+        let (need, until) =
+            (Need::Timestamps(shown.index), shown.span.came + HEDGE.max(self.time.path));
+        if io.now.steady >= until {
+            self.errands.finish(need, io);
+        }
+        self.errands.is_open(need).then_some(until)
+    }
+
+    pub(super) fn hear_timestamps(
+        &mut self,
+        index: usize,
+        response: Option<Response>,
+        now: Steady,
+    ) {
+        if let (Some(refresh), Some(Response::Timestamps(signed))) = (&mut self.refresh, response) {
+            refresh.called[index].timestamps = Some((signed, now));
+        }
+    }
+
+    /// Whether enough witnesses have signed over its nonce for that seat, at a time which this clock had reached.
+    /// A seat could otherwise replay the past to a phone whose date is slow.
+    fn is_timestamped(&self, index: usize, clock: &Clock) -> bool {
+        let called = self.refresh.as_ref().map(|refresh| &refresh.called[index]);
+        let Some(Called { leaf: Some(leaf), timestamps: Some((signed, came)), .. }) = called else {
+            return false;
+        };
+        signed.latest_ms(*leaf, self.newest()).is_some_and(|ms| !clock.is_behind(ms, *came))
     }
 
     /// A seat could name an object that doesn't exist, and trickle it for minutes.
@@ -123,17 +179,24 @@ impl View {
         let (now, enough) = (io.now.steady, self.newest().thresholds().some_honest);
         let refresh = self.refresh.as_mut()?;
         (refresh.open, refresh.next_call) = (refresh.open - 1, now);
-        let Some(Response::Present(mut present)) = response else { return None };
-        let can_help = self.time.trusted.is_some() || present.bulletins.len() >= enough;
-        let catalogue = present.catalogue.take().filter(|_| can_help)?;
+        let present = if let Some(Response::Present(it)) = response { Some(it) } else { None };
+        let can_help = |it: &Present| self.time.trusted.is_some() || it.bulletins.len() >= enough;
+        let present = present.filter(|it| can_help(it));
+        let Some((catalogue, present)) =
+            present.and_then(|mut it| Some((it.catalogue.take()?, it)))
+        else {
+            self.errands.finish(Need::Timestamps(index), io);
+            return None;
+        };
         // The slower ones keep their turns, in case this one is not borne out.
-        for (other, (site, _)) in refresh.called.iter().enumerate() {
+        for (other, Called { site, .. }) in refresh.called.iter().enumerate() {
             if self.errands.is_open(Need::Present(other)) {
                 self.errands.finish(Need::Present(other), io);
+                self.errands.finish(Need::Timestamps(other), io);
                 refresh.seats.insert(0, site.clone());
             }
         }
-        let (site, asked) = refresh.called[index].clone();
+        let (site, asked) = (refresh.called[index].site.clone(), refresh.called[index].asked);
         let stand_ins = refresh.seats.iter().rev().take(STAND_INS);
         let servers = Vec::from_iter([&site].into_iter().chain(stand_ins).cloned());
         let (awaited, how) =
@@ -147,6 +210,7 @@ impl View {
         let refresh = self.refresh.as_mut()?;
         refresh.open = 0;
         refresh.shown = Some(Shown {
+            index,
             site,
             span,
             present,
@@ -204,16 +268,21 @@ impl View {
 
     /// Takes what one seat has sent. Returns whether the refresh is over.
     fn conclude(&mut self, shown: Shown, checks: &mut Checks, io: &mut Io) -> bool {
-        let Shown { site, span, present, catalogue, is_short, has_stand_in, bundles, .. } = shown;
+        let Shown {
+            index, site, span, present, catalogue, is_short, has_stand_in, bundles, ..
+        } = shown;
         let (now, params) = (io.now.steady, self.newest().settings());
         let news = checks.bulletins(present.bulletins, self.directories.newest());
         // Those of an epoch that is over may show that the seats have been put back, which a survey looks into.
         let news = news.filter(|news| !self.is_over(news.epoch(), news.time_ms()));
         let is_doubtful = !self.is_current();
+        let mut may_be_replayed = false;
         if self.time.trusted.is_none() {
             let own = self.device.clock(&self.network, io.now);
             let fits = |news: &Consensus| own.fits_present(present.status.time_ms, news, span);
-            if news.as_ref().is_some_and(fits) {
+            let fits = news.as_ref().is_some_and(fits);
+            may_be_replayed = fits && !self.is_timestamped(index, &own);
+            if fits && !may_be_replayed {
                 self.time.take_device_clock(own, now);
                 self.clock = Some(own);
             }
@@ -225,7 +294,8 @@ impl View {
         }
         let Some(clock) = self.time.trusted else {
             self.last_site = Some(site);
-            return true;
+            // One more seat costs less than a survey.
+            return !may_be_replayed;
         };
         self.take_keys(clock.round(now), io);
         // A hostile stand-in must not speak for an honest seat. A name covers only signatures, so the

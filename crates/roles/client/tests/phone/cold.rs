@@ -8,7 +8,7 @@ use std::rc::Rc;
 use lanternwire_client::Event;
 use lanternwire_machine::{CallId, Connection, Disk as _, Duration, Machine as _, Site};
 use lanternwire_protocol::wire::{Decline, Present, Request, Response};
-use lanternwire_protocol::{Bulletin, Object, Params, Signed, codec};
+use lanternwire_protocol::{Bulletin, Object, Params, Signed, Timestamp, Timestamps, codec};
 use lanternwire_world::{Fate, Handle, Via, World};
 
 use crate::rig::{Phone, Rig, params};
@@ -18,17 +18,24 @@ const ONE_WAY: Duration = Duration::from_millis(100);
 /// Nine seats, and a phone that has been off while the directory and the newsroom's card changed.
 /// Also gives a present from just before.
 fn slept() -> (Rig, Handle<Phone>, Present) {
+    let (rig, phone, (present, _)) = slept_with_recordings();
+    (rig, phone, present)
+}
+
+fn slept_with_recordings() -> (Rig, Handle<Phone>, (Present, Timestamps)) {
     let params = Params { round_ms: 4000, epoch_rounds: 15, lead_rounds: 5, ..params() };
     let mut rig = Rig::seated(params, 9, 5);
     let phone = rig.phones(1);
     rig.run(3);
     let (record, recorded) = std::sync::mpsc::channel();
+    let (record_too, also_recorded) = std::sync::mpsc::channel();
     rig.world.watch(move |passing| {
-        if let (Via::Response(_), Ok(Response::Present(present))) =
-            (passing.via, codec::decode(passing.bytes))
-            && present.catalogue.is_some()
-        {
-            record.send(*present).ok();
+        match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Response(_), Ok(Response::Present(it))) if it.catalogue.is_some() => {
+                record.send(*it).ok();
+            }
+            (Via::Response(_), Ok(Response::Timestamps(it))) => _ = record_too.send(it),
+            _ => {}
         }
         Fate::Pass
     });
@@ -36,7 +43,7 @@ fn slept() -> (Rig, Handle<Phone>, Present) {
     rig.world.kill(phone);
     rig.world.with(rig.desks[0], |desk, _| desk.0.rotate());
     rig.run(33);
-    (rig, phone, recorded.try_iter().next().unwrap())
+    (rig, phone, (recorded.try_recv().unwrap(), also_recorded.try_recv().unwrap()))
 }
 
 /// Starts it afresh, and gives the time until it could send a tip.
@@ -73,8 +80,13 @@ fn a_cold_phone_is_ready_after_two_exchanges_on_the_connection_that_its_slot_use
     });
     assert!(wake(&mut rig, phone) < 5 * ONE_WAY);
     let asked = requests(&rig, phone);
-    let [Request::Present, Request::Object(Object::Directory { .. }), Request::Object(_), ..] =
-        asked[..]
+    let [
+        Request::Present,
+        Request::Timestamp(_),
+        Request::Object(Object::Directory { .. }),
+        Request::Object(_),
+        ..,
+    ] = asked[..]
     else {
         panic!("{asked:?}")
     };
@@ -214,7 +226,8 @@ fn trickle_a_false_directory(silent: usize) {
     });
     let has_heard = |world: &mut World| world.get(phone).unwrap().heard_on.is_some();
     assert!(rig.world.run_until(rig.params.round(), has_heard));
-    let call = CallId(rig.phone(phone).heard_on.unwrap().0 + 1);
+    // It follows the calls for the present and the timestamps.
+    let call = CallId(rig.phone(phone).heard_on.unwrap().0 / 2 * 2 + 2);
     for tenth in 1..=100 {
         rig.world.run_for(Duration::from_millis(100));
         rig.world.with(phone, |one, io| one.phones.arriving(call, 250 * tenth, io));
@@ -258,13 +271,79 @@ fn a_stand_in_that_sends_something_else_does_not_make_old_cards_current() {
     assert!(serial(&rig, phone) > 0, "the old card is current");
 }
 
+/// What a hostile seat makes of the true timestamps, given those of an earlier wake and a way to sign
+/// with a witness's key.
+type Forgery = fn(&mut Timestamps, &Timestamps, &dyn Fn(usize, Timestamp) -> Signed<Timestamp>);
+
+/// The phone's date is slow by just the age of the present that the first two seats replay.
 #[test]
-#[should_panic(expected = "the old card is current")]
-fn one_seat_cannot_replay_the_past_to_a_phone_whose_date_is_slow() {
-    let (mut rig, phone, old) = slept();
-    rig.world.skew(phone, old.status.time_ms as i64 - rig.world.elapsed().as_millis() as i64);
-    start_with_lies(&mut rig, phone, 0..1, move |shown| *shown = old.clone());
-    let is_current = |world: &mut World| world.get(phone).unwrap().phones.is_current();
-    assert!(rig.world.run_until(rig.params.rounds(3), is_current));
-    assert!(serial(&rig, phone) > 0, "the old card is current");
+fn two_seats_cannot_replay_the_past_to_a_phone_whose_date_is_slow() {
+    fn backdated(now: &Timestamps, old: &Timestamps) -> Timestamp {
+        Timestamp { nonces: now.signed[0].body.nonces, ..old.signed[0].body }
+    }
+    let forgeries: [(Forgery, bool); 7] = [
+        (|_, _, _| {}, false),
+        (|now, old, _| *now = old.clone(), false),
+        (|now, _, _| now.signed.iter_mut().for_each(|one| one.body.time_ms = 0), false),
+        (
+            |now, old, sign| now.signed = [0, 1].map(|it| sign(it, backdated(now, old))).into(),
+            false,
+        ),
+        (
+            |now, old, sign| now.signed = [0, 1, 0].map(|it| sign(it, backdated(now, old))).into(),
+            false,
+        ),
+        (
+            |now, old, sign| {
+                let honest = now
+                    .signed
+                    .iter()
+                    .rfind(|it| (0..2).all(|own| sign(own, it.body.clone()) != **it));
+                let own = [0, 1].map(|it| sign(it, backdated(now, old)));
+                now.signed = own.into_iter().chain(honest.cloned()).collect();
+            },
+            false,
+        ),
+        (
+            |now, old, sign| now.signed = [0, 1, 2].map(|it| sign(it, backdated(now, old))).into(),
+            true,
+        ),
+    ];
+    let (mut rig, phone, (old, old_timestamps)) = slept_with_recordings();
+    let keys = Vec::from_iter(rig.coalition.authorities.iter().map(|one| one.witness.clone()));
+    let (disk, mut slow_ms) = (rig.world.disk(phone).clone(), 0);
+    for (case, (forgery, is_believed)) in forgeries.into_iter().enumerate() {
+        rig.world.kill(phone);
+        *rig.world.disk(phone) = disk.clone();
+        let age_ms = rig.world.elapsed().as_millis() as i64 - old.status.time_ms as i64;
+        rig.world.skew(phone, std::mem::replace(&mut slow_ms, age_ms) - age_ms);
+        rig.world.start(phone).unwrap();
+        let (old, recorded, keys) = (old.clone(), old_timestamps.clone(), keys.clone());
+        let (mut presents, mut timestamps) = (0..2, 0..2);
+        let forge = move |response: &mut Response, _: &[Event]| match response {
+            Response::Present(it) if it.catalogue.is_some() && presents.next().is_some() => {
+                **it = old.clone()
+            }
+            Response::Timestamps(it) if timestamps.next().is_some() => {
+                forgery(it, &recorded, &|seat, body| Signed::new(body, &keys[seat]))
+            }
+            _ => {}
+        };
+        rig.world.with(phone, |one, _| one.forger = Some(Box::new(forge)));
+        let is_current = |world: &mut World| world.get(phone).unwrap().phones.is_current();
+        assert!(rig.world.run_until(rig.params.rounds(3), is_current), "case {case}");
+        assert_eq!(serial(&rig, phone) == 0, is_believed, "case {case}");
+    }
+}
+
+#[test]
+fn a_seat_that_withholds_its_timestamps_costs_a_second_and_no_survey() {
+    let (mut rig, phone, _) = slept();
+    let mut first = 0..1;
+    rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+        (Via::Request(_), Ok(Request::Timestamp(_))) if first.next().is_some() => Fate::Lose,
+        _ => Fate::Pass,
+    });
+    assert!(wake(&mut rig, phone) < Duration::from_millis(1200));
+    assert_eq!(sites(&rig, phone).len(), 2);
 }

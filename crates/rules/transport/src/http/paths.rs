@@ -4,8 +4,8 @@ use lanternwire_protocol::wire::{Question, Request};
 use lanternwire_protocol::{BatchId, Digest, Epoch, Hop, MailboxId, Object, ObjectName, Round};
 
 pub const MEETING: &str = "meeting";
-const POSTS: [&str; 8] =
-    ["submit", "time", "keys", "inquire", "show", "proof", "change", "announce"];
+const POSTS: [&str; 9] =
+    ["submit", "time", "timestamp", "keys", "inquire", "show", "proof", "change", "announce"];
 
 const QUESTIONS: [(Question, &str); 3] = [
     (Question::Verdict, "verdict"),
@@ -17,6 +17,7 @@ pub fn post_of(request: &Request) -> Option<&'static str> {
     Some(match request {
         Request::Submit(_) => "submit",
         Request::Time(_) => "time",
+        Request::Timestamp(_) => "timestamp",
         Request::KeysWith(_) => "keys",
         Request::Inquire(_) => "inquire",
         Request::Show(_) => "show",
@@ -61,6 +62,7 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
         Request::Versions => "versions".into(),
         Request::Submit(_)
         | Request::Time(_)
+        | Request::Timestamp(_)
         | Request::KeysWith(_)
         | Request::Inquire(_)
         | Request::Show(_)

@@ -35,6 +35,7 @@ fn requests() -> Vec<Bytes> {
         Request::CaughtUp(MailboxId(9)),
         Request::Versions,
         Request::Time([5; 16]),
+        Request::Timestamp([5; 16]),
         Request::KeysWith(Default::default()),
         Request::Submit(Upload { batch, kind: TryKind::Own, packet }),
     ];

@@ -74,7 +74,8 @@ impl Fetches {
                 _ => None,
             });
         let mut opened = 0;
-        for request in present.into_iter().chain(objects.map(Request::Object)) {
+        let timestamp = lost_time.then(|| Request::Timestamp(rand::Rng::random(io.rng)));
+        for request in present.into_iter().chain(timestamp).chain(objects.map(Request::Object)) {
             let (to, connection) = home.clone().unwrap_or_else(|| {
                 opened += 1;
                 let seat = roster.seats.choose(io.rng).expect("a network has a seat");

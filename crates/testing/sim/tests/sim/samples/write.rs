@@ -138,7 +138,13 @@ impl Samples {
         self.add("request", codec::encode(&Request::CaughtUp(MailboxId(4))));
         let reading =
             Reading { network: batch.network, nonce: [7; 16], status: Default::default() };
+        let tree = lanternwire_crypto::merkle::Tree::new(vec![batch.network, batch.directory]);
+        let timestamp = Signed::new(Timestamp { nonces: tree.commitment(), time_ms: 9 }, relay);
+        self.add("request", codec::encode(&Request::Timestamp([7; 16])));
+        self.add("message", codec::encode(&Message::WantTimestamp(tree.commitment())));
+        self.add("message", codec::encode(&Message::Timestamp(Box::new(timestamp.clone()))));
         let responses = [
+            Response::Timestamps(Timestamps { signed: vec![timestamp], path: tree.path(0..1) }),
             Response::CaughtUp(Vec::new()),
             Response::Versions(Vec::new()),
             Response::Done,
