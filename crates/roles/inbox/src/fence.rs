@@ -10,7 +10,7 @@ use rand::Rng as _;
 
 use crate::Config;
 
-/// Why a desk writes nothing to its mailbox.
+/// Why a desk writes nothing to its mailbox, but notes of the tips that it shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReadOnly {
@@ -76,11 +76,20 @@ impl Fence {
             Self::Storing(before) if before >= highest(papers, config) => before,
             _ => return,
         };
-        let (network, mailbox, generation) =
-            (config.network.id(), config.mailbox, config.keys.id().generation);
-        let token = FencingToken { network, mailbox, generation, count };
-        *self = Self::Holding(Box::new(Signed::new(token, config.keys.identity())));
+        *self = Self::Holding(Box::new(sign(count, config)));
     }
+}
+
+/// The token under which a desk that only reads leaves notes: the mailbox's own, which displaces nobody.
+pub(crate) fn borrow(papers: &Papers, config: &Config) -> Signed<FencingToken> {
+    let token = papers.token.clone().filter(|token| token.signer == config.keys.id().key);
+    token.unwrap_or_else(|| sign(Count::default(), config))
+}
+
+fn sign(count: Count, config: &Config) -> Signed<FencingToken> {
+    let (network, mailbox, generation) =
+        (config.network.id(), config.mailbox, config.keys.id().generation);
+    Signed::new(FencingToken { network, mailbox, generation, count }, config.keys.identity())
 }
 
 /// That of the mailbox's token, if it is of this desk's generation.

@@ -6,7 +6,8 @@
 //! between noting and showing offers the tip again, as one that is not fresh. So an owner that
 //! stores tips drops the ids and aliases that it knows, and keeps the others.
 //!
-//! One copy of a desk writes at a time. Any other [only reads](ReadOnly), and leaves no note.
+//! One copy of a desk writes at a time. Any other [only reads](ReadOnly), but for notes of the tips
+//! that it shows.
 
 mod ancestry;
 mod beat;
@@ -329,7 +330,7 @@ impl Inbox {
         self.erased.push(id);
     }
 
-    /// Why it writes nothing to the mailbox, if that is so.
+    /// Why it writes only notes of the tips that it shows, if that is so.
     pub fn read_only(&self) -> Option<ReadOnly> {
         let shut_out = self.is_shut_out().then_some(ReadOnly::ShutOut);
         shut_out.or_else(|| self.fence.read_only(&self.publisher.papers, &self.config))

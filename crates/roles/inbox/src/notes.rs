@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, Io, NodeId, Rng, Steady};
 use lanternwire_message::{Era, MessageId, period_rounds};
-use lanternwire_post::fencing::FencingToken;
+use lanternwire_post::fencing::{Count, FencingToken};
 use lanternwire_post::note::{Note, NoteName};
 use lanternwire_post::talk::{Index, Talk, copies};
 use lanternwire_protocol::{Params, Signed};
@@ -42,6 +42,11 @@ pub(crate) struct Notes {
     /// That of the first that has every mark.
     needed: u64,
     pub(crate) is_due: bool,
+    /// The marks that a desk may note while it only reads: those of other notes, and of the tips that it has
+    /// shown. Someone who tries a backup must erase nothing at the newsroom's desk.
+    pub(crate) harmless: BTreeSet<MessageId>,
+    /// Whether its last note had only those.
+    is_partial: bool,
     written: Steady,
     out: Option<Out>,
     /// The last note that each replica was sent, and when, until it answers.
@@ -52,6 +57,8 @@ pub(crate) struct Notes {
 
 struct Out {
     bytes: Bytes,
+    /// That of its token.
+    count: Count,
     synced: BTreeSet<NodeId>,
 }
 
@@ -64,6 +71,8 @@ impl Notes {
             stored: 0,
             needed: 0,
             is_due: true,
+            harmless: BTreeSet::new(),
+            is_partial: false,
             written: now,
             out: None,
             unanswered: BTreeMap::new(),
@@ -101,6 +110,7 @@ impl Notes {
             config.keys.memories().find_map(|key| sealed::open(&key, PURPOSE, &note.body.sealed));
         for (mark, era) in marks.unwrap_or_default() {
             register.add(Name::Mark(mark), Era(era.into()));
+            self.harmless.insert(mark);
         }
         self.ancestry.include(&note.body.heading);
     }
@@ -139,19 +149,22 @@ impl Notes {
     pub(crate) fn post(
         &mut self,
         (config, marks): (&Config, impl Iterator<Item = (MessageId, Era)>),
-        (feeds, token): (&[Feed], &Signed<FencingToken>),
+        (feeds, token, only_reads): (&[Feed], &Signed<FencingToken>, bool),
         more: bool,
         io: &mut Io,
     ) {
         let (now, params) = (io.now.steady, self.params);
         let period = params.rounds(period_rounds(&params));
+        // Replicas refuse a note under an earlier token.
+        self.is_due |= self.out.take_if(|out| out.count != token.body.count).is_some();
         if self.out.is_none()
             && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
+            let marks = marks.filter(|(mark, _)| !only_reads || self.harmless.contains(mark)).collect();
             let bytes = self.write((config, feeds, token), marks, least_len(period), io.rng);
-            (self.is_due, self.written) = (false, now);
-            self.out = Some(Out { bytes, synced: BTreeSet::new() });
+            (self.is_due, self.written, self.is_partial) = (false, now, only_reads);
+            self.out = Some(Out { bytes, count: token.body.count, synced: BTreeSet::new() });
         }
         let (Some(out), name) = (&self.out, self.ancestry.name()) else { return };
         for feed in feeds.iter().filter(|feed| !out.synced.contains(&feed.replica)) {
@@ -170,11 +183,11 @@ impl Notes {
     fn write(
         &mut self,
         (config, feeds, token): (&Config, &[Feed], &Signed<FencingToken>),
-        marks: impl Iterator<Item = (MessageId, Era)>,
+        marks: Vec<(MessageId, Era)>,
         least: usize,
         rng: &mut Rng,
     ) -> Bytes {
-        let marks = newest(marks.collect(), MAX_MARKS);
+        let marks = newest(marks, MAX_MARKS);
         let listed = Vec::from_iter(feeds.iter().map(|feed| feed.index.notes.clone()));
         let note = Note {
             network: config.network.id(),
@@ -194,8 +207,11 @@ impl Notes {
         }
     }
 
-    /// Gives up a note whose token no longer counts.
-    pub(crate) fn withdraw(&mut self) {
+    /// Call it when the desk has drawn a token. Its erasures may have waited for that.
+    pub(crate) fn begin_writing(&mut self) {
+        if self.is_partial {
+            self.owe();
+        }
         (self.out, self.is_due) = (None, true);
     }
 

@@ -8,7 +8,7 @@ use lanternwire_post::talk::{Listing, Loss, Talk, copies};
 use lanternwire_protocol::Round;
 
 use crate::feed::{self, Feed, UP_ROUNDS};
-use crate::fence::Fence;
+use crate::fence::{self, Fence};
 use crate::keys::Mark;
 use crate::lasting::lasting;
 use crate::posting::Posting;
@@ -154,6 +154,7 @@ impl Inbox {
             }
             if self.fence.draw(&self.publisher.papers, &mut self.config, io.rng) {
                 self.withdraw_writes();
+                self.notes.begin_writing();
                 has_changed = true;
             }
         }
@@ -172,7 +173,6 @@ impl Inbox {
 
     fn withdraw_writes(&mut self) {
         self.publisher.withdraw();
-        self.notes.withdraw();
         self.posting.editions.withdraw();
     }
 
@@ -247,13 +247,15 @@ impl Inbox {
         // A desk that stays open keeps an erasure for its next note, unless someone waits for it.
         let is_awaited = now - self.asked < self.params.rounds(UP_ROUNDS) || self.beat.is_none();
         self.notes.is_due |= is_awaited && self.notes.is_unwritten();
-        let Some(token) = self.fence.token() else { return self.offer_noted() };
+        let only_reads = self.read_only().is_some() && !self.is_shut_out();
+        let borrowed = only_reads.then(|| fence::borrow(&self.publisher.papers, &self.config));
+        let Some(token) = borrowed.as_ref().or(self.fence.token()) else { return self.offer_noted() };
         // The register gets a tip's mark only once it is shown, so a crash before its note leaves it new.
         let (keys, era) = (&self.config.keys, lasting(Register::mark_era(self.era().plus(1))));
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));
         self.notes.post(
             (&self.config, self.register.marks().chain(unshown)),
-            (&self.feeds, token),
+            (&self.feeds, token, only_reads),
             self.reader.is_fetching(),
             io,
         );

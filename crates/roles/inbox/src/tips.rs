@@ -148,13 +148,16 @@ impl Inbox {
         let Tip { thread, number, seen, text, rank, .. } = tip;
         let tip = Shown { id, alias, thread, text, fresh, worked, written, number, rank, seen };
         self.unshown.0.insert(id);
+        self.notes.harmless.insert(self.config.keys.mark(Mark::Shown, id));
         self.unshown.1 += weight(&tip);
         self.unnoted.push((self.notes.owe(), tip));
         Taken::Unshown(id)
     }
 
     pub(crate) fn mark(&mut self, mark: Mark, tip: MessageId, era: Era) {
-        self.register.add_lasting(self.config.keys.mark(mark, tip), era);
+        let (is_harmless, mark) = (matches!(mark, Mark::Shown), self.config.keys.mark(mark, tip));
+        self.register.add_lasting(mark, era);
+        self.notes.harmless.extend(is_harmless.then_some(mark));
         self.notes.owe();
     }
 
@@ -170,11 +173,11 @@ impl Inbox {
         }
     }
 
-    /// Offers the tips whose note is on two replicas. A desk that only reads leaves none.
+    /// Offers the tips whose note is on two replicas. A desk that has just been shut out can leave none.
     pub(crate) fn offer_noted(&mut self) {
-        let only_reads = self.read_only().is_some();
+        let is_shut_out = self.is_shut_out();
         let noted =
-            self.unnoted.extract_if(.., |(note, _)| only_reads || self.notes.has_stored(*note));
+            self.unnoted.extract_if(.., |(note, _)| is_shut_out || self.notes.has_stored(*note));
         let mut noted = Vec::from_iter(noted.map(|(_, tip)| tip));
         // A pool says nothing of the order in which its tips came, and a phone may count again.
         noted.sort_by_key(|tip| (tip.thread.id(), tip.rank, tip.written, tip.number));

@@ -49,8 +49,8 @@ fn of_two_copies_only_the_first_to_be_used_goes_on_until_the_other_takes_over() 
 }
 
 #[test]
-fn a_tip_that_a_copy_has_shown_is_new_at_a_restored_desk_only_if_that_copy_never_took_over() {
-    for (takes_over, state) in [(true, State::Recovered), (false, State::Unread)] {
+fn a_tip_that_a_copy_has_shown_is_not_new_at_a_restored_desk_whether_that_copy_took_over_or_not() {
+    for takes_over in [true, false] {
         let mut office = office();
         let (saved, copy) = (office.backup(), office.disk());
         office.restart();
@@ -65,12 +65,32 @@ fn a_tip_that_a_copy_has_shown_is_new_at_a_restored_desk_only_if_that_copy_never
         }
         office.restore(&saved);
         office.settle();
-        assert_eq!(office.states(thread), [state]);
+        assert_eq!(office.states(thread), [State::Recovered]);
     }
 }
 
 #[test]
-fn a_restored_desk_sends_its_mailbox_nothing_but_requests() {
+fn a_tried_backup_has_its_showings_noted_and_erases_nothing_at_the_desk_until_it_takes_over() {
+    for takes_over in [false, true] {
+        let mut office = office();
+        let (saved, desk) = (office.backup(), office.disk());
+        office.restore(&saved);
+        let [(_, erased), (_, kept)] = ["erased", "kept"].map(|text| office.tip(text));
+        office.erase(erased);
+        office.tip("it makes another note");
+        if takes_over {
+            office.take_over();
+            office.settle();
+        }
+        office.swap(desk);
+        office.settle();
+        assert_eq!(office.states(kept), [State::Recovered]);
+        assert_eq!(office.list(Folder::Unread, "erased").total, usize::from(!takes_over));
+    }
+}
+
+#[test]
+fn a_restored_desk_sends_its_mailbox_nothing_but_requests_and_notes() {
     let mut office = office();
     let saved = office.backup();
     let (_, thread) = office.tip("tip");
@@ -86,7 +106,7 @@ fn a_restored_desk_sends_its_mailbox_nothing_but_requests() {
                 talk,
                 Talk::List { .. } | Talk::Fetch { .. } | Talk::WantNote(_) | Talk::WantPage { .. }
             );
-            assert!(is_request, "{talk:?}");
+            assert!(is_request || matches!(talk, Talk::Note(_)), "{talk:?}");
         }
         Fate::Pass
     });
