@@ -10,6 +10,7 @@ mod process;
 mod ration;
 mod run;
 mod status;
+mod twins;
 
 use std::path::PathBuf;
 

@@ -22,7 +22,7 @@ use lanternwire_witness::Witness;
 use sd_notify::NotifyState;
 
 use super::ration::{Ration, Spent};
-use super::{Process, ports};
+use super::{Process, ports, twins};
 use crate::coalition::{OWN_WITNESS, Witnesses};
 
 /// By then every batch that a relay held has returned or has a verdict.
@@ -159,6 +159,8 @@ fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
     let listen = home.settings.listen.expect("a replica's settings were checked");
     let (watched, round) = (replica.clone(), home.network.round());
     std::thread::spawn(move || watch_whereabouts(&watched, listen, round / 4));
+    let knocking = replica.clone();
+    std::thread::spawn(move || twins::knock_at_peers(&knocking, round));
     stop_on_signal(replica)
 }
 
@@ -171,12 +173,14 @@ fn watch_whereabouts(
 ) -> Result<(), Stopped> {
     let (mut known, mut looks, mut is_answered) = (Whereabouts::Unknown, 0u64, false);
     let mut last = replica.with(|_, io| Stay::load(io.disk))?;
+    let mut knocks = twins::Knocks::default();
     loop {
-        let listed = replica.with(|one, _| one.listed_at().cloned())?;
+        let (listed, told) =
+            replica.with(|one, _| (one.listed_at().cloned(), one.knocks_told()))?;
         let found = listed.as_ref().and_then(|at| lanternwire_node::resolve(at).ok());
         let (found, traffic) = (found.unwrap_or_default(), replica.traffic()?);
         let misplaced = |at| ports::misplaced((at, &found), last.as_ref(), listen, &traffic);
-        let doubt = listed.as_ref().and_then(misplaced);
+        let doubt = knocks.look(&traffic, told).or(listed.as_ref().and_then(misplaced));
         (looks, is_answered) = if doubt.is_some() { (looks + 1, is_answered) } else { (0, false) };
         known = match (listed, doubt) {
             (None, _) => Whereabouts::Unknown,

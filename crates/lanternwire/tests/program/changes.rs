@@ -446,11 +446,11 @@ fn a_running_replica_gives_way_once_its_address_leads_to_another_with_its_key() 
 }
 
 #[test]
-#[should_panic(expected = "the old server keeps its links")]
 fn so_it_does_while_its_earlier_callers_stay_on_the_line() {
     let it = with_a_rebuilt_replica(false);
     thread::sleep(std::time::Duration::from_secs(8));
     assert!(has_no_links(&it, "post/mailbox-1"), "the old server keeps its links");
+    eventually("the new is ready", || it.own_status("new")["ready"] == true);
 }
 
 #[test]

@@ -161,7 +161,8 @@ impl Notes {
             && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
-            let marks = marks.filter(|(mark, _)| !only_reads || self.harmless.contains(mark)).collect();
+            let marks =
+                marks.filter(|(mark, _)| !only_reads || self.harmless.contains(mark)).collect();
             let bytes = self.write((config, feeds, token), marks, least_len(period), io.rng);
             (self.is_due, self.written, self.is_partial) = (false, now, only_reads);
             self.out = Some(Out { bytes, count: token.body.count, synced: BTreeSet::new() });

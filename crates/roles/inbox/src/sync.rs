@@ -249,7 +249,9 @@ impl Inbox {
         self.notes.is_due |= is_awaited && self.notes.is_unwritten();
         let only_reads = self.read_only().is_some() && !self.is_shut_out();
         let borrowed = only_reads.then(|| fence::borrow(&self.publisher.papers, &self.config));
-        let Some(token) = borrowed.as_ref().or(self.fence.token()) else { return self.offer_noted() };
+        let Some(token) = borrowed.as_ref().or(self.fence.token()) else {
+            return self.offer_noted();
+        };
         // The register gets a tip's mark only once it is shown, so a crash before its note leaves it new.
         let (keys, era) = (&self.config.keys, lasting(Register::mark_era(self.era().plus(1))));
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));

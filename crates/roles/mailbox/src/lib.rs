@@ -134,6 +134,8 @@ struct Replica {
     peers: Vec<CatchUp>,
     /// Another process may be the one that is listed under its key, so this one only copies.
     is_unplaced: bool,
+    /// How often its peers have said that they had called its listed address.
+    knocks_told: u64,
     /// Whether it has had all that its peers would hand over, since its start or its last loss.
     caught_up: bool,
     /// Whether it has had all that those which answer hold, and has missed nothing of theirs since.
@@ -387,6 +389,7 @@ impl Replica {
             receipts: Receipts::open(io.disk, round)?,
             peers: peers.iter().map(|peer| CatchUp::new(*peer, io.now.steady)).collect(),
             commits: Commits::new(peers),
+            knocks_told: 0,
             is_unplaced: true,
             caught_up: false,
             is_whole: false,

@@ -44,6 +44,7 @@ impl Replica {
             false => desk.is_none() || self.obeys(from, talk, follower, io),
         });
         match (talk, peer) {
+            (Some(Talk::Knocked), Some(_)) => self.knocks_told += 1,
             (Some(Talk::Cells { id, round, cells }), _) => {
                 self.stage_cells((round, cells), Waiter::Copy { from, id }, io)
             }

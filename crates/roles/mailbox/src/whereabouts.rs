@@ -10,7 +10,8 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_follower::Reach;
-use lanternwire_machine::{Address, Disk};
+use lanternwire_machine::{Address, Disk, Io, NodeId};
+use lanternwire_post::talk::Talk;
 use lanternwire_store::{Error, snapshot};
 
 use crate::Mailbox;
@@ -67,6 +68,24 @@ impl Mailbox {
         let mut replicas = self.follower.newest().newsrooms.iter().flat_map(|one| &one.replicas);
         let me = self.identity.id();
         replicas.find(|one| one.id == me).map(|one| &one.address)
+    }
+
+    /// Its peers, and where they are listed.
+    pub fn listed_peers(&self) -> Vec<(NodeId, Address)> {
+        let Some(replica) = &self.replica else { return Vec::new() };
+        let all = self.follower.newest().replicas(replica.mailbox).into_iter();
+        all.filter(|one| one.id != self.identity.id()).map(|one| (one.id, one.address)).collect()
+    }
+
+    /// Call it when a peer's listed address has answered. The word goes to whichever process has that
+    /// peer's link, which so learns whether the call reached another.
+    pub fn tell_knocked(&self, peer: NodeId, io: &mut Io) {
+        io.send(peer, Talk::Knocked.encode(&self.follower.newest().params, 0));
+    }
+
+    /// Rises whenever a peer tells it that.
+    pub fn knocks_told(&self) -> u64 {
+        self.replica.as_ref().map_or(0, |replica| replica.knocks_told)
     }
 
     pub fn set_whereabouts(&mut self, found: Whereabouts) {

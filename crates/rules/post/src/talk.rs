@@ -88,6 +88,8 @@ pub enum Talk {
     PutBack {
         run: u64,
     },
+    /// A replica to a peer: "I have just called your listed address, and something answered."
+    Knocked,
 }
 
 /// The pools, notes and tables that a replica holds.

@@ -70,7 +70,7 @@ impl Samples {
     /// The variants that so short a run doesn't send.
     fn add_the_rest(&mut self, relay: &Identity) {
         let Some(Post::Noted(note)) = Post::decode(&self.named["mailbox Noted"]) else { panic!() };
-        for talk in [Post::WantNote(note), Post::PutBack { run: 1 }] {
+        for talk in [Post::WantNote(note), Post::PutBack { run: 1 }, Post::Knocked] {
             self.add("mailbox", codec::bare(&talk).into());
         }
         let Ok(Message::Trail(trail)) = codec::decode(&self.named["message Trail"]) else {
