@@ -265,4 +265,4 @@ said-batch-part = part { $a } of round { $b } of cascade { $c } in epoch { $d }
 said-trace-none = This phone holds no packet of this conversation that can be traced.
 said-trace-offline = The phone is not connected; try again when it is.
 said-trace-called-off = It was called off by a lock or a deletion.
-said-trace-gone = No relay or witness gave a record of that batch; they keep one for two hours.
+said-trace-gone = No relay or witness gave a record of that batch; they keep one for a few hours.

@@ -24,7 +24,7 @@ pub const FILE: &str = "diary";
 const PAGE: usize = 4096;
 const PLAIN: usize = PAGE - size_of::<Nonce>() - aead::TAG_LEN;
 
-/// Each has a page. At the default settings they last over two hours, as long as relays keep a trail.
+/// Each has a page. At the default settings they last a phone that never sleeps for over two hours.
 /// A browser has less room, and both its rings are shorter.
 const TRIES: usize = if cfg!(target_family = "wasm") { 32 } else { 128 };
 const TRIES_LEN: usize = TRIES * PAGE;

@@ -404,7 +404,9 @@ fn traced(answer: Result<Option<Trace>, RecvTimeoutError>) -> Result<Trace, Sour
         Ok(Some(trace)) => return Ok(trace),
         Err(RecvTimeoutError::Timeout) => "the time ran out before a record of that batch came",
         Err(RecvTimeoutError::Disconnected) => "it was called off by a lock or a deletion",
-        Ok(None) => "no relay or witness gave a record of that batch; they keep one for two hours",
+        Ok(None) => {
+            "no relay or witness gave a record of that batch; they keep one for a few hours"
+        }
     };
     Err(SourceError::NoTrace(why))
 }

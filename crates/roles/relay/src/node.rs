@@ -27,6 +27,11 @@ const ROOM: (&str, usize) = ("room", 64 << 10);
 /// With this many waiting for the disk, a round adds none of its own.
 const MOST_CHORES: usize = 16;
 
+/// Lists of over this many rounds ago give way, the oldest first, to keep so much of the disk free.
+/// A flood can then shorten their life, but can't stop the relay.
+const SURE_LIST_ROUNDS: u64 = 1800;
+const SPARE_BYTES: u64 = 1 << 30;
+
 /// Enough that a batch still has 2,500 phones, besides witnesses' loops.
 pub const PART_PACKETS: usize = 2600;
 
@@ -172,7 +177,8 @@ impl Node {
         if is_sure {
             self.packets.expire(round - Schedule::HOLD_ROUNDS);
             self.spilled.expire(round - Schedule::HOLD_ROUNDS);
-            self.trails.expire(confirmed.ago(params.list_rounds));
+            let most = if io.disk.free() < SPARE_BYTES { SURE_LIST_ROUNDS } else { u64::MAX };
+            self.trails.expire(confirmed.ago(params.list_rounds.min(most)));
         }
         self.snapshots.retry();
         let is_behind = self.changes().map(WriteBehind::retry).contains(&true);

@@ -167,6 +167,8 @@ impl Params {
 
     /// 53 GB a day, which is over three times what a busy network's mailbox stores.
     const USUAL_CELLS: u32 = 512;
+    /// Nine hours: a phone may sleep for eight before it can complain of a run's last slot.
+    const PROPOSED_LISTS: u64 = 8100;
 
     /// What a new coalition's charter proposes.
     pub fn proposed() -> Self {
@@ -174,6 +176,7 @@ impl Params {
             rules: Rules::CURRENT,
             relay_loops: Self::WITH_NOISE,
             least_line: Self::PROPOSED_LINE,
+            list_rounds: Self::PROPOSED_LISTS,
             ..Self::default()
         }
     }

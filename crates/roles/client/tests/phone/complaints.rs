@@ -186,6 +186,28 @@ fn a_drop_in_a_runs_first_slot_convicts_though_the_phone_never_runs_again() {
     }
 }
 
+/// Only a phone has seen the drop, and it is off for eight hours' rounds before it can complain.
+#[test]
+fn a_drop_in_a_runs_last_slot_expels_though_the_next_wake_is_eight_hours_later() {
+    let Params { list_rounds, epoch_rounds, round_ms, .. } = Params::proposed();
+    let params = Params { list_rounds, epoch_rounds, ..params() };
+    let plan =
+        Plan { rounds: OFFENCE..Round(u64::MAX), once: true, ..Plan::new(Behaviour::AckThenDrop) };
+    let mut rig = Rig::of(Spec::named(params, 4, 5, 1), [(2, plan)].into());
+    let phone = rig.phones(1);
+    rig.until(30, "the damage shows", |rig| rig.phone(phone).phones.complaints() == 1);
+    rig.world.kill(phone);
+    rig.run(8 * 3_600_000 / round_ms);
+    assert_eq!(provers(&rig), 0);
+    rig.world.start(phone).unwrap();
+    rig.until(60, "it is convicted", |rig| provers(rig) == 4);
+    let standing =
+        |rig: &Rig, at: usize| rig.world.status(rig.node(rig.relays[at]))["standing"].to_string();
+    let is_expelled = |rig: &Rig, at| standing(rig, at).to_lowercase().contains("expelled");
+    rig.until(epoch_rounds, "it is expelled", |rig| is_expelled(rig, 2));
+    assert!([0, 1, 3, 4].into_iter().all(|at| !is_expelled(&rig, at)));
+}
+
 #[test]
 fn a_complaint_convicts_though_the_phone_loses_power_after_every_slot() {
     let mut rig = harmed_once(0, Behaviour::AckThenDrop);
