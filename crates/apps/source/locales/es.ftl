@@ -267,4 +267,4 @@ said-batch-part = la parte { $a } de la ronda { $b } de la cascada { $c }, en la
 said-trace-none = Este teléfono no guarda ningún paquete de esta conversación que se pueda rastrear.
 said-trace-offline = El teléfono no está conectado; inténtalo cuando lo esté.
 said-trace-called-off = Se canceló por un bloqueo o una eliminación.
-said-trace-gone = Ningún repetidor ni testigo dio un registro de ese lote; lo conservan dos horas.
+said-trace-gone = Ningún repetidor ni testigo dio un registro de ese lote; lo conservan unas horas.

@@ -267,4 +267,4 @@ said-batch-part = la partie { $a } du tour { $b } de la cascade { $c }, à l’�
 said-trace-none = Ce téléphone ne conserve aucun paquet de cette conversation qui puisse être retracé.
 said-trace-offline = Le téléphone n’est pas connecté ; réessayez quand il le sera.
 said-trace-called-off = Un verrouillage ou une suppression l’a annulé.
-said-trace-gone = Aucun relais ni témoin n’a fourni de trace de ce lot ; ils la gardent deux heures.
+said-trace-gone = Aucun relais ni témoin n’a fourni de trace de ce lot ; ils la gardent quelques heures.

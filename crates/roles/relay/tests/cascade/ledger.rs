@@ -55,6 +55,24 @@ fn every_hop_shows_its_receipt_after_the_lists_have_gone() {
 }
 
 #[test]
+fn a_nearly_full_disk_gives_up_its_lists_of_over_two_hours_ago() {
+    let (mut rig, _) = keeping_lists(Params { list_rounds: 8100, ..params() });
+    rig.run(10);
+    rig.world.kill(rig.phones);
+    let disk = rig.world.disk(rig.at(2));
+    disk.set_capacity(Some(disk.bytes_used() + (512 << 20)));
+    let has_first = |rig: &mut Rig, hop, first: &String| {
+        rig.world.disk(rig.at(hop)).list().unwrap().contains(first)
+    };
+    let files = rig.world.disk(rig.at(2)).list().unwrap();
+    let first = files.into_iter().find(|file| file.starts_with("trail-")).unwrap();
+    rig.run(1700);
+    assert!(has_first(&mut rig, 2, &first));
+    rig.run(200);
+    assert!(!has_first(&mut rig, 2, &first) && has_first(&mut rig, 1, &first));
+}
+
+#[test]
 fn a_network_that_starts_forty_days_ahead_keeps_its_receipts() {
     let (mut rig, _) = with_a_batch(params());
     let volumes = |rig: &mut Rig| {
