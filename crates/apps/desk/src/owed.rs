@@ -52,9 +52,7 @@ impl Desk {
                 Word::Settled(id) => _ = self.queued.remove(&id),
                 Word::Erased(id) => {
                     self.queued.remove(&id);
-                    if !self.holds_back {
-                        self.inbox.mark_deleted(id);
-                    }
+                    self.inbox.mark_deleted(id);
                 }
             }
         }
@@ -63,12 +61,10 @@ impl Desk {
         }
     }
 
-    /// Hands the inbox every stored erasure and queued reply, unless the desk is on trial.
+    /// Hands the inbox every stored erasure, and every queued reply unless the desk is on trial.
     pub(crate) fn hand_over_acts(&mut self) {
         self.holds_back = self.inbox.keys().is_on_trial();
-        if !self.holds_back {
-            self.owed.deleted.iter().for_each(|id| self.inbox.mark_deleted(*id));
-        }
+        self.owed.deleted.iter().for_each(|id| self.inbox.mark_deleted(*id));
         self.queued.clear();
         let mut ids = self.store.ids(Thread::has_queued);
         ids.sort_by_key(|id| self.store.get(*id).map(|thread| thread.order));
@@ -181,14 +177,13 @@ impl Desk {
     pub(crate) fn clear_owed(&mut self) {
         if self.untold.is_empty() && self.inbox.read_only().is_none() {
             self.unsaved.owed |= !std::mem::take(&mut self.owed.read).is_empty();
-            self.unsaved.owed |=
-                !self.holds_back && !std::mem::take(&mut self.owed.deleted).is_empty();
+            self.unsaved.owed |= !std::mem::take(&mut self.owed.deleted).is_empty();
         }
     }
 
     /// Whether a restored desk would not yet learn of an erasure.
     pub(crate) fn owes_an_erasure(&self) -> bool {
-        !self.holds_back && !self.owed.deleted.is_empty() && self.inbox.owes_a_note()
+        !self.owed.deleted.is_empty() && self.inbox.owes_a_note()
     }
 
     /// Shows the replies that another copy of the desk has erased, which the inbox won't post.

@@ -114,7 +114,7 @@ pub struct Inbox {
     events: Vec<Event>,
     /// Tips that wait for a note to be synced, each with that note's serial.
     unnoted: Vec<(u64, Shown)>,
-    /// Erased tips and replies that wait for the network's time, to be marked.
+    /// Erased tips and replies that wait for the network's time and a token, to be marked.
     erased: Vec<MessageId>,
     /// The tips in `unnoted` and `events`, and their size.
     unshown: (BTreeSet<MessageId>, usize),
@@ -325,9 +325,10 @@ impl Inbox {
     }
 
     /// Keeps an erased tip from coming back to a restored desk, and takes a tip's receipt or a reply
-    /// out of later tables.
+    /// out of later tables. At a desk that only reads, that waits for a take-over.
     pub fn mark_deleted(&mut self, id: MessageId) {
         self.erased.push(id);
+        self.reader.forget_released();
     }
 
     /// Why it writes only notes of the tips that it shows, if that is so.

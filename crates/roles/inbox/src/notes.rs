@@ -42,11 +42,6 @@ pub(crate) struct Notes {
     /// That of the first that has every mark.
     needed: u64,
     pub(crate) is_due: bool,
-    /// The marks that a desk may note while it only reads: those of other notes, and of the tips that it has
-    /// shown. Someone who tries a backup must erase nothing at the newsroom's desk.
-    pub(crate) harmless: BTreeSet<MessageId>,
-    /// Whether its last note had only those.
-    is_partial: bool,
     written: Steady,
     out: Option<Out>,
     /// The last note that each replica was sent, and when, until it answers.
@@ -71,8 +66,6 @@ impl Notes {
             stored: 0,
             needed: 0,
             is_due: true,
-            harmless: BTreeSet::new(),
-            is_partial: false,
             written: now,
             out: None,
             unanswered: BTreeMap::new(),
@@ -110,7 +103,6 @@ impl Notes {
             config.keys.memories().find_map(|key| sealed::open(&key, PURPOSE, &note.body.sealed));
         for (mark, era) in marks.unwrap_or_default() {
             register.add(Name::Mark(mark), Era(era.into()));
-            self.harmless.insert(mark);
         }
         self.ancestry.include(&note.body.heading);
     }
@@ -149,7 +141,7 @@ impl Notes {
     pub(crate) fn post(
         &mut self,
         (config, marks): (&Config, impl Iterator<Item = (MessageId, Era)>),
-        (feeds, token, only_reads): (&[Feed], &Signed<FencingToken>, bool),
+        (feeds, token): (&[Feed], &Signed<FencingToken>),
         more: bool,
         io: &mut Io,
     ) {
@@ -161,10 +153,8 @@ impl Notes {
             && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
-            let marks =
-                marks.filter(|(mark, _)| !only_reads || self.harmless.contains(mark)).collect();
             let bytes = self.write((config, feeds, token), marks, least_len(period), io.rng);
-            (self.is_due, self.written, self.is_partial) = (false, now, only_reads);
+            (self.is_due, self.written) = (false, now);
             self.out = Some(Out { bytes, count: token.body.count, synced: BTreeSet::new() });
         }
         let (Some(out), name) = (&self.out, self.ancestry.name()) else { return };
@@ -184,11 +174,11 @@ impl Notes {
     fn write(
         &mut self,
         (config, feeds, token): (&Config, &[Feed], &Signed<FencingToken>),
-        marks: Vec<(MessageId, Era)>,
+        marks: impl Iterator<Item = (MessageId, Era)>,
         least: usize,
         rng: &mut Rng,
     ) -> Bytes {
-        let marks = newest(marks, MAX_MARKS);
+        let marks = newest(marks.collect(), MAX_MARKS);
         let listed = Vec::from_iter(feeds.iter().map(|feed| feed.index.notes.clone()));
         let note = Note {
             network: config.network.id(),
@@ -206,14 +196,6 @@ impl Notes {
         if out.synced.len() >= copies(replicas) {
             (self.stored, self.out) = (name.serial, None);
         }
-    }
-
-    /// Call it when the desk has drawn a token. Its erasures may have waited for that.
-    pub(crate) fn begin_writing(&mut self) {
-        if self.is_partial {
-            self.owe();
-        }
-        (self.out, self.is_due) = (None, true);
     }
 
     /// A replica that lists everything again may have lost what it said that it had synced.

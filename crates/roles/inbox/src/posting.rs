@@ -161,7 +161,7 @@ impl Inbox {
 
     /// Whether it has a mark that two replicas have yet to store.
     pub fn owes_a_note(&self) -> bool {
-        !self.erased.is_empty() || self.notes.is_owed() && self.read_only().is_none()
+        (!self.erased.is_empty() || self.notes.is_owed()) && self.read_only().is_none()
     }
 
     /// The replies that wait at the mailbox or are on their way there, once that is known.
@@ -235,7 +235,11 @@ impl Inbox {
         }
         let era = Era::of(&self.params, self.confirmed.round());
         self.inherit(era);
-        for (thread, posted, item) in std::mem::take(&mut self.posting.pending) {
+        // A new reply leaves marks, which a desk that only reads would note though it posts nothing.
+        let may_mark = self.fence.token().is_some();
+        let ready =
+            self.posting.pending.extract_if(.., |(_, posted, _)| posted.is_some() || may_mark);
+        for (thread, posted, item) in Vec::from_iter(ready) {
             match posted {
                 None => self.file_new(&thread, item, round),
                 Some(posted) => self.file_again(&thread, item, posted, era),

@@ -154,7 +154,6 @@ impl Inbox {
             }
             if self.fence.draw(&self.publisher.papers, &mut self.config, io.rng) {
                 self.withdraw_writes();
-                self.notes.begin_writing();
                 has_changed = true;
             }
         }
@@ -232,12 +231,12 @@ impl Inbox {
     fn read(&mut self, round: Round, io: &mut Io) {
         let now = io.now.steady;
         self.register.begin_lasting(self.era());
-        if !self.erased.is_empty() {
+        // Someone who only tries a copy must erase nothing at the newsroom's desk.
+        if !self.erased.is_empty() && self.fence.token().is_some() {
             for id in std::mem::take(&mut self.erased) {
                 self.mark(Mark::Deleted, id, self.era().plus(1));
             }
             self.drop_erased();
-            self.reader.forget_released();
         }
         self.reader.go_back(&self.config.keys, self.intake.0, io.disk);
         self.collect(io);
@@ -257,7 +256,7 @@ impl Inbox {
         let unshown = self.unshown.0.iter().map(|tip| (keys.mark(Mark::Shown, *tip), era));
         self.notes.post(
             (&self.config, self.register.marks().chain(unshown)),
-            (&self.feeds, token, only_reads),
+            (&self.feeds, token),
             self.reader.is_fetching(),
             io,
         );

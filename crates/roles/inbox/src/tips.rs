@@ -148,16 +148,13 @@ impl Inbox {
         let Tip { thread, number, seen, text, rank, .. } = tip;
         let tip = Shown { id, alias, thread, text, fresh, worked, written, number, rank, seen };
         self.unshown.0.insert(id);
-        self.notes.harmless.insert(self.config.keys.mark(Mark::Shown, id));
         self.unshown.1 += weight(&tip);
         self.unnoted.push((self.notes.owe(), tip));
         Taken::Unshown(id)
     }
 
     pub(crate) fn mark(&mut self, mark: Mark, tip: MessageId, era: Era) {
-        let (is_harmless, mark) = (matches!(mark, Mark::Shown), self.config.keys.mark(mark, tip));
-        self.register.add_lasting(mark, era);
-        self.notes.harmless.extend(is_harmless.then_some(mark));
+        self.register.add_lasting(self.config.keys.mark(mark, tip), era);
         self.notes.owe();
     }
 
