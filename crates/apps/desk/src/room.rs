@@ -67,8 +67,8 @@ impl Desk {
                 .to_owned()
         });
         let crowded = inbox.lacks_room.then(|| {
-            "Junk has outgrown the disk, so tips that were sent slowly may wait at the mailbox, where \
-             they expire. Give the desk more disk."
+            "Junk has outgrown the disk, so tips that were sent slowly come a day or more late, and \
+             only while the desk stays open. Give the desk more disk."
                 .to_owned()
         });
         left.into_iter().chain(crowded).chain(flooded).reduce(|one, other| format!("{one} {other}"))

@@ -7,7 +7,8 @@ use borsh::BorshSerialize;
 use lanternwire_machine::Io;
 use lanternwire_protocol::{Params, Round};
 
-use crate::progress::{FILE, Progress};
+use crate::progress::{self, Progress};
+use crate::register::FILE;
 use crate::{DeskKeys, sealed};
 
 struct Raw<'a>(&'a [u8]);
@@ -27,10 +28,10 @@ pub fn resume(progress: &[u8], spill: &[u8], keys: &DeskKeys, now: Round, io: &m
     let plant = |file: &str, plain, io: &mut Io| {
         sealed::save(keys, file, &Raw(plain), 0, io).expect("the disk is sound");
     };
-    plant(FILE, progress, io);
-    let mut progress = Progress::load(io.disk, keys).expect("damage counts as no progress");
+    plant(&progress::file(FILE), progress, io);
+    let mut progress = Progress::load(FILE, io.disk, keys).expect("damage counts as no progress");
     for listed in progress.unfinished.spills.clone() {
-        plant(&listed.file(), spill, io);
+        plant(&progress.unfinished.file(&listed), spill, io);
         let spilt = progress.unfinished.load(listed, keys, io.disk).into_iter();
         spilt.for_each(|begun| progress.unfinished.put(begun));
     }
@@ -43,6 +44,6 @@ pub fn resume(progress: &[u8], spill: &[u8], keys: &DeskKeys, now: Round, io: &m
     held.into_iter().for_each(|begun| progress.unfinished.put(begun));
     progress.tidy(&Params::default(), now, &BTreeSet::new());
     progress.save(keys, io).expect("the disk is sound");
-    assert!(matches!(sealed::load::<Progress>(keys, FILE, io.disk), Ok(Some(_))));
+    assert!(matches!(sealed::load::<Progress>(keys, &progress::file(FILE), io.disk), Ok(Some(_))));
     count
 }

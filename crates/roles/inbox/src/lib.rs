@@ -38,6 +38,7 @@ mod spares;
 mod spool;
 mod stored_keys;
 mod succession;
+mod sweep;
 mod sync;
 mod tips;
 mod unfinished;
@@ -75,6 +76,7 @@ use publisher::Publisher;
 use reader::Reader;
 use register::{Name, Register};
 pub use succession::NoSuccession;
+use sweep::Sweep;
 
 /// More than this waits only for a desk that is catching up. A busy period has about half as much.
 pub const BACKLOG_BYTES: u64 = 64 << 20;
@@ -107,6 +109,7 @@ pub struct Inbox {
     params: Params,
     register: Register,
     reader: Reader,
+    sweep: Sweep,
     notes: Notes,
     feeds: Vec<Feed>,
     posting: Posting,
@@ -194,7 +197,7 @@ pub struct Status {
     pub tips_shut: usize,
     /// The narrowest by which a tip that still waits was left.
     pub intake: Intake,
-    /// Junk has crowded unfinished envelopes off the disk, and their tips wait until it has room.
+    /// Junk has crowded unfinished envelopes off the disk, and their tips wait for a sweep or for room.
     pub lacks_room: bool,
     /// A replica is offered so much that it takes only a ration.
     pub flooded: bool,
@@ -259,7 +262,8 @@ impl Inbox {
             caught_up: false,
             unnoted: Vec::new(),
             erased: Vec::new(),
-            reader: Reader::open(params, &config.keys, io.disk)?,
+            reader: Reader::open(register::FILE, params, &config.keys, io.disk)?,
+            sweep: Sweep::open(params, &config.keys, io.disk)?,
             notes: Notes::new(params, io.now.steady, io.rng),
             params,
             asked: io.now.steady,
@@ -490,7 +494,8 @@ impl Machine for Inbox {
         }
         // A backlog shows by its size anyway.
         let is_behind = self.feeds.iter().any(|feed| feed.wanted.len() > MAX_WANTED)
-            || self.reader.bytes_waiting() > BACKLOG_BYTES;
+            || self.reader.bytes_waiting() > BACKLOG_BYTES
+            || self.sweep.reader.is_some();
         let beat = self.beat.as_mut().filter(|_| self.caught_up && !is_behind);
         self.hurries = beat.is_none();
         let Some((phase, wait)) = beat.map(|beat| beat.advance(&self.params, io.now.steady)) else {

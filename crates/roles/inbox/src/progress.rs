@@ -13,11 +13,14 @@ use lanternwire_post::pool::{Listed, Pool, Span};
 use lanternwire_protocol::{Params, Round};
 use lanternwire_store::Error;
 
+use crate::sweep::Sieve;
 use crate::unfinished::{Begun, Unfinished};
 use crate::{DeskKeys, Intake, sealed};
 
-/// It starts as the register's files do, so that it goes whenever they do.
-pub(crate) const FILE: &str = "ledger-pools";
+/// A reader's files start as the register's do, so that they go whenever those do.
+pub(crate) fn file(reader: &str) -> String {
+    format!("{reader}-pools")
+}
 
 /// The file is padded to this, so that its size doesn't show a long tip on its way.
 const LEAST_LEN: usize = 256 << 10;
@@ -34,6 +37,10 @@ pub(crate) struct Progress {
     pub(crate) tried: BTreeSet<MixKey>,
     /// The earliest pool in which a tip was left, and the narrowest intake that left one.
     pub(crate) left: Option<(Round, Intake)>,
+    /// When a sweep last began or ended a pass, or spills were first lost. Earlier releases had zeros from here on.
+    pub(crate) swept: Round,
+    /// Only a sweep's reader has one.
+    pub(crate) sieve: Option<Sieve>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,12 +52,18 @@ struct Read {
 
 impl Progress {
     /// One that is damaged, or sealed under a key that the desk lacks, counts as empty.
-    pub(crate) fn load(disk: &mut dyn Disk, keys: &DeskKeys) -> Result<Self, Error> {
-        Ok(sealed::load(keys, FILE, disk)?.unwrap_or_default())
+    pub(crate) fn load(
+        files: &'static str,
+        disk: &mut dyn Disk,
+        keys: &DeskKeys,
+    ) -> Result<Self, Error> {
+        let mut progress: Self = sealed::load(keys, &file(files), disk)?.unwrap_or_default();
+        progress.unfinished.files = files;
+        Ok(progress)
     }
 
     pub(crate) fn save(&self, keys: &DeskKeys, io: &mut Io) -> Result<(), Error> {
-        sealed::save(keys, FILE, self, LEAST_LEN, io)?;
+        sealed::save(keys, &file(self.unfinished.files), self, LEAST_LEN, io)?;
         // One that stays goes after the next pool.
         self.unfinished.remove_other_spills(io.disk).ok();
         Ok(())
@@ -62,7 +75,9 @@ impl Progress {
 
     /// Whether, by this replica's word, the desk has seen every cell of the pool.
     pub(crate) fn covers(&self, Listed { pool, parts }: &Listed) -> bool {
-        self.has_read(&pool.name) || !parts.is_empty() && parts.iter().all(|it| self.has_read(it))
+        self.sieve.as_ref().is_some_and(|sieve| sieve.skips(pool.span))
+            || self.has_read(&pool.name)
+            || !parts.is_empty() && parts.iter().all(|it| self.has_read(it))
     }
 
     /// The lowest is read first. Pools past the frontier lead, so that rereading holds up no new tip.

@@ -20,6 +20,7 @@ use crate::feed::{self, Feed};
 use crate::opening::{Opened, Opening};
 use crate::progress::Progress;
 use crate::spool::{self, MEMORY_CELLS, Spool};
+use crate::sweep::Sieve;
 use crate::unfinished::{Begun, MAX_WEIGHT, Spill};
 use crate::{Config, DeskKeys, Intake};
 
@@ -52,6 +53,8 @@ pub(crate) struct Reader {
     pub(crate) is_disk_failing: bool,
     /// An unread pool is larger than the room on the disk.
     pub(crate) is_outgrown: bool,
+    /// The room that another reader's spills would give up.
+    pub(crate) lent: u64,
 }
 
 /// A pool, with the envelopes and the spills that have yet to look in it.
@@ -62,16 +65,29 @@ struct SecondPass {
 }
 
 impl Reader {
+    /// The names of its files begin with `files`.
     pub(crate) fn open(
+        files: &'static str,
         params: Params,
         keys: &DeskKeys,
         disk: &mut dyn Disk,
     ) -> Result<Self, Error> {
-        disk.remove(spool::FILE).ok();
-        let mut progress = Progress::load(disk, keys)?;
+        disk.remove(&spool::file(files)).ok();
+        let mut progress = Progress::load(files, disk, keys)?;
         progress.unfinished.note_missing_files(disk);
+        Ok(Self::with(params, progress))
+    }
+
+    /// One that has read nothing, and takes only some envelopes.
+    pub(crate) fn sifting(files: &'static str, params: Params, sieve: Sieve) -> Self {
+        let mut progress = Progress::default();
+        (progress.unfinished.files, progress.sieve) = (files, Some(sieve));
+        Self { is_saved: false, ..Self::with(params, progress) }
+    }
+
+    fn with(params: Params, mut progress: Progress) -> Self {
         let (unread, download, failed, window, collecting, kept) = Default::default();
-        Ok(Self {
+        Self {
             params,
             is_saved: progress.handed.is_empty(),
             resumed: std::mem::take(&mut progress.handed).into_values().collect(),
@@ -87,7 +103,46 @@ impl Reader {
             unfetched: 0,
             is_disk_failing: false,
             is_outgrown: false,
-        })
+            lent: 0,
+        }
+    }
+
+    fn spool_file(&self) -> String {
+        spool::file(self.progress.unfinished.files)
+    }
+
+    pub(crate) fn sieve(&self) -> Option<&Sieve> {
+        self.progress.sieve.as_ref()
+    }
+
+    pub(crate) fn swept(&self) -> Round {
+        self.progress.swept
+    }
+
+    pub(crate) fn note_swept(&mut self, round: Round) {
+        self.is_saved &= std::mem::replace(&mut self.progress.swept, round) == round;
+    }
+
+    pub(crate) fn plan_sweep(&self, feeds: &[Feed], io: &mut Io) -> Option<Sieve> {
+        self.progress.unfinished.plan_sweep(largest_spool(feeds), io)
+    }
+
+    pub(crate) fn spilt_bytes(&self) -> u64 {
+        self.progress.unfinished.spilt_bytes()
+    }
+
+    pub(crate) fn has_spilt_over(&self, most: u64) -> bool {
+        self.lacks_room() || self.progress.unfinished.spills.len() as u64 > most
+    }
+
+    /// Whether it has read all that enough replicas list, but for pools that don't fit.
+    pub(crate) fn has_read_what_it_can(&self, feeds: &[Feed]) -> bool {
+        let read = feeds.iter().filter(|feed| feed.listed && self.has_read(&feed.index));
+        read.count() >= copies(feeds.len())
+            || self.is_outgrown
+                && self.unfetched == 0
+                && self.collecting.is_none()
+                && self.unread.is_some()
     }
 
     /// Call it when a replica's index has changed.
@@ -168,7 +223,7 @@ impl Reader {
 
     /// Chooses a pool and a replica, and asks for pages.
     pub(crate) fn fetch(&mut self, feeds: &[Feed], time: (Round, Confirmed), io: &mut Io) {
-        let (now, params) = (io.now.steady, self.params);
+        let (now, params, files) = (io.now.steady, self.params, self.progress.unfinished.files);
         let era = Era::of(&params, time.1.round());
         self.kept = Era(era.0.saturating_sub(Era::LIFE - 1)).start(&params);
         if self.collecting.is_some() {
@@ -220,7 +275,7 @@ impl Reader {
             && !sources.is_empty()
         {
             let source = sources[io.rng.random_range(0..sources.len())];
-            let begin = || (Download::new(pool, source, now), Spool::new(pool));
+            let begin = || (Download::new(pool, source, now), Spool::new(pool, files));
             let (download, _) = self.download.get_or_insert_with(begin);
             if !sources.contains(&download.source) {
                 download.turn_to(source, now);
@@ -242,8 +297,13 @@ impl Reader {
     fn has_room_for(&self, pool: &Pool, disk: &mut dyn Disk) -> bool {
         let needed = spool::disk_needed(pool);
         needed == 0 || {
-            let spooled = disk.size(spool::FILE).ok().flatten().unwrap_or(0);
-            needed.saturating_sub(spooled) <= self.progress.unfinished.room(disk)
+            let spooled = disk.size(&self.spool_file()).ok().flatten().unwrap_or(0);
+            let room = disk.free().saturating_add(if self.sieve().is_some() {
+                self.lent
+            } else {
+                self.spilt_bytes()
+            });
+            needed.saturating_sub(spooled) <= room
         }
     }
 
@@ -291,15 +351,17 @@ impl Reader {
 
     fn give_up(&mut self, disk: &mut dyn Disk, now: Steady) {
         self.failed.extend(self.download.take().map(|(it, _)| ((it.source, it.wanted.name), now)));
-        disk.remove(spool::FILE).ok();
+        disk.remove(&self.spool_file()).ok();
     }
 
     /// Takes the pages that have had their first pass. After a pool's last, its second begins.
     pub(crate) fn take_opened(&mut self, keys: &DeskKeys, io: &mut Io) {
         while let Some(Opened { envelopes, pieces }) = self.opening.pop() {
             let Some((_, spool)) = &mut self.download else { continue };
-            let unfinished = &mut self.progress.unfinished;
-            for (envelope, asked) in envelopes {
+            let Progress { unfinished, sieve, .. } = &mut self.progress;
+            let is_taken =
+                |(one, _): &_| sieve.as_ref().is_none_or(|it| it.takes(one, spool.pool.span));
+            for (envelope, asked) in envelopes.into_iter().filter(is_taken) {
                 unfinished.put(Begun { envelope, from: spool.pool.span.from, asked });
             }
             unfinished.shed(io.disk);
@@ -367,7 +429,7 @@ impl Reader {
     fn shrink_window(&mut self, disk: &mut dyn Disk) {
         if self.window.iter().any(Spool::is_on_disk) {
             self.window.retain(|spool| !spool.is_on_disk());
-            disk.remove(spool::FILE).ok();
+            disk.remove(&self.spool_file()).ok();
         }
         while self.window.len() > WINDOW_POOLS
             || self.window.iter().map(|spool| spool.pool.cells).sum::<u32>() > MEMORY_CELLS

@@ -20,7 +20,7 @@ use lanternwire_store::{Error, Journal};
 use crate::Intake;
 use crate::lasting::{self, WHOLE_FROM, lasting};
 
-const FILE: &str = "ledger";
+pub(crate) const FILE: &str = "ledger";
 
 pub(crate) struct Register {
     journal: Journal<Entry>,

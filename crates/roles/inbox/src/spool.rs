@@ -12,18 +12,21 @@ use lanternwire_post::pool::Pool;
 /// A pool of more cells than this waits on the disk. It is about a busy network's period.
 pub(crate) const MEMORY_CELLS: u32 = 32_768;
 
-pub(crate) const FILE: &str = "ledger-spool";
+pub(crate) fn file(reader: &str) -> String {
+    format!("{reader}-spool")
+}
 
 pub(crate) struct Spool {
     pub(crate) pool: Pool,
+    file: String,
     /// The start of each piece's marker, and its place. Sorted once the pool is whole.
     index: Vec<(u64, u32)>,
     bytes: Vec<u8>,
 }
 
 impl Spool {
-    pub(crate) fn new(pool: Pool) -> Self {
-        Self { pool, index: Vec::new(), bytes: Vec::new() }
+    pub(crate) fn new(pool: Pool, reader: &str) -> Self {
+        Self { pool, file: file(reader), index: Vec::new(), bytes: Vec::new() }
     }
 
     pub(crate) fn is_on_disk(&self) -> bool {
@@ -37,7 +40,7 @@ impl Spool {
             self.bytes.extend_from_slice(&piece.bytes[..]);
         }
         match self.is_on_disk() {
-            true => disk.write(FILE, at, &std::mem::take(&mut self.bytes)),
+            true => disk.write(&self.file, at, &std::mem::take(&mut self.bytes)),
             false => Ok(()),
         }
     }
@@ -51,7 +54,7 @@ impl Spool {
         for (_, place) in self.index[first..].iter().take_while(|(one, _)| *one == start(marker)) {
             let at = *place as usize * PIECE_LEN;
             let bytes = match self.is_on_disk() {
-                true => disk.read(FILE, at as u64, PIECE_LEN)?,
+                true => disk.read(&self.file, at as u64, PIECE_LEN)?,
                 false => self.bytes[at..][..PIECE_LEN].to_vec(),
             };
             if bytes.starts_with(marker) {

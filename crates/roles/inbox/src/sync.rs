@@ -12,6 +12,7 @@ use crate::fence::{self, Fence};
 use crate::keys::Mark;
 use crate::lasting::lasting;
 use crate::posting::Posting;
+use crate::reader::Reader;
 use crate::register::Register;
 use crate::tips::MAX_UNSHOWN;
 use crate::{Event, Inbox};
@@ -31,7 +32,9 @@ impl Inbox {
             }
             Talk::Page { name, page, bytes } => {
                 let page = (self.feeds[feed].replica, name, page);
-                self.reader.take_page(page, &bytes, &self.config, io);
+                for reader in [&mut self.reader].into_iter().chain(&mut self.sweep.reader) {
+                    reader.take_page(page, &bytes, &self.config, io);
+                }
                 let Posting { editions, letters, bequest, .. } = &mut self.posting;
                 if editions.take_page((page, &bytes), &self.config, (letters, bequest), now) {
                     self.take_merged();
@@ -67,6 +70,7 @@ impl Inbox {
         }
         if listing.index.is_some() {
             self.reader.relist();
+            self.sweep.reader.iter_mut().for_each(Reader::relist);
         }
         let papers = listing.papers.clone();
         self.feeds[feed].take_listing(listing, self.caught_up, &self.params, now);
@@ -133,7 +137,9 @@ impl Inbox {
         self.answered = self.drained().filter(is_answer).count();
         // What is shown after this call is recorded in the next.
         let showing = !self.events.is_empty() && !std::mem::replace(&mut self.offered, true);
-        let is_searching = self.reader.spills_waiting() > 0 && self.unshown.1 <= MAX_UNSHOWN;
+        let mut readers = [&self.reader].into_iter().chain(&self.sweep.reader);
+        let is_searching =
+            readers.any(|it| it.spills_waiting() > 0) && self.unshown.1 <= MAX_UNSHOWN;
         let soonest = if showing || is_searching { Duration::ZERO } else { params.round() / 4 };
         let waits = self.feeds.iter_mut().map(|feed| feed.poll(&params, self.asked, io));
         waits.fold(soonest, Duration::min)
@@ -221,7 +227,9 @@ impl Inbox {
         if self.caught_up && self.status.round.is_some() {
             let result = self.register.save(io.disk, &self.params, self.confirmed);
             let known = (&self.config.keys, &self.feeds[..]);
-            let result = result.and_then(|()| self.reader.save(known, self.confirmed, io));
+            let mut save = |reader: &mut Reader| reader.save(known, self.confirmed, io);
+            let result = result.and_then(|()| save(&mut self.reader));
+            let result = result.and_then(|()| self.sweep.reader.as_mut().map_or(Ok(()), save));
             self.status.disk_failing =
                 result.is_err() || self.reader.is_disk_failing || self.reader.is_outgrown;
         }
@@ -242,6 +250,7 @@ impl Inbox {
         self.collect(io);
         if self.unshown.1 <= MAX_UNSHOWN {
             self.reader.fetch(&self.feeds, (round, self.confirmed), io);
+            self.sweep.fetch(&mut self.reader, &self.feeds, (round, self.confirmed), io);
         }
         // A desk that stays open keeps an erasure for its next note, unless someone waits for it.
         let is_awaited = now - self.asked < self.params.rounds(UP_ROUNDS) || self.beat.is_none();

@@ -7,6 +7,7 @@ use lanternwire_protocol::Schedule;
 
 use crate::keys::Mark;
 use crate::register::Name;
+use crate::unfinished::Begun;
 use crate::{Config, Event, Inbox, Intake, Shown, weight};
 
 /// Reading pauses while this much text waits to be shown.
@@ -30,9 +31,11 @@ impl Inbox {
     /// Takes the tips that the last pool has made whole, as far as there is room.
     pub(crate) fn collect(&mut self, io: &mut Io) {
         let (finished, now) = (self.reader.finished, io.now.steady);
-        self.reader.take_opened(&self.config.keys, io);
+        for reader in [&mut self.reader].into_iter().chain(&mut self.sweep.reader) {
+            reader.take_opened(&self.config.keys, io);
+        }
         while self.unshown.1 <= MAX_UNSHOWN
-            && let Some(begun) = self.reader.collect(&self.config.keys, io)
+            && let Some(begun) = self.next_whole(io)
         {
             let taken =
                 begun.envelope.unseal().and_then(
@@ -57,6 +60,11 @@ impl Inbox {
         }
         let is_full = self.unshown.1 > MAX_UNSHOWN && self.notes.is_unwritten();
         self.notes.is_due |= self.reader.finished > finished || is_full;
+    }
+
+    fn next_whole(&mut self, io: &mut Io) -> Option<Begun> {
+        let keys = &self.config.keys;
+        self.reader.collect(keys, io).or_else(|| self.sweep.reader.as_mut()?.collect(keys, io))
     }
 
     /// Takes a tip as a phone of an earlier release sealed it.

@@ -5,7 +5,8 @@
 //! every pool for as long as the mailbox keeps its opener.
 //!
 //! A spill's file never changes, and can be made again from the mailbox. So the oldest are shed
-//! before they fill the disk, and count as lost until it has room for them all.
+//! before they fill the disk, and count as lost until it has room for them all. A [sweep](crate::sweep)
+//! finds their tips meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,7 @@ use lanternwire_protocol::{Params, Round};
 use lanternwire_store::Error;
 use rand::Rng as _;
 
+use crate::sweep::{self, Sieve};
 use crate::{DeskKeys, sealed};
 
 /// About 60,000 openers, or 225 of the longest tips. A spill's file is padded to 16 MiB.
@@ -27,15 +29,15 @@ const FILE_LEN: u64 = MAX_WEIGHT.next_power_of_two() as u64;
 /// What spills leave free, for the desk's next spill, its progress and its owner's threads.
 const HEADROOM: u64 = 4 * FILE_LEN;
 
-/// It starts as the register's files do, so that they go whenever those do.
-const SPILL: &str = "ledger-spill-";
-
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = weigh)]
 pub(crate) struct Unfinished {
     held: BTreeMap<Marker, Begun>,
     #[borsh(skip)]
     weight: usize,
+    /// How its reader's files' names begin.
+    #[borsh(skip)]
+    pub(crate) files: &'static str,
     pub(crate) spills: Vec<Spill>,
     /// The numbers of those whose files are gone or can't be read.
     #[borsh(skip)]
@@ -62,13 +64,15 @@ pub(crate) struct Spill {
     last: Round,
 }
 
-impl Spill {
-    pub(crate) fn file(&self) -> String {
-        format!("{SPILL}{:016x}", self.number)
-    }
-}
-
 impl Unfinished {
+    fn stem(&self) -> String {
+        format!("{}-spill-", self.files)
+    }
+
+    pub(crate) fn file(&self, spill: &Spill) -> String {
+        format!("{}{:016x}", self.stem(), spill.number)
+    }
+
     /// An opener may be read again while its envelope is in a spill, so two copies join their pieces.
     pub(crate) fn put(&mut self, mut begun: Begun) {
         if let Some(copy) = self.held.remove(&begun.envelope.id()) {
@@ -98,7 +102,7 @@ impl Unfinished {
         {
             let spill = Spill { number: io.rng.random(), first, last };
             self.shed(io.disk);
-            sealed::save(keys, &spill.file(), &Vec::from_iter(self.held.values()), 0, io)?;
+            sealed::save(keys, &self.file(&spill), &Vec::from_iter(self.held.values()), 0, io)?;
             self.spills.push(spill);
             self.untried.extend((!have_looked).then_some(spill.number));
             self.take_held();
@@ -114,15 +118,17 @@ impl Unfinished {
         disk: &mut dyn Disk,
     ) -> Vec<Begun> {
         self.untried.remove(&spill.number);
-        sealed::load(keys, &spill.file(), disk).ok().flatten().unwrap_or_else(|| {
+        sealed::load(keys, &self.file(&spill), disk).ok().flatten().unwrap_or_else(|| {
             self.lost.insert(spill.number);
             Vec::new()
         })
     }
 
     pub(crate) fn note_missing_files(&mut self, disk: &mut dyn Disk) {
-        let is_missing = |spill: &&Spill| matches!(disk.size(&spill.file()), Ok(None));
-        self.lost.extend(self.spills.iter().filter(is_missing).map(|spill| spill.number));
+        let is_missing = |spill: &&Spill| matches!(disk.size(&self.file(spill)), Ok(None));
+        let missing =
+            Vec::from_iter(self.spills.iter().filter(is_missing).map(|spill| spill.number));
+        self.lost.extend(missing);
     }
 
     pub(crate) fn on_disk(&self) -> impl Iterator<Item = &Spill> {
@@ -137,14 +143,25 @@ impl Unfinished {
         self.lost().next().is_some()
     }
 
-    /// What the disk could take if every spill were shed.
-    pub(crate) fn room(&self, disk: &mut dyn Disk) -> u64 {
-        disk.free().saturating_add(self.on_disk().count() as u64 * FILE_LEN)
+    /// What the disk would gain if every spill were shed.
+    pub(crate) fn spilt_bytes(&self) -> u64 {
+        self.on_disk().count() as u64 * FILE_LEN
     }
 
-    /// Gives up the spills that have waited longest, until the disk has its [`HEADROOM`].
+    /// The first pass of a sweep for the lost spills. It gets half of the room that a pool of this size leaves.
+    pub(crate) fn plan_sweep(&self, pool_bytes: u64, io: &mut Io) -> Option<Sieve> {
+        let first = self.lost().map(|spill| spill.first).min()?;
+        let last = self.lost().map(|spill| spill.last).max()?;
+        let spills = self.spills.iter().filter(|spill| spill.first <= last).count() as u64;
+        let room = io.disk.free().saturating_add(self.spilt_bytes());
+        let most = room.saturating_sub(HEADROOM + pool_bytes) / 2 / FILE_LEN;
+        Some(Sieve::new((first, last), spills, most, io.rng))
+    }
+
+    /// Gives up the spills that have waited longest, until the disk has its [`HEADROOM`]. A sweep's stay.
     pub(crate) fn shed(&mut self, disk: &mut dyn Disk) {
-        if self.on_disk().next().is_none() || disk.free() >= HEADROOM {
+        if self.files == sweep::FILES || self.on_disk().next().is_none() || disk.free() >= HEADROOM
+        {
             return;
         }
         self.remove_other_spills(disk).ok();
@@ -154,7 +171,7 @@ impl Unfinished {
         // Some file systems are slow to say that a file's room is free.
         let count = HEADROOM.saturating_sub(disk.free()).div_ceil(FILE_LEN);
         for spill in tried.into_iter().take(count as usize) {
-            self.lost.extend(disk.remove(&spill.file()).ok().map(|()| spill.number));
+            self.lost.extend(disk.remove(&self.file(&spill)).ok().map(|()| spill.number));
         }
     }
 
@@ -184,8 +201,8 @@ impl Unfinished {
 
     /// Until this has been saved, a crash would find those lost.
     pub(crate) fn remove_other_spills(&self, disk: &mut dyn Disk) -> std::io::Result<()> {
-        let own = BTreeSet::from_iter(self.spills.iter().map(Spill::file));
-        let is_other = |file: &&String| file.starts_with(SPILL) && !own.contains(*file);
+        let own = BTreeSet::from_iter(self.spills.iter().map(|spill| self.file(spill)));
+        let is_other = |file: &&String| file.starts_with(&self.stem()) && !own.contains(*file);
         disk.list()?.iter().filter(is_other).try_for_each(|file| disk.remove(file))
     }
 }

@@ -504,13 +504,27 @@ fn a_flood_leaves_room_on_the_disk_for_prompt_tips_and_a_slow_one_comes_once_the
     );
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the slow tip never came")]
 fn a_slow_tip_comes_though_junk_outgrows_the_disk_until_it_expires() {
     let (mut rig, desk) = flooded(100, outgrow_100_mib);
-    rig.run(800);
-    assert!(desk.shown().contains(&"slow".into()), "the slow tip never came");
+    let is_sweeping = |rig: &mut Rig| {
+        rig.world.disk(desk.node).list().unwrap().iter().any(|it| it.starts_with("ledger-sweep"))
+    };
+    let is_reached = |rig: &mut Rig, state| {
+        let tick = rig.params.round() / 64;
+        (0..64 * 200).any(|_| (rig.world.run_for(tick), is_sweeping(rig)).1 == state)
+    };
+    assert!(is_reached(&mut rig, true), "no sweep began");
+    rig.world.crash(desk.node);
+    rig.world.start(desk.node).unwrap();
+    rig.tip(0, "meanwhile");
+    assert!(is_reached(&mut rig, false), "the sweep never ended");
+    rig.run(12);
+    let mut shown = desk.shown();
+    shown.sort();
+    assert!(shown.contains(&"slow".into()), "the slow tip never came");
+    assert_eq!(shown, ["meanwhile", "prompt", "slow"]);
+    assert!(rig.world.disk(desk.node).free() >= 32 << 20);
 }
 
 #[test]
