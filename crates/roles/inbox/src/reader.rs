@@ -5,6 +5,7 @@
 //! pool held, unless a flood fills the desk or makes it slow.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use lanternwire_follower::Confirmed;
 use lanternwire_machine::{Disk, Io, NodeId, Steady};
@@ -30,6 +31,9 @@ const WINDOW_POOLS: usize = 8;
 /// A replica that has failed to hand over a pool is asked for it again after this many rounds.
 const RETRY_ROUNDS: u64 = 2;
 
+/// A pool is fetched in at most so many shares. On a disk that would need more, it waits for room.
+const MOST_SHARES: u64 = 64;
+
 pub(crate) struct Reader {
     params: Params,
     progress: Progress,
@@ -38,6 +42,8 @@ pub(crate) struct Reader {
     unread: Option<BTreeMap<Pool, Vec<NodeId>>>,
     download: Option<(Download, Spool)>,
     opening: Opening,
+    /// The pools that it has read in part, each with the start of its next share.
+    shared: BTreeMap<Pool, u32>,
     failed: BTreeMap<(NodeId, MessageId), Steady>,
     /// The latest pools that were read, oldest first.
     window: VecDeque<Spool>,
@@ -51,7 +57,7 @@ pub(crate) struct Reader {
     /// What it has yet to fetch. A pool that one replica alone lists counts once it is coming.
     unfetched: u64,
     pub(crate) is_disk_failing: bool,
-    /// An unread pool is larger than the room on the disk.
+    /// An unread pool is too large for the room on the disk, even in shares.
     pub(crate) is_outgrown: bool,
     /// The room that another reader's spills would give up.
     pub(crate) lent: u64,
@@ -60,6 +66,8 @@ pub(crate) struct Reader {
 /// A pool, with the envelopes and the spills that have yet to look in it.
 struct SecondPass {
     pool: Pool,
+    /// The end of the share that is at hand.
+    until: u32,
     envelopes: Vec<Begun>,
     spills: Vec<Spill>,
 }
@@ -95,6 +103,7 @@ impl Reader {
             unread,
             download,
             opening: Opening::default(),
+            shared: BTreeMap::new(),
             failed,
             window,
             collecting,
@@ -207,6 +216,7 @@ impl Reader {
 
     fn read_again(&mut self, from: Round, disk: &mut dyn Disk) {
         self.progress.forget_from(from);
+        self.shared.clear();
         self.download.take_if(|(download, _)| download.wanted.span.to > from);
         self.stop_collecting(disk);
         self.window.retain(|spool| spool.pool.span.to <= from);
@@ -258,10 +268,15 @@ impl Reader {
                 && pool.span.from >= self.kept
                 && !sources(pool).is_empty()
         }));
-        let outgrown = able.extract_if(.., |pool| !self.has_room_for(pool, io.disk));
+        let shares = BTreeMap::from_iter(able.iter().map(|it| (**it, self.share_of(it, io.disk))));
+        let is_shared = |pool: &Pool| shares[pool].as_ref().is_none_or(|it| *it != (0..pool.cells));
+        let outgrown =
+            able.extract_if(.., |it| shares[*it].is_none() || is_shared(it) && is_lone(it));
         self.is_outgrown = outgrown.filter(|pool| !is_lone(pool)).count() > 0;
-        let best =
-            able.iter().copied().min_by_key(|pool| (is_lone(pool), self.progress.rank(pool)));
+        let best = able
+            .iter()
+            .copied()
+            .min_by_key(|pool| (is_lone(pool), is_shared(pool), self.progress.rank(pool)));
         self.download.take_if(|(download, _)| {
             let pool = &download.wanted;
             let is_passed = is_lone(pool) && best.is_some_and(|best| !is_lone(best));
@@ -275,7 +290,8 @@ impl Reader {
             && !sources.is_empty()
         {
             let source = sources[io.rng.random_range(0..sources.len())];
-            let begin = || (Download::new(pool, source, now), Spool::new(pool, files));
+            let share = || shares[&pool].clone().expect("the best is able");
+            let begin = || (Download::new(pool, source, now), Spool::new(pool, share(), files));
             let (download, _) = self.download.get_or_insert_with(begin);
             if !sources.contains(&download.source) {
                 download.turn_to(source, now);
@@ -291,20 +307,23 @@ impl Reader {
         let fetched =
             download.map_or(0, |it| it.wanted.bytes().min(u64::from(it.pages()) * PAGE_LEN as u64));
         self.unfetched = coming.map(Pool::bytes).sum::<u64>().saturating_sub(fetched);
+        self.shared.retain(|pool, _| unread.contains_key(pool));
         self.unread = Some(unread);
     }
 
-    fn has_room_for(&self, pool: &Pool, disk: &mut dyn Disk) -> bool {
-        let needed = spool::disk_needed(pool);
-        needed == 0 || {
-            let spooled = disk.size(&self.spool_file()).ok().flatten().unwrap_or(0);
-            let room = disk.free().saturating_add(if self.sieve().is_some() {
-                self.lent
-            } else {
-                self.spilt_bytes()
-            });
-            needed.saturating_sub(spooled) <= room
+    /// The places of the pieces that the next download of a pool is to keep. `None` if too few would fit.
+    fn share_of(&self, pool: &Pool, disk: &mut dyn Disk) -> Option<Range<u32>> {
+        let (needed, start) =
+            (spool::disk_needed(pool), self.shared.get(pool).copied().unwrap_or(0));
+        if needed == 0 {
+            return Some(0..pool.cells);
         }
+        let spooled = disk.size(&self.spool_file()).ok().flatten().unwrap_or(0);
+        let spilt = if self.sieve().is_some() { self.lent } else { self.spilt_bytes() };
+        let room = disk.free().saturating_add(spooled + spilt);
+        let shares = if needed <= room { 1 } else { needed.div_ceil((room / 2).max(1)) };
+        let end = || start.saturating_add(pool.cells.div_ceil(shares as u32)).min(pool.cells);
+        (shares <= MOST_SHARES).then(|| start..end())
     }
 
     /// A pool counts as read once two replicas say that it is made of pools that are. On one's word
@@ -359,8 +378,10 @@ impl Reader {
         while let Some(Opened { envelopes, pieces }) = self.opening.pop() {
             let Some((_, spool)) = &mut self.download else { continue };
             let Progress { unfinished, sieve, .. } = &mut self.progress;
-            let is_taken =
-                |(one, _): &_| sieve.as_ref().is_none_or(|it| it.takes(one, spool.pool.span));
+            let is_first = spool.share.start == 0;
+            let is_taken = |(one, _): &_| {
+                is_first && sieve.as_ref().is_none_or(|it| it.takes(one, spool.pool.span))
+            };
             for (envelope, asked) in envelopes.into_iter().filter(is_taken) {
                 unfinished.put(Begun { envelope, from: spool.pool.span.from, asked });
             }
@@ -377,7 +398,7 @@ impl Reader {
             let envelopes = unfinished.take_held();
             let mut spills = Vec::from_iter(unfinished.on_disk().copied());
             spills.sort_by_key(|spill| std::cmp::Reverse(spill.first));
-            self.collecting = Some(SecondPass { pool, envelopes, spills });
+            self.collecting = Some(SecondPass { pool, until: spool.share.end, envelopes, spills });
             spool.finish();
             self.window.retain(|held| held.pool != pool);
             self.window.push_back(spool);
@@ -415,13 +436,18 @@ impl Reader {
             unfinished.spill_if_full(true, keys, io).map_err(std::io::Error::other)?;
         }
         if let Some(pass) = self.collecting.take_if(|pass| pass.spills.is_empty()) {
-            self.finish(pass.pool, io.disk);
+            self.finish(pass.pool, pass.until, io.disk);
         }
         Ok(None)
     }
 
-    fn finish(&mut self, pool: Pool, disk: &mut dyn Disk) {
-        self.progress.finish(&pool, |name| self.window.iter().any(|it| it.pool.name == *name));
+    fn finish(&mut self, pool: Pool, until: u32, disk: &mut dyn Disk) {
+        if until < pool.cells {
+            self.shared.insert(pool, until);
+        } else {
+            self.shared.remove(&pool);
+            self.progress.finish(&pool, |name| self.window.iter().any(|it| it.pool.name == *name));
+        }
         (self.unread, self.is_saved, self.finished) = (None, false, self.finished + 1);
         self.shrink_window(disk);
     }

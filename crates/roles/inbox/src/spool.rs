@@ -1,9 +1,11 @@
 //! The pieces of one pool, kept until all its openers have been read.
 //!
 //! A pool is sorted by cell, so an envelope's pieces may come before its opener. To fetch only those
-//! again would show the mailbox which cells are a tip's.
+//! again would show the mailbox which cells are a tip's. Of a pool that outgrows the disk it keeps one
+//! share, and the whole pool is fetched again for each.
 
 use std::io;
+use std::ops::Range;
 
 use lanternwire_machine::Disk;
 use lanternwire_message::envelope::{Marker, PIECE_LEN, Piece};
@@ -19,14 +21,17 @@ pub(crate) fn file(reader: &str) -> String {
 pub(crate) struct Spool {
     pub(crate) pool: Pool,
     file: String,
+    /// The places of the pieces that it keeps, and of the next to come.
+    pub(crate) share: Range<u32>,
+    next: u32,
     /// The start of each piece's marker, and its place. Sorted once the pool is whole.
     index: Vec<(u64, u32)>,
     bytes: Vec<u8>,
 }
 
 impl Spool {
-    pub(crate) fn new(pool: Pool, reader: &str) -> Self {
-        Self { pool, file: file(reader), index: Vec::new(), bytes: Vec::new() }
+    pub(crate) fn new(pool: Pool, share: Range<u32>, reader: &str) -> Self {
+        Self { pool, file: file(reader), share, next: 0, index: Vec::new(), bytes: Vec::new() }
     }
 
     pub(crate) fn is_on_disk(&self) -> bool {
@@ -35,7 +40,9 @@ impl Spool {
 
     pub(crate) fn push(&mut self, disk: &mut dyn Disk, pieces: &[Piece]) -> io::Result<()> {
         let at = (self.index.len() * PIECE_LEN) as u64;
-        for piece in pieces {
+        let first = self.next;
+        self.next += pieces.len() as u32;
+        for (_, piece) in (first..).zip(pieces).filter(|(place, _)| self.share.contains(place)) {
             self.index.push((start(&piece.marker()), self.index.len() as u32));
             self.bytes.extend_from_slice(&piece.bytes[..]);
         }

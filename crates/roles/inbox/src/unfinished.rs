@@ -42,7 +42,7 @@ pub(crate) struct Unfinished {
     /// The numbers of those whose files are gone or can't be read.
     #[borsh(skip)]
     lost: BTreeSet<u64>,
-    /// Of those that have yet to look in the pool of their own openers, and so are never shed.
+    /// Of those that have yet to look in the pool of their own openers, and so are shed last.
     #[borsh(skip)]
     untried: BTreeSet<u64>,
 }
@@ -148,13 +148,13 @@ impl Unfinished {
         self.on_disk().count() as u64 * FILE_LEN
     }
 
-    /// The first pass of a sweep for the lost spills. It gets half of the room that a pool of this size leaves.
+    /// The first pass of a sweep for the lost spills. It gets half of the room, less what a pool of this size needs of that.
     pub(crate) fn plan_sweep(&self, pool_bytes: u64, io: &mut Io) -> Option<Sieve> {
         let first = self.lost().map(|spill| spill.first).min()?;
         let last = self.lost().map(|spill| spill.last).max()?;
         let spills = self.spills.iter().filter(|spill| spill.first <= last).count() as u64;
         let room = io.disk.free().saturating_add(self.spilt_bytes());
-        let most = room.saturating_sub(HEADROOM + pool_bytes) / 2 / FILE_LEN;
+        let most = room.saturating_sub(HEADROOM + pool_bytes.min(room / 2)) / 2 / FILE_LEN;
         Some(Sieve::new((first, last), spills, most, io.rng))
     }
 
@@ -165,13 +165,16 @@ impl Unfinished {
             return;
         }
         self.remove_other_spills(disk).ok();
-        let mut tried = Vec::from_iter(self.on_disk().copied());
-        tried.retain(|spill| !self.untried.contains(&spill.number));
-        tried.sort_by_key(|spill| spill.last);
+        let mut all =
+            Vec::from_iter(self.on_disk().map(|it| (self.untried.contains(&it.number), *it)));
+        all.sort_by_key(|(is_untried, spill)| (*is_untried, spill.last));
         // Some file systems are slow to say that a file's room is free.
-        let count = HEADROOM.saturating_sub(disk.free()).div_ceil(FILE_LEN);
-        for spill in tried.into_iter().take(count as usize) {
-            self.lost.extend(disk.remove(&self.file(&spill)).ok().map(|()| spill.number));
+        let mut free = disk.free();
+        for (is_untried, spill) in all {
+            if free < HEADROOM >> u32::from(is_untried) && disk.remove(&self.file(&spill)).is_ok() {
+                self.lost.insert(spill.number);
+                free += FILE_LEN;
+            }
         }
     }
 

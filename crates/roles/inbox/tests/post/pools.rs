@@ -527,21 +527,37 @@ fn a_slow_tip_comes_though_junk_outgrows_the_disk_until_it_expires() {
     assert!(rig.world.disk(desk.node).free() >= 32 << 20);
 }
 
-#[test]
-fn a_pool_that_outgrows_the_disk_holds_up_no_later_one_and_is_read_once_there_is_room() {
-    let (mut rig, desk) = flooded(20, |rig| {
-        let tip = sealed(rig, "amid junk");
+/// A pool of 40 MB has a tip of ten pieces.
+fn amid_junk(spare: u64) -> (Rig, Desk) {
+    flooded(spare, |rig| {
+        let tip = sealed(rig, &format!("amid junk{}", dense_text(10_000)));
         let (cells, round) =
             ([cells_of(rig, &tip.pieces()), noise(rig, 33_000)].concat(), rig.round());
         for (replica, lot) in (0..3).flat_map(|it| cells.chunks(64).map(move |lot| (it, lot))) {
             hand(rig, replica, round, lot.to_vec());
         }
         rig.run(8);
-    });
+    })
+}
+
+fn starts(desk: &Desk) -> Vec<String> {
+    desk.shown().iter().map(|text| text.chars().take(9).collect()).collect()
+}
+
+#[test]
+fn a_pool_that_outgrows_the_disk_is_read_in_shares() {
+    let (rig, desk) = amid_junk(20);
+    assert_eq!(starts(&desk), ["amid junk", "prompt", "slow"]);
+    assert!(!rig.world.get(desk.node).unwrap().inbox.summary().disk_failing);
+}
+
+#[test]
+fn a_pool_that_outgrows_a_full_disk_holds_up_no_later_one_and_is_read_once_there_is_room() {
+    let (mut rig, desk) = amid_junk(1);
     assert_eq!(desk.shown(), ["prompt", "slow"]);
     assert!(rig.world.get(desk.node).unwrap().inbox.summary().disk_failing);
     make_room(&mut rig, &desk);
-    assert_eq!(desk.shown(), ["amid junk", "prompt", "slow"]);
+    assert_eq!(starts(&desk), ["amid junk", "prompt", "slow"]);
     assert!(!rig.world.get(desk.node).unwrap().inbox.summary().disk_failing);
 }
 
