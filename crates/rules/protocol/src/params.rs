@@ -167,6 +167,7 @@ impl Params {
 
     /// 53 GB a day, which is over three times what a busy network's mailbox stores.
     const USUAL_CELLS: u32 = 512;
+
     /// Nine hours: a phone may sleep for eight before it can complain of a run's last slot.
     const PROPOSED_LISTS: u64 = 8100;
 

@@ -56,9 +56,9 @@ fn every_hop_shows_its_receipt_after_the_lists_have_gone() {
 
 #[test]
 fn a_nearly_full_disk_gives_up_its_lists_of_over_two_hours_ago() {
-    let (mut rig, _) = keeping_lists(Params { list_rounds: 8100, ..params() });
-    rig.run(10);
-    rig.world.kill(rig.phones);
+    let quiet = Params { epoch_rounds: 9000, slot_rounds: 100, witness_loops: 0, ..params() };
+    let mut rig = Rig::with(1, Params { list_rounds: 8100, ..quiet }, 5, 1);
+    rig.run(110);
     let disk = rig.world.disk(rig.at(2));
     disk.set_capacity(Some(disk.bytes_used() + (512 << 20)));
     let has_first = |rig: &mut Rig, hop, first: &String| {
@@ -66,9 +66,9 @@ fn a_nearly_full_disk_gives_up_its_lists_of_over_two_hours_ago() {
     };
     let files = rig.world.disk(rig.at(2)).list().unwrap();
     let first = files.into_iter().find(|file| file.starts_with("trail-")).unwrap();
-    rig.run(1700);
+    rig.run(1600);
     assert!(has_first(&mut rig, 2, &first));
-    rig.run(200);
+    rig.run(250);
     assert!(!has_first(&mut rig, 2, &first) && has_first(&mut rig, 1, &first));
 }
 
