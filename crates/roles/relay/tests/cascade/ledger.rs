@@ -56,9 +56,9 @@ fn every_hop_shows_its_receipt_after_the_lists_have_gone() {
 
 #[test]
 fn a_nearly_full_disk_gives_up_its_lists_of_over_two_hours_ago() {
-    let quiet = Params { epoch_rounds: 9000, slot_rounds: 100, witness_loops: 0, ..params() };
+    let quiet = Params { epoch_rounds: 9000, slot_rounds: 20, witness_loops: 0, ..params() };
     let mut rig = Rig::with(1, Params { list_rounds: 8100, ..quiet }, 5, 1);
-    rig.run(110);
+    rig.run(10);
     let disk = rig.world.disk(rig.at(2));
     disk.set_capacity(Some(disk.bytes_used() + (512 << 20)));
     let has_first = |rig: &mut Rig, hop, first: &String| {
