@@ -37,6 +37,8 @@ pub enum Source {
     Waker,
     LinkPort,
     Link(usize),
+    /// A crowd's connection, by its descriptor.
+    Call(usize),
 }
 
 impl From<Source> for Token {
@@ -44,7 +46,8 @@ impl From<Source> for Token {
         Self(match source {
             Source::Waker => 0,
             Source::LinkPort => 1,
-            Source::Link(slot) => slot + 2,
+            Source::Link(slot) => 2 * slot + 2,
+            Source::Call(descriptor) => 2 * descriptor + 3,
         })
     }
 }
@@ -54,7 +57,8 @@ impl From<Token> for Source {
         match token {
             0 => Self::Waker,
             1 => Self::LinkPort,
-            _ => Self::Link(token - 2),
+            _ if token % 2 == 0 => Self::Link(token / 2 - 1),
+            _ => Self::Call(token / 2 - 1),
         }
     }
 }

@@ -184,7 +184,7 @@ impl<M: Machine + 'static> Node<M> {
         let mut hindrance = self.links.as_ref().map(|_| Hindrance::of_this_thread(round));
         self.perform();
         while !self.stopping {
-            if self.net.options.naps && !self.idle_for().is_zero() {
+            if self.net.options.plays_crowd && !self.idle_for().is_zero() && !self.has_unread() {
                 std::thread::sleep(self.net.options.gather() / 2);
                 self.read_clock();
             }
@@ -249,6 +249,7 @@ impl<M: Machine + 'static> Node<M> {
                 (Source::LinkPort, Some(links)) => links.knock(),
                 (Source::Link(slot), Some(links)) => links.event(slot, event),
                 (Source::LinkPort | Source::Link(_), None) => {}
+                (Source::Call(socket), _) => self.calls.event(socket, event, &mut self.net),
             }
         }
         if self.net.now.steady >= self.sweep_at {
@@ -370,6 +371,7 @@ impl<M: Machine + 'static> Node<M> {
                 | (Action::Respond { .. }, _, None) => {}
             }
         }
+        self.calls.flush(net);
         if let Some(links) = self.links.as_mut().filter(|_| sent) {
             links.turn(net);
         }

@@ -44,10 +44,11 @@ pub struct Options {
     /// Makes each call from one of this many addresses, from this one on, drawn at random. Those on
     /// loopback serve only for calls to loopback.
     pub spread_sources: Option<(Ipv4Addr, u32)>,
-    /// Rests for half a step whenever it runs out of work, so that one waking serves many calls. That
-    /// saves a third of a crowd's CPU (`journal/kept-calls.md`). It is off because it delays every
-    /// response, and one phone has nothing to gather. Turn it on in a process that plays many phones.
-    pub naps: bool,
+    /// Rests whenever it runs out of work, so that one waking serves many calls, and with the feature
+    /// `crowd` makes those on lean connections. Each saves about a third of a crowd's CPU
+    /// (`journal/kept-calls.md`, `journal/cheaper-phones.md`). It is off because it delays every response,
+    /// and reaches only our own gateways. Turn it on in a process that plays many phones.
+    pub plays_crowd: bool,
     /// Sleeps until the machine or a call has work, which spares a phone's battery. Any other node
     /// wakes at each tick, since a server must know how long it was paused (`journal/the-phone-library.md`).
     pub sleeps: bool,
@@ -112,7 +113,7 @@ impl Options {
             offline: false,
             small_segments: false,
             spread_sources: None,
-            naps: false,
+            plays_crowd: false,
             sleeps: false,
             origins: Origins::default(),
             resolver: names::resolve,

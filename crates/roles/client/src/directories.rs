@@ -23,6 +23,7 @@ const HELD: usize = 2;
 /// A crowd holds as many as a gateway does, for those of its phones that have slept.
 const HELD_BY_CROWD: usize = 16;
 
+#[derive(Clone)]
 pub struct Directories {
     held: BTreeMap<Epoch, Roster>,
     /// The founding directory, and those that were on the disk at the start.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use lanternwire_caller::{Accepted, Caller, Plan, TryId};
 use lanternwire_evidence::Weight;
 use lanternwire_machine::{Io, Steady, Timers};
-use lanternwire_protocol::packet::{self, Route};
+use lanternwire_protocol::packet::{self, Draft, Route};
 use lanternwire_protocol::{BatchId, MailboxId, Network, Roster, Round, Schedule, Verdict};
 use rand::Rng as _;
 use rustc_hash::FxHashMap;
@@ -34,6 +34,8 @@ pub struct Flights {
     open: FxHashMap<Attempt, Flight>,
     /// Those whose packets are yet to be built, with whether they have left their lane's own cascade.
     invited: VecDeque<(Attempt, BatchId, Roster, bool)>,
+    /// Those that wait for a host of many phones to seal them, if it has said that it will.
+    pub drafts: Option<Vec<(TryId, Draft)>>,
     timers: Timers<Attempt>,
 }
 
@@ -57,7 +59,7 @@ pub struct Flight {
 impl Flights {
     pub fn new(network: Network) -> Self {
         let (open, invited, timers) = Default::default();
-        Self { caller: Caller::new(network), open, invited, timers }
+        Self { caller: Caller::new(network), open, invited, drafts: None, timers }
     }
 
     pub fn get(&mut self, attempt: Attempt) -> Option<&mut Flight> {
@@ -187,15 +189,17 @@ impl Flights {
                 None => self.caller.end(*id, io),
             }
         }
-        let mut packets = Vec::new();
-        for (_, attempt, batch, roster, key) in &leaving {
+        let drafts = leaving.iter().map(|(id, attempt, batch, roster, key)| {
             let cargo = &self.open[attempt].cargo;
-            packets.push((Route::whole(roster, *batch, cargo.mailbox, key), &cargo.payload[..]));
+            let route = Route::whole(roster, *batch, cargo.mailbox, key);
+            (*id, Draft::new(view.params(), &route, &cargo.payload, io.rng))
+        });
+        if let Some(waiting) = &mut self.drafts {
+            return waiting.extend(drafts);
         }
-        for ((id, ..), sent) in
-            leaving.iter().zip(packet::build_all(view.params(), &packets, io.rng))
-        {
-            self.caller.upload(*id, sent, io);
+        let (ids, drafts): (Vec<_>, Vec<_>) = drafts.unzip();
+        for (id, sent) in ids.into_iter().zip(packet::seal_all(drafts)) {
+            self.caller.upload(id, sent, io);
         }
     }
 }

@@ -36,7 +36,7 @@ pub use cohort::Cohort;
 pub use directories::{FILE as DIRECTORY_FILE, Unusable, voids};
 pub use errand::Errands;
 pub use event::{Ending, Event, MessageId, PhoneId, Refused, Slot, State, ThreadId};
-pub use lanternwire_caller::MOST_SEATS;
+pub use lanternwire_caller::{MOST_SEATS, TryId};
 pub use mail::{
     Addressee, Latecomer, Latecomers, Looking, Mail, ReleasedMail, ReleasedSealings, is_founder,
 };

@@ -1,13 +1,16 @@
 //! Equal directories and key rings, held once by a thread that runs thousands of lone phones.
 //!
-//! Each phone has fetched and checked its own copy before it gives that up for an equal one. So nothing that
-//! one learns can reach another.
+//! Each phone has fetched and checked its own copy before it gives that up for an equal one, and a check is
+//! reused only for files of the same bytes. So nothing that one learns can reach another.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lanternwire_protocol::{Digest, KeyRing, Roster};
+use lanternwire_machine::Disk;
+use lanternwire_protocol::{Digest, KeyRing, Network, Roster};
+
+use crate::view::Stored;
 
 /// When it has so many of a kind, it starts again.
 const MOST_SHARED: usize = 256;
@@ -16,6 +19,8 @@ const MOST_SHARED: usize = 256;
 struct Shared {
     rosters: BTreeMap<Digest, Roster>,
     rings: BTreeMap<Digest, Arc<KeyRing>>,
+    /// By their network and their files.
+    stored: BTreeMap<(Digest, [Vec<u8>; 2]), Stored>,
 }
 
 thread_local! {
@@ -47,9 +52,29 @@ pub fn ring(own: &mut Arc<KeyRing>) {
     });
 }
 
-fn first_of<T: Clone>(known: &mut BTreeMap<Digest, T>, digest: Digest, own: &T) -> T {
+/// What `check` makes of these files.
+pub fn stored<E>(
+    network: &Network,
+    files: [&str; 2],
+    disk: &mut dyn Disk,
+    check: impl FnOnce(&mut dyn Disk) -> Result<Stored, E>,
+) -> Result<Stored, E> {
+    let mut read = |name| disk.size(name).ok()?.and_then(|len| disk.read(name, 0, len as _).ok());
+    let is_sharing = SHARED.with_borrow(Option::is_some);
+    let Some([Some(one), Some(other)]) = is_sharing.then(|| files.map(&mut read)) else {
+        return check(disk);
+    };
+    let key = (network.id(), [one, other]);
+    if let Some(known) = SHARED.with_borrow(|shared| shared.as_ref()?.stored.get(&key).cloned()) {
+        return Ok(known);
+    }
+    let own = check(disk)?;
+    Ok(SHARED.with_borrow_mut(|it| first_of(&mut it.get_or_insert_default().stored, key, &own)))
+}
+
+fn first_of<K: Ord, T: Clone>(known: &mut BTreeMap<K, T>, key: K, own: &T) -> T {
     if known.len() >= MOST_SHARED {
         known.clear();
     }
-    known.entry(digest).or_insert_with(|| own.clone()).clone()
+    known.entry(key).or_insert_with(|| own.clone()).clone()
 }

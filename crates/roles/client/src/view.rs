@@ -8,6 +8,7 @@ mod currency;
 mod device;
 mod overrun;
 mod refresh;
+mod stored;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -31,6 +32,7 @@ use self::currency::Currency;
 use self::device::DeviceClock;
 use self::overrun::Overrun;
 use self::refresh::Refresh;
+pub use self::stored::Stored;
 use crate::clock::Clock;
 use crate::directories::Directories;
 use crate::errand::Errands;
@@ -157,22 +159,8 @@ impl View {
         first_call: u64,
         io: &mut Io,
     ) -> Result<Self, lanternwire_store::Error> {
-        let directories = Directories::open(&network, phones, io.disk)?;
+        let Stored { directories, keys, is_new } = Stored::open(&network, phones, io.disk)?;
         let overrun = Overrun::open(io.disk)?;
-        let stored_keys: Option<Bundle> = match snapshot::load(io.disk, KEYS_FILE, VERSION) {
-            Ok(stored) => stored,
-            // Its checksum holds, so it is the first release's, whose cards had another form.
-            Err(lanternwire_store::Error::Damaged { offset: 1.., .. }) => None,
-            Err(_) => snapshot::salvage(io.disk, KEYS_FILE, VERSION)?,
-        };
-        let (is_new, stored_keys) = (stored_keys.is_none(), stored_keys.unwrap_or_default());
-        // It keeps the last that it had, until it knows the time.
-        let period = stored_keys.keys.iter().map(|key| key.body.period).max().unwrap_or(0);
-        let round = Round(period.saturating_mul(directories.newest().params.key_rounds));
-        let mut keys = KeyRing::default();
-        keys.merge(stored_keys, directories.newest(), round);
-        let mut keys = Arc::new(keys);
-        sharing::ring(&mut keys);
         Ok(Self {
             device: DeviceClock::open(io.disk)?,
             confirmed: overrun.date(directories.newest(), 0),

@@ -134,7 +134,7 @@ fn options(cast: &Cast, setup: &Setup, node: Node) -> Options {
         peers: link_port.map(|endpoint| listen(endpoint.peers.port)),
         public: cast.public(node).map(|address| listen(address.port)),
         spread_sources: is_phone.then(|| setup.layout.sources(node, is_crowd)),
-        naps: is_crowd && node.role == Role::Phones,
+        plays_crowd: is_crowd && node.role == Role::Phones,
         ..Options::new(cast.network())
     }
 }

@@ -26,19 +26,22 @@ use crate::counted::{Counted, Counts};
 use crate::proxy::Isolation;
 
 /// The most that a response's headers may take.
-const HEADER_BYTES: u32 = 16 << 10;
+pub const HEADER_BYTES: u32 = 16 << 10;
 
 /// What may be on its way in answer to one request, and to all of a connection's.
-const WINDOWS: [u32; 2] = [2 << 20, 5 << 20];
+pub const WINDOWS: [u32; 2] = [2 << 20, 5 << 20];
+
+/// Until the server has given its own limit, the least that the RFC recommends.
+pub const FIRST_STREAMS: usize = 100;
 
 /// A response's progress is reported once this much of it has come.
 const LONG: usize = 1024;
 
 /// It connects when a call needs that. Dropping it closes its connections.
 pub struct Channel {
-    dialler: Arc<Dialler>,
+    pub(super) dialler: Arc<Dialler>,
     pub site: Site,
-    is_pinned: bool,
+    pub(super) is_pinned: bool,
     isolation: Isolation,
     /// Held while connecting, so that calls that begin together share the result.
     multiplexed: tokio::sync::Mutex<Option<h2::client::SendRequest<Bytes>>>,
@@ -47,9 +50,12 @@ pub struct Channel {
     /// One for each connection.
     tasks: Mutex<JoinSet<()>>,
     progress: Mutex<Progress>,
-    counts: Arc<Counts>,
+    pub(super) counts: Arc<Counts>,
     /// How much of those has been taken.
     taken: AtomicU64,
+    /// With these, it uses none of its other connections.
+    #[cfg(feature = "crowd")]
+    pub(super) of_crowd: Option<Mutex<super::crowd::Connections>>,
 }
 
 enum Sender {
@@ -67,6 +73,21 @@ pub enum Heard {
     Response(Bytes),
     /// This much of a long one.
     Part(usize),
+}
+
+pub fn hear_body(
+    reader: &mut Reader,
+    mut part: &[u8],
+    mut hear: impl FnMut(Heard),
+) -> io::Result<()> {
+    let invalid = |why| io::Error::new(ErrorKind::InvalidData, why);
+    while let Some(response) = reader.next(&mut part).map_err(invalid)? {
+        hear(Heard::Response(response));
+    }
+    if reader.held() >= LONG {
+        hear(Heard::Part(reader.held()));
+    }
+    Ok(())
 }
 
 impl Body {
@@ -89,6 +110,8 @@ impl Channel {
     pub fn new(dialler: Arc<Dialler>, site: Site, is_pinned: bool, isolation: Isolation) -> Self {
         let (multiplexed, idle, tasks, progress, counts, taken) = Default::default();
         Self {
+            #[cfg(feature = "crowd")]
+            of_crowd: dialler.for_crowd(&site).map(|to| super::crowd::Connections::new(to).into()),
             dialler,
             site,
             is_pinned,
@@ -143,14 +166,7 @@ impl Channel {
         http::check_head(head.status.as_u16(), content_type).map_err(io::Error::other)?;
         let mut reader = Reader::new(limit);
         while let Some(data) = body.next().await? {
-            let mut input = &data[..];
-            let invalid = |why| io::Error::new(ErrorKind::InvalidData, why);
-            while let Some(response) = reader.next(&mut input).map_err(invalid)? {
-                hear(Heard::Response(response));
-            }
-            if reader.held() >= LONG {
-                hear(Heard::Part(reader.held()));
-            }
+            hear_body(&mut reader, &data, &mut hear)?;
         }
         if let Sender::One(mut sender) = sender
             && sender.ready().await.is_ok()
@@ -223,8 +239,7 @@ impl Channel {
             let mut builder = h2::client::Builder::new();
             builder.max_header_list_size(HEADER_BYTES).enable_push(false);
             builder.initial_window_size(WINDOWS[0]).initial_connection_window_size(WINDOWS[1]);
-            // Until the server has given its own limit, the least that the RFC recommends.
-            let opened = builder.initial_max_send_streams(100).handshake(stream);
+            let opened = builder.initial_max_send_streams(FIRST_STREAMS).handshake(stream);
             let (sender, connection) = opened.await.map_err(io::Error::other)?;
             self.keep(connection);
             Ok(Sender::Two(sender))

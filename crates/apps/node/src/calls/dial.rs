@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lanternwire_machine::{Address, lock};
 use rustls::ClientConfig;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Notify;
@@ -75,6 +75,16 @@ impl Dialler {
         Ok(held.get_or_init(|| config).clone())
     }
 
+    /// Where a crowd's own connections would reach this site, if they can and that is known yet.
+    #[cfg(feature = "crowd")]
+    pub fn for_crowd(&self, site: &lanternwire_machine::Site) -> Option<SocketAddr> {
+        let Options { plays_crowd: true, proxy: None, .. } = self.options else { return None };
+        match lock(&self.names).lookup(&site.address) {
+            Lookup::Found(addresses) => addresses.first().copied().filter(|_| site.key.is_some()),
+            Lookup::Missing | Lookup::Pending => None,
+        }
+    }
+
     /// The only place that it may look up and connect to.
     fn first_stop<'a>(&'a self, to: &'a Address) -> &'a Address {
         self.options.proxy.as_ref().map_or(to, |proxy| &proxy.address)
@@ -125,7 +135,7 @@ impl Dialler {
     /// that of the last one that this machine had a route to.
     async fn race(&self, addresses: Vec<SocketAddr>) -> io::Result<(SocketAddr, TcpStream)> {
         let attempt = |address| {
-            let socket = self.socket_for(address);
+            let socket = self.bind_for(address).map(|it| TcpSocket::from_std_stream(it.into()));
             async move { Ok((address, socket?.connect(address).await?)) }
         };
         if let [only] = addresses[..] {
@@ -147,8 +157,10 @@ impl Dialler {
         }
     }
 
-    fn socket_for(&self, to: SocketAddr) -> io::Result<TcpSocket> {
-        let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    /// A socket that is ready to connect.
+    pub fn bind_for(&self, to: SocketAddr) -> io::Result<Socket> {
+        let socket = Socket::new(Domain::for_address(to), Type::STREAM, None)?;
+        socket.set_nonblocking(true)?;
         if let Some((first, count @ 1..)) = self.options.spread_sources
             && to.is_ipv4()
             && to.ip().is_loopback() == first.is_loopback()
@@ -161,10 +173,10 @@ impl Dialler {
                 nix::sys::socket::sockopt::IpBindAddressNoPort,
                 &true,
             )?;
-            socket.bind((source, 0).into())?;
+            socket.bind(&SocketAddr::from((source, 0)).into())?;
         }
         if self.options.small_segments {
-            segments::before_connecting(&*SockRef::from(&socket))?;
+            segments::before_connecting(&socket)?;
         }
         Ok(socket)
     }

@@ -4,6 +4,8 @@
 //! Every call that is not hung up ends in exactly one [`Input::Ended`].
 
 mod channel;
+#[cfg(feature = "crowd")]
+mod crowd;
 mod dial;
 pub mod trust;
 
@@ -15,6 +17,7 @@ use bytes::Bytes;
 use lanternwire_machine::{Address, Awake, CallId, Connection, Input, Session, Site, Steady, lock};
 use lanternwire_transport::http::Target;
 use mio::Waker;
+use mio::event::Event;
 use rustc_hash::FxHashMap;
 use tokio::runtime::{self, Runtime};
 use tokio::task::AbortHandle;
@@ -36,6 +39,8 @@ pub struct Calls {
     news: Arc<News>,
     thread: Option<Thread>,
     contact: Contact,
+    #[cfg(feature = "crowd")]
+    crowd: crowd::Crowd,
     /// Calls whose response has grown in this turn and is not whole, with how much has come.
     pub arriving: Vec<(CallId, usize)>,
     /// Calls that are over, with what their channels had carried since another's end.
@@ -45,7 +50,8 @@ pub struct Calls {
 struct Call {
     /// A machine may use a call's id again, and the last one's news may still be on its way.
     serial: u64,
-    task: AbortHandle,
+    /// A crowd's call has none.
+    task: Option<AbortHandle>,
     /// A probe has none.
     channel: Option<Arc<Channel>>,
     session: Option<Session>,
@@ -67,7 +73,7 @@ struct News {
     waker: Arc<Waker>,
 }
 
-enum Item {
+pub enum Item {
     Heard(Heard),
     Ended(io::Result<()>),
 }
@@ -83,6 +89,8 @@ impl Calls {
             news: News { items: Mutex::default(), waker }.into(),
             thread: None,
             contact: Contact::default(),
+            #[cfg(feature = "crowd")]
+            crowd: crowd::Crowd::default(),
             arriving: Vec::new(),
             carried: Vec::new(),
         }
@@ -127,12 +135,24 @@ impl Calls {
         if let Some(shared) = session.and_then(|it| self.sessions.get_mut(&it)) {
             shared.calls.push(id);
         }
-        let (tell, limit, heard) = (self.teller(id), limits.responses_to(&bytes), channel.heard());
-        let used = channel.clone();
-        let task = runtime.spawn(async move {
-            tell(Item::Ended(used.fetch(&target, limit, |heard| tell(Item::Heard(heard))).await));
-        });
-        let (serial, task, channel) = (self.serial, task.abort_handle(), Some(channel));
+        self.serial += 1;
+        let (limit, heard) = (limits.responses_to(&bytes), channel.heard());
+        let task = match channel.clone() {
+            #[cfg(feature = "crowd")]
+            used if used.of_crowd.is_some() => {
+                self.crowd.fetch(&used, (id, self.serial), (target, limit), net);
+                None
+            }
+            used => {
+                let tell = self.teller(id);
+                let task = runtime.spawn(async move {
+                    let hear = |heard| tell(Item::Heard(heard));
+                    tell(Item::Ended(used.fetch(&target, limit, hear).await));
+                });
+                Some(task.abort_handle())
+            }
+        };
+        let (serial, channel) = (self.serial, Some(channel));
         self.calls.insert(id, Call { serial, task, channel, session, heard, is_answered: false });
     }
 
@@ -141,6 +161,7 @@ impl Calls {
         let Some(runtime) = self.runtime(net).filter(|_| self.sockets < net.most_calls()) else {
             return net.inputs.push(Input::Ended { call: id });
         };
+        self.serial += 1;
         let (tell, dialler) = (self.teller(id), self.dialler.clone());
         let task = runtime.spawn(async move {
             let opened = dialler.connect(&to, Isolation::new(), &Mutex::default()).await.map(drop);
@@ -148,7 +169,7 @@ impl Calls {
             tell(Item::Ended(opened));
         });
         self.sockets += 1;
-        let (serial, task) = (self.serial, task.abort_handle());
+        let (serial, task) = (self.serial, Some(task.abort_handle()));
         let call =
             Call { serial, task, channel: None, session: None, heard: 0, is_answered: false };
         self.calls.insert(id, call);
@@ -167,9 +188,27 @@ impl Calls {
         }
     }
 
+    #[cfg_attr(not(feature = "crowd"), expect(unused_variables, reason = "it has no such socket"))]
+    pub fn event(&mut self, descriptor: usize, event: &Event, net: &mut Net) {
+        #[cfg(feature = "crowd")]
+        self.crowd.event(descriptor, event, net);
+    }
+
+    /// Writes what a crowd's calls have to send. Any other's thread does that by itself.
+    #[cfg_attr(not(feature = "crowd"), expect(unused_variables, reason = "it has no such socket"))]
+    pub fn flush(&mut self, net: &mut Net) {
+        #[cfg(feature = "crowd")]
+        {
+            self.crowd.flush(net);
+            self.crowd.items.drain(..).for_each(|item| self.news.push(item));
+        }
+    }
+
     pub fn turn(&mut self, net: &mut Net) {
         self.count(net);
         let items = std::mem::take(&mut *lock(&self.news.items));
+        #[cfg(feature = "crowd")]
+        let items = items.into_iter().chain(std::mem::take(&mut self.crowd.items));
         for (id, serial, item) in items {
             let Some(call) = self.calls.get_mut(&id).filter(|call| call.serial == serial) else {
                 continue;
@@ -191,6 +230,7 @@ impl Calls {
                 }
             }
         }
+        self.flush(net);
     }
 
     /// Lets go of the channels that their servers have closed by now.
@@ -210,18 +250,10 @@ impl Calls {
         self.thread.as_ref().map(|thread| thread.tasks.runtime.clone())
     }
 
-    /// What a new call's task gives its news to.
-    fn teller(&mut self, id: CallId) -> impl Fn(Item) + Send + Sync + use<> {
-        self.serial += 1;
+    /// What the newest call's task gives its news to.
+    fn teller(&self, id: CallId) -> impl Fn(Item) + Send + Sync + use<> {
         let (news, serial) = (self.news.clone(), self.serial);
-        move |item| {
-            let mut items = lock(&news.items);
-            items.push((id, serial, item));
-            if items.len() == 1 {
-                drop(items);
-                news.waker.wake().ok();
-            }
-        }
+        move |item| news.push((id, serial, item))
     }
 
     /// `None` if a new one is needed and no descriptor is left for it.
@@ -257,9 +289,11 @@ impl Calls {
 
     fn remove(&mut self, id: CallId, error: Option<io::Error>, net: &Net) {
         let Some(call) = self.calls.remove(&id) else { return };
-        call.task.abort();
+        call.task.iter().for_each(AbortHandle::abort);
         self.sockets -= usize::from(call.session.is_none());
         let Some(channel) = call.channel else { return };
+        #[cfg(feature = "crowd")]
+        self.crowd.cancel(&channel, (id, call.serial));
         self.carried.push((id, channel.take_carried()));
         let is_silent = channel.heard() == call.heard;
         if !call.is_answered {
@@ -281,6 +315,17 @@ impl Calls {
             }
             Some(at) => shared.channels[at].1 = net.now.steady,
             None => {}
+        }
+    }
+}
+
+impl News {
+    fn push(&self, item: (CallId, u64, Item)) {
+        let mut items = lock(&self.items);
+        items.push(item);
+        if items.len() == 1 {
+            drop(items);
+            self.waker.wake().ok();
         }
     }
 }

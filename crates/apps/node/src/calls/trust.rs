@@ -12,7 +12,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{
-    ClientConfig, DigitallySignedStruct, Error, PeerIncompatible, RootCertStore, SignatureScheme,
+    ClientConfig, ClientConnection, DigitallySignedStruct, Error, PeerIncompatible, RootCertStore,
+    SignatureScheme,
 };
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -65,17 +66,24 @@ pub async fn shake(
     is_pinned: bool,
     stream: Counted,
 ) -> io::Result<TlsStream<Counted>> {
-    let name = ServerName::try_from(site.address.host.clone()).map_err(io::Error::other)?;
-    let stream = TlsConnector::from(config).connect(name, stream).await?;
+    let stream = TlsConnector::from(config).connect(name_of(site)?, stream).await?;
+    check_key(stream.get_ref().1, site, is_pinned).map(|()| stream)
+}
+
+pub fn name_of(site: &Site) -> io::Result<ServerName<'static>> {
+    ServerName::try_from(site.address.host.clone()).map_err(io::Error::other)
+}
+
+pub fn check_key(tls: &ClientConnection, site: &Site, is_pinned: bool) -> io::Result<()> {
     let shown = || {
-        let certificate = stream.get_ref().1.peer_certificates()?.first()?;
+        let certificate = tls.peer_certificates()?.first()?;
         id_in(&ParsedCertificate::try_from(certificate).ok()?.subject_public_key_info()).ok()
     };
     if site.key.is_some_and(|key| is_pinned && shown() != Some(key)) {
         let why = "the server there has another key than its URL gives";
         return Err(io::Error::new(io::ErrorKind::InvalidData, why));
     }
-    Ok(stream)
+    Ok(())
 }
 
 /// Accepts any certificate whose Ed25519 key signs the handshake.

@@ -2,6 +2,8 @@
 
 mod calls;
 mod certificates;
+#[cfg(feature = "crowd")]
+mod crowd;
 mod files;
 mod http;
 mod jobs;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lanternwire_machine::{Action, Bytes, CallId, Duration, Input, Io, Machine, Now, Rng, Timers};
-use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::packet::{Draft, Sent};
 use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{
     Group, MailboxId, Network, NewsroomCard, Receipt, Roster, Round, Signed, codec,
@@ -197,6 +197,16 @@ impl Phones {
     /// That is for the end of a test: a real phone that woke because it was busy would stand out.
     pub fn set_awake(&mut self, awake: impl FnMut(Slot, bool) -> bool + Send + 'static) {
         self.awake = Box::new(awake);
+    }
+
+    /// From the first call on, the phones leave their packets' cryptography to the host, which calls this after
+    /// each poll and gives them back by [`Phones::upload`]. A test's host seals those of many clients at once.
+    pub fn take_drafts(&mut self) -> Vec<(crate::TryId, Draft)> {
+        self.flights.drafts.replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub fn upload(&mut self, id: crate::TryId, sealed: Sent, io: &mut Io) {
+        self.flights.caller.upload(id, sealed, io);
     }
 
     /// Says what the app of a phone that is alone is doing. One that becomes active has woken, so a host

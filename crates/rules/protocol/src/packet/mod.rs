@@ -12,7 +12,7 @@ use lanternwire_crypto::{Hashing, hpke};
 
 pub use answer::AnswerKey;
 pub use layer::{Layer, LayerSecret, Peeled, open_all, peel_all, peel_revealed};
-pub use sent::{Damage, Route, Sent, build, build_all};
+pub use sent::{Damage, Draft, Route, Sent, build, build_all, seal_all};
 
 use crate::{Digest, HOPS, MailboxId, Params};
 

@@ -63,6 +63,9 @@ pub struct Sent {
     built: Option<Vec<u8>>,
 }
 
+/// A packet that is fixed in every bit, and whose cryptography is still to be done.
+pub struct Draft(Sent);
+
 /// An answer that doesn't open. The fault lies with the hop before `layer`, or on the link
 /// between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,8 +85,12 @@ pub fn build(params: &Params, route: &Route, payload: &[u8], rng: &mut Rng) -> S
 
 /// As [`build`] for each, with each layer's key exchanges in one batch.
 pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> Vec<Sent> {
-    let draft = |(route, payload): &(Route, &[u8])| Sent::draft(params, route, payload, rng);
-    let mut all: Vec<Sent> = packets.iter().map(draft).collect();
+    seal_all(packets.iter().map(|(route, payload)| Draft::new(params, route, payload, rng)))
+}
+
+/// No packet depends on which others are sealed with it.
+pub fn seal_all(drafts: impl IntoIterator<Item = Draft>) -> Vec<Sent> {
+    let mut all = Vec::from_iter(drafts.into_iter().map(|Draft(sent)| sent));
     let onions = wrap_all(all.iter().map(|sent| (sent, sent.first)));
     for (sent, Onion { packet, keys, .. }) in all.iter_mut().zip(onions) {
         (sent.built, sent.answer_keys) = (Some(packet), keys);
@@ -94,6 +101,30 @@ pub fn build_all(params: &Params, packets: &[(Route, &[u8])], rng: &mut Rng) -> 
         alike.iter_mut().zip(digests).for_each(|(sent, digest)| sent.digest = digest);
     }
     all
+}
+
+impl Draft {
+    /// # Panics
+    /// As [`build`].
+    pub fn new(params: &Params, route: &Route, payload: &[u8], rng: &mut Rng) -> Self {
+        assert!(payload.len() <= params.room_in(), "the payload fits a packet");
+        assert!(route.first <= HOPS, "the packet joins on a link");
+        let used = payload.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        Self(Sent {
+            batch: route.batch,
+            first: route.first,
+            mailbox: route.mailbox,
+            mailboxes: route.mailboxes,
+            mix_keys: route.relays.each_ref().map(|relay| relay.mix_key),
+            mailbox_key: LayerKey::Curve(*route.key),
+            payload: payload[..used].to_vec(),
+            room: params.room_in() as u16,
+            seed: Secret(rng.random()),
+            digest: Digest::default(),
+            answer_keys: Default::default(),
+            built: None,
+        })
+    }
 }
 
 impl Sent {
@@ -165,27 +196,6 @@ impl Sent {
         (self.first..end).try_fold(answer.to_vec(), |sealed, layer| {
             self.answer_keys[layer].open(&sealed, failed).ok_or(Damage { layer })
         })
-    }
-
-    /// Everything but the cryptography.
-    fn draft(params: &Params, route: &Route, payload: &[u8], rng: &mut Rng) -> Self {
-        assert!(payload.len() <= params.room_in(), "the payload fits a packet");
-        assert!(route.first <= HOPS, "the packet joins on a link");
-        let used = payload.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        Self {
-            batch: route.batch,
-            first: route.first,
-            mailbox: route.mailbox,
-            mailboxes: route.mailboxes,
-            mix_keys: route.relays.each_ref().map(|relay| relay.mix_key),
-            mailbox_key: LayerKey::Curve(*route.key),
-            payload: payload[..used].to_vec(),
-            room: params.room_in() as u16,
-            seed: Secret(rng.random()),
-            digest: Digest::default(),
-            answer_keys: Default::default(),
-            built: None,
-        }
     }
 
     fn rebuild(&self, link: usize) -> Onion {

@@ -14,9 +14,9 @@ mod source;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use lanternwire_client::{Config, Event, Mail, Pace, PhoneId, Phones};
+use lanternwire_client::{Config, Event, Mail, Pace, PhoneId, Phones, TryId};
 use lanternwire_machine::{CallId, Duration, Input, Io, Machine as _, Steady, Timers, Wall};
-use lanternwire_protocol::packet::Sent;
+use lanternwire_protocol::packet::{self, Draft, Sent};
 use lanternwire_protocol::{Receipt, Signed};
 
 use self::alarms::{Alarm, Alarms};
@@ -50,6 +50,8 @@ pub struct Wakes {
     /// The sleepers that have been woken since the load.
     roused: u64,
     news: Vec<News>,
+    /// This poll's packets, each with its process's number.
+    drafts: Vec<((u32, TryId), Draft)>,
 }
 
 /// What became of the packets.
@@ -88,7 +90,7 @@ struct Sleeper {
 impl Wakes {
     pub fn new(stage: Stage, node: Node, first_phone: u32) -> Self {
         let alarms = Alarms::new(&stage.cast.plan, node);
-        let (past, awake, timers, stirred, asleep, bytes, ended, news) = Default::default();
+        let (past, awake, timers, stirred, asleep, bytes, ended, news, drafts) = Default::default();
         let (started, roused) = (0, 0);
         Self {
             stage,
@@ -105,6 +107,7 @@ impl Wakes {
             ended,
             roused,
             news,
+            drafts,
         }
     }
 
@@ -192,11 +195,24 @@ impl Wakes {
             self.stirred.extend(wake.map(|_| number));
         }
         std::mem::take(&mut self.stirred).into_iter().for_each(|number| self.turn(number, io));
+        self.upload_drafts(io);
         while let Some((_, number)) = self.ended.pop_front_if(|(at, _)| *at <= now.steady) {
             let bytes = self.bytes.remove(&number).unwrap_or(0).try_into().unwrap_or(u32::MAX);
             recorder.with(|record| record.wake_bytes.add(bytes));
         }
         wait.min(self.timers.wake().map_or(Duration::MAX, |at| at - now.steady))
+    }
+
+    /// Sealed side by side, a packet costs a quarter of what it does alone, and has the same bytes.
+    fn upload_drafts(&mut self, io: &mut Io) {
+        while !self.drafts.is_empty() {
+            let (owners, drafts): (Vec<_>, Vec<_>) = self.drafts.drain(..).unzip();
+            for ((number, id), sent) in owners.into_iter().zip(packet::seal_all(drafts)) {
+                let Some(wake) = self.awake.get_mut(&number) else { continue };
+                wake.process.run(io, |phone, io| phone.upload(id, sent, io));
+                self.turn(number, io);
+            }
+        }
     }
 
     fn next_number(&mut self) -> u32 {
@@ -245,7 +261,8 @@ impl Wakes {
         let (number, shipped) =
             (self.next_number(), Config::new(self.stage.cast.network().clone()));
         let config = Config { has_outbox_file, insists: true, ..shipped };
-        let process = Process::start(number, config, flash, io);
+        let mut process = Process::start(number, config, flash, io);
+        process.phone.take_drafts();
         self.stirred.insert(number);
         let (term, source, tries, polls_at) = Default::default();
         (number, Wake { process, term, source, tries, polls_at })
@@ -280,6 +297,8 @@ impl Wakes {
         let left = wake.term.as_ref().map(|term| term.ends.0.saturating_sub(io.now.wall.0));
         let is_up = left == Some(Duration::ZERO);
         let wait = if is_up { Duration::ZERO } else { wake.process.run(io, Phones::poll) };
+        let drafts = wake.process.phone.take_drafts().into_iter();
+        self.drafts.extend(drafts.map(|(id, draft)| ((number, id), draft)));
         let phone = PhoneId(self.first_phone + number);
         for event in Vec::from_iter(wake.process.phone.events()) {
             let event = self.stage.recorder.with(|record| wake.see(event, record, io));
