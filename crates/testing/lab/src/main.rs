@@ -9,6 +9,7 @@
 mod anonymity;
 mod chart;
 mod child;
+mod heap;
 mod hosts;
 mod hub;
 mod output;

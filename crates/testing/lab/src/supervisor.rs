@@ -200,9 +200,8 @@ impl Supervisor {
         std::os::unix::process::CommandExt::arg0(&mut command, env!("CARGO_PKG_NAME"));
         command.args(["node", &node.to_string()]).arg(&self.folder.0);
         command.arg(std::process::id().to_string()).env("NO_COLOR", "1");
-        if node.role == Role::Phones {
-            // A crowd touches each phone's state once in seconds. Huge pages make those misses cheaper.
-            command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
+        if node.role != Role::Phones {
+            command.env(crate::heap::SYSTEMS.to_str()?, "1");
         }
         self.wires.iter().try_for_each(|wires| wires.enter(node))?;
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
