@@ -16,6 +16,10 @@ const READYING: u32 = 25;
 /// A phone that is to stop takes a slot only if its answer has until this percent of a round after that began.
 const ANSWERED_BY: u32 = 175;
 
+/// The same, until it has had an answer, if load has widened the network onto every cascade. Full batches
+/// take that long on the least line.
+const ANSWERED_BY_UNDER_LOAD: u32 = 300;
+
 /// What a phone's app is doing, which is the same for readers and sources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Pace {
@@ -103,6 +107,14 @@ impl Visit {
         self.until.is_none_or(|until| clock.at(round, ANSWERED_BY.max(self.answered.1)) <= until)
     }
 
+    /// Notes that a slot is leaving by this directory.
+    pub fn note_slot(&mut self, directory: &Directory) {
+        if self.answered.0 == Round(0) {
+            let is_loaded = is_busy(directory) && directory.params.lanes > Params::LEAST_LANES;
+            self.answered.1 = if is_loaded { ANSWERED_BY_UNDER_LOAD } else { 0 };
+        }
+    }
+
     /// Notes that a packet of `slot` that left in `round` is back. Once every cascade is in use, a packet whose
     /// answer would come too late only makes others' later still. Until then it is cover, and may bring a piece.
     pub fn note_answer(
@@ -112,9 +124,8 @@ impl Visit {
         (clock, now): (&Clock, Steady),
     ) {
         if slot > self.answered.0 {
-            let is_busy = usize::from(directory.params.lanes) >= directory.cascades.len();
             let took = (now - clock.at(round, 0)).div_duration_f32(directory.params.round());
-            self.answered = (slot, if is_busy { (100.0 * took) as u32 } else { 0 });
+            self.answered = (slot, if is_busy(directory) { (100.0 * took) as u32 } else { 0 });
         }
     }
 
@@ -131,6 +142,10 @@ impl Visit {
             Some(Turn { lanes: turn.lanes, ..Turn::of(turn.round + params.active_rounds(), rng) });
         Some(turn)
     }
+}
+
+fn is_busy(directory: &Directory) -> bool {
+    usize::from(directory.params.lanes) >= directory.cascades.len()
 }
 
 impl Turn {

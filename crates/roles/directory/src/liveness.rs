@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanternwire_machine::{Action, Awake, CallId, Io, Now};
-use lanternwire_protocol::{NodeId, Roster, Round};
+use lanternwire_protocol::{HOPS, NodeId, Roster, Round};
 
 /// A relay is live for this many rounds after its last offer.
 pub const LIVE_ROUNDS: u32 = 3;
@@ -122,6 +122,7 @@ impl Liveness {
             self.next_look = now.awake + self.round / 8;
             gone = self.call_the_roll(roster, io);
             gone.extend(self.silent_together(roster, now));
+            gone.extend(self.long_silent(now));
         }
         for relay in &gone {
             self.offers.entry(*relay).and_modify(|offer| offer.is_gone = true);
@@ -170,6 +171,18 @@ impl Liveness {
             self.is_silent(first, PAUSED + 8, now) && silent.len().min(steady.count()) >= many
         });
         silent.into_iter().filter(|_| is_mass).map(|(relay, _)| relay).collect()
+    }
+
+    /// Those whose hosts may still take calls, once all that fell silent with them have ceased to be live.
+    /// A cascade's worth must have been heard throughout, or the failure may be this witness's own.
+    fn long_silent(&self, now: Now) -> Vec<NodeId> {
+        let heard = self.offers.values().filter(|one| !self.is_silent(one, PAUSED, now));
+        let is_long = |offer: &Offer| {
+            !offer.is_gone
+                && self.is_silent(offer, 8 * (LIVE_ROUNDS + 1), now)
+                && heard.clone().filter(|one| one.steady <= offer.at).nth(HOPS - 1).is_some()
+        };
+        self.offers.iter().filter(|(_, offer)| is_long(offer)).map(|(relay, _)| *relay).collect()
     }
 
     fn may_be_paused(&self, offer: &Offer, now: Now) -> bool {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lanternwire_machine::{
-    Action, Disk, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk, lock,
+    Action, Address, Disk, DiskChange, Input, Io, Machine, NodeId, Now, WatchedDisk, lock,
 };
 use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Message;
@@ -34,6 +34,8 @@ pub struct Afflictions {
     round: Duration,
     /// Each with the ids of the nodes that it falls on.
     faults: Vec<(Fault, BTreeSet<NodeId>)>,
+    /// At a witness: each fault that cuts hosts off, with their link ports. Their kernels would take its probes.
+    hidden: Vec<(Fault, Vec<Address>)>,
     /// The drift from before this start, which a monotonic clock doesn't remember.
     drift_at_start: f64,
     /// The same, of the time for which the clocks have stood still.
@@ -53,11 +55,17 @@ impl Afflictions {
             .filter(|fault| !fault.kind.stops() && fault.kind != FaultKind::Pause)
             .map(|fault| (fault.clone(), group(fault)))
             .collect();
+        let port = |node: &Node| Some(cast.endpoint(*node)?.peers.clone());
+        let hidden = (cast.plan.faults.iter())
+            .filter(|fault| node.role == Role::Witness && fault.kind == FaultKind::Blackout)
+            .map(|fault| (fault.clone(), fault.nodes.iter().filter_map(port).collect()))
+            .collect();
         let cache = Cache::new(cast.plan.rng(&format!("disk of {node} at {:?}", now.wall)));
         let mut new = Self {
             cue,
             round: cast.plan.params.round(),
             faults,
+            hidden,
             drift_at_start: 0.0,
             frozen_at_start: Duration::ZERO,
             cache: Arc::new(cache.into()),
@@ -69,7 +77,7 @@ impl Afflictions {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.faults.is_empty()
+        self.faults.is_empty() && self.hidden.is_empty()
     }
 
     pub fn on<M>(self, inner: M) -> Afflicted<M> {
@@ -98,7 +106,8 @@ impl Afflictions {
         actions.retain(|action| match action {
             Action::Send { to, .. } => self.reaches(Some(*to), io.now),
             Action::Respond { .. } => self.is_open_to_public(io.now),
-            Action::Call { .. } | Action::Probe { .. } => self.reaches(None, io.now),
+            Action::Call { .. } => self.reaches(None, io.now),
+            Action::Probe { to, .. } => self.reaches(None, io.now) && !self.is_hidden(to, io.now),
             Action::Admit(_)
             | Action::Reserve(_)
             | Action::Expect { .. }
@@ -136,6 +145,12 @@ impl Afflictions {
     fn reaches(&self, other: Option<NodeId>, now: Now) -> bool {
         (self.active(FaultKind::Partition, now).chain(self.active(FaultKind::Blackout, now)))
             .all(|(_, group)| other.is_some_and(|id| group.contains(&id)))
+    }
+
+    fn is_hidden(&self, port: &Address, now: Now) -> bool {
+        let time = self.cue.time(now.wall);
+        let in_force = |fault: &Fault| time.is_some_and(|time| fault.covers(time));
+        self.hidden.iter().any(|(fault, ports)| in_force(fault) && ports.contains(port))
     }
 
     /// A driver keeps a message for a round, while its connection is down.

@@ -77,6 +77,7 @@ impl Phones {
         let is_written = self.write_outbox(write, io).is_ok();
         (self.totals.slots, self.unsaved) = (self.totals.slots + 1, true);
         self.calendar.take(due.slot, io.rng);
+        self.calendar.visit_mut().into_iter().for_each(|visit| visit.note_slot(&roster));
         let lot = io.rng.random();
         for (slot, mut cargo) in loaded {
             if !is_written {

@@ -63,6 +63,19 @@ fn every_run_of_25_seconds_has_six_packets_answered_whenever_it_begins() {
 }
 
 #[test]
+fn a_short_run_with_no_answer_yet_adds_no_second_slot_to_a_loaded_network() {
+    let mut rig = network();
+    let phone = wake(&mut rig, RUN);
+    rig.world.watch(move |it| match codec::decode(it.bytes) {
+        Ok(Response::Answered(..)) if it.to == phone.0 => Fate::Delay(RUN),
+        _ => Fate::Pass,
+    });
+    rig.world.run_for(RUN);
+    let rounds = Vec::from_iter(slots(&rig, phone).into_keys());
+    assert!(rounds.last().unwrap().0 < rounds[0].0 + 4, "{rounds:?}");
+}
+
+#[test]
 fn an_app_that_comes_back_at_once_gets_no_earlier_slot() {
     let mut rig = network();
     let phone = wake(&mut rig, Duration::from_secs(3600));

@@ -97,6 +97,21 @@ fn within_four_rounds_of_a_tenth_dying_or_falling_silent_all_the_rest_carry() {
     }
 }
 
+/// The first repair is agreed while the paused relays still seem live, so a second must follow it.
+#[test]
+fn a_repair_that_comes_just_before_relays_are_missed_holds_up_the_next_by_its_notice_alone() {
+    let faults = r#"kind = "kill", count = 1 },
+        { at_s = 22, role = "relay", kind = "pause", count = 5, for_s = 38"#;
+    let mut simulation = with_long_rounds(51, faults, 23.0);
+    simulation.run_to(Duration::from_secs(58));
+    simulation.stage.recorder.with(|record| {
+        let epochs = record.epochs().into_values().map(|one| &one.certified.directory);
+        let epochs = Vec::from_iter(epochs.map(|one| (one.starts.0, one.cascades.len())));
+        let &[.., (first, 10), (second, 9)] = &epochs[..] else { panic!("{epochs:?}") };
+        assert!(second <= first + 3, "{epochs:?}");
+    });
+}
+
 #[test]
 fn within_four_rounds_a_lone_cascade_is_rebuilt_with_a_spare() {
     let carrying = |at_s| carrying_four_rounds_on(31, r#"kind = "kill", count = 1"#, at_s);
