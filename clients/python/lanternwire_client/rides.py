@@ -99,6 +99,8 @@ class Journey:
         await self._wait(closes + random.uniform(*EARLY_RIDES), has_failed)
         if one.is_taken:
             await self._wait(closes + random.uniform(*RIDES), has_failed)
+        if one.is_put_off:
+            await self._wait(closes + 1 + random.uniform(*RIDES), has_failed)
         if one.is_accepted:
             await self._wait(slot + last + 1, has_failed)
         now = self.network.now() + lead(path)

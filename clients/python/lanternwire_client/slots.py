@@ -12,7 +12,7 @@ from .codec import require
 from .lanes import Group
 from .network import Network, random
 from .rides import SLOTS, Allowance, Journey, lead
-from .tries import Carried, Plan, Try, home_of
+from .tries import Carried, Plan, Seats, Try, home_of
 
 # A phone that has missed so many slots is waking, until it is invited or for so many.
 SLEPT_SLOTS, WAKING_SLOTS = 4, 3
@@ -29,6 +29,7 @@ class Slots:
         # Whether its next slot begins at any seat but its home.
         self.strays = False
         self._home, self._kept, self.rides = 0, network.kept, Allowance()
+        self._seats = Seats()
         self._last: int | None = None
         self._waking = self._full = 0
 
@@ -54,6 +55,7 @@ class Slots:
             return None
         has_slept = self._last is None or self.round - self._last > SLEPT_SLOTS * params.slot_rounds
         self._last, self._waking = self.round, WAKING_SLOTS if has_slept else self._waking - 1
+        self._seats = Seats() if has_slept else self._seats
         site, self.network.woke_at, directory = self.network.woke_at, None, certified.directory
         if site and any(site in directory.sites_of(seat) for seat in directory.seats):
             homes = count(random.getrandbits(63))
@@ -62,7 +64,7 @@ class Slots:
             self._home = random.getrandbits(64)
             self._kept.close()
         group = Group.of(self.lane)
-        habits = self._home, self._waking > 0, self.strays
+        habits = self._home, self._waking > 0, self.strays, self._seats
         plan = Plan(certified, self.round, group, mailbox, chain([payload], again), *habits)
         journey = Journey(self.network, self._kept, self.rides, self._note_end)
         carried = await journey.run(plan)

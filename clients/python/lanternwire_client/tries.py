@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Callable, Iterator
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field, replace
-from math import inf
+from math import ceil, inf
 
 from . import wire
 from .codec import U64, Invalid, digest, encode, require
@@ -28,8 +28,19 @@ MOST_SEATS, MOST_PRELIMINARIES, EARLY_ROUNDS = 5, 4, 4
 FIRST_SLOT, GIVEN_UP_BY, COLLECTED_FROM, OVERDUE_FROM = 0.15, 3, 7, 8.25
 # The rounds for which a gateway holds a request.
 HOLDING = 2.5
+# When a phone that a gateway has put off comes back, in rounds from the start of the packet's own.
+RETURNS = 1.75, 2.15
+# The calls to further seats that a phone may save up, and those that each token earns.
+SAVED_SEATS, EARNED_SEATS = 6, 2
 # In seconds: the silence after which another seat is tried too, and the bounds of a gathering.
 PATIENCE, BUNDLING, STEP = 1, 0.25, 0.08
+
+
+@dataclass
+class Seats:
+    """How many calls to further seats a phone has left."""
+
+    left: int = SAVED_SEATS
 
 
 @dataclass(frozen=True)
@@ -47,6 +58,7 @@ class Plan:
     is_waking: bool = False
     # Whether it begins at any seat but its home.
     strays: bool = False
+    seats: Seats = field(default_factory=Seats)
     # The rounds since its slot's own.
     ride: Ride | None = None
 
@@ -103,7 +115,8 @@ class Try:
         self._open: dict[Line, asyncio.Task[None]] = {}
         # When it next tries another seat, unless the entry has the packet by then.
         self._due = 0.0
-        self.has_heard = self.has_stopped = self.is_full = False
+        self.has_heard = self.has_stopped = self.is_full = self.is_put_off = False
+        self._returns = plan.round + random.uniform(*RETURNS)
         # The seats that have said that they are busy.
         self._busy = 0
         self._taken = self._over = False
@@ -127,6 +140,7 @@ class Try:
         try:
             await self._hand_over()
             if self._taken:
+                self.plan.seats.left = min(self.plan.seats.left + EARNED_SEATS, SAVED_SEATS)
                 await self._collect()
             return self._carried
         finally:
@@ -147,7 +161,9 @@ class Try:
                 is_in_time = now + self.network.sure_path * bool(self.called) < self.plan.round + 1
                 # Once an honest seat is busy, a hostile entry may have left only hostile ones room.
                 may_dial = is_in_time and self._busy <= self.network.liars
-                has_dialled = may_dial and self._dial(MOST_SEATS - 1)
+                seats = self.plan.seats
+                has_dialled = may_dial and self._dial(MOST_SEATS - 1 if seats.left else 1)
+                seats.left -= has_dialled and len(self.called) > 1
                 self._due = self._patience_ends(now) if has_dialled else inf
             if not self._open:
                 return
@@ -304,7 +320,11 @@ class Try:
         line.given = asked
         # The gateway holds no request for longer, and keeps what comes meanwhile.
         while isinstance(last := await self._ask(line, request), wire.Declined):
-            require(self.network.now() - asked >= HOLDING / 2, "it didn't hold the request")
+            if self.network.now() - asked < HOLDING / 2:
+                require(self._taken, "it didn't hold the request")
+                self.is_put_off = True
+                rounds = max(ceil(self.network.now() - self._returns), 0)
+                await self._wait(self._returns + rounds)
             request, asked = collect, self.network.now()
         match last:
             case wire.Answered():

@@ -106,7 +106,8 @@ pub enum Input {
     Credential { from: NodeId, bytes: Bytes },
     /// A request from the public. `crowded` says that the port is running out of room and its
     /// origin has its share, so the machine should finish the request now and not hold it.
-    Request { request: RequestId, origin: Origin, crowded: bool, bytes: Bytes },
+    /// `scarce` says that connections are running out, so it should hold anybody's only briefly.
+    Request { request: RequestId, origin: Origin, crowded: bool, scarce: bool, bytes: Bytes },
     /// One response to an [`Action::Call`].
     Reply { call: CallId, bytes: Bytes },
     /// A call is over: it failed, or its last response came. Not sent after a hang-up.

@@ -1,12 +1,14 @@
 //! A bounded queue that its senders share fairly.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Senders take turns. When the queue is full a newcomer displaces the newest item of whoever
 /// holds the most, so nobody can keep another out by sending more.
 pub struct FairQueue<K, T> {
     lanes: BTreeMap<K, VecDeque<T>>,
     turns: VecDeque<K>,
+    /// The lanes that have several items, by length. A full queue can't afford to look through them all.
+    long: BTreeSet<(usize, K)>,
     len: usize,
     most: usize,
     most_each: usize,
@@ -15,7 +17,8 @@ pub struct FairQueue<K, T> {
 impl<K: Ord + Copy, T> FairQueue<K, T> {
     /// A queue of `most` items, and at most `most_each` of one sender's.
     pub fn new(most: usize, most_each: usize) -> Self {
-        Self { lanes: BTreeMap::new(), turns: VecDeque::new(), len: 0, most, most_each }
+        let (lanes, turns, long) = Default::default();
+        Self { lanes, turns, long, len: 0, most, most_each }
     }
 
     /// Returns the item that had to go, which may be the new one.
@@ -26,17 +29,24 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         }
         let mut displaced = None;
         if self.len == self.most {
-            let longest = self.lanes.values_mut().max_by_key(|lane| lane.len());
-            let Some(lane) = longest.filter(|lane| lane.len() > own + 1) else { return Some(item) };
-            displaced = lane.pop_back();
-            self.len -= 1;
+            let longest = self.long.last().filter(|(len, _)| *len > own + 1);
+            let Some(&(len, heaviest)) = longest else { return Some(item) };
+            displaced = self.lanes.get_mut(&heaviest).and_then(VecDeque::pop_back);
+            self.count(heaviest, len, len - 1);
         }
         if own == 0 {
             self.turns.push_back(sender);
         }
         self.lanes.entry(sender).or_default().push_back(item);
-        self.len += 1;
+        self.count(sender, own, own + 1);
         displaced
+    }
+
+    /// Notes that a lane's length has changed.
+    fn count(&mut self, sender: K, from: usize, to: usize) {
+        self.len = self.len + to - from;
+        self.long.remove(&(from, sender));
+        self.long.extend((to > 1).then_some((to, sender)));
     }
 
     pub fn holds(&self, sender: &K, item: &T) -> bool
@@ -51,12 +61,13 @@ impl<K: Ord + Copy, T> FairQueue<K, T> {
         let sender = self.turns.remove(self.turns.iter().position(may)?)?;
         let lane = self.lanes.get_mut(&sender)?;
         let item = lane.pop_front()?;
-        if lane.is_empty() {
+        let left = lane.len();
+        if left == 0 {
             self.lanes.remove(&sender);
         } else {
             self.turns.push_back(sender);
         }
-        self.len -= 1;
+        self.count(sender, left + 1, left);
         Some((sender, item))
     }
 

@@ -77,6 +77,8 @@ pub struct Plan {
     pub is_waking: bool,
     pub ride: Option<Ride>,
     pub rank: Rank,
+    /// How many seats it may call after its first, until one brings a token.
+    pub further_seats: u8,
     /// A random number. Tries that share it call the same seats in the same order, on the same connections.
     pub lot: u64,
 }
@@ -103,6 +105,10 @@ pub enum Report {
     Invited(BatchId, Roster, bool),
     /// The entry has shown that it has the packet.
     Taken,
+    /// A gateway that is short of connections has ended the request. The try asks it for the rest later.
+    PutOff,
+    /// It has called a further seat to take its packet.
+    Further,
     Accepted(Accepted, Box<Acceptance>),
     /// A gateway says that the batch has stopped moving. The try goes on.
     Stopped,
@@ -197,14 +203,14 @@ impl<K: Copy> Caller<K> {
 
     fn act(&mut self, id: TryId, io: &mut Io, act: impl FnOnce(&mut Try, &mut Cx) -> Option<End>) {
         let Some((key, one)) = self.open.get_mut(&id) else { return };
-        let (key, due) = (*key, one.due);
+        let (key, due) = (*key, one.due());
         let report = &mut |report| self.reports.push_back((id, key, report));
         let cx = &mut Cx { id, calls: &mut self.calls, checks: &mut self.checks, report, io };
         if let Some(end) = act(one, cx) {
             one.hang_up(cx);
             report(Report::Over(end));
             self.open.remove(&id);
-        } else if let Some(at) = one.due.filter(|_| one.due != due) {
+        } else if let Some(at) = one.due().filter(|at| Some(*at) != due) {
             self.timers.set(at, id);
         }
     }

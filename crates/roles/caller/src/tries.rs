@@ -22,8 +22,8 @@ const MOST_PRELIMINARIES: u8 = 4;
 pub struct Try {
     plan: Plan,
     lines: Vec<Line>,
-    /// When [`Try::wake`] has work.
-    pub due: Option<Steady>,
+    /// When it next calls another seat, or gives up.
+    due: Option<Steady>,
     has_heard: bool,
     /// Whether it uses the connections of its lot.
     has_session: bool,
@@ -69,7 +69,15 @@ enum State {
     /// The seat is to have the packet once that is built.
     Invited,
     Open,
+    /// The seat is short of connections, and keeps what comes. It is asked again then.
+    PutOff(Steady),
     Spent,
+}
+
+impl Line {
+    fn returns(&self) -> Option<Steady> {
+        if let State::PutOff(until) = self.state { Some(until) } else { None }
+    }
 }
 
 impl Try {
@@ -81,6 +89,11 @@ impl Try {
     pub fn accepted(&self) -> Option<Accepted> {
         let (sent, (receipt, _)) = self.sent.clone().zip(self.receipt.clone())?;
         Some(Accepted { sent, roster: self.plan.roster.clone(), receipt })
+    }
+
+    /// When [`Try::wake`] has work.
+    pub fn due(&self) -> Option<Steady> {
+        self.lines.iter().filter_map(Line::returns).chain(self.due).min()
     }
 
     /// Whether the entry has shown that it has the packet.
@@ -145,6 +158,14 @@ impl Try {
                     && cx.io.now.steady - asked >= self.schedule().holding() / 2 =>
             {
                 self.send(line, &self.collect()?, cx);
+                None
+            }
+            Some(Response::Declined(Decline::Pending, _))
+                if state == State::Open && self.is_taken() =>
+            {
+                self.leave(line, cx);
+                self.lines[line].state = State::PutOff(self.return_after(cx.io.now.steady));
+                (cx.report)(Report::PutOff);
                 None
             }
             Some(Response::Declined(why, status)) => {
@@ -360,8 +381,8 @@ impl Try {
         // When a provider fails, most entries are silent, and every phone would call every seat that it may.
         let awaiting = |one: &&Line| one.awaits_entry && matches!(one.state, State::Asking(_));
         let is_dead = self.lines.iter().filter(awaiting).count() >= 2;
-        match (is_in_time && !is_full && !is_dead).then(|| self.dial(MOST_SEATS - 1, cx)).flatten()
-        {
+        let most = (1 + usize::from(self.plan.further_seats)).min(MOST_SEATS - 1);
+        match (is_in_time && !is_full && !is_dead).then(|| self.dial(most, cx)).flatten() {
             Some(line) if self.aim.is_none() => return self.ask_for_placard(line, None, cx),
             Some(line) => _ = self.hand_over(line, cx),
             None => self.due = Some(self.given_up_at()),
@@ -388,6 +409,11 @@ impl Try {
 
     pub fn wake(&mut self, cx: &mut Cx) -> Option<End> {
         let now = cx.io.now.steady;
+        for line in 0..self.lines.len() {
+            if self.lines[line].returns().is_some_and(|at| at <= now) {
+                self.hand_over(line, cx);
+            }
+        }
         self.due.take_if(|due| *due <= now)?;
         if self.aim.is_some() && self.sent.is_none() {
             return None;
@@ -434,6 +460,9 @@ impl Try {
         if !way.is_kept && !std::mem::replace(&mut self.has_session, true) {
             cx.join_session(self.plan.lot);
         }
+        if !self.lines.is_empty() && !self.is_taken() {
+            (cx.report)(Report::Further);
+        }
         let (asked, state) = (cx.io.now.steady, State::Spent);
         self.lines.push(Line {
             way,
@@ -479,6 +508,15 @@ impl Try {
     /// The moment `percent` of a round after the start of its own, once that is over.
     fn at(&self, percent: u32) -> Steady {
         self.plan.ends + self.plan.roster.params.round() * (percent - 100) / 100
+    }
+
+    /// It comes back once a round at most, at a moment that no seat can choose. A slot's tries share that, and so
+    /// their connection.
+    fn return_after(&self, now: Steady) -> Steady {
+        let (moments, round) = (Schedule::RETURNS, self.plan.roster.params.round());
+        let first = self.at(moments.start + (self.plan.lot % moments.len() as u64) as u32);
+        let passed = if now < first { 0 } else { 1 + (now - first).div_duration_f32(round) as u32 };
+        first + round * passed
     }
 
     /// A short random wait, so that the phones of one gateway don't all call at once.

@@ -28,6 +28,11 @@ const WAKING_SLOTS: u8 = 3;
 /// A phone leaves its home for a slot after this many full rounds in a row.
 const LONGEST_STAY: u8 = 8;
 
+/// The calls to further seats that a phone begins with and may save up, and those that each token earns. So they
+/// grow with what the network takes, and never with what it refuses.
+const SAVED_SEATS: u8 = 6;
+const EARNED_SEATS: u8 = 2;
+
 /// The phone whose app may be active. A crowd's phones all run off screen.
 const ALONE: PhoneId = PhoneId(0);
 
@@ -77,6 +82,8 @@ struct Habit {
     /// The slots left in which it is waking.
     waking: u8,
     rides: Allowance,
+    /// The calls to further seats that it has yet to earn back.
+    owed_seats: u8,
 }
 
 impl Calendar {
@@ -178,7 +185,7 @@ impl Calendar {
         let (has_slept, habit) = (self.has_slept(slot), &mut self.habits[slot.phone.0 as usize]);
         habit.last = Some(slot.round.0 as u32);
         if has_slept {
-            habit.home = rng.random();
+            (habit.home, habit.owed_seats) = (rng.random(), 0);
         }
         habit.waking = if has_slept { WAKING_SLOTS } else { habit.waking.saturating_sub(1) };
     }
@@ -194,6 +201,21 @@ impl Calendar {
 
     pub fn rides(&mut self, phone: PhoneId) -> &mut Allowance {
         &mut self.habits[phone.0 as usize].rides
+    }
+
+    pub fn further_seats(&self, phone: PhoneId) -> u8 {
+        SAVED_SEATS - self.habits[phone.0 as usize].owed_seats
+    }
+
+    /// Only a slot's first packet counts, since the others share its connections.
+    pub fn spend_seat(&mut self, slot: Slot) {
+        let owed = &mut self.habits[slot.phone.0 as usize].owed_seats;
+        *owed = SAVED_SEATS.min(*owed + u8::from(slot.place == 0));
+    }
+
+    pub fn earn_seats(&mut self, slot: Slot) {
+        let owed = &mut self.habits[slot.phone.0 as usize].owed_seats;
+        *owed = owed.saturating_sub(EARNED_SEATS * u8::from(slot.place == 0));
     }
 
     pub fn note_invited(&mut self, phone: PhoneId) {

@@ -78,6 +78,8 @@ pub enum Stage {
     #[default]
     Nothing,
     Token,
+    /// Its gateway has the phone come back for the receipt.
+    PutOff,
     Receipt,
 }
 

@@ -125,8 +125,8 @@ impl Machine for Gateway {
         let witness = self.seat().map(|seat| seat.witness);
         let Self { follower, service, .. } = self;
         match input {
-            Input::Request { request, origin, crowded, bytes } => {
-                let caller = Caller { request, origin, crowded };
+            Input::Request { request, origin, crowded, scarce, bytes } => {
+                let caller = Caller { request, origin, crowded, scarce };
                 match (service.take(caller, &bytes, follower, io), witness) {
                     (Some(left), Some(witness)) => {
                         service.forward(caller, (witness, &left), follower, io)

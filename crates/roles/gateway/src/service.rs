@@ -36,6 +36,7 @@ pub struct Caller {
     pub request: RequestId,
     pub origin: Origin,
     pub crowded: bool,
+    pub scarce: bool,
 }
 
 /// Counts since this process started, and the requests that it holds now.

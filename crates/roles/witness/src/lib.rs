@@ -219,8 +219,8 @@ impl Machine for Witness {
             Input::Credential { from, bytes } => {
                 self.station.follower.take_credential(from, &bytes, io)
             }
-            Input::Request { request, origin, crowded, bytes } => {
-                let caller = Caller { request, origin, crowded };
+            Input::Request { request, origin, crowded, scarce, bytes } => {
+                let caller = Caller { request, origin, crowded, scarce };
                 if self.gateway.take(caller, &bytes, &mut self.station.follower, io).is_some() {
                     self.port.receive(request, origin, &bytes, &mut self.station, io)
                 }

@@ -163,6 +163,7 @@ impl Loops {
                     sure_path,
                     is_waking: false,
                     ride: None,
+                    further_seats: u8::MAX,
                     rank: Rank::First,
                     lot: io.rng.random(),
                 };
@@ -329,6 +330,8 @@ impl Loops {
                 }
                 Report::Stopped
                 | Report::Taken
+                | Report::PutOff
+                | Report::Further
                 | Report::Path(_)
                 | Report::Status(..)
                 | Report::Signed(_)

@@ -203,7 +203,7 @@ impl Witness {
                 let document = station.liaison.document(batch.epoch, io).ok_or(Decline::Unknown)?;
                 let cascade = document.directory().cascades.get(usize::from(batch.cascade));
                 let relay = cascade.ok_or(Decline::Unknown)?[hop.index()].id;
-                let caller = Caller { request: id, origin, crowded: false };
+                let caller = Caller { request: id, origin, crowded: false, scarce: false };
                 self.gateway.forward(caller, (relay, &request), &mut station.follower, io);
                 return Ok(None);
             }

@@ -44,6 +44,9 @@ impl Schedule {
     pub const LAST_RIDE: u32 = 90;
     /// When it rides if its entry has shown no sign of having the packet.
     pub const EARLY_RIDES: Range<u32> = 25..45;
+    /// When a phone that a gateway has put off comes back, in percent of a round from the start of its packet's
+    /// own. Most answers are back by then, and no slot falls in it.
+    pub const RETURNS: Range<u32> = 100 + Self::SLOTS.end..200 + Self::SLOTS.start;
     /// A phone on a slow path may call this many rounds before its own.
     pub const EARLY_ROUNDS: u64 = 4;
     /// A bulletin that an honest server shows is under this many rounds old.
@@ -165,6 +168,11 @@ impl Schedule {
     /// The longest that a gateway holds a request, since proxies buffer responses and give up on long ones.
     pub fn holding(&self) -> Duration {
         self.round * 5 / 2
+    }
+
+    /// The same, while it is short of connections.
+    pub fn brief_holding(&self) -> Duration {
+        self.round / 3
     }
 
     /// How long before its slot a phone calls, if a first response takes it `path`. Its upload then

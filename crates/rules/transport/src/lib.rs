@@ -1,6 +1,7 @@
 //! What a driver decides about its links and its public port, apart from the sockets. The
 //! simulator runs the same code.
 
+pub mod connections;
 pub mod freight;
 mod gauge;
 mod glut;
@@ -105,7 +106,7 @@ impl Limits {
 
     /// What the public port holds, given this many sockets.
     pub fn public(&self, sockets: usize) -> Load {
-        Load { connections: self.connections.min(sockets), kept: 0, bytes: self.public_bytes }
+        Load { connections: self.connections.min(sockets), bytes: self.public_bytes }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Who gives way when the public port is full.
+//! Whose requests give way when the public port is full. Each counts as a connection here.
 //!
 //! There is no fixed cap for an address, because thousands of honest phones can sit behind one.
 //! Instead, under pressure, the addresses that hold the most lose connections first.
@@ -12,8 +12,6 @@ use lanternwire_machine::{Awake, Origin};
 #[derive(Clone, Copy, Default)]
 pub struct Load {
     pub connections: usize,
-    /// Those of them that are idle until their callers' next slots.
-    pub kept: usize,
     pub bytes: usize,
 }
 
@@ -25,12 +23,7 @@ impl Load {
 
     /// From here on, the machine is asked not to hold the requests of the [`Heaviest`].
     pub fn is_crowded(&self, limit: &Self) -> bool {
-        !Self { connections: self.connections - self.kept, ..*self }.may_keep(limit)
-    }
-
-    /// Kept calls take only the room that others leave.
-    pub fn may_keep(&self, limit: &Self) -> bool {
-        self.share_of(limit) <= Self::FULL * 3 / 4
+        self.share_of(limit) > Self::FULL * 3 / 4
     }
 
     pub fn is_over(&self, limit: &Self) -> bool {
@@ -47,7 +40,6 @@ impl Load {
 impl AddAssign for Load {
     fn add_assign(&mut self, other: Self) {
         self.connections += other.connections;
-        self.kept += other.kept;
         self.bytes += other.bytes;
     }
 }
@@ -55,7 +47,6 @@ impl AddAssign for Load {
 impl SubAssign for Load {
     fn sub_assign(&mut self, other: Self) {
         self.connections -= other.connections;
-        self.kept -= other.kept;
         self.bytes -= other.bytes;
     }
 }
@@ -71,7 +62,7 @@ pub enum Heaviest {
 impl Heaviest {
     pub fn among(connections: impl Iterator<Item = (Origin, Load)>, limit: &Load) -> Self {
         let mut held = HashMap::<Origin, Load>::new();
-        for (origin, load) in connections.filter(|(_, load)| load.kept == 0) {
+        for (origin, load) in connections {
             *held.entry(origin).or_default() += load;
         }
         let mut singles = Load::default();
@@ -86,7 +77,7 @@ impl Heaviest {
             for load in held.values() {
                 let connections = fitting(load, level);
                 let bytes = load.bytes * connections / load.connections;
-                total += Load { connections, kept: 0, bytes };
+                total += Load { connections, bytes };
             }
             total
         };
@@ -121,21 +112,18 @@ pub struct Holder<K> {
 /// The connections to close when a port holds `total`. That frees a sixteenth of the room at
 /// once, so that the ranking is seldom needed.
 ///
-/// Kept calls go first if it is short of connections, and otherwise stay, since they hold no bytes.
-/// Each other is ranked by what its address holds up to and including it, counting those with an
+/// Each is ranked by what its address holds up to and including it, counting those with an
 /// open request first, so an address's first connection outlasts every other address's second.
 /// Among equals, the one that has asked for nothing goes first, and then the older.
 pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) -> Vec<K> {
-    let lacks_connections = Load { bytes: 0, ..total }.share_of(limit) > Load::EASED;
-    holders.retain(|one| one.load.kept == 0 || lacks_connections);
-    holders.sort_by_key(|one| (one.load.kept, !one.is_asking, std::cmp::Reverse(one.since)));
+    holders.sort_by_key(|one| (!one.is_asking, std::cmp::Reverse(one.since)));
     let mut held = HashMap::<Origin, Load>::new();
     let mut ranked: Vec<_> = (0..)
         .zip(holders)
         .map(|(place, holder)| {
             let load = held.entry(holder.origin).or_default();
             *load += holder.load;
-            ((holder.load.kept, load.share_of(limit), place), holder)
+            ((load.share_of(limit), place), holder)
         })
         .collect();
     ranked.sort_unstable_by_key(|(rank, _)| *rank);
@@ -153,12 +141,12 @@ pub fn to_shed<K>(mut holders: Vec<Holder<K>>, mut total: Load, limit: &Load) ->
 mod tests {
     use super::*;
 
-    const LIMIT: Load = Load { connections: 1000, kept: 0, bytes: 1_000_000 };
+    const LIMIT: Load = Load { connections: 1000, bytes: 1_000_000 };
 
     /// Each holder is its count of connections, and the bytes in each.
     fn heaviest(holders: &[(usize, usize)]) -> Heaviest {
         let all = (0..).zip(holders).flat_map(|(origin, &(count, bytes))| {
-            std::iter::repeat_n((Origin(origin), Load { connections: 1, kept: 0, bytes }), count)
+            std::iter::repeat_n((Origin(origin), Load { connections: 1, bytes }), count)
         });
         Heaviest::among(all, &LIMIT)
     }

@@ -38,7 +38,7 @@ impl Simulation {
     pub(crate) fn submit(&mut self, change: Change) {
         let bytes = codec::encode(&Request::Change(Box::new(change)));
         let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
-        let input = Input::Request { request, origin, crowded: false, bytes };
+        let input = Input::Request { request, origin, crowded: false, scarce: false, bytes };
         for (_, witness) in self.nodes.iter().filter(|(node, _)| node.role == Role::Witness) {
             if !self.world.is_paused(*witness) {
                 self.world.with(*witness, |witness, io| witness.handle(input.clone(), io));

@@ -326,7 +326,7 @@ impl World {
             server,
             extra,
             None,
-            Input::Request { request: id, origin, crowded: false, bytes },
+            Input::Request { request: id, origin, crowded: false, scarce: false, bytes },
         );
     }
 

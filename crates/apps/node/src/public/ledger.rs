@@ -9,12 +9,14 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
+use lanternwire_transport::connections::{Census, OPENING, Use};
 use lanternwire_transport::http::{Refusal, prefix};
 use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
 use lanternwire_transport::{Limits, patience, request_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 
+use super::TURN_REQUESTS;
 use crate::{Options, Traffic};
 
 /// The longest that a caller may take to begin its first request, and over a request's body.
@@ -28,13 +30,16 @@ const PROXY_IDLE: Duration = Duration::from_secs(660);
 const REQUESTS_EACH: usize = 2;
 /// One address's requests that may wait for the machine.
 const MOST_WAITING: usize = 4096;
+/// A phone calls another seat after a second. So a request that has waited this long for the machine is
+/// refused, unless one turn would serve all that are left.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// How long a ranking of the addresses that crowd the port is used.
 const RANKING_LIFE: Duration = Duration::from_millis(250);
 
 /// The most of a response that leaves the ledger at once.
 const CHUNK: usize = 16 << 10;
 
-const ONE: Load = Load { connections: 1, kept: 0, bytes: 0 };
+const ONE: Load = Load { connections: 1, bytes: 0 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ConnectionId(u64);
@@ -46,6 +51,7 @@ pub struct Ledger {
     serial: u64,
     connections: FxHashMap<ConnectionId, Connection>,
     most_connections: usize,
+    census: Census,
     requests: FxHashMap<RequestId, Request>,
     /// That of the requests, each of which counts as a connection.
     load: Load,
@@ -72,7 +78,7 @@ struct Connection {
     open: usize,
     /// When it is closed, if it has none by then.
     idle_until: Instant,
-    since: Instant,
+    in_use_until: Awake,
     /// Dropping this closes it.
     _keep: oneshot::Sender<()>,
 }
@@ -85,6 +91,8 @@ struct Request {
     /// When its stage began, and when its caller last had all that there was or took some.
     since: Instant,
     moved: Instant,
+    /// How long its connection stays in use after it.
+    lingering: Duration,
     load: Load,
     charged: Option<Buffer>,
     /// Its responses, and how much of the first has gone if its prefix has.
@@ -123,6 +131,7 @@ impl Ledger {
             serial: 0,
             connections: FxHashMap::default(),
             most_connections: limits.public(sockets).connections,
+            census: Census::default(),
             requests: FxHashMap::default(),
             load: Load::default(),
             waiting: FairQueue::new(REQUESTS_EACH * limits.connections, MOST_WAITING),
@@ -168,40 +177,46 @@ impl Ledger {
 
     fn limit(&self) -> Load {
         let connections = REQUESTS_EACH * self.limits.connections;
-        Load { connections, kept: 0, bytes: self.limits.public_bytes }
+        Load { connections, bytes: self.limits.public_bytes }
     }
 
-    /// Enters a connection. The receiver ends when it is to be closed. A proxy's count as
+    /// Enters a connection, if there is room. The receiver ends when it is to be closed. A proxy's count as
     /// different callers'.
-    pub fn connect(&mut self, origin: Option<Origin>) -> (ConnectionId, oneshot::Receiver<()>) {
+    pub fn connect(
+        &mut self,
+        origin: Option<Origin>,
+    ) -> Option<(ConnectionId, oneshot::Receiver<()>)> {
         self.serial += 1;
-        let (id, since, (_keep, closed)) =
-            (ConnectionId(self.serial), Instant::now(), oneshot::channel());
+        let (id, (_keep, closed)) = (ConnectionId(self.serial), oneshot::channel());
         let (is_proxy, origin) = (origin.is_none(), origin.unwrap_or(Origin(self.serial)));
-        let idle_until = since + SLOW;
+        let (idle_until, in_use_until) = (Instant::now() + SLOW, self.now() + OPENING);
         self.connections
-            .insert(id, Connection { origin, is_proxy, open: 0, idle_until, since, _keep });
+            .insert(id, Connection { origin, is_proxy, open: 0, idle_until, in_use_until, _keep });
         self.shed_connections();
-        (id, closed)
+        if self.connections.len() > self.most_connections {
+            self.shed += 1;
+            self.disconnect(id);
+        }
+        self.connections.contains_key(&id).then_some((id, closed))
+    }
+
+    fn now(&self) -> Awake {
+        Awake(self.began.elapsed())
+    }
+
+    /// The connections that are open, and the most that may be.
+    fn counts(&self) -> (usize, usize) {
+        (self.connections.len(), self.most_connections)
     }
 
     fn shed_connections(&mut self) {
-        let load = Load { connections: self.connections.len(), ..ONE };
-        let limit = Load { connections: self.most_connections, ..ONE };
-        if load.is_over(&limit) {
-            let holders = self.connections.iter().map(|(id, one)| Holder {
-                connection: *id,
-                origin: one.origin,
-                load: ONE,
-                is_asking: one.open > 0,
-                since: Awake(one.since - self.began),
-            });
-            for id in to_shed(holders.collect(), load, &limit) {
-                self.shed += 1;
-                self.disconnect(id);
-            }
-            tracing::warn!("the public port is full; closing connections of the heaviest users");
+        let (counts, now) = (self.counts(), self.now());
+        let closed = self.census.to_close(uses(&self.connections), counts, now);
+        if !closed.is_empty() {
+            tracing::warn!("the public port is full; closing idle connections and heavy users'");
         }
+        self.shed += closed.len() as u64;
+        closed.into_iter().for_each(|id| self.disconnect(id));
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
@@ -213,7 +228,7 @@ impl Ledger {
         self.serial += 1;
         let (id, now) = (RequestId(self.serial), Instant::now());
         if let Some(connection) = self.connections.get_mut(&connection) {
-            (connection.open, connection.since) = (connection.open + 1, now);
+            connection.open += 1;
         }
         let request = Request {
             origin,
@@ -221,6 +236,7 @@ impl Ledger {
             stage: Stage::Reading,
             since: now,
             moved: now,
+            lingering: Duration::ZERO,
             load: ONE,
             charged: None,
             unsent: VecDeque::new(),
@@ -244,10 +260,11 @@ impl Ledger {
     }
 
     /// Puts a whole request in line for the machine.
-    pub fn ask(&mut self, id: RequestId, bytes: Bytes) {
+    pub fn ask(&mut self, id: RequestId, bytes: Bytes, lingering: Duration) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         if let Stage::Reading = request.stage {
             (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
+            request.lingering = lingering;
             if std::mem::take(&mut self.wakes_node) {
                 // It is woken once this thread has read the rest of its turn's requests.
                 let node = self.node.clone();
@@ -267,11 +284,16 @@ impl Ledger {
             let (origin, id) = self.waiting.pop(|_| true)?;
             let Some(request) = self.requests.get_mut(&id) else { continue };
             let Stage::Waiting(bytes) = &mut request.stage else { continue };
+            if self.waiting.len() >= TURN_REQUESTS && request.since.elapsed() > LONGEST_WAIT {
+                self.cut(id, Refusal::Overloaded);
+                continue;
+            }
             let bytes = std::mem::take(bytes);
             (request.stage, request.since) = (Stage::Held, Instant::now());
             self.load.bytes -= std::mem::take(&mut request.load.bytes);
-            let crowded = self.is_crowded_to(origin);
-            return Some(Input::Request { request: id, origin, crowded, bytes });
+            let (crowded, counts, now) = (self.is_crowded_to(origin), self.counts(), self.now());
+            let scarce = self.census.is_scarce(uses(&self.connections), counts, now);
+            return Some(Input::Request { request: id, origin, crowded, scarce, bytes });
         }
     }
 
@@ -383,6 +405,7 @@ impl Ledger {
         if let Some(one) = request.connection.take().and_then(|it| self.connections.get_mut(&it)) {
             let idle = if one.is_proxy { PROXY_IDLE } else { self.limits.kept_for };
             (one.open, one.idle_until) = (one.open - 1, Instant::now() + idle);
+            one.in_use_until = Awake(self.began.elapsed()) + request.lingering;
         }
         match request.stage {
             Stage::Held => (request.unsent, request.waker) = Default::default(),
@@ -458,6 +481,14 @@ impl Ledger {
         });
         Vec::from_iter(late).into_iter().for_each(|(id, why)| self.cut(id, why));
     }
+}
+
+fn uses(all: &FxHashMap<ConnectionId, Connection>) -> impl Iterator<Item = Use<ConnectionId>> {
+    all.iter().map(|(id, one)| Use {
+        connection: *id,
+        origin: one.origin,
+        until: (one.open == 0).then_some(one.in_use_until),
+    })
 }
 
 impl Request {

@@ -113,6 +113,36 @@ fn addresses_take_turns_at_a_machine_that_has_fallen_behind() {
 }
 
 #[test]
+fn a_machine_that_has_fallen_far_behind_is_rid_of_its_backlog_at_once() {
+    let (server, phone) = (Probe::start(gateway()), phone_at(2));
+    let resume = server.stall();
+    (0..1000).for_each(|n| phone.call(n, &server.site(), ONE, "hold"));
+    phone.until(|traffic| traffic.public_bytes_sent > 120 * 1000);
+    std::thread::sleep(PATIENCE / 30);
+    drop(resume);
+    (0..500).for_each(|_| assert!(matches!(phone.next(), Input::Ended { .. })));
+    server.until(|traffic| (256..=500).contains(&traffic.requests));
+}
+
+#[test]
+fn a_port_whose_connections_are_all_in_use_says_so_and_keeps_them() {
+    let (server, phones) = (small(16), Vec::from_iter((10..26).map(phone_at)));
+    let held = Vec::from_iter(phones.iter().map(|phone| {
+        // The port counts its connections only so often.
+        std::thread::sleep(PATIENCE / 1000);
+        phone.call(1, &server.site(), ONE, "hold");
+        let Input::Request { request, scarce, .. } = server.next() else { panic!("no request") };
+        (request, scarce)
+    }));
+    assert_eq!(held.iter().position(|(_, scarce)| *scarce), Some(8));
+    assert!(connect(&server, 2).read(&mut [0]).is_err());
+    for (phone, (request, _)) in phones.iter().zip(held) {
+        server.act(Action::Respond { request, bytes: "answer".into(), last: true });
+        assert_eq!(phone.replies(), ["answer"]);
+    }
+}
+
+#[test]
 fn a_long_response_keeps_to_the_bandwidth_cap() {
     let server = Probe::start(Options { bandwidth: Some(200_000), ..gateway() });
     server.node.with(|echo, _| echo.answer = Some(vec![1; 500_000].into())).unwrap();

@@ -44,7 +44,7 @@ impl Phones {
         journey.open_tries += 1;
         if ride < Ride::last(&roster) {
             for (stage, moments) in
-                [(Stage::Token, Schedule::EARLY_RIDES), (Stage::Receipt, Schedule::RIDES)]
+                [(Stage::Token, Schedule::EARLY_RIDES), (Stage::PutOff, Schedule::RIDES)]
             {
                 let overdue = clock.at(round + 1, io.rng.random_range(moments));
                 self.ride_timers.set(overdue + path / 2, (attempt, stage));
@@ -54,14 +54,33 @@ impl Phones {
         let ends = clock.at(round + 1, 0);
         let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
         let sure_path = calendar.sure_path(phone);
-        let plan =
-            Plan { sender, roster, round, ends, group, sure_path, is_waking, ride, rank, lot };
+        let further_seats = calendar.further_seats(phone);
+        let plan = Plan {
+            sender,
+            roster,
+            round,
+            ends,
+            group,
+            sure_path,
+            is_waking,
+            ride,
+            rank,
+            further_seats,
+            lot,
+        };
         self.flights.begin(attempt, cargo, plan, io);
     }
 
     pub(super) fn note_stage(&mut self, attempt: Attempt, stage: Stage) {
         let newest = self.journeys.get_mut(&attempt.slot).filter(|one| one.newest == attempt.ride);
         newest.into_iter().for_each(|journey| journey.reached = journey.reached.max(stage));
+    }
+
+    /// A try that must come back for its receipt has a round more in which to bring that.
+    pub(super) fn note_put_off(&mut self, attempt: Attempt, clock: &Clock, io: &mut Io) {
+        self.note_stage(attempt, Stage::PutOff);
+        let overdue = clock.at(attempt.round() + 2, io.rng.random_range(Schedule::RIDES));
+        self.ride_timers.set(overdue, (attempt, Stage::Receipt));
     }
 
     /// A try has failed or stopped.

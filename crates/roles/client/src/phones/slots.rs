@@ -145,7 +145,12 @@ impl Phones {
                     flight.signed = signed.filter(|_| flight.has_piece);
                     self.post.accepted(&mut flight.cargo, context!(self, slot.phone, io.rng));
                 }
-                Report::Taken => self.note_stage(attempt, Stage::Token),
+                Report::Taken => {
+                    self.calendar.earn_seats(slot);
+                    self.note_stage(attempt, Stage::Token)
+                }
+                Report::Further => self.calendar.spend_seat(slot),
+                Report::PutOff => self.note_put_off(attempt, &clock, io),
                 Report::Stopped => _ = self.plan_ride(attempt, io),
                 Report::Overdue(accepted, has_call, seats) => {
                     self.events.push(Event::Overdue { sent: accepted.sent.clone(), seats });

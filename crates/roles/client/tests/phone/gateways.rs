@@ -333,6 +333,22 @@ fn seats_that_are_shut_or_full_or_silent_earn_few_calls_a_slot() {
 }
 
 #[test]
+fn a_phone_that_gets_no_token_soon_calls_one_seat_a_slot() {
+    let mut rig = cascade().0;
+    let phone = rig.phones(1);
+    rig.run(4);
+    rig.lie(|_, request| {
+        place_asked(request).map(|_| Response::Declined(Decline::Closed, Status::default()))
+    });
+    rig.world.with(phone, |one, _| one.calls.clear());
+    rig.run(12);
+    let asked = rig.phone(phone).calls.iter().map(|(.., bytes)| codec::decode(bytes).unwrap());
+    let rounds = Vec::from_iter(asked.filter_map(|request| place_asked(&request)));
+    let calls = Vec::from_iter(rounds.chunk_by(Round::eq).map(<[_]>::len));
+    assert_eq!(calls[..10], [4, 4, 1, 1, 1, 1, 1, 1, 1, 1]);
+}
+
+#[test]
 fn a_refused_connection_earns_a_third_seat() {
     let mut rig = Rig::seated(Params { round_ms: 4000, ..params() }, 7, 5);
     let phone = rig.phones(1);

@@ -138,9 +138,10 @@ impl Link {
     }
 
     /// Takes a packet that has been [admitted](Self::admit).
-    pub fn submit(&mut self, held: (RequestId, Steady), upload: &Upload, cx: &mut Cx) {
+    pub fn submit(&mut self, (caller, until): (Caller, Steady), upload: &Upload, cx: &mut Cx) {
         let Upload { batch, packet, .. } = upload;
-        let ticket = self.tickets.issue(held, (batch.part, packet_digest(0, packet)), cx);
+        let (held, packet_name) = ((caller.request, until), (batch.part, packet_digest(0, packet)));
+        let ticket = self.tickets.issue(held, packet_name, caller.scarce, cx);
         self.bundle.0.submits.push((ticket, batch.part));
         self.bundle.1.extend_from_slice(packet);
         cx.totals.gateway_packets += 1;
@@ -153,7 +154,9 @@ impl Link {
         (part, packet): (u8, Digest),
         cx: &mut Cx,
     ) -> Result<Served, Decline> {
-        if let Some(is_open) = self.tickets.resume((caller.request, until), &packet, cx) {
+        if let Some(is_open) =
+            self.tickets.resume((caller.request, until), &packet, caller.scarce, cx)
+        {
             return Ok(if is_open { Served::Open } else { Served::Finished });
         }
         let is_off = self.closed.as_ref().is_some_and(|closed| closed.body.batch.part <= part);
@@ -162,7 +165,7 @@ impl Link {
         // Any of the round's phones may ask here. The entry holds their answers to this gateway's credit.
         let room = cx.params().most_taken(offer.room as usize) as u32;
         let wants_answer = self.credit.collect(caller.origin, room)?;
-        let ticket = self.tickets.issue((caller.request, until), (part, packet), cx);
+        let ticket = self.tickets.issue((caller.request, until), (part, packet), false, cx);
         self.bundle.0.collects.push((ticket, part, packet, wants_answer));
         self.send_if_full(cx);
         Ok(Served::Open)
@@ -231,7 +234,7 @@ impl Link {
     fn mind_standstill(&mut self, cx: &mut Cx) -> Option<Duration> {
         let round = self.first.round;
         let may_ride = round < cx.round && cx.round <= round + u64::from(Schedule::RIDE_ROUNDS);
-        if self.has_stopped || !may_ride || self.tickets.open() == 0 {
+        if self.has_stopped || !may_ride || self.tickets.is_empty() {
             return None;
         }
         let (now, standstill) = (cx.io.now.awake, cx.schedule().standstill());
@@ -245,8 +248,7 @@ impl Link {
         self.has_stopped = true;
         // A full round takes about that long over each link.
         if !is_general || self.full.is_none() {
-            let stopped = codec::encode(&Response::Stopped);
-            self.tickets.requests().for_each(|request| cx.io.respond(request, stopped.clone()));
+            self.tickets.tell_all(&codec::encode(&Response::Stopped), cx);
         }
         None
     }

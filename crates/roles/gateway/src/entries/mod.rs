@@ -64,7 +64,9 @@ impl Entries {
         if caller.crowded {
             return Err(Decline::Busy);
         }
-        let until = cx.io.now.steady + cx.schedule().holding();
+        let schedule = cx.schedule();
+        let held = if caller.scarce { schedule.brief_holding() } else { schedule.holding() };
+        let until = cx.io.now.steady + held;
         match self.serve((caller, until), &wish, cx)? {
             Served::Finished => return Ok(()),
             Served::Open => {}
@@ -117,7 +119,7 @@ impl Entries {
                         None => (batch.round, link.closing().cloned()),
                         Some(parts) if batch.part >= parts => return Err(Decline::Invalid),
                         Some(_) if !is_swamped && link.admit(caller.origin, *kind, cx) => {
-                            link.submit((caller.request, until), upload, cx);
+                            link.submit((caller, until), upload, cx);
                             self.excess[0] -= is_first;
                             return Ok(Served::Open);
                         }

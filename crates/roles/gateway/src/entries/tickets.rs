@@ -1,6 +1,6 @@
 //! The requests that wait for one entry's responses in one round.
 //!
-//! A request is held only briefly, and a slow batch takes longer. Its ticket then stays, and keeps what
+//! A request is held only briefly, and ends with its token while connections are scarce. Its ticket then stays, and keeps what
 //! comes for it. So a caller that comes back to this gateway costs the entry's line nothing more.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -37,9 +37,12 @@ pub struct Tickets {
 
 struct Open {
     request: Option<RequestId>,
+    until: Steady,
     packet: Digest,
     part: u8,
     bytes_left: usize,
+    /// Whether its request ends with the entry's first response, so as to free its connection.
+    is_brief: bool,
     /// What has come while it had no request, and whether the last of that ends it.
     unsent: Vec<Bytes>,
     is_answered: bool,
@@ -56,15 +59,39 @@ impl Tickets {
         self.attended
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.live == 0
+    }
+
+    /// Tells all who lack their answers, now or when they come back.
+    pub fn tell_all(&mut self, response: &Bytes, cx: &mut Cx) {
+        for open in self.all.iter_mut().flatten().filter(|open| !open.is_answered) {
+            match open.request {
+                Some(request) => cx.io.respond(request, response.clone()),
+                None => open.unsent.push(response.clone()),
+            }
+        }
+    }
+
     pub fn issue(
         &mut self,
         (request, until): (RequestId, Steady),
         (part, packet): (u8, Digest),
+        is_brief: bool,
         cx: &Cx,
     ) -> Ticket {
         let (request, bytes_left) = (Some(request), RESPONSE_BYTES + cx.params().room_out());
-        let (at, unsent) = (self.all.len(), Vec::new());
-        self.all.push(Some(Open { request, packet, part, bytes_left, unsent, is_answered: false }));
+        let (at, unsent, is_answered) = (self.all.len(), Vec::new(), false);
+        self.all.push(Some(Open {
+            request,
+            until,
+            packet,
+            part,
+            bytes_left,
+            is_brief,
+            unsent,
+            is_answered,
+        }));
         (self.live, self.attended) = (self.live + 1, self.attended + 1);
         self.set_deadline(until, at);
         self.first.wrapping_add(at as u32)
@@ -82,13 +109,14 @@ impl Tickets {
         &mut self,
         (request, until): (RequestId, Steady),
         packet: &Digest,
+        is_brief: bool,
         cx: &mut Cx,
     ) -> Option<bool> {
         let (_, at) =
             self.unattended.extract_if((*packet, 0)..=(*packet, usize::MAX), |_| true).next()?;
         let open = self.all[at].as_mut()?;
         let (unsent, is_answered) = (std::mem::take(&mut open.unsent), open.is_answered);
-        (open.request, self.attended) = (Some(request), self.attended + 1);
+        (open.request, open.until, self.attended) = (Some(request), until, self.attended + 1);
         self.set_deadline(until, at);
         let count = unsent.len();
         for (number, bytes) in (1..).zip(unsent) {
@@ -100,8 +128,10 @@ impl Tickets {
         }
         if is_answered {
             self.end(at);
+        } else if is_brief {
+            self.put_off(at, cx);
         }
-        Some(!is_answered)
+        Some(!is_answered && !is_brief)
     }
 
     pub fn hand_over(&mut self, responses: &Responses, cx: &mut Cx) {
@@ -129,7 +159,20 @@ impl Tickets {
             }
             if last && open.request.is_some() {
                 self.end(at);
+            } else if std::mem::take(&mut open.is_brief) {
+                self.put_off(at, cx);
             }
+        }
+    }
+
+    /// Ends a ticket's request, if it has one, and keeps the ticket.
+    fn put_off(&mut self, at: usize, cx: &mut Cx) {
+        if let Some(open) = &mut self.all[at]
+            && let Some(request) = open.request.take()
+        {
+            self.attended -= 1;
+            self.unattended.insert((open.packet, at));
+            cx.decline(request, Decline::Pending);
         }
     }
 
@@ -161,12 +204,9 @@ impl Tickets {
         while let Some((_, at)) =
             self.deadlines.pop_front_if(|(until, _)| *until <= cx.io.now.steady)
         {
-            if let Some(open) = &mut self.all[at]
-                && let Some(request) = open.request.take()
-            {
-                self.attended -= 1;
-                self.unattended.insert((open.packet, at));
-                cx.decline(request, Decline::Pending);
+            // An earlier request's time may run out while a later one has the ticket.
+            if self.all[at].as_ref().is_some_and(|open| open.until <= cx.io.now.steady) {
+                self.put_off(at, cx);
             }
         }
         self.deadlines.front().map(|(until, _)| *until)

@@ -67,7 +67,13 @@ fn a_caller_that_crowds_the_port_is_turned_away_at_once() {
         let (bytes, origin) = (codec::encode(&request), Origin(0));
         rig.world.with(rig.witnesses[0], |witness, io| {
             witness.handle(
-                Input::Request { request: RequestId(1 << 40), origin, crowded: true, bytes },
+                Input::Request {
+                    request: RequestId(1 << 40),
+                    origin,
+                    crowded: true,
+                    scarce: false,
+                    bytes,
+                },
                 io,
             );
             let Some(Action::Respond { bytes, last: true, .. }) = io.actions.last() else {

@@ -22,7 +22,8 @@ fn a_witness_takes_a_charter_that_is_longer_than_any_proof() {
     let witness = world.add(place, move |io| Witness::open(config.clone(), io));
     let response = world.with(witness, |witness, io| {
         let (request, origin) = (RequestId(u64::MAX), Origin(0));
-        witness.handle(Input::Request { request, origin, crowded: false, bytes }, io);
+        witness
+            .handle(Input::Request { request, origin, crowded: false, scarce: false, bytes }, io);
         witness.poll(io);
         io.actions.drain(..).find_map(|action| match action {
             Action::Respond { bytes, .. } => codec::decode::<Response>(&bytes).ok(),

@@ -185,7 +185,7 @@ impl Net {
     pub fn ask(&mut self, witness: Node, request: &Request) -> Response {
         let (id, bytes) = (RequestId(u64::MAX), codec::encode(request));
         let response = self.sim.world.with(self.sim.node(witness), |machine, io| {
-            machine.handle(Input::Request { request: id, origin: Origin(0), crowded: false, bytes }, io);
+            machine.handle(Input::Request { request: id, origin: Origin(0), crowded: false, scarce: false, bytes }, io);
             machine.poll(io);
             let ours = |action: &mut Action| matches!(action, Action::Respond { request, .. } if *request == id);
             io.actions.extract_if(.., ours).next()

@@ -83,8 +83,8 @@ fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delay
         let sent = net.sim.world.with(witness, |witness, io| {
             for number in 0..50_000 {
                 let (request, origin) = (RequestId(u64::MAX - 1 - number), Origin(1));
-                let (crowded, bytes) = (false, bytes.clone());
-                witness.handle(Input::Request { request, origin, crowded, bytes }, io);
+                let (crowded, scarce, bytes) = (false, false, bytes.clone());
+                witness.handle(Input::Request { request, origin, crowded, scarce, bytes }, io);
             }
             witness.poll(io);
             let len = |action| match action {
@@ -96,7 +96,7 @@ fn one_address_gets_a_bounded_part_of_a_witness_s_keys_and_directories_and_delay
         assert!((1..4 << 20).contains(&sent.unwrap()), "{sent:?} bytes at once");
         let served = net.sim.world.with(witness, |witness, io| {
             let (request, origin) = (RequestId(u64::MAX), Origin(2));
-            witness.handle(Input::Request { request, origin, crowded: false, bytes }, io);
+            witness.handle(Input::Request { request, origin, crowded: false, scarce: false, bytes }, io);
             io.now.steady = io.now.steady + ROUND / 100;
             (0..16).for_each(|_| _ = witness.poll(io));
             io.actions.drain(..).any(|action| {
@@ -121,7 +121,7 @@ fn pester(net: &mut Net, rounds: std::ops::Range<u64>, ask: fn(BatchId) -> Reque
 }
 
 fn from(origin: Origin, request: RequestId, asked: &Request) -> Input {
-    Input::Request { request, origin, crowded: false, bytes: codec::encode(asked) }
+    Input::Request { request, origin, crowded: false, scarce: false, bytes: codec::encode(asked) }
 }
 
 /// Whether another address's one request has the first witness put `question` to the entry, within

@@ -24,6 +24,8 @@ fn table() -> String {
         ("entry", "Gathering work", rounds(schedule.step()).to_string(), "Does it together"),
         ("gateway", "Gathering packets", rounds(schedule.bundling()).to_string(), "Sends them to the entry together"),
         ("gateway", "A request that it holds", rounds(schedule.holding()).to_string(), "Ends it with `Pending`, and keeps what comes for a `Collect`"),
+        ("gateway", "The same, while connections are scarce", rounds(schedule.brief_holding()).to_string(), "The same. An upload ends with its token"),
+        ("phone", "Its return, once it has been put off", format!("`r` + {} to {}", f64::from(Schedule::RETURNS.start) / 100.0, f64::from(Schedule::RETURNS.end) / 100.0), "Sends `Collect` to the same seat"),
         ("phone", "A placard, or the entry's token", "a second, or half of what is left of `r` if that is less".into(), "Calls another seat"),
         ("gateway", "News of a step, once `r` is over", format!("{} awake", rounds(schedule.standstill())), "Tells its phones that the batch has stopped"),
         ("phone", "Its receipt, or the answer of a batch that has stopped", format!("`r` + 1.{} to 1.{}", Schedule::RIDES.start, Schedule::RIDES.end), "[Rides](phones.md#rides)"),

@@ -26,17 +26,44 @@ fn confirmed_share(calls: usize) -> f64 {
     report.packets.confirmed_share
 }
 
-/// A limit. Each phone keeps its call until it is answered, and 20,000 files leave room for these.
+/// These are what 20,000 files leave room for, and a round has 40,000 slots among four gateways.
 #[test]
-#[should_panic(expected = "the gateways turned phones away")]
 fn gateways_take_every_phone_though_they_have_too_few_open_files() {
     let share = confirmed_share(17_000);
     assert!(share >= 0.999, "the gateways turned phones away: {share} were confirmed");
 }
 
+/// A fortieth of the gateways' load in `siege-world-fifth.toml`: each has 1,070 phones, and 267 slots a round.
+fn besieged(connections: usize) -> Report {
+    let mut simulation = Simulation::of(
+        "name = 'few-connections'
+        seed = 3
+        duration_s = 48
+        network = { relays = 10, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 50 }
+        limits = { relay_mbit_s = 25, rtt_ms = 90 }
+        traffic = { phones = 4280, rate = 267 }
+        params = { relay_loops = 1, witness_loops = 1 }",
+    );
+    simulation.world.set_descriptors(2 * connections);
+    let report = simulation.finish();
+    println!("{:?} {:?}", report.packets, report.carriage);
+    assert_eq!(report.broken, [""; 0]);
+    report
+}
+
 #[test]
-fn they_do_with_as_many_as_the_packaged_service_allows() {
-    assert!(confirmed_share(60_000) >= 0.999);
+fn gateways_with_a_connection_for_one_phone_in_five_confirm_every_slot_and_cost_half_a_round() {
+    let [ample, few] = [5000, 215].map(besieged);
+    let [before, after] = [&ample, &few].map(|report| report.packets.wait_rounds);
+    assert!(few.packets.confirmed_share >= 0.999);
+    assert!(after.p50 <= before.p50 + 0.5 && after.p95 <= before.p95 + 0.5);
+    assert!(few.carriage.calls_per_slot.mean <= ample.carriage.calls_per_slot.mean + 0.05);
+}
+
+#[test]
+fn gateways_with_far_too_few_connections_go_on_confirming_and_phones_call_few_seats() {
+    let report = besieged(40);
+    assert!(report.packets.confirmed_share >= 0.5 && report.carriage.calls_per_slot.mean <= 3.0);
 }
 
 /// For twelve rounds from just after a draw, the witnesses' files can't all be opened, and the

@@ -72,7 +72,7 @@ impl Restore {
         if self.has_change {
             let bytes = codec::encode(&Request::Change(Box::new(change)));
             let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
-            let input = Input::Request { request, origin, crowded: false, bytes };
+            let input = Input::Request { request, origin, crowded: false, scarce: false, bytes };
             world.with(witness, |witness, io| witness.handle(input, io));
         }
         if self.paused_rounds > 0 {

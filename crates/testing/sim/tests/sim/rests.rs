@@ -211,7 +211,10 @@ fn breaks_up(seats: u32, each_ms: f64, request: fn(BatchId, usize, u64) -> Reque
             let (request, origin) = (RequestId(call), Origin(call));
             let gateway = simulation.node(Role::Witness.node(seat % seats));
             simulation.world.with(gateway, |one, io| {
-                one.handle(Input::Request { request, origin, crowded: false, bytes }, io)
+                one.handle(
+                    Input::Request { request, origin, crowded: false, scarce: false, bytes },
+                    io,
+                )
             });
         }
     }

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId, Session};
+use lanternwire_transport::connections::{Census, OPENING, Use, lingering};
 use lanternwire_transport::http::{HANDSHAKE_BYTES, REQUEST_FRAMING, RESPONSE_FRAMING};
 use lanternwire_transport::shaper::Shaper;
-use lanternwire_transport::share::{Holder, Load, to_shed};
 
 use super::stream::State;
 use super::{Cargo, Delivery, End, FlowId, Wires};
@@ -61,6 +61,7 @@ struct Call {
     call: CallId,
     connection: ConnectionId,
     began: Duration,
+    lingering: Duration,
     has_responded: bool,
     /// Its responses that wait for the shaper, each with its length.
     unsent: Vec<(usize, Cargo)>,
@@ -69,20 +70,23 @@ struct Call {
 /// The connections that a server has taken.
 #[derive(Default)]
 pub struct Port {
-    busy: BTreeSet<ConnectionId>,
-    /// The oldest first.
+    uses: Uses,
+    /// Those that have no call, the oldest first.
     idle: BTreeSet<(Awake, ConnectionId)>,
+    census: Census,
 }
 
-impl Port {
-    fn load(&self) -> Load {
-        Load { connections: self.busy.len() + self.idle.len(), kept: self.idle.len(), bytes: 0 }
-    }
+type Uses = BTreeMap<ConnectionId, (Origin, Option<Awake>)>;
+
+fn listed(uses: &Uses) -> impl Iterator<Item = Use<ConnectionId>> {
+    uses.iter().map(|(&connection, &(origin, until))| Use { connection, origin, until })
 }
 
 impl Wires {
-    fn port_limit(&self) -> Load {
-        self.bounds.public(self.bounds.sockets(self.descriptors, usize::MAX))
+    /// The connections that a server has open, and the most that it may.
+    fn port_counts(&self, server: Node) -> (usize, usize) {
+        let most = self.bounds.public(self.bounds.sockets(self.descriptors, usize::MAX));
+        (self.ends[server.0].port.uses.len(), most.connections)
     }
 
     pub(super) fn call(&mut self, request: Request) {
@@ -90,8 +94,10 @@ impl Wires {
         self.close_idle(server);
         let kept = session.and_then(|session| self.calls.shared.get(&(caller, session, server)));
         let connection = kept.copied().unwrap_or_else(|| self.connect(&request));
-        let (began, unsent) = (self.now, Vec::new());
-        self.calls.open.insert(id, Call { call, connection, began, has_responded: false, unsent });
+        let (began, unsent, lingering) = (self.now, Vec::new(), lingering(&request.bytes));
+        self.calls
+            .open
+            .insert(id, Call { call, connection, began, lingering, has_responded: false, unsent });
         self.change_calls(connection, |calls| calls.insert(id));
         let Connection { waiting, out, .. } = self.connection(connection);
         match (waiting, *out) {
@@ -148,7 +154,9 @@ impl Wires {
         self.connection(id).back = Some(back);
         self.change_calls(id, |_| true);
         self.push(back, HANDSHAKE_BYTES[1], Cargo::Hello);
-        self.shed(server);
+        let (origin, until) = (self.connection(id).origin, Some(Awake(now) + OPENING));
+        self.end(server).port.uses.insert(id, (origin, until));
+        self.shed(server, id);
     }
 
     /// Changes a connection's calls, and keeps its port's count.
@@ -166,12 +174,7 @@ impl Wires {
             let (port, before) =
                 (&mut self.ends[server.0].port, std::mem::replace(since, Awake(self.now)));
             port.idle.remove(&(before, id));
-            port.busy.remove(&id);
-            _ = if calls.is_empty() {
-                port.idle.insert((*since, id))
-            } else {
-                port.busy.insert(id)
-            };
+            port.idle.extend(calls.is_empty().then_some((*since, id)));
         }
     }
 
@@ -184,26 +187,23 @@ impl Wires {
         }
     }
 
-    fn shed(&mut self, server: Node) {
-        let (limit, port) = (self.port_limit(), &self.ends[server.0].port);
-        if port.load().is_over(&limit) {
-            let holder = |connection: &ConnectionId| {
-                let Connection { origin, since, calls, .. } = &self.calls.connections[connection];
-                let load = Load { connections: 1, kept: calls.is_empty().into(), bytes: 0 };
-                let (origin, since, is_asking) = (*origin, *since, !calls.is_empty());
-                Holder { connection: *connection, origin, load, is_asking, since }
-            };
-            let all = port.busy.iter().chain(port.idle.iter().map(|(_, id)| id));
-            let shed = to_shed(all.map(holder).collect(), port.load(), &limit);
-            shed.into_iter().for_each(|id| self.break_off(id));
-        }
+    fn shed(&mut self, server: Node, newcomer: ConnectionId) {
+        let (counts @ (open, most), now) = (self.port_counts(server), Awake(self.now));
+        let Port { uses, census, .. } = &mut self.end(server).port;
+        let mut closed = census.to_close(listed(uses), counts, now);
+        closed.extend((open - closed.len() > most).then_some(newcomer));
+        closed.into_iter().for_each(|id| self.break_off(id));
     }
 
     pub(super) fn take_request(&mut self, request: Request) {
         let Request { id, caller, origin, server, bytes, .. } = request;
-        let limit = self.port_limit();
-        let crowded = self.end(server).port.load().is_crowded(&limit);
-        let input = Input::Request { request: id, origin, crowded, bytes };
+        let (counts, now) = (self.port_counts(server), Awake(self.now));
+        let connection = self.calls.open.get(&id).map(|call| call.connection);
+        let Port { uses, census, .. } = &mut self.end(server).port;
+        connection.and_then(|id| uses.get_mut(&id)).into_iter().for_each(|one| one.1 = None);
+        // No run here has enough requests open to crowd a port.
+        let (crowded, scarce) = (false, census.is_scarce(listed(uses), counts, now));
+        let input = Input::Request { request: id, origin, crowded, scarce, bytes };
         self.delivered.push(Delivery { from: caller, to: server, request: None, input });
     }
 
@@ -259,8 +259,13 @@ impl Wires {
 
     /// Ends a call. Its connection stays if it is shared, and has been heard from meanwhile or is in use.
     pub(super) fn leave(&mut self, id: RequestId) {
-        let Some(Call { connection, began, .. }) = self.calls.open.remove(&id) else { return };
+        let Some(Call { connection, began, lingering, .. }) = self.calls.open.remove(&id) else {
+            return;
+        };
         self.change_calls(connection, |calls| calls.remove(&id));
+        let Connection { server, calls, .. } = &self.calls.connections[&connection];
+        let until = calls.is_empty().then(|| Awake(self.now) + lingering);
+        self.ends[server.0].port.uses.entry(connection).and_modify(|one| one.1 = until);
         let Connection { session, calls, heard, waiting, .. } = self.connection(connection);
         waiting.iter_mut().for_each(|waiting| waiting.retain(|request| request.id != id));
         if calls.is_empty() && (session.is_none() || *heard < Some(began)) {
@@ -300,7 +305,7 @@ impl Wires {
     fn close(&mut self, id: ConnectionId) -> Vec<(RequestId, CallId)> {
         let Some(one) = self.calls.connections.remove(&id) else { return Vec::new() };
         let port = &mut self.end(one.server).port;
-        port.busy.remove(&id);
+        port.uses.remove(&id);
         port.idle.remove(&(one.since, id));
         one.session
             .inspect(|session| _ = self.calls.shared.remove(&(one.caller, *session, one.server)));

@@ -179,14 +179,14 @@ fn a_call_on_a_new_connection_takes_three_round_trips() {
 }
 
 #[test]
-fn a_port_that_fills_says_so_and_then_sheds() {
+fn a_port_that_fills_says_so_and_then_turns_newcomers_away() {
     let mut net = Net::new(None, 0);
-    for count in [12_000, 4500] {
+    for count in [8000, 8500] {
         net.call(count, 1);
         net.world.run_for(2 * SECOND);
     }
-    let calm = net.times(net.relay, |one| matches!(one, Input::Request { crowded: false, .. }));
-    assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (12_000, 1001));
+    let calm = net.times(net.relay, |one| matches!(one, Input::Request { scarce: false, .. }));
+    assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (8000, 500));
 }
 
 #[test]

@@ -174,7 +174,7 @@ impl Server {
             SockRef::from(&stream).set_linger(None).ok();
         }
         let origin = (!is_proxy).then(|| self.options.origins.of(address));
-        let (id, closed) = lock(&self.ledger).connect(origin);
+        let Some((id, closed)) = lock(&self.ledger).connect(origin) else { return };
         let caller = Arc::new(Caller { server: self.clone(), id, address, is_proxy });
         let place = Place::among(&self.workers, is_proxy);
         place.worker.tasks.runtime.clone().spawn(async move {

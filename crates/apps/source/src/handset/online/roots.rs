@@ -13,7 +13,7 @@ impl Rig {
     fn hand_in(&mut self, change: Change) {
         let bytes = codec::encode(&Request::Change(Box::new(change)));
         let (request, origin) = (RequestId(u64::MAX), Origin(u64::MAX));
-        let input = Input::Request { request, origin, crowded: false, bytes };
+        let input = Input::Request { request, origin, crowded: false, scarce: false, bytes };
         self.world.with(self.witness, |witness, io| witness.handle(input, io));
     }
 
