@@ -76,7 +76,7 @@ Each change of desks begins from a settled mailbox, so it doesn't draw the loss 
 | Junk outgrows a desk's disk | Not ended. See below |
 | A replaced replica's twin | Not ended. A token would fence it too, but the twin can draw the higher one at its next start, and nothing in the directory tells the two apart |
 
-The last four were worked through on paper, and not built.
+The last four were worked through on paper, and not built. [Two have since been ended](ending-the-losses.md).
 
 **The erased key.** A seized phone's outbox must not show which envelope is new, so it holds only the latest card that each could bear. Holding the earliest would be safe, but gives a new tip the
 date of the oldest blank, and it could then be held back within a day. Dropping older envelopes at each new card would strand every tip that is leaving, once a month.
