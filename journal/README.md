@@ -79,6 +79,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Reading keys](reading-keys.md)
 - [One desk at a time](one-desk.md)
 - [Ending the known losses](ending-the-losses.md)
+- [The recovery charter](the-recovery-charter.md)
 - [Showing a tip once, on a desk that can lose its disk](showing-a-tip-once.md)
 - [Confirming a tip without showing that it was written](confirming-without-showing.md)
 - [Measuring anonymity, and the leaks that it found](measuring-anonymity.md)

@@ -10,4 +10,5 @@
 - **Second attempt.** A server changed chains, in either direction, only when most witnesses were in the other's epoch. That cured the first. We didn't run it on the second, but there the witness is on the wrong chain, so it would agree.
 - **Why it was undone.** The outage can be mended by hand, and the attempt could destroy the last copies of the true directories after one lost disk. Its code is [`change-of-chain.patch`](../losing-designs/change-of-chain.patch). Left to try: set directories aside and never delete them, and let none without cascades displace one that has some.
 - **Still open.** The expected failures are `servers_that_return_with_a_lost_higher_epoch_…` and `servers_that_return_with_a_seats_lost_keys_…`. `a_network_that_was_led_back_goes_on_…` tests the way out. Any later fix must keep `a_roll_back_can_be_undone_…` and `an_emptied_seat_that_signs_…`.
+- **Later.** [A renewal of the charter](../the-recovery-charter.md) now settles it, and those tests pass with one.
 - **Cost.** None, since nothing has changed.

@@ -68,6 +68,15 @@ impl Archive {
         files.iter().filter_map(|name| Self::epoch_of(name)).max().unwrap_or_default()
     }
 
+    /// Takes every document out of the chain. They may be the last copies, so their files stay.
+    pub(crate) fn set_aside(disk: &mut dyn Disk) -> Result<(), store::Error> {
+        let files = disk.list().unwrap_or_default().into_iter();
+        files.filter(|file| Self::epoch_of(file).is_some()).try_for_each(|file| {
+            let renamed = disk.rename(&file, &format!("abandoned-{file}"));
+            renamed.map_err(|cause| store::Error::Disk { file, cause })
+        })
+    }
+
     fn window(
         network: &Network,
         disk: &mut dyn Disk,

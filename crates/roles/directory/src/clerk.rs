@@ -47,6 +47,8 @@ pub(crate) struct Clerk {
     /// A version that the next document switches on, and that this program lacks.
     pub lacks: Option<Version>,
     pub seconding: Seconding,
+    /// The seats have [left its chain](crate::fork), and it has yet to start again.
+    pub is_abandoned: bool,
 }
 
 /// What a peer last said.
@@ -98,6 +100,7 @@ impl Clerk {
             search: Search::new(network, me, io.now),
             lacks: None,
             seconding: Seconding::default(),
+            is_abandoned: false,
         })
     }
 
@@ -309,8 +312,12 @@ impl Clerk {
             return false;
         }
         if let Err(refused) = self.ledger.append(document.clone()) {
-            if let BadDocument::Directory(BadDirectory::Version(version)) = refused {
-                self.lacks = Some(version);
+            match refused {
+                BadDocument::Directory(BadDirectory::Version(version)) => {
+                    self.lacks = Some(version)
+                }
+                BadDocument::Chain => self.take_stray(from, &document, io),
+                _ => {}
             }
             return false;
         }

@@ -96,8 +96,8 @@ impl Liaison {
             }
             Talk::Second(second) => self.clerk.take_second(from, *second, io),
             Talk::WantDocuments(first) => self.clerk.serve_documents(from, first, io),
-            Talk::Document(old) if old.epoch() < self.clerk.ledger.epoch() => {
-                self.clerk.mend(from, &old, io);
+            Talk::Document(old) if old.epoch() <= self.clerk.ledger.epoch() => {
+                self.clerk.take_old(from, &old, io);
             }
             Talk::Document(document) if self.clerk.take_document(from, document.clone(), io) => {
                 while let Some(filed) = self.clerk.filed_next(io)
@@ -155,6 +155,12 @@ impl Liaison {
     /// `time` is the time since round 0 began, once the witnesses have agreed on it. The
     /// authorities have no other clock.
     pub fn poll(&mut self, time: Option<Duration>, io: &mut Io) -> Duration {
+        if std::mem::take(&mut self.clerk.is_abandoned) {
+            match self.clerk.start_again(io) {
+                Ok(clerk) => self.clerk = clerk,
+                Err(error) => self.clerk.archive.trouble = Some(error.to_string()),
+            }
+        }
         self.time = time.map(|time| (time, io.now.steady));
         let round_ms = self.clerk.params().round_ms;
         self.clerk.pool.round = time.map(|time| Round(time.as_millis() as u64 / round_ms));

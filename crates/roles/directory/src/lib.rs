@@ -15,6 +15,7 @@ mod change;
 mod clerk;
 mod conduct;
 mod document;
+mod fork;
 mod hearing;
 mod intake;
 mod item;

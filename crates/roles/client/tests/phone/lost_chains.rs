@@ -46,6 +46,15 @@ impl Returned {
     /// The network loses `change` and twelve epochs more. Those that are `off` return once it has signed
     /// one epoch anew.
     fn after(change: Lost, off: fn(&Rig) -> Vec<Node>) -> Self {
+        Self::after_both(change, NOTHING, off)
+    }
+
+    /// The same, once its seats have also renewed their charter.
+    fn after_recovery(change: Lost, off: fn(&Rig) -> Vec<Node>) -> Self {
+        Self::after_both(change, |rig, phone| amend(rig, phone, |_| {}), off)
+    }
+
+    fn after_both(change: Lost, recovery: Lost, off: fn(&Rig) -> Vec<Node>) -> Self {
         let params = Params { epoch_rounds: EPOCH, lead_rounds: 5, ..params() };
         let mut rig = Rig::of(Spec::named(params, SEATS, 10, 1), Default::default());
         let (phone, kept) = (rig.phones(1), off(&rig));
@@ -55,7 +64,9 @@ impl Returned {
         rest.retain(|one| !kept.contains(one));
         let copies = Vec::from_iter(rest.iter().map(|one| rig.world.disk(*one).clone()));
         let saved = epoch(&mut rig, rest[0]);
+        let keys = rig.coalition.authorities.clone();
         change(&mut rig, phone);
+        rig.coalition.authorities = keys;
         rig.run(12 * EPOCH);
         let lost = epoch(&mut rig, *kept.first().unwrap_or(&rest[0]));
         rest.iter().chain(&kept).chain([&phone.0]).for_each(|one| rig.world.kill(*one));
@@ -67,6 +78,7 @@ impl Returned {
         let (first, limit) = (rest[0], rig.params.rounds(2 * EPOCH));
         assert!(rig.world.run_until(limit, |world| world.status(first)["epoch"] == saved + 1));
         let phone = rig.phones(1);
+        recovery(&mut rig, phone);
         kept.iter().for_each(|server| rig.world.start(*server).unwrap());
         Self { rig, kept, rest, phone, lost, backups }
     }
@@ -128,21 +140,25 @@ fn epoch(rig: &mut Rig, server: Node) -> u64 {
 }
 
 #[test]
-#[should_panic(expected = "the network has been led back")]
 fn servers_that_return_with_a_lost_higher_epoch_follow_the_network() {
-    Returned::after(NOTHING, followers).all_go_on();
+    Returned::after_recovery(NOTHING, followers).all_go_on();
 }
 
 #[test]
-#[should_panic(expected = "the network has been led back")]
 fn servers_that_return_with_a_seats_lost_keys_lead_no_other_back() {
-    Returned::after(NEW_KEYS, followers).goes_on();
+    Returned::after_recovery(NEW_KEYS, followers).all_go_on();
 }
 
 #[test]
-#[should_panic(expected = "they stay with the lost chain")]
 fn a_seat_that_returns_with_a_lost_charter_takes_part_again() {
-    Returned::after(CHARTER, last_seat).the_last_seat_takes_part();
+    for change in [CHARTER, NOTHING] {
+        let mut returned = Returned::after_recovery(change, last_seat);
+        returned.the_last_seat_takes_part();
+        for server in returned.kept {
+            let last = format!("abandoned-document-{:010}", returned.lost);
+            assert!(returned.rig.world.disk(server).list().unwrap().contains(&last));
+        }
+    }
 }
 
 /// As `docs/reference/metrics.md` says.

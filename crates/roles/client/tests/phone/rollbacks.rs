@@ -44,7 +44,9 @@ fn put_back(
     servers.extend(rig.authorities.iter().chain(&rig.replicas));
     rig.world.kill(rig.desks[0]);
     let copies = Vec::from_iter(servers.iter().map(|one| rig.world.disk(*one).clone()));
+    let keys = rig.coalition.authorities.clone();
     change(&mut rig, phone);
+    rig.coalition.authorities = keys;
     // So that the abandoned directories differ from those that take their numbers.
     servers[..6].iter().for_each(|relay| rig.world.kill(*relay));
     rig.run(lost * EPOCH);
@@ -120,12 +122,13 @@ fn so_does_one_that_has_seen_a_seats_lost_keys_once_the_other_seats_sign() {
     sends(&mut rig, phone, "its packets are answered");
 }
 
-/// That network can't be told from a thief of the retired keys.
+/// Until its roots have renewed its charter, that network can't be told from a thief of the retired keys.
 #[test]
-#[should_panic(expected = "its packets are answered")]
 fn so_does_one_that_knows_no_quorum_of_the_keys_that_are_left() {
     let (mut rig, phone, _) = put_back(|rig, phone| lose_new_keys(rig, phone, 2), 0, Some(1));
     let new = rig.add_phones(1);
     sends(&mut rig, new, "a new phone gets through");
+    assert_eq!(rig.phone(phone).waits().len(), 0);
+    amend(&mut rig, new, |_| {});
     sends(&mut rig, phone, "its packets are answered");
 }

@@ -94,6 +94,11 @@ impl Agreement {
         Ok((agreement, recovery))
     }
 
+    /// Only for votes that follow a lost document. A draft names the one that it follows.
+    pub fn forget(disk: &mut dyn Disk) -> Result<(), store::Error> {
+        snapshot::remove(disk, VOTES_FILE)
+    }
+
     /// Makes durable that it has begun, its votes, its lock and its draft, in place of the last
     /// epoch's. Returns the votes now fit to send.
     pub fn sync(

@@ -81,6 +81,18 @@ impl Authority {
     pub fn open(config: Config, io: &mut Io) -> Result<Self, OpenError> {
         config.check()?;
         let clerk = Clerk::open(&config.network, config.identity.id(), io)?;
+        Self::with_clerk(config, clerk, io)
+    }
+
+    /// Leaves a lost chain. Its votes there go first, or they would keep it out until that epoch came again.
+    fn start_again(&mut self, io: &mut Io) -> Result<(), OpenError> {
+        Agreement::forget(io.disk)?;
+        let clerk = self.clerk.start_again(io)?;
+        *self = Self::with_clerk(self.config.clone(), clerk, io)?;
+        Ok(())
+    }
+
+    fn with_clerk(config: Config, clerk: Clerk, io: &mut Io) -> Result<Self, OpenError> {
         let keys = config.keys(&clerk.ledger)?;
         let (agreement, recovery) = Agreement::open(&clerk.ledger, io.disk)?;
         let pledge = match keys.seat.is_some_and(|seat| agreement.has_voted(seat)) {
@@ -321,6 +333,9 @@ impl Machine for Authority {
     }
 
     fn poll(&mut self, io: &mut Io) -> Duration {
+        if std::mem::take(&mut self.clerk.is_abandoned) {
+            self.disk_trouble = self.start_again(io).err().map(|error| error.to_string());
+        }
         self.now = io.now;
         if io.now.steady >= self.next_tick {
             self.next_tick = io.now.steady + tick(self.clerk.params());

@@ -31,8 +31,8 @@ impl Authority {
                 self.clerk.take_items(from, boot, (first, to), items, io);
             }
             (Some(Talk::WantDocuments(first)), _) => self.clerk.serve_documents(from, first, io),
-            (Some(Talk::Document(old)), _) if old.epoch() < self.ledger().epoch() => {
-                self.clerk.mend(from, &old, io);
+            (Some(Talk::Document(old)), _) if old.epoch() <= self.ledger().epoch() => {
+                self.clerk.take_old(from, &old, io);
             }
             (Some(Talk::Document(draft)), Some(seat)) if self.is_draft(&draft) => {
                 self.take_from_authority(from, seat, Talk::Document(draft), io);
