@@ -30,7 +30,8 @@ pub fn amend(rig: &mut Rig, phone: Handle<Phone>, edit: impl FnOnce(&mut Proposa
     edit(&mut proposal);
     let Rig { world, coalition, .. } = rig;
     let change = ratify(&coalition.network, &base, proposal, &coalition.authorities, world.rng());
-    let call = (CallId(u64::MAX - base.epoch.0), base.seats[1].body.witness_site());
+    let call =
+        (CallId(u64::MAX - base.epoch.0), base.seats[base.seats.len() / 2].body.witness_site());
     petition(world, phone, call, &Request::Change(Box::new(change)));
     rig.until(60, "the charter comes in", |rig| {
         rig.roster(phone).charter() != base.charter() || rig.phone(phone).phones.refuses().is_some()
