@@ -1,11 +1,14 @@
 """Which readings of the time the Python client counts."""
 
+import asyncio
 from dataclasses import replace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lanternwire_client import wire
+from lanternwire_client.codec import digest
+from lanternwire_client.merkle import Path, commit
 from lanternwire_client.network import Network
 from lanternwire_client.signed import Signed
 
@@ -55,3 +58,27 @@ FALSE = {
 @pytest.mark.parametrize("fault", FALSE)
 def test_a_reading_counts_only_if_its_seat_has_signed_it_for_this_request(fault):
     assert not counts(*FALSE[fault])
+
+
+@pytest.mark.parametrize(
+    ("keys", "is_fresh", "time_ms", "counts"),
+    [
+        ([WITNESS, GATEWAY], True, 5000, True),
+        ([WITNESS, GATEWAY], False, 5000, False),
+        ([WITNESS, GATEWAY], True, 6000, False),
+        ([WITNESS, WITNESS], True, 5000, False),
+        ([WITNESS, STRANGER], True, 5000, False),
+    ],
+)
+def test_timestamps_count_only_from_enough_seats_on_this_nonce(keys, is_fresh, time_ms, counts):
+    async def ask(kind, site, request, session):
+        nonces = commit([digest("nonce", NETWORK, request.body[2:] if is_fresh else NONCE)])
+        stamps = [signed(key, wire.Timestamp(nonces, time_ms)) for key in keys]
+        return wire.Timestamps(stamps, Path(0, []))
+
+    params = Mock(round_ms=500)
+    seats = [Mock(body=Mock(witness=id_of(key))) for key in (WITNESS, GATEWAY)]
+    with patch.multiple(Network, liars=1, seats=seats, params=params):
+        network = Network(Mock(id=NETWORK, params=params))
+        with patch.multiple(network, _ask=ask, _steady=lambda: 10):
+            assert asyncio.run(network._is_timestamped(Mock(), 0)) == counts
