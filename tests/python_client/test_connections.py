@@ -124,3 +124,15 @@ def test_a_phones_slots_go_down_one_connection(demo, monkeypatch):
 
 def test_a_connection_that_breaks_between_slots_is_made_anew_to_the_same_home(demo, monkeypatch):
     assert fly(demo, monkeypatch, tls.Connection.close) == [3, 1]
+
+
+def test_a_phone_whose_date_is_right_has_it_timestamped_and_makes_no_survey(demo):
+    network = Network(read_genesis(Path(demo["genesis"]).read_bytes()))
+
+    async def wake():
+        for _ in range(5):
+            if network._offset is None:
+                await network._ask_seats()
+
+    asyncio.run(wake())
+    assert network._is_devices
