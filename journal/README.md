@@ -92,6 +92,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Withdrawing an invitation or a relay](withdrawals.md)
 - [Closing a newsroom](closing-newsrooms.md)
 - [Charters](charters.md)
+- [Several seats in one charter](several-seats.md)
 - [One version of the protocol](one-version.md)
 - [Founding at a meeting](founding-meeting.md)
 - [Choosing parameters from the readership](sizing.md)

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import socket
 import subprocess
 from collections import Counter
@@ -106,6 +107,14 @@ class Coalition:
         turns = (self.step(f"endorse --keys keys-{name} {file}") for name in 2 * self.seats)
         assert any("It has enough signatures" in said for said in turns)
         return file
+
+    def endorse_side_by_side(self, file: str, count: int) -> str:
+        """So many seats each endorse a copy, the newest first. Gives what `merge` says."""
+        copies = {name: f"{file}.{name}" for name in self.seats[::-1][:count]}
+        for name, copy in copies.items():
+            shutil.copy(self.folder / file, self.folder / copy)
+            self.step(f"endorse --keys keys-{name} {copy}")
+        return self.step(f"merge {GENESIS} --out {file} {' '.join(copies.values())}")
 
     def newcomer(self, name: str) -> str:
         self.step(f"new-seat {GENESIS} {self.seat_options(name)} --out {name}")

@@ -83,9 +83,11 @@ class SignedCharter:
         new = self.charter
         require((new.serial, new.previous) == (last.serial + 1, last.digest), "the chain is broken")
         staying = [root for root in last.roots if root in new.roots]
-        joining = [root for root in new.roots if root not in last.roots][:1]
-        is_one_step = new.roots == staying + joining and len(staying) + 1 >= len(last.roots)
-        require(bool(new.roots) and is_one_step, "a charter changes too many seats")
+        joining = dict.fromkeys(root for root in new.roots if root not in last.roots)
+        require(bool(new.roots) and new.roots == [*staying, *joining], "the seats are out of order")
+        sizes = len(last.roots), len(new.roots)
+        least = min(max(sizes) - 1, max(map(quorum, sizes)))
+        require(len(staying) >= least, "a charter changes too many seats")
         require(not any(last.retires(*seat) for seat in new.seats), "a retired key is back")
         require(new.roots == last.roots or new.beacon != last.beacon, "the seed's key is stale")
         require(new.version >= last.version, "a version is switched off")

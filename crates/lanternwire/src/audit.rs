@@ -263,8 +263,7 @@ impl Audited {
     fn note_charter(&mut self, last: &Roster) {
         let (network, new) = (self.ledger.network(), self.ledger.roster());
         if new.charter() != last.charter() {
-            let changes =
-                crate::coalition::differences(network, last, new.charter(), new.seats.last());
+            let changes = crate::coalition::differences(network, last, new.charter(), &new.seats);
             self.charters.push((new.epoch, changes));
         }
     }

@@ -27,12 +27,12 @@ pub struct Amend {
     /// Change a parameter, such as slot_rounds=8. Give it once for each
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<String>,
-    /// Add the seat of this file from `new-seat`
+    /// Add the seat of this file from `new-seat`. Give it once for each
     #[arg(long, value_name = "FILE")]
-    add_seat: Option<PathBuf>,
-    /// Remove a seat, by its name or its root key. With --add-seat, that replaces it
+    add_seat: Vec<PathBuf>,
+    /// Remove a seat, by its name or its root key. Give it once for each
     #[arg(long, value_name = "NAME")]
-    remove_seat: Option<String>,
+    remove_seat: Vec<String>,
     /// Deal a new key for drawing the cascades, as any change of seats does
     #[arg(long)]
     renew_seed_key: bool,
@@ -59,19 +59,23 @@ impl Amend {
             "this program speaks the protocol up to version {}",
             Version::NEWEST
         );
-        let joining = self.add_seat.as_deref().map(|path| newcomer(roster, path)).transpose()?;
+        let joining = self.add_seat.iter().map(|path| newcomer(roster, path));
+        let leaving = self.remove_seat.iter().map(|name| root_of(roster, name));
         let now = Round(now_ms().saturating_sub(network.start_ms()) / network.round_ms());
         let proposal = Proposal {
             params: self.set.iter().try_fold(roster.next_settings(), |all, one| set(all, one))?,
             version,
             expires: now.max(roster.starts) + network.rounds_in_days(self.days),
-            joining,
-            leaving: self.remove_seat.as_deref().map(|name| root_of(roster, name)).transpose()?,
+            joining: joining.collect::<Result<_>>()?,
+            leaving: leaving.collect::<Result<_>>()?,
             renews_beacon: self.renew_seed_key,
             absent: self.absent,
         };
         let motion = Motion::new(roster, proposal)?;
-        motion.joining().map(|seat| ledger.check_joining(seat, motion.charter())).transpose()?;
+        for (at, path) in self.add_seat.iter().enumerate() {
+            let checked = ledger.check_joining(&motion.joining()[..=at], motion.charter());
+            checked.with_context(|| path.display().to_string())?;
+        }
         let told = describe(&network, &motion)?;
         files::write(&self.out, &codec::encode(&Petition::Charter(Box::new(motion))))?;
         println!("{}: {told}", self.out.display());
@@ -120,14 +124,15 @@ fn root_of(roster: &Roster, name: &str) -> Result<NodeId> {
     }
 }
 
-/// Each thing that a charter changes after a directory, in a sentence.
+/// Each thing that a charter changes after a directory, in a sentence. `seats` include its new ones.
 pub fn differences(
     network: &Network,
     last: &Roster,
     new: &Charter,
-    joining: Option<&Signed<Seat>>,
+    seats: &[Signed<Seat>],
 ) -> Vec<String> {
     let (old, mut lines) = (last.charter(), Vec::new());
+    let joining = seats.iter().filter(|seat| !old.has_root(seat.signer));
     for Signed { signer: root, body: seat, .. } in last.seats.iter().chain(joining) {
         let name = quoted(&seat.name);
         if !new.has_root(*root) {
@@ -205,7 +210,8 @@ pub(super) fn describe(network: &Network, motion: &Motion) -> Result<String> {
     if let Some(threshold) = motion.threshold() {
         lines.push(format!("The new key takes the shares of {threshold} seats."));
     }
-    let endorse = "`lanternwire coalition endorse --keys`";
+    let endorse =
+        "`lanternwire coalition endorse --keys`, in turn or on copies that you then `merge`";
     lines.push(match motion.wants(base.charter()) {
         Wants::Deals(more) => format!(
             "Next: {more} more of its seats must deal, with {endorse}. Signing begins after that."
@@ -245,8 +251,27 @@ pub(super) fn endorse(keys: &Keys, path: &Path, old_keys: bool) -> Result<()> {
     println!("{}: {told}", path.display());
     match has_signed {
         true => println!("You have signed it."),
-        false => println!("You have dealt. Endorse it again, to sign, once the rest have dealt."),
+        false => println!("You have dealt. Endorse it again, to sign, once enough have dealt."),
     }
+    Ok(())
+}
+
+/// Gathers what seats have added to their own copies of one charter.
+pub(super) fn merge(network: &Network, copies: &[PathBuf], out: &Path) -> Result<()> {
+    let mut merged = None::<Motion>;
+    // What the file holds already is kept, and so no other file is written over.
+    let held = out.exists().then_some(out);
+    for path in held.into_iter().chain(copies.iter().map(PathBuf::as_path)) {
+        let Petition::Charter(copy) = petitions::read(path)? else {
+            bail!("{} is no charter, and only those are merged", path.display())
+        };
+        let merged = merged.get_or_insert_with(|| Motion::clone(&copy));
+        merged.merge(network, *copy).with_context(|| path.display().to_string())?;
+    }
+    let merged = merged.context("name the copies")?;
+    let told = describe(network, &merged)?;
+    files::write(out, &codec::encode(&Petition::Charter(Box::new(merged))))?;
+    println!("{}: {told}", out.display());
     Ok(())
 }
 

@@ -113,6 +113,16 @@ pub enum Command {
     },
     /// Propose the next charter: other seats, parameters or version, or just a later end
     Amend(charters::Amend),
+    /// Gather the copies of a charter that seats have endorsed side by side into one file
+    Merge {
+        #[arg(required = true)]
+        copies: Vec<PathBuf>,
+        #[command(flatten)]
+        genesis: Genesis,
+        /// The file to create, or the charter's own, which keeps what it holds
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
     /// As a new authority of a running network: make its keys, its servers' folders and its petition
     NewSeat(keys::NewSeat),
     /// As an authority: make the folder for one instance of its seat's gateway, and certify its key
@@ -207,6 +217,9 @@ impl Command {
                 Sponsor { home: home.expect("it is required without keys") }.endorse(&files)
             }
             Self::Amend(amend) => amend.run(),
+            Self::Merge { copies, genesis, out } => {
+                charters::merge(&genesis.read()?, &copies, &out)
+            }
             Self::NewSeat(seat) => seat.run(),
             Self::NewGateway(gateway) => gateway.run(),
             Self::Export { genesis, out } => charters::export(&genesis.read()?, &out),

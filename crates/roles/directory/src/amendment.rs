@@ -32,24 +32,32 @@ impl Ledger {
         {
             return Err(BadChange::Malformed("its seats or its key are not its charter's"));
         }
-        joining.iter().try_for_each(|seat| self.check_joining(seat, charter))?;
+        self.check_joining(joining, charter)?;
         Ok(Subject::Charter)
     }
 
-    /// Whether a new seat can sit beside those that stay under this charter.
-    pub fn check_joining(&self, new: &Signed<Seat>, charter: &Charter) -> Result<(), BadChange> {
-        self.check_seat(new)?;
-        let clashes = |seat: &Signed<Seat>| {
-            fold(&seat.body.name) == fold(&new.body.name)
-                || addresses(&seat.body).iter().any(|one| addresses(&new.body).contains(one))
-        };
-        if self.roster().seats.iter().any(|seat| charter.has_root(seat.signer) && clashes(seat)) {
-            Err(BadChange::Malformed("another seat has the new seat's name or address"))
-        } else if usize::from(self.roster().mailbox_count()) >= MAX_MAILBOXES {
-            Err(BadChange::Full("mailboxes"))
-        } else {
-            Ok(())
+    /// Whether new seats can sit beside each other, and beside those that stay under this charter.
+    pub fn check_joining(&self, all: &[Signed<Seat>], charter: &Charter) -> Result<(), BadChange> {
+        let staying = self.roster().seats.iter().filter(|seat| charter.has_root(seat.signer));
+        for (at, new) in all.iter().enumerate() {
+            self.check_seat(new)?;
+            let keys = |seat: &Signed<Seat>| [seat.signer, seat.body.authority, seat.body.witness];
+            let shares_a_key = |seat| keys(seat).iter().any(|key| keys(new).contains(key));
+            let clashes = |seat: &Signed<Seat>| {
+                fold(&seat.body.name) == fold(&new.body.name)
+                    || addresses(&seat.body).iter().any(|one| addresses(&new.body).contains(one))
+            };
+            if all[..at].iter().any(shares_a_key) {
+                return Err(BadChange::Malformed("two of the new seats share a key"));
+            } else if staying.clone().chain(&all[..at]).any(clashes) {
+                return Err(BadChange::Malformed(
+                    "another seat has the new seat's name or address",
+                ));
+            } else if usize::from(self.roster().mailbox_count()) + at >= MAX_MAILBOXES {
+                return Err(BadChange::Full("mailboxes"));
+            }
         }
+        Ok(())
     }
 
     /// The costly half of the check.
@@ -100,7 +108,7 @@ pub(crate) fn first<'a>(items: &[(Subject, &'a Item)]) -> Option<&'a Amendment> 
 pub(crate) fn enact(amendment: &Amendment, directory: &mut Directory, record: &mut Record) {
     let Amendment { signed, joining, dealing } = amendment;
     directory.former = directory.seats.clone();
-    directory.change_seats(&signed.charter, joining.clone());
+    directory.change_seats(&signed.charter, joining);
     directory.params = Params { rules: directory.params.rules, ..signed.charter.params };
     directory.charters.push(signed.clone());
     if dealing.is_some() {

@@ -97,22 +97,22 @@ pub(crate) fn addresses(seat: &Seat) -> [Address; 3] {
 }
 
 fn seats_clash(new: &Change, held: &Change) -> bool {
-    fn incoming(change: &Change) -> Option<&Signed<Seat>> {
+    fn incoming(change: &Change) -> &[Signed<Seat>] {
         match change {
-            Change::Seat(seat) => Some(seat),
-            Change::Charter(next) => next.joining.as_ref(),
-            _ => None,
+            Change::Seat(seat) => std::slice::from_ref(seat),
+            Change::Charter(next) => &next.joining,
+            _ => &[],
         }
     }
     let removes = |charter: &Change, keys: &Change| match (charter, keys) {
         (Change::Charter(next), Change::Seat(seat)) => !next.signed.charter.has_root(seat.signer),
         _ => false,
     };
-    let overlap = |(one, other): (&Signed<Seat>, &Signed<Seat>)| {
+    let overlap = |one: &Signed<Seat>, other: &Signed<Seat>| {
         let keys = |seat: &Seat| [seat.authority, seat.witness];
         addresses(&one.body).iter().any(|at| addresses(&other.body).contains(at))
             || keys(&one.body).iter().any(|key| keys(&other.body).contains(key))
     };
-    removes(held, new)
-        || !removes(new, held) && incoming(new).zip(incoming(held)).is_some_and(overlap)
+    let clashes = |one| incoming(held).iter().any(|other| overlap(one, other));
+    removes(held, new) || !removes(new, held) && incoming(new).iter().any(clashes)
 }

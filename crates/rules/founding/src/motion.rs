@@ -1,11 +1,12 @@
-//! A proposed charter, as a file that goes from one seat's offline computer to the next.
+//! A proposed charter, as a file for the seats' offline computers. They endorse it in turn, or each
+//! a copy, and the copies are then merged.
 //!
 //! If it renews the beacon's key, the first seats to get it each deal a secret of their own, and
 //! the key is the sum. The shares are sealed to the authorities' online keys and travel in the
 //! documents, so no running server needs a new file. A seat signs only once its own share checks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_crypto::Rng;
+use lanternwire_crypto::{Rng, Signature};
 use lanternwire_protocol::{
     Amendment, BadCharter, BadDirectory, Certified, Charter, Dealing, Digest, Identity, Network,
     NodeId, Params, Roster, Round, Rules, SealedShare, Seat, SeatKeys, Signed, SignedCharter,
@@ -22,10 +23,11 @@ lanternwire_protocol::statements!(Contribution => "motion-deal");
 pub struct Motion {
     /// The directory that it was proposed under, so that it can be put in words offline.
     base: Certified,
-    /// Its `beacon` is blank until every dealer has dealt.
+    /// Its `beacon` is blank until enough seats have dealt.
     signed: SignedCharter,
-    joining: Option<Signed<Seat>>,
-    /// How many shares the new key takes, and so how many seats deal it. 0 keeps the old key.
+    #[borsh(serialize_with = "codec::write_few", deserialize_with = "codec::read_few")]
+    joining: Vec<Signed<Seat>>,
+    /// How many shares the new key takes. 0 keeps the old key.
     threshold: u8,
     deals: Vec<Signed<Contribution>>,
     /// Of the proposal, so that damage shows before anybody has signed.
@@ -38,9 +40,9 @@ pub struct Proposal {
     pub params: Params,
     pub version: Version,
     pub expires: Round,
-    pub joining: Option<Signed<Seat>>,
-    /// A seat's root.
-    pub leaving: Option<NodeId>,
+    pub joining: Vec<Signed<Seat>>,
+    /// Seats' roots.
+    pub leaving: Vec<NodeId>,
     /// A change of seats does so in any case.
     pub renews_beacon: bool,
     /// How many of the new charter's seats won't sign it.
@@ -90,6 +92,13 @@ pub enum BadMotion {
     NoKey(u32),
     #[error("{0:?} dealt falsely; propose it again, and let other seats deal")]
     BadDeal(String),
+    #[error("it is a copy of another petition")]
+    Another,
+    #[error(
+        "other seats dealt its key, so its signatures are for another charter; have its signers \
+         endorse the merged file"
+    )]
+    DealtApart,
 }
 
 impl Proposal {
@@ -99,8 +108,8 @@ impl Proposal {
             params: roster.next_settings(),
             version: roster.version(),
             expires: roster.charter().expires,
-            joining: None,
-            leaving: None,
+            joining: Vec::new(),
+            leaving: Vec::new(),
             renews_beacon: false,
             absent: 0,
         }
@@ -111,8 +120,8 @@ impl Motion {
     pub fn new(base: &Roster, proposal: Proposal) -> Result<Self, BadMotion> {
         let Proposal { params, version, expires, joining, leaving, .. } = proposal;
         let last = base.charter();
-        let renews = proposal.renews_beacon || joining.is_some() || leaving.is_some();
-        let staying = base.seats.iter().filter(|seat| Some(seat.signer) != leaving);
+        let renews = proposal.renews_beacon || !joining.is_empty() || !leaving.is_empty();
+        let staying = base.seats.iter().filter(|seat| !leaving.contains(&seat.signer));
         let charter = Charter {
             serial: last.serial + 1,
             previous: last.digest(),
@@ -143,16 +152,18 @@ impl Motion {
     /// Names all that is proposed, and stays the same while seats deal and sign.
     pub fn id(&self) -> Digest {
         let charter = Charter { beacon: Digest::default(), ..self.charter().clone() };
-        let proposed = (self.base.directory.digest(), charter, &self.joining, self.threshold);
-        Digest::of("lanternwire/1/motion", &[&codec::bare(&proposed)])
+        let mut proposed = codec::bare(&(self.base.directory.digest(), charter));
+        codec::write_few(&self.joining, &mut proposed).expect("a charter has few seats");
+        proposed.push(self.threshold);
+        Digest::of("lanternwire/1/motion", &[&proposed])
     }
 
     pub fn charter(&self) -> &Charter {
         &self.signed.charter
     }
 
-    pub fn joining(&self) -> Option<&Signed<Seat>> {
-        self.joining.as_ref()
+    pub fn joining(&self) -> &[Signed<Seat>] {
+        &self.joining
     }
 
     /// How many shares the beacon's new key takes, if there is to be one.
@@ -180,6 +191,7 @@ impl Motion {
             && self.joining.iter().all(|seat| seat.check().is_ok())
             && self.threshold().is_none_or(|one| Beacon::thresholds(charter).contains(&one))
             && self.deals.len() <= self.threshold.into()
+            && (self.is_dealt() || self.signed.signatures.is_empty())
             && self.signed.signatures.iter().all(|(root, one)| root.signed(&digest, one));
         is_intact.then_some(()).ok_or(BadMotion::Damaged)?;
         charter.check_after(base.charter())?;
@@ -198,10 +210,12 @@ impl Motion {
         let of_new = of_new.max(charter.thresholds().quorum);
         let present = last.thresholds().quorum.saturating_sub(self.signed.signers_among(last));
         let new = of_new.saturating_sub(self.signed.signers_among(charter));
-        match usize::from(self.threshold).saturating_sub(self.deals.len()) {
-            0 if present + new == 0 => Wants::Nothing,
-            0 => Wants::Signatures { present, new },
-            deals => Wants::Deals(deals),
+        match present + new {
+            _ if !self.is_dealt() => {
+                Wants::Deals(self.dealers().saturating_sub(self.deals.len()).max(1))
+            }
+            0 => Wants::Nothing,
+            _ => Wants::Signatures { present, new },
         }
     }
 
@@ -222,13 +236,31 @@ impl Motion {
         } else if !base.charter().has_root(root.id()) {
             return Err(BadMotion::Stranger);
         }
-        let signs = self.deals.len() == usize::from(self.threshold);
-        if signs {
-            let signature = root.sign(&self.charter().digest());
-            self.signed.signatures.retain(|(signer, _)| *signer != root.id());
-            self.signed.signatures.push((root.id(), signature));
+        if self.is_dealt() {
+            self.add_signature(root.id(), root.sign(&self.charter().digest()));
         }
-        Ok(signs)
+        Ok(self.is_dealt())
+    }
+
+    /// Takes over what seats have added to another copy. Deals beyond the need are left out.
+    pub fn merge(&mut self, network: &Network, copy: Self) -> Result<(), BadMotion> {
+        let base = copy.check(network)?;
+        if copy.id() != self.id() {
+            return Err(BadMotion::Another);
+        }
+        if copy.is_dealt() && self.signed.signatures.is_empty() {
+            (self.deals, self.signed.charter) = (copy.deals.clone(), copy.charter().clone());
+        }
+        if !copy.signed.signatures.is_empty() && copy.charter() != self.charter() {
+            return Err(BadMotion::DealtApart);
+        }
+        copy.deals.into_iter().try_for_each(|deal| self.add_deal(deal))?;
+        for (root, signature) in copy.signed.signatures {
+            if base.charter().has_root(root) || self.charter().has_root(root) {
+                self.add_signature(root, signature);
+            }
+        }
+        Ok(())
     }
 
     /// What is handed to the witnesses.
@@ -238,8 +270,7 @@ impl Motion {
     }
 
     fn deal(&mut self, root: &Identity, rng: &mut Rng) -> Result<(), BadMotion> {
-        let has_dealt = self.deals.iter().any(|deal| deal.signer == root.id());
-        if has_dealt || self.deals.len() == usize::from(self.threshold) {
+        if self.is_dealt() {
             return Ok(());
         }
         let secret = Polynomial::random(self.threshold.into(), rng);
@@ -252,11 +283,31 @@ impl Motion {
             proof: secret.prove(&self.proof_context(root.id())),
             shares: (0..).zip(self.seats()).map(seal).collect(),
         };
-        self.deals.push(Signed::new(contribution, root));
-        if let Some(dealing) = self.dealing()? {
-            self.signed.charter.beacon = dealing.digest();
+        self.add_deal(Signed::new(contribution, root))
+    }
+
+    /// The fewest shares that any key may take, which is more than there are liars.
+    fn dealers(&self) -> usize {
+        *Beacon::thresholds(self.charter()).start()
+    }
+
+    fn is_dealt(&self) -> bool {
+        self.charter().beacon != Digest::default()
+    }
+
+    fn add_deal(&mut self, deal: Signed<Contribution>) -> Result<(), BadMotion> {
+        if !self.is_dealt() && self.deals.iter().all(|one| one.signer != deal.signer) {
+            self.deals.push(deal);
+            if self.deals.len() >= self.dealers() {
+                self.signed.charter.beacon = self.sum()?.digest();
+            }
         }
         Ok(())
+    }
+
+    fn add_signature(&mut self, root: NodeId, signature: Signature) {
+        self.signed.signatures.retain(|(signer, _)| *signer != root);
+        self.signed.signatures.push((root, signature));
     }
 
     fn check_shares(&self, at: u8, key: &Identity) -> Result<(), BadMotion> {
@@ -288,14 +339,19 @@ impl Motion {
         checked.collect()
     }
 
-    /// The new key, once all have dealt.
+    /// The new key, once enough have dealt.
     fn dealing(&self) -> Result<Option<Dealing>, BadMotion> {
+        let sum = self.sum()?;
+        Ok((self.is_dealt() && self.deals.len() >= self.dealers()).then_some(sum))
+    }
+
+    fn sum(&self) -> Result<Dealing, BadMotion> {
         let sum = self.commitments()?.into_iter().reduce(|sum, one| sum.plus(&one));
         let parts = |at: usize| self.deals.iter().map(|deal| deal.body.shares[at]).collect();
-        Ok(sum.filter(|_| self.deals.len() == usize::from(self.threshold)).map(|sum| Dealing {
-            commitment: sum.to_bytes(),
+        Ok(Dealing {
+            commitment: sum.map(|sum| sum.to_bytes()).unwrap_or_default(),
             shares: (0..self.charter().seats.len()).map(parts).collect(),
-        }))
+        })
     }
 
     fn blame(&self, deal: &Signed<Contribution>) -> BadMotion {
@@ -315,14 +371,58 @@ mod tests {
     use super::*;
     use crate::{Coalition, Spec};
 
+    /// Of six seats, three of which must deal.
+    fn renewal(rng: &mut Rng) -> (Coalition, Motion) {
+        let coalition = Coalition::generate(Spec::named(Params::default(), 6, 0, 0), rng).unwrap();
+        let base = Roster::founding(&coalition.network);
+        let proposal = Proposal { renews_beacon: true, ..Proposal::unchanged(&base) };
+        let motion = Motion::new(&base, proposal).unwrap();
+        (coalition, motion)
+    }
+
+    #[test]
+    fn copies_are_merged_unless_they_were_signed_over_different_deals() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let (Coalition { network, authorities: seats, .. }, blank) = renewal(rng);
+        let mut endorsed = |motion: &Motion, by: &[usize]| {
+            let mut copy = motion.clone();
+            for keys in by.iter().map(|at| &seats[*at]) {
+                let online = std::slice::from_ref(&keys.authority);
+                copy.endorse(&network, (&keys.root, online), rng).unwrap();
+            }
+            copy
+        };
+        let (mut merged, last) = (blank.clone(), blank.check(&network).unwrap().charter().clone());
+        let wants = [0, 0, 1, 2, 3].map(|at| {
+            merged.merge(&network, endorsed(&blank, &[at])).unwrap();
+            merged.wants(&last)
+        });
+        let unsigned = Wants::Signatures { present: 4, new: 5 };
+        assert_eq!(wants, [Wants::Deals(2), Wants::Deals(2), Wants::Deals(1), unsigned, unsigned]);
+
+        let dealt = merged.clone();
+        (1..6).for_each(|at| merged.merge(&network, endorsed(&dealt, &[at])).unwrap());
+        let apart = merged.merge(&network, endorsed(&blank, &[3, 4, 5]));
+        assert!(matches!(apart, Err(BadMotion::DealtApart)));
+        let base = merged.check(&network).unwrap();
+        let other = Motion::new(&base, Proposal::unchanged(&base)).unwrap();
+        assert!(matches!(merged.merge(&network, other), Err(BadMotion::Another)));
+        assert_eq!(merged.wants(&last), Wants::Nothing);
+    }
+
+    #[test]
+    fn a_key_that_too_few_seats_dealt_is_not_signed() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let (Coalition { network, authorities: seats, .. }, mut motion) = renewal(rng);
+        motion.deal(&seats[0].root, rng).unwrap();
+        motion.signed.charter.beacon = motion.sum().unwrap().digest();
+        assert!(matches!(motion.check(&network), Err(BadMotion::Damaged)));
+    }
+
     /// What the third seat makes of a renewal, once the second dealer has altered its deal.
     fn after(cheat: impl Fn(&mut Contribution, &Contribution)) -> Result<bool, BadMotion> {
         let rng = &mut Rng::seed_from_u64(1);
-        let Coalition { network, authorities: seats, .. } =
-            Coalition::generate(Spec::named(Params::default(), 4, 0, 0), rng).unwrap();
-        let base = Roster::founding(&network);
-        let proposal = Proposal { renews_beacon: true, ..Proposal::unchanged(&base) };
-        let mut motion = Motion::new(&base, proposal).unwrap();
+        let (Coalition { network, authorities: seats, .. }, mut motion) = renewal(rng);
         let keys = |at: usize| (&seats[at].root, std::slice::from_ref(&seats[at].authority));
         (0..2).for_each(|at| assert!(!motion.endorse(&network, keys(at), rng).unwrap()));
         let mut deal = motion.deals[1].body.clone();

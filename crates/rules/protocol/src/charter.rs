@@ -4,6 +4,8 @@
 //! The genesis implies charter 0. Each later one is signed by a quorum of the last one's offline
 //! root keys and a quorum of its own, so the newest can be checked from the genesis alone.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, NodeId, Signature, hpke};
 
@@ -11,8 +13,11 @@ use crate::{
     BadParam, Genesis, MAX_AUTHORITIES, Params, Round, Seat, Signed, Thresholds, Version, codec,
 };
 
-/// Two a month for ten years. Every directory carries them all, in 1.1 MB with the most seats.
+/// Two a month for ten years. Every directory carries them all, in 1.4 MB with the most seats.
 pub const MAX_CHARTERS: usize = 256;
+
+/// A charter's own seats, and the most that can leave with it.
+const MAX_SIGNERS: usize = MAX_AUTHORITIES + MAX_AUTHORITIES / 3;
 
 pub(crate) const DAY_MS: u64 = 86_400_000;
 
@@ -42,7 +47,7 @@ pub struct SeatKeys {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedCharter {
     pub charter: Charter,
-    #[borsh(deserialize_with = "codec::at_most::<{ MAX_AUTHORITIES + 1 }, _, _>")]
+    #[borsh(deserialize_with = "codec::at_most::<MAX_SIGNERS, _, _>")]
     pub signatures: Vec<(NodeId, Signature)>,
 }
 
@@ -62,7 +67,8 @@ pub type SealedShare = [u8; 32 + hpke::OVERHEAD];
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Amendment {
     pub signed: SignedCharter,
-    pub joining: Option<Signed<Seat>>,
+    #[borsh(serialize_with = "codec::write_few", deserialize_with = "codec::read_few")]
+    pub joining: Vec<Signed<Seat>>,
     pub dealing: Option<Dealing>,
 }
 
@@ -73,10 +79,15 @@ pub enum BadCharter {
     #[error("a network can have {MAX_CHARTERS} charters, and this one has had them all")]
     TooMany,
     #[error(
-        "a charter has 1 to {MAX_AUTHORITIES} seats, adds one and removes one at most, and brings \
-         back no retired key"
+        "a charter has 1 to {MAX_AUTHORITIES} seats, lists each once and the new ones last, and \
+         brings back no retired key"
     )]
     Seats,
+    #[error(
+        "to add or remove several seats at once, {want} must stay, which is a quorum both before \
+         and after, and only {stay} do; make the change in smaller steps"
+    )]
+    Overlap { stay: usize, want: usize },
     #[error("a change of seats needs a fresh key for the seed")]
     StaleBeacon,
     #[error("{0} can't change once a network is founded")]
@@ -138,14 +149,19 @@ impl Charter {
         )?;
         require(self.serial as usize <= MAX_CHARTERS, BadCharter::TooMany)?;
         let staying = Vec::from_iter(last.roots().filter(|root| self.has_root(*root)));
-        let joining = self.roots().find(|root| !last.has_root(*root));
+        let stay = staying.len();
         require(
             (1..=MAX_AUTHORITIES).contains(&self.seats.len())
-                && staying.len() + 1 >= last.seats.len()
-                && self.roots().eq(staying.into_iter().chain(joining))
+                && BTreeSet::from_iter(self.roots()).len() == self.seats.len()
+                && self.roots().take(stay).eq(staying)
                 && !self.seats.iter().any(|keys| last.retires(*keys)),
             BadCharter::Seats,
         )?;
+        // Then neither those that leave nor those that join make a quorum with the liars, and
+        // those that stay can go on alone. See `journal/several-seats.md`.
+        let want = last.thresholds().quorum.max(self.thresholds().quorum);
+        let is_one_step = stay + 1 >= last.seats.len().max(self.seats.len());
+        require(is_one_step || stay >= want, BadCharter::Overlap { stay, want })?;
         require(
             self.roots().eq(last.roots()) || self.beacon != last.beacon,
             BadCharter::StaleBeacon,

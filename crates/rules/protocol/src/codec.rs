@@ -54,6 +54,17 @@ pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize, R: Read>(
     }
 }
 
+/// Writes a list after a count of one byte. With one value or none, that is how an `Option` is written.
+pub fn write_few<T: BorshSerialize, W: Write>(few: &[T], writer: &mut W) -> io::Result<()> {
+    u8::try_from(few.len()).map_err(io::Error::other)?.serialize(writer)?;
+    few.iter().try_for_each(|one| one.serialize(writer))
+}
+
+/// Reads what [`write_few`] wrote.
+pub fn read_few<T: BorshDeserialize, R: Read>(reader: &mut R) -> io::Result<Vec<T>> {
+    (0..u8::deserialize_reader(reader)?).map(|_| T::deserialize_reader(reader)).collect()
+}
+
 /// Writes a file's last field, which is left out if it is `None`.
 pub fn write_last<T: BorshSerialize, W: Write>(last: &Option<T>, writer: &mut W) -> io::Result<()> {
     last.iter().try_for_each(|one| one.serialize(writer))

@@ -135,8 +135,8 @@ impl Directory {
         Some(self.newsrooms.remove(at))
     }
 
-    /// Withdraws the id of a seat that the charter leaves out, and lists a new one under the next id.
-    pub fn change_seats(&mut self, charter: &Charter, joining: Option<Signed<Seat>>) {
+    /// Withdraws the ids of seats that the charter leaves out, and lists new ones under the next ids.
+    pub fn change_seats(&mut self, charter: &Charter, joining: &[Signed<Seat>]) {
         let leaving = self.witness_mailboxes().filter(|(_, seat)| !charter.has_root(seat.signer));
         for id in Vec::from_iter(leaving.map(|(id, _)| id)) {
             self.holders[usize::from(id.0)] = Holder::Withdrawn;
@@ -145,8 +145,8 @@ impl Directory {
         let staying = lists.filter(|(seat, _)| charter.has_root(seat.signer));
         self.gateways = staying.map(|(_, list)| list).collect();
         self.seats.retain(|seat| charter.has_root(seat.signer));
-        self.holders.extend(joining.as_ref().map(|_| Holder::Seat));
-        self.seats.extend(joining);
+        self.holders.extend(joining.iter().map(|_| Holder::Seat));
+        self.seats.extend_from_slice(joining);
     }
 
     /// Whether every seat and newsroom has exactly one id, in a way that these rules can state.

@@ -47,7 +47,7 @@ fn replace_first_seat(rig: &mut Rig, phone: Handle<Phone>, number: usize) {
     rig.world.add(place, move |io| Witness::open(config.clone(), io));
     let old = rig.coalition.authorities.remove(0);
     rig.coalition.authorities.push(keys);
-    amend(rig, phone, |one| (one.joining, one.leaving) = (Some(seat), Some(old.root.id())));
+    amend(rig, phone, |one| (one.joining, one.leaving) = (vec![seat], vec![old.root.id()]));
     rig.run(8);
     [old.authority, old.witness].iter().for_each(|key| rig.world.kill(rig.node(key.id())));
 }

@@ -198,12 +198,12 @@ impl Authority {
         self.ledger().authorities().filter(|id| *id != self.clerk.me)
     }
 
-    /// The seat that the newest document has removed. Its witness must still be given that document,
-    /// since it may be the only one that the relays know.
-    fn leaving(&self) -> Option<&Seat> {
+    /// The seats that the newest document has removed. Their witnesses must still be given that document,
+    /// since they may be the only ones that the relays know.
+    fn leaving(&self) -> impl Iterator<Item = &Seat> {
         let roster = self.ledger().roster();
-        let mut former = roster.former.iter();
-        former.find(|seat| !roster.charter().has_root(seat.signer)).map(|seat| &seat.body)
+        let former = roster.former.iter();
+        former.filter(|seat| !roster.charter().has_root(seat.signer)).map(|seat| &seat.body)
     }
 
     fn admit(&self, io: &mut Io) {

@@ -13,7 +13,7 @@ use crate::talk::{Hello, Talk};
 impl Authority {
     pub(super) fn receive(&mut self, from: NodeId, bytes: &[u8], io: &mut Io) {
         let seat = self.ledger().seat_of(from);
-        if self.leaving().is_some_and(|seat| seat.witness == from) {
+        if self.leaving().any(|seat| seat.witness == from) {
             return self.see_off(from, bytes, io);
         }
         if from == self.clerk.me || seat.is_none() && !self.ledger().roster().is_witness(from) {

@@ -41,15 +41,23 @@ pub fn signed(rig: &mut Rig, proposal: Proposal, by: impl IntoIterator<Item = us
 }
 
 /// Starts a newcomer's servers, which wait for their seat.
-pub fn applicant(rig: &mut Rig) -> Option<Signed<Seat>> {
+pub fn applicant(rig: &mut Rig) -> Vec<Signed<Seat>> {
     let (keys, seat) = newcomer(rig.authorities.len(), rig.world.rng());
     rig.coalition.authorities.push(keys.clone());
     rig.add_seat(keys, None);
-    Some(seat)
+    vec![seat]
 }
 
-pub fn root(rig: &Rig, seat: usize) -> Option<NodeId> {
-    Some(rig.coalition.authorities[seat].root.id())
+pub fn root(rig: &Rig, seat: usize) -> Vec<NodeId> {
+    vec![rig.coalition.authorities[seat].root.id()]
+}
+
+fn applicants(rig: &mut Rig, count: usize) -> Vec<Signed<Seat>> {
+    (0..count).flat_map(|_| applicant(rig)).collect()
+}
+
+fn roots(rig: &Rig, seats: std::ops::Range<usize>) -> Vec<NodeId> {
+    seats.flat_map(|seat| root(rig, seat)).collect()
 }
 
 pub fn enact(rig: &mut Rig, at: usize, change: Change) -> Arc<Document> {
@@ -131,12 +139,13 @@ fn no_quorum_can_sign_an_unsafe_charter() {
     let mut rig = started(7);
     let proposal = unchanged(&rig);
     let Change::Charter(sound) = signed(&mut rig, proposal, 0..7) else { unreachable!() };
-    let edits: [Edit<Charter>; 8] = [
+    let edits: [Edit<Charter>; 9] = [
         (|one| one.params.round_ms += 1, "round_ms can't change"),
         (|one| one.params.keep_rounds += 1, "keep_rounds can't change"),
         (|one| one.params.lanes = 0, "lanes is 0"),
-        (|one| one.seats.truncate(5), "removes one at most"),
-        (|one| one.seats[6] = one.seats[0], "removes one at most"),
+        (|one| one.seats.truncate(4), "5 must stay"),
+        (|one| one.seats.swap(0, 1), "the new ones last"),
+        (|one| one.seats[6] = one.seats[0], "lists each once"),
         (|one| one.seats.truncate(6), "needs a fresh key"),
         (|one| one.seats[0].serial = 1, "not its charter's"),
         (|one| one.version = Version(0), "can't be switched off"),
@@ -160,7 +169,7 @@ fn a_tenth_seat_votes_and_moves_no_newsrooms_mailbox() {
     assert_eq!(enact(&mut rig, 0, change).certified.signatures.len(), 6);
     let listed = roster(&rig);
     assert!(listed.newsroom(MailboxId(9)).is_some());
-    assert_eq!(listed.seat(MailboxId(10)).map(|seat| seat.signer), root(&rig, 9));
+    assert_eq!(listed.seat(MailboxId(10)).unwrap().signer, root(&rig, 9)[0]);
 
     rig.crash(0..3);
     assert_eq!(rig.next().certified.signatures.len(), 7);
@@ -205,6 +214,66 @@ fn a_coalition_grows_from_one_seat_to_five_and_loses_its_founder() {
     rig.crash([0, 1]);
     rig.next();
     assert_eq!(audited(&rig).roster().seat(MailboxId(0)), None);
+}
+
+#[test]
+fn four_seats_become_nine_in_two_charters_and_three_of_those_are_replaced_in_one() {
+    let mut rig = started(4);
+    for (count, seats) in [(2, 6), (3, 9)] {
+        let proposal = Proposal { joining: applicants(&mut rig, count), ..unchanged(&rig) };
+        let change = signed(&mut rig, proposal, 0..seats);
+        enact(&mut rig, 0, change);
+    }
+    let (joining, leaving) = (applicants(&mut rig, 3), roots(&rig, 0..3));
+    let proposal = Proposal { joining, leaving, ..unchanged(&rig) };
+    let change = signed(&mut rig, proposal, 3..12);
+    enact(&mut rig, 3, change);
+    // That leaves a bare quorum, of which three have just come.
+    rig.crash(0..6);
+    rig.next();
+    let ledger = audited(&rig);
+    assert!(ledger.roster().charter().roots().eq(roots(&rig, 3..12)));
+    assert!(ledger.roster().newsroom(MailboxId(4)).is_some());
+}
+
+#[test]
+fn several_seats_change_only_if_neither_leavers_nor_newcomers_make_a_quorum_with_the_liars() {
+    let last = roster(&started(1)).charter().clone();
+    let seats = |range: std::ops::Range<usize>| {
+        range.map(|at| SeatKeys { root: NodeId([at as u8; 32]), serial: 0 }).collect()
+    };
+    for (old, new) in (1..=31).flat_map(|old| (1..=31).map(move |new| (old, new))) {
+        for stay in (0..=old.min(new)).filter(|stay| stay + 1 < old.max(new)) {
+            let last = Charter { seats: seats(0..old), ..last.clone() };
+            let (serial, previous, beacon) = (1, last.digest(), Digest([1; 32]));
+            let seats = seats(old - stay..old - stay + new);
+            let next = Charter { serial, previous, beacon, seats, ..last.clone() };
+            let is_safe = |seats| {
+                let Thresholds { quorum, liars, .. } = Thresholds::of(seats);
+                seats - stay + liars < quorum && stay >= quorum
+            };
+            assert_eq!(next.check_after(&last).is_ok(), is_safe(old) && is_safe(new));
+        }
+    }
+}
+
+#[test]
+fn newcomers_may_not_share_a_key_a_name_or_an_address() {
+    let mut rig = started(4);
+    let joining = applicants(&mut rig, 2);
+    let edits: [fn(&mut Seat, &Seat); 3] = [
+        |own, other| own.witness = other.authority,
+        |own, other| own.name = other.name.to_uppercase(),
+        |own, other| own.authority_address = other.witness_address.public(),
+    ];
+    for edit in edits {
+        let mut seat = joining[1].body.clone();
+        edit(&mut seat, &joining[0].body);
+        let second = Signed::new(seat, &rig.coalition.authorities[5].root);
+        let proposal = Proposal { joining: vec![joining[0].clone(), second], ..unchanged(&rig) };
+        let change = signed(&mut rig, proposal, 0..6);
+        assert!(matches!(rig.hand_in(0, change), Err(BadChange::Malformed(_))));
+    }
 }
 
 /// The relays know no other witness, so only that one can tell them of the heir.
@@ -377,19 +446,29 @@ fn a_version_is_switched_on_only_once_a_quorum_speaks_it() {
     audited(&rig);
 }
 
-/// Two seats lie. From just before the reports on, others are split off, killed and restarted.
 #[test]
 fn liars_splits_and_restarts_around_a_change_of_seats_never_give_two_documents() {
+    change_seats_amid_faults(|_| 1);
+}
+
+/// Three join nine seats, or three are replaced. If three only left, six would hold two liars.
+#[test]
+fn nor_do_they_around_a_change_of_several() {
+    change_seats_amid_faults(|seed| if seed % 3 == 0 { 2 } else { 3 });
+}
+
+/// Two seats lie. From just before the reports on, others are split off, killed and restarted.
+fn change_seats_amid_faults(count: fn(u64) -> usize) {
     for seed in crate::agreement::seeds() {
         let lie = [Equivocate, Equivocate, Censor, Silent][(seed / 3 % 4) as usize];
-        let first = 1 + (seed % 5) as usize;
+        let (first, count) = (1 + (seed % 5) as usize, count(seed));
         let mut rig = Rig::new(seed, spec(9, 10), &[(first, Equivocate), (first + 1, lie)]);
         rig.next();
-        let joining = if seed % 3 == 0 { None } else { applicant(&mut rig) };
-        let leaving = rig.world.rng().random_range(0..8);
-        let leaving = root(&rig, leaving).filter(|_| seed % 3 != 1);
-        let (all, proposal) =
-            (0..rig.authorities.len(), Proposal { joining, leaving, ..unchanged(&rig) });
+        let joining = applicants(&mut rig, if seed % 3 == 0 { 0 } else { count });
+        let leaving = rig.world.rng().random_range(0..9 - count);
+        let leaving = roots(&rig, leaving..leaving + if seed % 3 == 1 { 0 } else { count });
+        let proposal = Proposal { joining, leaving: leaving.clone(), ..unchanged(&rig) };
+        let all = 0..rig.authorities.len();
         let change = signed(&mut rig, proposal, all.clone());
         rig.hand_in(8, change).unwrap();
         rig.run_to_reports(Duration::ZERO);
@@ -415,7 +494,8 @@ fn liars_splits_and_restarts_around_a_change_of_seats_never_give_two_documents()
         rig.run(ROUND * 4);
         let ledger = audited(&rig);
         assert_eq!(ledger.roster().charter().serial, 1);
-        for seat in all.filter(|at| !(first..first + 2).contains(at) && root(&rig, *at) != leaving)
+        for seat in all
+            .filter(|at| !(first..first + 2).contains(at) && !leaving.contains(&root(&rig, *at)[0]))
         {
             assert_eq!(rig.epoch_at(seat), ledger.epoch(), "seat {seat}");
         }

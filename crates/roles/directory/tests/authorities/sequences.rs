@@ -105,11 +105,11 @@ impl Run {
         {
             return None;
         }
-        let joining = adds.then(|| self.with_archive(applicant)).flatten();
+        let joining = if adds { self.with_archive(applicant) } else { Vec::new() };
         signers.extend(adds.then(|| self.rig.authorities.len() - 1));
         signers.reverse();
         let expires = Round(self.rig.world.rng().random_range(10_000..20_000));
-        let leaving = leaving.map(|seat| seat.signer);
+        let leaving = Vec::from_iter(leaving.map(|seat| seat.signer));
         let mut proposal = Proposal { joining, leaving, absent, expires, ..unchanged(&self.rig) };
         edit(&mut proposal);
         Some(signed(&mut self.rig, proposal, signers))

@@ -12,7 +12,7 @@ use crate::rig::{EPOCH, ROUND, Rig, spec};
 use crate::withdrawals::{by_key, by_seats};
 
 /// Hands in a charter for a fifth seat, which can't come in unless all four report.
-fn add_fifth(rig: &mut Rig, expires: Round) -> Option<Signed<Seat>> {
+fn add_fifth(rig: &mut Rig, expires: Round) -> Vec<Signed<Seat>> {
     let joining = applicant(rig);
     let proposal = Proposal { joining: joining.clone(), absent: 1, expires, ..unchanged(rig) };
     let change = signed(rig, proposal, [0, 1, 2, 4]);

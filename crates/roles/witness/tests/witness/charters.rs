@@ -12,7 +12,7 @@ use lanternwire_world::Place;
 fn a_witness_takes_a_charter_that_is_longer_than_any_proof() {
     let (mut world, keys) = found(Spec::named(Params::default(), 19, 0, 0), 1);
     let base = keys.network.known();
-    let proposal = Proposal { leaving: Some(base.seats[18].signer), ..Proposal::unchanged(&base) };
+    let proposal = Proposal { leaving: vec![base.seats[18].signer], ..Proposal::unchanged(&base) };
     let change = ratify(&keys.network, &base, proposal, &keys.authorities, world.rng());
     let bytes = codec::encode(&Request::Change(change.into()));
     assert!(bytes.len() > lanternwire_evidence::MAX_PROOF_BYTES + 16);
