@@ -6,8 +6,10 @@ mod charters;
 mod founding;
 mod gateways;
 mod instance;
+mod invitations;
 mod keys;
 mod meeting;
+mod overview;
 mod petitions;
 mod replicas;
 mod size;
@@ -82,6 +84,9 @@ pub enum Command {
         /// Who runs the relay. No cascade holds two relays of one operator. Repeat it for more relays
         #[arg(long, value_parser = name, required = true)]
         operator: Vec<String>,
+        /// Who hosts it, or all of them. The draw spreads each provider's relays, to three a cascade at most
+        #[arg(long, value_parser = name)]
+        provider: Option<String>,
         /// How long the invitation lasts
         #[arg(long, default_value_t = 14, value_parser = clap::value_parser!(u64).range(1..=365))]
         days: u64,
@@ -166,6 +171,12 @@ pub enum Command {
         file: Option<PathBuf>,
         #[command(flatten)]
         genesis: Genesis,
+        /// An authority's folder, to list the invitations that it has signed and that are still open
+        #[arg(long, value_name = "DIR", conflicts_with = "file")]
+        home: Option<PathBuf>,
+        /// Print the coalition as JSON, with each relay's version and traffic
+        #[arg(long, conflicts_with = "file")]
+        json: bool,
     },
 }
 
@@ -208,7 +219,9 @@ impl Command {
             Self::Deal(founder) => founder.deal(),
             Self::Sign(founder) => founder.sign(),
             Self::Finish { founder, out } => founder.finish(out.as_deref()),
-            Self::Invite { sponsor, operator, days, out } => sponsor.invite(operator, days, &out),
+            Self::Invite { sponsor, operator, provider, days, out } => {
+                sponsor.invite(operator, provider, days, &out)
+            }
             Self::Newsroom(newsroom) => newsroom.run(),
             Self::Endorse { keys: Some(keys), files, old_keys, .. } => files
                 .iter()
@@ -234,8 +247,12 @@ impl Command {
                 let network = genesis.read()?;
                 files.iter().try_for_each(|file| petitions::submit(&network, file, wait, &consent))
             }
-            Self::Show { file: Some(file), genesis } => petitions::show(&genesis.read()?, &file),
-            Self::Show { file: None, genesis } => witnesses::show(&genesis.read()?),
+            Self::Show { file: Some(file), genesis, .. } => {
+                petitions::show(&genesis.read()?, &file)
+            }
+            Self::Show { file: None, genesis, home, json } => {
+                overview::show(&genesis.read()?, home.map(|home| Sponsor { home }), json)
+            }
         }
     }
 }

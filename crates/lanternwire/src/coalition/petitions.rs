@@ -13,6 +13,7 @@ use lanternwire_protocol::{
 };
 
 use super::keys::{self, Keys};
+use super::overview::hosted;
 use super::replicas::{self, GivenUp, Place};
 use super::witnesses::{TELLING_ROUNDS, Witnesses};
 use super::{
@@ -161,7 +162,13 @@ fn listed_replicas(ledger: &Ledger, root: NodeId) -> Vec<Replica> {
 }
 
 impl Sponsor {
-    pub fn invite(&self, operators: Vec<String>, days: u64, out: &Path) -> Result<()> {
+    pub fn invite(
+        &self,
+        operators: Vec<String>,
+        provider: Option<String>,
+        days: u64,
+        out: &Path,
+    ) -> Result<()> {
         let Home { network, identity, .. } = self.open()?;
         let expires = round_at(&network, now_ms().max(network.start_ms()) + days * DAY_MS);
         let is_folder = operators.len() > 1;
@@ -170,12 +177,14 @@ impl Sponsor {
         }
         for operator in operators {
             let word = String::from_iter(operator.chars().filter(|c| c.is_alphanumeric()));
-            let ticket = Ticket::new(&network, operator, expires, &mut rng());
+            let mut ticket = Ticket::new(&network, operator, expires, &mut rng());
+            ticket.invitation.provider.clone_from(&provider);
             let name = format!("{word}-{}.invitation", ticket.invitation.ticket.short());
             let path = if is_folder { out.join(name) } else { out.into() };
             let mut petition = Petition::Relay(Box::new(ticket));
             petition.endorse(&identity);
             files::write_secret(&path, &codec::encode(&petition))?;
+            self.note(&petition);
             println!("{}: {}", path.display(), describe(&network, &petition)?);
         }
         Ok(())
@@ -197,6 +206,7 @@ impl Sponsor {
             files::write_secret(&draft, &codec::encode(&petition))?;
             std::fs::rename(&draft, path)
                 .with_context(|| format!("can't replace {}", path.display()))?;
+            self.note(&petition);
             println!("{}: {told}", path.display());
         }
         Ok(())
@@ -360,7 +370,7 @@ pub(super) fn read(path: &Path) -> Result<Petition> {
     Ok(petition)
 }
 
-fn round_at(network: &Network, ms: u64) -> Round {
+pub(super) fn round_at(network: &Network, ms: u64) -> Round {
     Round(ms.saturating_sub(network.start_ms()) / network.round_ms())
 }
 
@@ -403,7 +413,7 @@ pub(super) fn describe(network: &Network, petition: &Petition) -> Result<String>
                 true => "It has expired. Next: make a new one.".to_owned(),
                 false => next(ticket.sponsors.len(), "send it privately to the volunteer"),
             };
-            let operator = quoted(&invitation.operator);
+            let operator = hosted(&invitation.operator, invitation.provider.as_deref());
             let text = format!(
                 "an invitation for one relay of {operator}, with {days} days left.\nIts ticket is {}.\n{next}",
                 invitation.ticket

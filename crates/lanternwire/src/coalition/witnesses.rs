@@ -13,15 +13,14 @@ use lanternwire_directory::{BadChange, Document, Ledger, Obstacle, Past};
 use lanternwire_machine::Mismatch;
 use lanternwire_protocol::wire::{Decline, Request, Response};
 use lanternwire_protocol::{
-    Address, BadDirectory, Change, Charter, Epoch, Network, NodeId, Roster, Seat, Signed, Site,
-    Standing, Version, codec,
+    Address, BadDirectory, Change, Epoch, Network, NodeId, Roster, Seat, Signed, Site, Version,
+    codec,
 };
 
 use super::asking::{self, Canvass};
 use super::replicas::Heard;
-use super::{charters, gateways, quoted};
 
-const TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Rounds in which the witnesses hear what has changed at a server.
 pub(super) const TELLING_ROUNDS: u64 = 4;
@@ -195,7 +194,11 @@ impl Witnesses {
     }
 
     /// `versions` are the sites' answers to that request. A witness names itself in its own.
-    fn state(&self, seat: &Signed<Seat>, versions: &[(Site, Result<Response>)]) -> String {
+    pub(super) fn state(
+        &self,
+        seat: &Signed<Seat>,
+        versions: &[(Site, Result<Response>)],
+    ) -> String {
         let own = self.site_of(seat).map(|site| place(&site));
         let is_there = |site: &Site| Some(place(site)) == own;
         let Some((_, held)) = self.shown.iter().find(|(at, _)| is_there(at)) else {
@@ -297,67 +300,6 @@ pub fn submit(network: &Network, change: &Change) -> Result<Handed> {
     let newer = Witnesses::find(network)?.ledger(network)?;
     ensure!(has_applied(&newer)?, "no witness took it; try again");
     Ok(Handed::Applied)
-}
-
-pub fn show(network: &Network) -> Result<()> {
-    let witnesses = Witnesses::find(network)?;
-    let ledger = witnesses.ledger(network)?;
-    let roster = ledger.roster();
-    println!("{}, with the id {}", quoted(network.name()), network.id());
-    println!(
-        "Epoch {}, from round {}. Cascades: {}",
-        roster.epoch,
-        roster.starts,
-        roster.cascades.len()
-    );
-    let (&Charter { serial, expires, .. }, version) = (roster.charter(), roster.version());
-    let expiry = charters::date(network, expires);
-    println!("Charter {serial}, until {expiry}, with version {version} of the protocol");
-    if version < Version::NEWEST {
-        let spoken = witnesses.versions(network);
-        for later in (version.0 + 1..=Version::NEWEST.0).map(Version) {
-            let behind = charters::behind(ledger.latest(), &spoken, later).len();
-            println!("Running servers that don't speak version {later} yet: {behind}");
-        }
-    }
-    charters::lack_of_noise(roster).inspect(|lack| println!("WARNING: {lack}."));
-    let mut canvass = Canvass::new(network, TIMEOUT);
-    let versions = canvass.ask(&witnesses.voices(), &Request::Versions, |_, it| Ok(it));
-    println!("\nAuthorities ({} make a quorum):", roster.thresholds().quorum);
-    for signed in &roster.seats {
-        let (seat, state) = (&signed.body, witnesses.state(signed, &versions));
-        let public = seat.witness_address.public();
-        let (key, name, at) =
-            (seat.authority.short(), quoted(&seat.name), quoted(&public.to_string()));
-        let listed = roster.site_list(signed).map_or(&[][..], |list| &list.sites);
-        let (serial, sites) = (seat.serial, gateways::lines(listed, "            gateway "));
-        println!("  {key}  {name}, keys number {serial}; its witness at {at} {state}{sites}");
-    }
-    println!("\nNewsrooms:");
-    for (mailbox, newsroom) in roster.newsroom_mailboxes() {
-        let closed = roster
-            .closure(mailbox)
-            .map(|one| format!(", closed, and listed until round {}", one.ends));
-        println!(
-            "  {}  {}{}",
-            newsroom.root.short(),
-            quoted(&newsroom.name),
-            closed.unwrap_or_default()
-        );
-    }
-    println!("\nRelays:");
-    for member in &ledger.record().members {
-        let standing = match (ledger.latest().standing(member.id), roster.place_of(member.id)) {
-            (Standing::Expelled { epoch }, _) => format!("expelled in epoch {epoch}"),
-            (Standing::Retired { epoch }, _) => format!("retired in epoch {epoch}"),
-            (Standing::Suspended { until }, _) => format!("suspended until epoch {until}"),
-            (Standing::Resting { until, .. }, _) => format!("resting until round {until}"),
-            (_, Some((cascade, hop))) => format!("hop {hop} of cascade {cascade}"),
-            (_, None) => "not placed".to_owned(),
-        };
-        println!("  {}  {}, {standing}", member.id.short(), quoted(&member.operator));
-    }
-    Ok(())
 }
 
 /// What makes two sites the same to a caller that checks no key.

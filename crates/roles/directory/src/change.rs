@@ -191,8 +191,8 @@ impl Ledger {
                 self.is_ours(invitation.network)?;
                 self.is_ours(redemption.body.network)?;
                 let members = &self.record().members;
-                if redemption.signer != invitation.ticket || !self.is_name(&invitation.operator) {
-                    Err(BadChange::Malformed("the ticket or the operator's name is wrong"))
+                if redemption.signer != invitation.ticket || !self.has_names(invitation) {
+                    Err(BadChange::Malformed("the ticket or one of its names is wrong"))
                 } else if let Some(member) = self.record().member(redemption.body.relay) {
                     Err(if member.has_left() { BadChange::Left } else { BadChange::Applied })
                 } else if members.iter().any(|member| member.ticket == Some(invitation.ticket)) {
@@ -259,9 +259,9 @@ impl Ledger {
             return Err(BadChange::Malformed("these rules have no withdrawals"));
         }
         if !invitations.is_empty() {
-            let Invitation { network, ticket, operator, .. } = self.common(invitations)?;
+            let invitation @ Invitation { network, ticket, .. } = self.common(invitations)?;
             self.is_ours(*network)?;
-            if *of != Withdrawn::Invitation(*ticket) || !self.is_name(operator) {
+            if *of != Withdrawn::Invitation(*ticket) || !self.has_names(invitation) {
                 return Err(BadChange::Malformed("it holds another ticket's invitation"));
             }
         }
@@ -404,6 +404,11 @@ impl Ledger {
         let (own, others): (Vec<_>, Vec<_>) = listed.iter().partition(|one| one.root == new.root);
         own.iter().all(|one| one.name != new.name)
             && others.iter().any(|one| self.rulebook.name(&one.name) == name)
+    }
+
+    fn has_names(&self, Invitation { operator, provider, .. }: &Invitation) -> bool {
+        let is_provider = |name| self.rulebook.rules().has_sixth_layout() && self.is_name(name);
+        self.is_name(operator) && provider.as_deref().is_none_or(is_provider)
     }
 
     fn is_name(&self, name: &str) -> bool {

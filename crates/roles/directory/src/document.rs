@@ -64,6 +64,9 @@ pub struct Membership {
     pub strikes: u8,
     /// It has answered for all that it did up to this epoch.
     pub judged: Epoch,
+    /// The one that its invitation named. Rules 1 to 5 have none.
+    #[borsh(skip)]
+    pub provider: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -188,6 +191,11 @@ impl BorshDeserialize for Document {
             record.withdrawn = withdrawn.into_iter().collect();
             record.dealing = Option::deserialize_reader(reader)?;
         }
+        if certified.directory.params.rules.has_sixth_layout() {
+            for member in &mut record.members {
+                member.provider = Option::deserialize_reader(reader)?;
+            }
+        }
         Ok(Self { certified, record })
     }
 }
@@ -215,7 +223,7 @@ impl Record {
     }
 
     fn encode(&self, rules: Rules) -> Vec<u8> {
-        match rules {
+        let mut bytes = match rules {
             Rules::FIRST => codec::bare(self),
             Rules::SECOND => codec::bare(&(self, &self.conduct)),
             Rules::THIRD => codec::bare(&(self, &self.conduct, ThirdRests::from(&self.rests))),
@@ -230,7 +238,11 @@ impl Record {
                 &self.withdrawn,
                 &self.dealing,
             )),
+        };
+        if rules.has_sixth_layout() {
+            bytes.extend(self.members.iter().flat_map(|member| codec::bare(&member.provider)));
         }
+        bytes
     }
 
     pub fn conduct_of(&self, relay: NodeId) -> Option<&Conduct> {
@@ -266,7 +278,15 @@ impl Record {
 
 impl Membership {
     pub(crate) fn new(Member { id, operator }: Member, ticket: Option<NodeId>) -> Self {
-        Self { id, operator, ticket, standing: Standing::Good, strikes: 0, judged: Epoch(0) }
+        Self {
+            id,
+            operator,
+            ticket,
+            standing: Standing::Good,
+            strikes: 0,
+            judged: Epoch(0),
+            provider: None,
+        }
     }
 
     pub fn is_expelled(&self) -> bool {

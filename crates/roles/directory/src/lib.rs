@@ -38,7 +38,7 @@ pub use agreement::proposer;
 pub use archive::Archive;
 pub use authority::{Authority, Config, OpenError};
 pub use basis::{BadBasis, Basis, Bits, Checked, Report};
-pub use build::{Candidate, build, draw, notice_rounds, place, repair};
+pub use build::{Candidate, MOST_OF_A_PROVIDER, build, draw, notice_rounds, place, repair};
 pub use change::{BadChange, MAX_NAME, is_name};
 pub use conduct::{Conduct, Lapse, Offence, Snub};
 pub use document::{BadDocument, Cut, Document, Expulsion, Membership, Record};

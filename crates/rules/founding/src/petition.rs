@@ -101,7 +101,13 @@ impl Ticket {
         Self {
             genesis: network.signed().clone(),
             key: Secret(*key.seed()),
-            invitation: Invitation { network: network.id(), ticket: key.id(), operator, expires },
+            invitation: Invitation {
+                network: network.id(),
+                ticket: key.id(),
+                provider: None,
+                operator,
+                expires,
+            },
             sponsors: Vec::new(),
             checkpoint: network.file().checkpoint,
         }

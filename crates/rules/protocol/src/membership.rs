@@ -50,12 +50,29 @@ pub struct Descriptor {
 }
 
 /// An authority's "whoever holds this ticket's key may enrol one relay of this operator."
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invitation {
     pub network: Digest,
     pub ticket: NodeId,
+    /// Who is to host the relay, by its volunteer's word.
+    pub provider: Option<String>,
     pub operator: String,
     pub expires: Round,
+}
+
+impl BorshSerialize for Invitation {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let names = Prefixed(self.provider.as_ref(), &self.operator);
+        (self.network, self.ticket, names, self.expires).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Invitation {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (network, ticket, Prefixed(provider, operator), expires) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { network, ticket, provider, operator, expires })
+    }
 }
 
 /// Signed with an invitation's ticket: "this is the relay."

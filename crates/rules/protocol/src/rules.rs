@@ -48,7 +48,7 @@ impl Rules {
         self > Self::FOURTH
     }
 
-    /// Whether a directory lists the seats' gateways.
+    /// Whether a directory lists the seats' gateways, and a record the relays' providers.
     pub fn has_sixth_layout(self) -> bool {
         self > Self::FIFTH
     }

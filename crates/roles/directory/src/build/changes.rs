@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use lanternwire_protocol::{
-    Admission, Change, Closure, Directory, Epoch, MAX_MAILBOXES, MAX_RELAYS, Member, NodeId, Seat,
-    Signed, Standing, Succession, Withdrawn,
+    Admission, Change, Closure, Directory, Epoch, Invitation, MAX_MAILBOXES, MAX_RELAYS, Member,
+    NodeId, Seat, Signed, Standing, Succession, Withdrawn,
 };
 
 use crate::change::admission_digest;
@@ -49,8 +49,8 @@ pub(crate) fn list<'a>(
     for (subject, change) in changes {
         match (change, subject) {
             (Change::Relay { invitations, redemption }, Subject::Ticket(ticket)) => {
-                let operator = invitations[0].body.operator.clone();
-                enrol(record, Member { id: redemption.body.relay, operator }, ticket);
+                let Invitation { operator, provider, .. } = invitations[0].body.clone();
+                enrol(record, Member { id: redemption.body.relay, operator }, provider, ticket);
             }
             (Change::Newsroom(admissions), _) => {
                 admit(ledger, directory, record, &admissions[0].body)
@@ -87,12 +87,12 @@ pub(super) fn has_room(record: &Record) -> bool {
     record.serving().count() < MAX_RELAYS
 }
 
-fn enrol(record: &mut Record, member: Member, ticket: NodeId) {
+fn enrol(record: &mut Record, member: Member, provider: Option<String>, ticket: NodeId) {
     if has_room(record)
         && !record.withdrawn.contains(&ticket)
         && let Err(at) = record.members.binary_search_by_key(&member.id, |one| one.id)
     {
-        record.members.insert(at, Membership::new(member, Some(ticket)));
+        record.members.insert(at, Membership { provider, ..Membership::new(member, Some(ticket)) });
     }
 }
 

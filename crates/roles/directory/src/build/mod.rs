@@ -7,6 +7,7 @@ mod damage;
 mod grounds;
 mod parting;
 mod placement;
+mod providers;
 mod ration;
 mod repair;
 mod rests;
@@ -27,6 +28,7 @@ pub use grounds::Grounds;
 pub use parting::draw;
 pub use parting::{Parting, deal};
 pub use placement::{Candidate, place};
+pub use providers::MOST_OF_A_PROVIDER;
 pub use repair::repair;
 pub use repair::spread;
 pub use rests::Judge;
@@ -98,13 +100,15 @@ fn candidates(
     live: &BTreeMap<NodeId, &Descriptor>,
 ) -> Vec<Candidate> {
     let resting: BTreeSet<_> = record.rests.relays().collect();
-    let candidate = |member: &'_ Membership| {
-        let Descriptor { mix_key, endpoint, .. } = live.get(&member.id)?;
-        let entry = RelayEntry { id: member.id, mix_key: *mix_key, endpoint: endpoint.clone() };
-        let operator = ledger.rulebook.name(&member.operator);
-        (member.standing == Standing::Good && !resting.contains(&member.id))
-            .then_some(Candidate { entry, operator })
-    };
+    let candidate =
+        |member: &'_ Membership| {
+            let Descriptor { mix_key, endpoint, .. } = live.get(&member.id)?;
+            let entry = RelayEntry { id: member.id, mix_key: *mix_key, endpoint: endpoint.clone() };
+            let operator = ledger.rulebook.name(&member.operator);
+            let provider = member.provider.as_deref().map(|name| ledger.rulebook.name(name));
+            (member.standing == Standing::Good && !resting.contains(&member.id))
+                .then_some(Candidate { entry, operator, provider })
+        };
     record.members.iter().filter_map(candidate).collect()
 }
 

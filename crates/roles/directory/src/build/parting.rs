@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use lanternwire_protocol::{Cascade, Digest, HOPS, Hop, NodeId};
 
-use super::{Candidate, ids, place};
+use super::{Candidate, ids, place, providers};
 use crate::Cut;
 
 /// For each position, the one that its relay comes from.
@@ -46,8 +46,9 @@ pub fn deal(candidates: Vec<Candidate>, cuts: &[Cut], seed: &Digest) -> Vec<Casc
     let parting = Parting::new(cuts);
     let mut cascades = place(candidates.clone(), &[], seed);
     if !cascades.iter().all(|cascade| parting.can_part(ids(cascade))) {
-        cascades = place(candidates, cuts, seed);
+        cascades = place(candidates.clone(), cuts, seed);
     }
+    let cascades = providers::scatter(&cascades, &candidates, &parting);
     cascades.into_iter().map(|cascade| parting.part(cascade)).collect()
 }
 

@@ -15,6 +15,7 @@ pub struct Candidate {
     pub entry: RelayEntry,
     /// In the form in which names are compared.
     pub operator: String,
+    pub provider: Option<String>,
 }
 
 /// Indexes into the drawn order of candidates.

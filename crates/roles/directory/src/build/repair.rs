@@ -13,11 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use lanternwire_protocol::{Cascade, Digest, HOPS, NodeId};
 
 use super::parting::{Parting, deal};
+use super::providers::{Five, is_sound_with, is_within_bound};
 use super::{Candidate, ids};
 use crate::Cut;
 
 struct Row<'a> {
-    relays: [&'a Candidate; HOPS],
+    relays: Five<'a>,
     /// How many of them had no working cascade.
     newcomers: usize,
 }
@@ -69,7 +70,12 @@ pub fn spread(
         for (row, _) in new.iter_mut().zip(&anchors).filter(|(_, anchor)| **anchor != Some(at)) {
             let fits =
                 |count, host: &Row| host.newcomers == count && row.can_trade(at, host, parting);
-            let first = |count| untouched.iter().position(|host| fits(count, host));
+            // Providers only choose among equals, or an enemy could keep its relays together by naming one.
+            let first = |count| {
+                let suits = |host: &Row| fits(count, host) && row.keeps_providers_apart(at, host);
+                let suited = untouched.iter().position(|host| suits(host));
+                suited.or_else(|| untouched.iter().position(|host| fits(count, host)))
+            };
             if let Some(index) = (0..HOPS).find_map(first) {
                 row.trade(at, untouched.remove(index));
             }
@@ -107,16 +113,13 @@ impl Row<'_> {
     }
 
     fn can_swap(&self, at: usize, other: &Self, parting: &Parting) -> bool {
-        self.takes(at, other, parting) && other.takes(at, self, parting)
+        is_sound_with(self.relays, at, other.relays[at], parting)
+            && is_sound_with(other.relays, at, self.relays[at], parting)
     }
 
-    /// Whether it would still have five operators, and no cut that it could have parted before.
-    fn takes(&self, at: usize, from: &Self, parting: &Parting) -> bool {
-        let before = self.relays.map(|one| one.entry.id);
-        let mut after = before;
-        after[at] = from.relays[at].entry.id;
-        (0..HOPS).all(|hop| hop == at || self.relays[hop].operator != from.relays[at].operator)
-            && (parting.can_part(after) || !parting.can_part(before))
+    fn keeps_providers_apart(&self, at: usize, other: &Self) -> bool {
+        is_within_bound(self.relays, at, other.relays[at])
+            && is_within_bound(other.relays, at, self.relays[at])
     }
 
     fn trade(&mut self, at: usize, host: &mut Self) {

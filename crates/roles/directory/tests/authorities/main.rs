@@ -14,6 +14,7 @@ mod left_behind;
 mod obstruction;
 mod placement;
 mod proposals;
+mod providers;
 mod recovery;
 mod released;
 mod repairs;

@@ -11,11 +11,12 @@ fn id(relay: usize) -> NodeId {
     NodeId(Digest::of("relay", &[&relay.to_le_bytes()]).0)
 }
 
-fn candidates(operators: impl IntoIterator<Item = usize>) -> Vec<Candidate> {
+pub fn candidates(operators: impl IntoIterator<Item = usize>) -> Vec<Candidate> {
     let endpoint = Endpoint { peers: Address { host: "relay".into(), port: 1 }, public_port: 2 };
     let candidate = |(relay, operator): (usize, usize)| Candidate {
         entry: RelayEntry { id: id(relay), mix_key: MixKey::default(), endpoint: endpoint.clone() },
         operator: operator.to_string(),
+        provider: None,
     };
     operators.into_iter().enumerate().map(candidate).collect()
 }
@@ -24,7 +25,7 @@ fn cut(a: usize, b: usize) -> Cut {
     Cut { ends: [id(a).min(id(b)), id(a).max(id(b))], epoch: Epoch(1), drawn: true }
 }
 
-fn positions(cascades: &[Cascade]) -> BTreeMap<NodeId, usize> {
+pub fn positions(cascades: &[Cascade]) -> BTreeMap<NodeId, usize> {
     cascades
         .iter()
         .flat_map(|one| one.iter().enumerate().map(|(at, relay)| (relay.id, at)))

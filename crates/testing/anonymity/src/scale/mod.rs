@@ -40,7 +40,7 @@ fn candidates() -> Vec<Candidate> {
         let id = NodeId(Digest::of("relay", &[&number.to_le_bytes()]).0);
         let endpoint = Endpoint { peers, public_port: 0 };
         let entry = RelayEntry { id, mix_key: MixKey::default(), endpoint };
-        Candidate { entry, operator: number.to_string() }
+        Candidate { entry, operator: number.to_string(), provider: None }
     };
     (0..RELAYS).map(candidate).collect()
 }
