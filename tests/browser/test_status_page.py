@@ -44,3 +44,23 @@ def test_an_outage_looks_like_one_and_the_page_gives_the_time(
     drawn = datetime.fromisoformat(page.locator("time").first.get_attribute("datetime") or "")
     assert abs(datetime.now(UTC) - drawn).total_seconds() < 30
     expect(page.get_by_text("As of")).to_contain_text(f"{drawn:%H:%M:%S} UTC")
+
+
+def test_the_last_day_shows_the_crowd_the_width_and_what_an_outage_has_cost(
+    visit: Visit, own_demo: dict[str, str]
+) -> None:
+    page = visit(own_demo["status_url"])
+
+    def figures() -> list[float]:
+        page.reload()
+        return [float(one.rstrip("%")) for one in page.locator("#day b").all_inner_texts()]
+
+    until(lambda: len(shown := figures()) == 3 and shown[2] > 60)
+    served = page.request.get(f"{own_demo['status_url'].rstrip('/')}/status.json").json()
+    assert figures()[1] == served["lanes"] == served["day"][-1]["lanes"]
+    for chart in page.locator("#day figure").all():
+        expect(chart.locator("rect").last).to_be_visible()
+    shoot(page, "status-day")
+    with frozen(own_demo, "relay"):
+        before = figures()[2]
+        until(lambda: figures()[2] < before - 10)

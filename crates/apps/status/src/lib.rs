@@ -1,6 +1,7 @@
 //! The public's view: a witness's status page, and exhibits in plain words.
 
 mod account;
+mod day;
 mod page;
 mod roll;
 mod server;

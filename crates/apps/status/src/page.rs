@@ -26,6 +26,7 @@ pub fn render(view: &View) -> Markup {
             }
             main {
                 (summary(view))
+                (view.day.render())
                 (cascades(view))
                 @if view.roll.settled { div.pair { (mailboxes(view)) (seats(view)) } (absent(view)) }
                 (expulsions(view))
@@ -341,6 +342,7 @@ mod tests {
             reaches_quorum: true,
             roll: Roll { settled: true, mailboxes, seats, absent },
             proofs: Default::default(),
+            day: Default::default(),
         }
     }
 

@@ -20,6 +20,7 @@ use lanternwire_web::{Server, asset, harden};
 use lanternwire_witness::Witness;
 use tokio::sync::watch;
 
+use crate::day::Day;
 use crate::page;
 use crate::view::{Proofs, View};
 
@@ -56,12 +57,12 @@ pub fn serve(address: SocketAddr, witness: Handle<Witness>) -> io::Result<Socket
 }
 
 fn refresh(witness: &Handle<Witness>, publish: &watch::Sender<Files>) -> Result<(), Stopped> {
-    let (mut proofs, mut turn) = (Proofs::new(), 0);
+    let (mut kept, mut turn) = ((Proofs::new(), witness.with(|_, io| Day::load(io.disk))?), 0);
     loop {
-        let view = witness.with(move |witness, io| View::of(witness, proofs, turn, io))?;
+        let view = witness.with(move |witness, io| View::of(witness, kept, turn, io))?;
         publish.send_replace(files(&view));
         thread::sleep(view.network.round().max(REFRESH));
-        (proofs, turn) = (view.proofs, turn + 1);
+        (kept, turn) = ((view.proofs, view.day), turn + 1);
     }
 }
 

@@ -14,6 +14,7 @@ use lanternwire_protocol::{
 use lanternwire_witness::{Cause, Health, Witness};
 use serde_json::{Value, json};
 
+use crate::day::{Day, Sample};
 use crate::roll::Roll;
 use crate::{Account, suspicion};
 
@@ -31,6 +32,7 @@ pub struct View {
     pub crowd: Option<u32>,
     pub roll: Roll,
     pub proofs: Proofs,
+    pub day: Day,
 }
 
 /// A cascade's state.
@@ -43,9 +45,14 @@ pub struct State {
 }
 
 impl View {
-    /// Runs on the witness's thread, so it reads at most one archived document. `proofs` are the
-    /// last view's, and `turn` counts the views.
-    pub fn of(witness: &Witness, mut proofs: Proofs, turn: usize, io: &mut Io) -> Self {
+    /// Runs on the witness's thread, so it reads at most one archived document. `proofs` and `day`
+    /// are the last view's, and `turn` counts the views.
+    pub fn of(
+        witness: &Witness,
+        (mut proofs, day): (Proofs, Day),
+        turn: usize,
+        io: &mut Io,
+    ) -> Self {
         let (follower, liaison) = (witness.follower(), witness.liaison());
         let (network, round) = (follower.network().clone(), follower.round(io.now));
         let (running, document) = (follower.running(round).clone(), liaison.latest().clone());
@@ -67,7 +74,7 @@ impl View {
             proofs.entry(pending.relay()).or_insert_with(|| (None, pending.clone()));
         }
         let cascades = 0..running.cascades.len() as u16;
-        Self {
+        let mut view = Self {
             witness: witness.seat().map(|seat| seat.name.clone()),
             health: cascades.map(|cascade| witness.health(running.epoch, cascade)).collect(),
             reaches_quorum: liaison.reaches_quorum(io.now),
@@ -78,7 +85,18 @@ impl View {
             running,
             document,
             proofs,
-        }
+            day,
+        };
+        let status = witness.describe();
+        let sample = Sample {
+            time: view.time_of(round),
+            crowd: view.crowd,
+            lanes: view.running.params.lanes,
+            loops: [status.loops_sent, status.loops_intact],
+            is_outage: view.roll.settled && view.carrying() == 0,
+        };
+        view.day.note(sample, io.disk);
+        view
     }
 
     /// A notice or a refusal marks nobody: its signer is most often the sound neighbour of the
@@ -183,6 +201,8 @@ impl View {
             "reaches_quorum": self.has_quorum(),
             "cascades": cascades.collect::<Value>(),
             "crowd": self.crowd,
+            "lanes": self.running.params.lanes,
+            "day": self.day.json(),
             "settled": self.roll.settled,
             "mailboxes": self.roll.mailboxes,
             "seats": self.roll.seats,
