@@ -93,6 +93,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Closing a newsroom](closing-newsrooms.md)
 - [Charters](charters.md)
 - [Several seats in one charter](several-seats.md)
+- [Spreading a hosting provider](providers.md)
+- [Containers, and a drain in 8 s](containers.md)
 - [One version of the protocol](one-version.md)
 - [Founding at a meeting](founding-meeting.md)
 - [Choosing parameters from the readership](sizing.md)

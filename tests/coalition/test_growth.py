@@ -26,7 +26,9 @@ def test_four_seats_become_nine_in_two_charters_and_twenty_endorsements(tmp_path
             it.seats, file = everyone[:seats], f"{seats}.charter"
             told = it.step(f"amend {GENESIS} --out {file} {' '.join(new)}")
             assert told.count("It ADDS") == len(new) and f"{dealers} more of its seats" in told
-            assert f"{signers} more of its seats must sign" in it.endorse_side_by_side(file, dealers)
+            assert f"{signers} more of its seats must sign" in it.endorse_side_by_side(
+                file, dealers
+            )
             assert "It has enough signatures" in it.endorse_side_by_side(file, signers)
             it.submit(file)
 

@@ -11,7 +11,7 @@ use lanternwire_store::MemoryDisk;
 
 /// Its network knows the seats that the server last saw, since the genesis's may all have gone.
 pub fn open(path: &Path) -> Result<Home> {
-    let (mut home, data) = (Home::open(path)?, path.join(Home::DATA));
+    let (mut home, data) = (Home::open_with(path, std::env::vars_os())?, path.join(Home::DATA));
     let entries = data.read_dir().into_iter().flatten().flatten();
     let names = Vec::from_iter(entries.filter_map(|entry| entry.file_name().into_string().ok()));
     let newest = names.iter().filter_map(|name| Archive::epoch_of(name)).max();

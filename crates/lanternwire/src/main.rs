@@ -94,7 +94,24 @@ fn exit_if_printing_fails() {
     }));
 }
 
+/// A static glibc would load the modules that `/etc/nsswitch.conf` names, which belong to the system's
+/// own and crash any other. It has these two built in.
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+#[allow(unsafe_code, reason = "glibc has no other way to set this")]
+fn load_no_name_services() {
+    use std::ffi::{c_char, c_int};
+    unsafe extern "C" {
+        fn __nss_configure_lookup(database: *const c_char, services: *const c_char) -> c_int;
+    }
+    for (database, services) in [(c"hosts", c"files dns"), (c"passwd", c"files")] {
+        // SAFETY: both are strings that live for ever, and no other thread has started.
+        unsafe { __nss_configure_lookup(database.as_ptr(), services.as_ptr()) };
+    }
+}
+
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    load_no_name_services();
     exit_if_printing_fails();
     let Cli { command, exit_with_stdin } = Cli::parse();
     if exit_with_stdin {

@@ -1,8 +1,10 @@
 //! A server's folder: `node.toml`, `identity.key`, `genesis.bin` and `data/`.
 
+use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use lanternwire_crypto::Identity;
@@ -10,7 +12,10 @@ use lanternwire_protocol::{Address, Network, Version};
 use lanternwire_store::{FileDisk, Folder};
 
 use crate::files::{self, FileError};
-use crate::{Certificate, Https, Options};
+use crate::{Certificate, Https, Options, environment};
+
+/// A node takes up to a second to send what it has queued, and its process must then end.
+const CLOSING: Duration = Duration::from_secs(2);
 
 /// A server's folder, read and checked.
 #[derive(Clone, Debug)]
@@ -48,6 +53,10 @@ pub struct Settings {
     pub page: Option<SocketAddr>,
     /// A loopback address for metrics. Without one, any free port is taken.
     pub metrics: Option<SocketAddr>,
+    /// Any address, for the metrics alone.
+    pub listen_metrics: Option<SocketAddr>,
+    /// How long it has to stop in, where a container's runtime would then kill it.
+    pub stop_seconds: Option<u32>,
     /// The fastest that the node sends, averaged over two rounds.
     pub max_mbit_per_second: Option<NonZeroU32>,
     /// A relay that has sent a day's part of this drains until the next day.
@@ -78,6 +87,8 @@ impl Settings {
             public_port: None,
             page: None,
             metrics: None,
+            listen_metrics: None,
+            stop_seconds: None,
             max_mbit_per_second: None,
             max_gb_per_month: None,
             max_protocol: None,
@@ -98,6 +109,11 @@ impl Settings {
     /// A day's part of `max_gb_per_month`.
     pub fn daily_bytes(&self) -> Option<u64> {
         self.monthly_bytes().map(|bytes| bytes / 31)
+    }
+
+    /// The part of `stop_seconds` that a drain may take.
+    pub fn drain_limit(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.stop_seconds?.into()).saturating_sub(CLOSING))
     }
 
     /// Where it serves HTTPS, if it does.
@@ -183,7 +199,13 @@ impl Settings {
             return Err("listen and listen_public need different ports".into());
         }
         if self.metrics.is_some_and(|metrics| !metrics.ip().is_loopback()) {
-            return Err("metrics must be on loopback, such as \"127.0.0.1:7402\"".into());
+            let advice = "for a Prometheus on another machine, set listen_metrics";
+            return Err(format!(
+                "metrics must be on loopback, such as \"127.0.0.1:7402\"; {advice}"
+            ));
+        }
+        if self.drain_limit().is_some_and(|limit| limit.is_zero()) {
+            return Err(format!("stop_seconds must be over {}", CLOSING.as_secs()));
         }
         self.https(Path::new("")).map(drop)
     }
@@ -250,14 +272,21 @@ impl Home {
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
+        Self::open_with(path, [])
+    }
+
+    /// Those of the `variables` that name settings take the place of the file's.
+    pub fn open_with(
+        path: &Path,
+        variables: impl IntoIterator<Item = (OsString, OsString)>,
+    ) -> Result<Self, FileError> {
         let settings_path = path.join(Self::SETTINGS);
         if settings_path.try_exists().is_ok_and(|exists| !exists) {
             let problem = "no server lives here (there is no node.toml); name its folder with \
                            --home, or make a relay with `lanternwire init`";
             return Err(FileError::new(path, problem));
         }
-        let settings: Settings = files::read_toml(&settings_path)?;
-        settings.check().map_err(|problem| FileError::new(&settings_path, problem))?;
+        let settings = environment::settings(&settings_path, variables)?;
         let speaks = settings.max_protocol.map_or(Version::NEWEST, |it| it.min(Version::NEWEST));
         Ok(Self {
             settings,

@@ -11,6 +11,9 @@ mod clock;
 mod counted;
 #[cfg(feature = "metrics")]
 mod dashboard;
+mod environment;
+#[cfg(feature = "metrics")]
+mod exporter;
 pub mod files;
 mod frame;
 #[cfg(feature = "coalition")]
@@ -40,6 +43,8 @@ mod thread;
 mod workers;
 
 pub use ask::{ask, ask_meeting, ask_unpinned, connect};
+#[cfg(feature = "metrics")]
+pub use exporter::export_metrics;
 #[cfg(feature = "coalition")]
 pub use front::plain_front;
 pub use handle::{Handle, Listening, Running, Stopped, ignore_hangups, on_stop_signal};

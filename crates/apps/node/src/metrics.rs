@@ -15,6 +15,8 @@ use tokio::sync::oneshot;
 
 use crate::{Handle, dashboard};
 
+pub const MEDIA_TYPE: &str = "text/plain; version=0.0.4";
+
 /// Dropping this closes the port.
 pub struct Serving {
     _stop: oneshot::Sender<()>,
@@ -35,7 +37,7 @@ pub fn serve<M: Machine + 'static>(
     };
     let routes = Router::new()
         .route("/status", page("application/json", Value::to_string))
-        .route("/metrics", page("text/plain; version=0.0.4", prometheus));
+        .route("/metrics", page(MEDIA_TYPE, prometheus));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let routes = routes.merge(dashboard::routes(node, round, &runtime));
     let (stop, stopped) = oneshot::channel();
@@ -65,7 +67,7 @@ struct States {
 static SECTIONS: LazyLock<BTreeMap<String, Section>> =
     LazyLock::new(|| toml::from_str(include_str!("metrics.toml")).expect("metrics.toml is sound"));
 
-fn prometheus(status: &Value) -> String {
+pub fn prometheus(status: &Value) -> String {
     let role = status["role"].as_str().unwrap_or_default();
     let parts = [
         ("every_role", "", status),
@@ -74,7 +76,12 @@ fn prometheus(status: &Value) -> String {
         ("cap", "cap_", &status["cap"]),
     ];
     let texts = parts.map(|(name, prefix, fields)| Some(SECTIONS.get(name)?.text(prefix, fields)));
-    texts.into_iter().flatten().collect()
+    let info = format!(
+        "# HELP lanternwire_info The server's role and release.\n# TYPE lanternwire_info gauge\n\
+         lanternwire_info{{role=\"{role}\",version=\"{}\"}} 1\n",
+        env!("CARGO_PKG_VERSION")
+    );
+    texts.into_iter().flatten().chain([info]).collect()
 }
 
 impl Section {

@@ -81,7 +81,7 @@ impl Init {
             println!("{told}");
         }
         if self.start {
-            return super::run::run(&home);
+            return super::run::run(|| self.at.open());
         }
         println!(
             "Next: start it (`lanternwire run`, or its service), then run `doctor` and `backup`."

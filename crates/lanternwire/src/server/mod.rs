@@ -3,6 +3,7 @@
 mod doctor;
 mod families;
 mod gateway;
+mod health;
 mod init;
 mod kernel;
 mod ports;
@@ -37,6 +38,14 @@ pub enum Command {
     ///
     /// It exits 1 if the server is not running.
     Status(Report),
+    /// Exit 0 if the server runs and answers, for a container's or a monitor's health check
+    Health {
+        #[command(flatten)]
+        at: At,
+        /// Also require that it can do its job now. Don't restart it for failing this
+        #[arg(long)]
+        ready: bool,
+    },
     /// Stop a running server without costing anyone a link or a request, and wait until it has stopped
     Drain(At),
     /// Copy a relay's identity key to a new file
@@ -72,12 +81,13 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Init(init) => init.run(),
-            Self::Run(at) => {
+            Self::Run(at) => run::run(|| {
                 if coalition::is_awaited(&at.home) {
                     run::found(&at.home)?;
                 }
-                run::run(&at.open()?)
-            }
+                at.open()
+            }),
+            Self::Health { at, ready } => health::check(&at.home, ready),
             Self::Doctor(report) => doctor::run(&report.at.open()?, report.json),
             Self::Status(report) => status::run(&report.at.open()?, report.json),
             Self::Drain(at) if coalition::is_awaited(&at.home) => anyhow::bail!(

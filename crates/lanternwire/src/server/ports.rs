@@ -20,7 +20,8 @@ pub fn check(
 ) -> Found {
     let settings = &home.settings;
     let ours = settings.listen.into_iter().chain(settings.public());
-    let all = ours.clone().chain(settings.metrics).chain(settings.page);
+    let all =
+        ours.clone().chain(settings.metrics).chain(settings.listen_metrics).chain(settings.page);
     let listening = all.filter(|_| !running).map(lanternwire_node::listen);
     let _listening = match listening.collect::<Result<Vec<_>, _>>() {
         Err(Error::Listen { address, cause }) if cause.kind() == ErrorKind::PermissionDenied => {

@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,7 @@ use lanternwire_relay::Relay;
 use lanternwire_store::FileDisk;
 use lanternwire_witness::Witness;
 use sd_notify::NotifyState;
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use super::ration::{Ration, Spent};
 use super::{Process, ports, twins};
@@ -35,6 +36,8 @@ const ANSWER_ROUNDS: u32 = 3;
 /// as long as its node answers, a draining relay asks for this much more time.
 const STOP_GRACE: Duration = Duration::from_secs(120);
 
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+
 /// A replica that dialled every server first would never be called. So it waits for so many looks at its
 /// address, which take four rounds or more, and for good if something answers there.
 const UNCALLED_LOOKS: u64 = 16;
@@ -43,8 +46,19 @@ const UNCALLED_LOOKS: u64 = 16;
 /// looks, and waits again.
 const DIALLING_LOOKS: u64 = 48;
 
-pub fn run(home: &Home) -> Result<()> {
+/// A relay that has less time than this for its drain makes haste.
+const UNHURRIED_ROUNDS: u64 = 6;
+
+/// Until the node heeds signals itself.
+static IS_STARTING: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
+
+pub fn run(open: impl FnOnce() -> Result<Home>) -> Result<()> {
     lanternwire_node::ignore_hangups()?;
+    // The first process of a container gets only the signals that it has a handler for.
+    for signal in [SIGTERM, SIGINT].into_iter().filter(|_| std::process::id() == 1) {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, IS_STARTING.clone())?;
+    }
+    let home = &open()?;
     let (network, identity) = (home.network.clone(), home.identity.clone());
     match home.settings.role {
         Role::Relay => {
@@ -88,7 +102,6 @@ pub fn run(home: &Home) -> Result<()> {
 
 /// It may take days, so a service counts as started meanwhile.
 pub fn found(home: &Path) -> Result<()> {
-    lanternwire_node::ignore_hangups()?;
     tell_systemd(NotifyState::Ready);
     crate::coalition::attend(home)
 }
@@ -128,7 +141,12 @@ fn serve<M: Machine + 'static, E: std::error::Error + Send + Sync + 'static>(
         }
         open(io)
     })?;
+    if let Some(address) = home.settings.listen_metrics {
+        lanternwire_node::export_metrics(address, node.handle(), home.network.round())
+            .context("listen_metrics")?;
+    }
     tend(node.handle())?;
+    IS_STARTING.store(false, Ordering::SeqCst);
     let _announced = Process::announce(folder, node.handle().listening);
     let (role, id) = (home.settings.role, home.identity.id());
     tracing::info!(%id, version = env!("CARGO_PKG_VERSION"), "the {role} has started");
@@ -250,9 +268,9 @@ fn drain_on_signal<M: Machine + 'static>(
     is_drained: fn(&M) -> bool,
 ) -> Result<()> {
     let round = home.network.round();
+    let patience = within_limit(home, round * ANSWER_ROUNDS + Duration::from_secs(2));
     Ok(gateway.stop_on_signal(move |gateway| {
         tracing::info!("answering the requests in hand; press Ctrl-C to stop at once");
-        let patience = round * ANSWER_ROUNDS + Duration::from_secs(2);
         let deadline = Instant::now() + patience;
         let asked = (patience + STOP_GRACE).as_micros().try_into().unwrap_or(u32::MAX);
         tell_systemd(NotifyState::ExtendTimeoutUsec(asked));
@@ -260,7 +278,7 @@ fn drain_on_signal<M: Machine + 'static>(
         while Instant::now() < deadline
             && !gateway.with(move |it, _| is_drained(it)).unwrap_or(true)
         {
-            std::thread::sleep(round.min(STOP_GRACE) / 10);
+            std::thread::sleep(DRAIN_POLL);
         }
     })?)
 }
@@ -275,19 +293,25 @@ fn tend_relay(relay: Handle<Relay>, home: &Home) -> Result<()> {
             keep_within(ration, monthly, &relay, &leaving, &params)
         });
     }
+    let patience = within_limit(home, params.rounds(DRAIN_ROUNDS));
+    let is_hasty = patience < params.rounds(UNHURRIED_ROUNDS);
     Ok(relay.stop_on_signal(move |relay| {
         tracing::info!("draining; press Ctrl-C to stop at once");
         leaving.store(true, Ordering::SeqCst);
-        let deadline = Instant::now() + params.rounds(DRAIN_ROUNDS);
-        relay.post(|relay, _| relay.drain()).ok();
+        let deadline = Instant::now() + patience;
+        relay.post(move |one, _| if is_hasty { one.drain_in_haste() } else { one.drain() }).ok();
         while Instant::now() < deadline {
             tell_systemd(NotifyState::ExtendTimeoutUsec(STOP_GRACE.as_micros() as u32));
             if relay.with(|one, _| one.is_drained()).unwrap_or(true) {
                 break;
             }
-            std::thread::sleep(params.round().min(STOP_GRACE) / 10);
+            std::thread::sleep(DRAIN_POLL);
         }
     })?)
+}
+
+fn within_limit(home: &Home, drain: Duration) -> Duration {
+    home.settings.drain_limit().map_or(drain, |limit| limit.min(drain))
 }
 
 /// It does nothing unless this process is a service.

@@ -139,6 +139,12 @@ impl Relay {
         self.node.draining = true;
     }
 
+    /// A drain that also takes back the room that it has granted for the next round. Its last batch
+    /// then closes within one round, and is usually home within two. See `journal/containers.md`.
+    pub fn drain_in_haste(&mut self) {
+        (self.node.draining, self.node.drain_rounds) = (true, 1);
+    }
+
     /// Serves out this term, and stays away from the next draw. Unlike a drain, that is no lapse.
     pub fn retire(&mut self) {
         self.node.retiring = true;

@@ -74,6 +74,8 @@ pub struct Node {
     /// When each relay that it has had for a mate last sent it anything.
     pub heard: BTreeMap<NodeId, Awake>,
     pub draining: bool,
+    /// How many rounds ahead a drain takes effect.
+    pub drain_rounds: u64,
     /// Whether it means to leave at the next draw.
     pub retiring: bool,
     pub disk_failed: bool,
@@ -117,6 +119,7 @@ impl Node {
             strain: Strain::default(),
             heard: BTreeMap::new(),
             draining: false,
+            drain_rounds: lanternwire_protocol::Schedule::DRAIN_ROUNDS,
             retiring: false,
             disk_failed: false,
             snapshots: WriteBehind::default(),

@@ -54,6 +54,44 @@ fn a_typing_error_in_the_settings_is_named() {
 }
 
 #[test]
+fn variables_take_the_place_of_settings_and_a_wrong_one_is_named() {
+    let (_folder, home) = home();
+    let text = "role = 'gateway'\nlisten_public = '[::]:443'\nstop_seconds = 30";
+    fs::write(home.path.join(Home::SETTINGS), text).unwrap();
+    let open = |all: &[(&str, &str)]| {
+        let named = |(name, text): &(_, &str)| (format!("LANTERNWIRE_{name}").into(), text.into());
+        Home::open_with(&home.path, all.iter().map(named))
+    };
+    let read = open(&[
+        ("NODE_LISTEN_PUBLIC", "[::]:8443"),
+        ("NODE_PLAIN_HTTP", "true"),
+        ("NODE_PROXIES", "::1, 10.0.0.0/8"),
+        ("NODE_MAX_MBIT_PER_SECOND", "50"),
+        ("NODE_STOP_SECONDS", ""),
+        ("SERVICE_PORT", "7400"),
+    ]);
+    let options = read.as_ref().unwrap().options();
+    assert_eq!((options.public.unwrap().port(), options.https.proxies.len()), (8443, 2));
+    assert_eq!(
+        (options.bandwidth, read.unwrap().settings.stop_seconds),
+        (Some(6_250_000), Some(30))
+    );
+    for (name, value, cause) in [
+        ("NODE_LISTEN_PUBILC", "[::]:1", "unknown field `listen_pubilc`"),
+        ("NODE_LISTEN_METRICS", "everywhere", "socket address"),
+        ("NODE_MAX_MBIT_PER_SECOND", "0", "nonzero"),
+        ("NODE_STOP_SECONDS", "2", "must be over 2"),
+        ("NODE_METRICS", "0.0.0.0:9", "set listen_metrics"),
+        ("NODE_PAGE", "0.0.0.0:9", "has no page"),
+        ("NODE_ROLE", "relay", "only node.toml"),
+    ] {
+        let error = open(&[(name, value)]).unwrap_err().to_string();
+        assert!(error.contains(name) && error.contains(cause), "{error}");
+    }
+    assert_eq!(fs::read_to_string(home.path.join(Home::SETTINGS)).unwrap(), text);
+}
+
+#[test]
 fn a_relay_s_old_public_port_is_noted_and_not_opened() {
     let (_folder, home) = home();
     let read = Home::open(&home.path).unwrap();

@@ -290,7 +290,7 @@ impl Admission {
     /// Gives and takes back this relay's own grants.
     pub fn poll(&mut self, leave: Leave, cx: &mut Cx) -> Duration {
         if cx.node.draining {
-            self.begin_drain(self.place.roster.starts.max(cx.round + Schedule::DRAIN_ROUNDS), cx);
+            self.begin_drain(self.place.roster.starts.max(cx.round + cx.node.drain_rounds), cx);
         } else {
             self.drain.take_if(|_| self.place.has_key(cx));
         }

@@ -1,5 +1,6 @@
 //! Stops that are nobody's fault cost no link.
 
+use lanternwire_adversary::relay::HostileRelay;
 use lanternwire_directory::Offence;
 use lanternwire_machine::Duration;
 use lanternwire_protocol::{Address, Params};
@@ -10,6 +11,29 @@ use crate::rig::{ROUND, Rig, at_each, params};
 
 fn long_term(relays: usize) -> Rig {
     Rig::with(1, Params { epoch_rounds: 200, ..params() }, relays, 4)
+}
+
+/// A container has 10 s, of which a drain gets 8. Every link takes 250 ms.
+#[test]
+fn a_relay_that_drains_in_haste_and_is_gone_two_rounds_later_costs_no_link_and_no_batch() {
+    let stopped = |case: usize, drain: fn(&mut HostileRelay)| {
+        let (mut rig, hop, eighths) = (long_term(5), case / 8, case as u32 % 8);
+        rig.meddle(|_, _| Fate::Delay(ROUND / 16));
+        rig.run(2);
+        rig.run_into_round(ROUND * eighths / 8 + ROUND / 16);
+        let relay = rig.at(hop);
+        rig.world.with(relay, |relay, _| drain(relay));
+        rig.run_for(ROUND * 2);
+        rig.world.kill(relay);
+        rig.run(8);
+        rig.world.start(relay).unwrap();
+        rig.run(12);
+        rig
+    };
+    at_each((0..40).step_by(3), |case| {
+        stopped(case, HostileRelay::drain_in_haste).assert_only_closed_for(16)
+    });
+    assert!((0..40).any(|case| !stopped(case, HostileRelay::drain).tap().named().is_empty()));
 }
 
 #[test]

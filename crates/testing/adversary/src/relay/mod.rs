@@ -92,6 +92,10 @@ impl HostileRelay {
         self.relay.drain();
     }
 
+    pub fn drain_in_haste(&mut self) {
+        self.relay.drain_in_haste();
+    }
+
     pub fn retire(&mut self) {
         self.relay.retire();
     }
