@@ -31,6 +31,8 @@ struct Run {
     newsrooms: BTreeMap<NodeId, NewsroomKeys>,
     /// What the witnesses have taken, and has yet to take effect.
     owed: Vec<Change>,
+    /// Changes that some witnesses hold though none was promised. Each may take a document's turn.
+    unpromised: usize,
     /// The charters that a draw has passed over while they were held up.
     passed_over: Vec<Change>,
 }
@@ -72,7 +74,7 @@ impl Run {
         }
         // One that was down knows nothing of what waits, and `submit` then promises neither change.
         if taken.contains(&false) {
-            self.owed.clear();
+            self.unpromised += std::mem::take(&mut self.owed).len() + 1;
             return false;
         }
         if matches!(change, Change::Charter(_)) {
@@ -265,7 +267,7 @@ fn run(seed: u64, seats: usize, (kinds, version): (i32, Version)) {
     rig.next();
     let roots = rig.coalition.newsrooms.iter().map(|one| (one.root.id(), one.clone()));
     let (newsrooms, (down, owed, passed_over)) = (roots.collect(), Default::default());
-    let mut run = Run { rig, kinds, down, newsrooms, owed, passed_over };
+    let mut run = Run { rig, kinds, down, newsrooms, owed, unpromised: 0, passed_over };
     (0..TURNS).for_each(|_| run.turn());
     // New keys may just have brought back the seat that a charter was waiting for.
     while run.owed.iter().any(|change| !run.is_held_up(change)) {
@@ -276,8 +278,10 @@ fn run(seed: u64, seats: usize, (kinds, version): (i32, Version)) {
     assert!(run.hand_in(renewal.clone()) && !run.is_held_up(&renewal));
     run.next_draw();
     run.bring_back();
-    for _ in 0..run.owed.len() {
-        run.next_draw();
+    for _ in 0..run.owed.len() + run.unpromised {
+        if !run.owed.is_empty() {
+            run.next_draw();
+        }
     }
     let stuck = Vec::from_iter(run.owed.iter().filter(|_| roster(&run.rig).seats.len() > 2));
     assert!(stuck.is_empty(), "{stuck:?}");
