@@ -26,7 +26,15 @@ from support import ROOT, until
 
 GRACE_SECONDS = 10
 HOME = "/var/lib/lanternwire"
-MOUNTS = f'mount -o bind,ro "$1" "$1" && mount --bind "$2" "$1{HOME}" && shift 2 && exec "$@"'
+DEVICES = ["null", "random", "urandom"]
+MOUNTS = f"""
+set -e
+mount -o bind,ro "$1" "$1"
+mount --bind "$2" "$1{HOME}"
+for device in {" ".join(DEVICES)}; do mount --bind "/dev/$device" "$1/dev/$device"; done
+shift 2
+exec "$@"
+"""
 
 
 class Image:
@@ -41,7 +49,10 @@ class Image:
         self.process = json.loads((folder / "bundle/config.json").read_text())["process"]
         self.root = folder / "bundle/rootfs"
         # A runtime supplies these.
-        (self.root / "proc").mkdir()
+        for name in ("proc", "dev"):
+            (self.root / name).mkdir()
+        for name in DEVICES:
+            (self.root / "dev" / name).touch()
         (self.root / "etc/hosts").write_text("127.0.0.1 by-name.test\n")
 
     def command(self, home: Path, words: list[str], settings: dict[str, str]) -> list[str]:
