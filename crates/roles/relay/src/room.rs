@@ -25,8 +25,9 @@ const FLOOR: usize = 16;
 /// A full cascade's batches and answers bunch, so a link that keeps up is still late in a few of its last rounds.
 const FREE_LATE_ROUNDS: usize = 2;
 pub const LATE_ROUNDS_COUNTED: u64 = 8;
-/// Under overload each further one takes this fraction off the usual room, down to half.
-const LATE_CUT: usize = 8;
+/// Under overload the next takes this fraction off the usual room, and each further one doubles that, up to half.
+/// A cut shows only two rounds later, so a line that is just too full is late twice more before it has helped.
+const LATE_CUT: usize = 16;
 
 /// A full round counts as a crowd until it has had its journey.
 const CROWDED_ROUNDS: u64 = Schedule::JOURNEY_ROUNDS;
@@ -71,7 +72,7 @@ impl Room {
         let usual = usual_room(params);
         match self.late_rounds.saturating_sub(FREE_LATE_ROUNDS) {
             0 => fits.max(usual),
-            late => usual - usual * late.min(LATE_CUT / 2) / LATE_CUT,
+            late => usual - usual / (LATE_CUT >> (late - 1)).max(2),
         }
     }
 
@@ -202,7 +203,7 @@ mod tests {
     fn a_few_late_rounds_cost_no_room_and_many_cost_half() {
         let (params, usual) = (with_line(50), usual_room(&with_line(50)));
         let grant = |late_rounds| Room { late_rounds, ..Room::default() }.grant([], &params);
-        assert_eq!([2, 4, 8].map(grant), [usual, usual - usual / 4, usual - usual / 2]);
+        assert_eq!([2, 4, 8].map(grant), [usual, usual - usual / 8, usual - usual / 2]);
     }
 
     #[test]
