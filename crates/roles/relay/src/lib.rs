@@ -437,6 +437,8 @@ impl Relay {
         self.queries.lane.renew();
         self.placements.retain(|_, placement| !placement.is_forgotten(cx.round));
         cx.node.room.rates.retain(|id, _| self.placements.values().any(|one| one.place.has(*id)));
+        let unheard_by = std::mem::take(&mut cx.node.unheard_by).into_iter();
+        cx.node.unheard_by = unheard_by.filter(|(_, said)| !cx.is_stale(*said)).collect();
         let newest = cx.node.follower.newest().epoch;
         // A relay that slept through a directory gets the newest first, and then the one before.
         let awaited = |epoch| epoch + 1 == newest && cx.node.follower.roster(epoch).is_none();

@@ -73,6 +73,8 @@ pub struct Node {
     pub strain: Strain,
     /// When each relay that it has had for a mate last sent it anything.
     pub heard: BTreeMap<NodeId, Awake>,
+    /// When a mate last said that it doesn't hear another.
+    pub unheard_by: BTreeMap<(NodeId, NodeId), Awake>,
     pub draining: bool,
     /// How many rounds ahead a drain takes effect.
     pub drain_rounds: u64,
@@ -118,6 +120,7 @@ impl Node {
             part_packets: PART_PACKETS,
             strain: Strain::default(),
             heard: BTreeMap::new(),
+            unheard_by: BTreeMap::new(),
             draining: false,
             drain_rounds: lanternwire_protocol::Schedule::DRAIN_ROUNDS,
             retiring: false,
@@ -229,8 +232,12 @@ impl<'a, 'b> Cx<'a, 'b> {
 
     /// Whether the path to a neighbour seems broken. Each sends a grant or a placard every round.
     pub fn is_unheard(&self, id: NodeId) -> bool {
-        let last = self.node.heard.get(&id);
-        last.is_some_and(|last| self.io.now.awake - *last > self.params().round() * 9 / 8)
+        self.node.heard.get(&id).is_some_and(|last| self.is_stale(*last))
+    }
+
+    /// Whether something that is said every round should have come again by now.
+    pub fn is_stale(&self, said: Awake) -> bool {
+        self.io.now.awake - said > self.params().round() * 9 / 8
     }
 
     pub fn page(&mut self, batch: &BatchId) -> Page {
@@ -401,24 +408,6 @@ impl Place {
         for (to, bytes) in expected.into_iter().filter(|_| batch > WORTH_EXPECTING) {
             cx.io.actions.extend(to.map(|to| Action::Expect { to, bytes }));
         }
-    }
-
-    /// Whether a neighbour has gone quiet, and not because this relay's own line is full. A strained
-    /// relay can tell that only while it hears every other mate.
-    pub fn is_path_broken(&self, to: NodeId, cx: &Cx) -> bool {
-        let hears_others = || self.mates().all(|mate| mate == to || !cx.is_unheard(mate));
-        [self.previous(), self.next()].contains(&Some(to))
-            && cx.is_unheard(to)
-            && (!cx.node.strain.is_on() || hears_others())
-    }
-
-    /// Sends a batch's own traffic. If the path is broken it also goes to a mate, and to another each round.
-    pub fn carry(&self, to: NodeId, bytes: Bytes, cx: &mut Cx) {
-        if self.is_path_broken(to, cx) {
-            let by = self.mates().filter(|mate| *mate != to).nth(cx.round.0 as usize % (HOPS - 2));
-            by.into_iter().for_each(|by| self.send(by, bytes.clone(), cx));
-        }
-        self.send(to, bytes, cx);
     }
 
     /// Sends what counts towards this position's bytes.

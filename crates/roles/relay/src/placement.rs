@@ -124,6 +124,7 @@ impl Placement {
         match (body, self.place.hop_of(from)) {
             (Body::Grant(grant), Some(_)) => admission.take_grant(from, *grant, cx),
             (Body::Placard(placard), Some(Hop::ENTRY)) => admission.take_placard(*placard, cx),
+            (Body::Unheard(hops), Some(_)) => self.place.note_unheard(from, hops, cx),
             _ => cx.node.totals.bad_messages += 1,
         }
     }

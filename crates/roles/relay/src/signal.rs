@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Bytes;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{BatchId, Grant, Placard, Signed, bulk, codec};
+use lanternwire_protocol::{BatchId, Grant, HOPS, Placard, Signed, bulk, codec};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Signal {
@@ -19,6 +19,8 @@ pub enum Body {
     Grant(Box<Signed<Grant>>),
     /// From the entry.
     Placard(Box<Signed<Placard>>),
+    /// For each hop, whether the sender has stopped hearing it, and so is no way to it.
+    Unheard([bool; HOPS]),
 }
 
 impl Signal {

@@ -120,7 +120,7 @@ impl Shaper {
             let ranked = senders.iter_mut().filter_map(|one| Some((self.rank(one, now)?, one)));
             let ranked: Vec<_> = ranked.collect();
             self.waiting = ranked.iter().map(|(rank, _)| rank.urgency < Urgency::Aside).max();
-            let oldest = ranked.iter().filter_map(|(rank, _)| rank.spread_since()).min();
+            let oldest = ranked.iter().filter_map(|(rank, _)| rank.spread_since).min();
             let first = ranked.into_iter().min_by_key(|(rank, one)| {
                 (is_fair.then_some(one.outgoing.turn), rank.yields_to(oldest), *rank)
             });

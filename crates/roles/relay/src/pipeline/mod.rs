@@ -29,6 +29,7 @@ use lanternwire_protocol::{
     Verdict, Word,
 };
 
+use self::detour::Told;
 use self::early::Early;
 pub use self::event::{Cause, Event, Loss, Sighting};
 use self::exit::Mailboxes;
@@ -51,6 +52,7 @@ pub struct Pipeline {
     early: Early,
     mailboxes: Mailboxes,
     pace: Pace,
+    told: Told,
     /// When a long message last moved from (`false`) or to (`true`) each neighbour.
     moving: BTreeMap<(NodeId, bool), Awake>,
     events: Vec<Event>,
@@ -68,6 +70,7 @@ impl Pipeline {
             early: Early::default(),
             mailboxes,
             pace: Pace::default(),
+            told: Told::default(),
             moving: BTreeMap::new(),
             events: Vec::new(),
             place,
@@ -167,6 +170,7 @@ impl Pipeline {
     }
 
     pub fn poll(&mut self, cx: &mut Cx) -> Duration {
+        self.tell_unheard(cx);
         self.mind_work(cx);
         Vec::from_iter(self.batches.keys().copied())
             .into_iter()
@@ -197,11 +201,11 @@ impl Pipeline {
         if step.signer() != self.place.hop {
             let to = self.place.relay(step.signer());
             let owed = if step.is_receipt() { Owed::Batch } else { Owed::Return };
-            // Its neighbour is most likely dead. So these copies must not pile up ahead of later
-            // rounds' batches. One mate may be taking its copy slowly on purpose.
+            // Its neighbour may be dead, whatever a mate says. So these copies must not pile up ahead of
+            // later rounds' batches. One mate may be taking its copy slowly on purpose.
             let has_room =
                 self.place.mates().filter(|mate| self.is_moving(*mate, true, cx)).count() < 2;
-            let is_cut_off = step != Step::DELIVERED && self.place.is_path_broken(to, cx);
+            let is_cut_off = step != Step::DELIVERED && self.place.detour(to, cx).is_some();
             return if is_cut_off && has_room && self.is_open(&batch) {
                 self.resend(to, batch, owed, cx)
             };

@@ -3,6 +3,7 @@
 use lanternwire_machine::{Input, Machine};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{HOPS, bulk, codec};
+use lanternwire_relay::signal::{Body, Signal};
 
 use crate::rig::{ROUND, Rig, at_each};
 use crate::shortfalls::long_term;
@@ -74,7 +75,7 @@ fn a_mate_that_spoils_what_it_carries_brings_no_refusal() {
 }
 
 /// The third hop dies. Gives the age in rounds of each copy that the second then sends by a mate.
-fn copies_for_a_dead_hop(is_line_full: bool) -> Vec<u64> {
+fn copies_for_a_dead_hop(is_line_full: bool, are_mates_quiet: bool) -> Vec<u64> {
     let mut rig = long_term();
     rig.run_into_round(ROUND * 15 / 16);
     let (ends, (seen, ages)) = ([1, 2].map(|hop| rig.at(hop).0), std::sync::mpsc::channel());
@@ -87,7 +88,9 @@ fn copies_for_a_dead_hop(is_line_full: bool) -> Vec<u64> {
         {
             seen.send(one.at.div_duration_f64(ROUND) as u64 - batch.round.0).unwrap();
         }
-        false
+        let Ok(Message::Private(signal)) = bulk::decode(one.bytes) else { return false };
+        are_mates_quiet
+            && matches!(codec::decode(&signal), Ok(Signal { body: Body::Unheard(_), .. }))
     });
     for _ in 0..8 * 18 {
         for peer in [0, 3].map(|hop| rig.id(hop)).into_iter().filter(|_| is_line_full) {
@@ -102,8 +105,14 @@ fn copies_for_a_dead_hop(is_line_full: bool) -> Vec<u64> {
 
 /// They would fill its line, and hold up the batches of its next cascade.
 #[test]
-fn copies_for_a_dead_hop_end_with_the_steps_limit_and_never_queue() {
-    let oldest = |is_line_full| copies_for_a_dead_hop(is_line_full).into_iter().max().unwrap_or(0);
+fn copies_for_a_dead_hop_end_once_no_mate_hears_it() {
+    let ages = copies_for_a_dead_hop(false, false);
+    assert!(ages.len() <= 1, "{ages:?}");
+}
+
+#[test]
+fn if_mates_keep_that_quiet_they_end_with_the_steps_limit_and_never_queue() {
+    let oldest = |is_full| copies_for_a_dead_hop(is_full, true).into_iter().max().unwrap_or(0);
     let ages = [false, true].map(oldest);
     assert!((5..=7).contains(&ages[0]) && ages[1] <= 1, "{ages:?}");
 }

@@ -55,14 +55,16 @@ pub struct Outgoing {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub urgency: Urgency,
+    /// When a slice or a gateway's answers were queued. A batch needs all its slices, so none waits for a later batch's.
+    pub spread_since: Option<Awake>,
     /// What is left of a long message.
     left: usize,
     since: Awake,
 }
 
 impl Rank {
-    pub fn spread_since(&self) -> Option<Awake> {
-        (self.urgency == Urgency::Spread).then_some(self.since)
+    fn new(urgency: Urgency, left: usize, since: Awake) -> Self {
+        Self { urgency, spread_since: (urgency == Urgency::Spread).then_some(since), left, since }
     }
 
     /// Whether it goes after slices or answers that have waited from `then`. So a line that is never
@@ -220,8 +222,7 @@ impl Outgoing {
     /// `None` unless it has a frame that its connections have room for.
     pub(crate) fn rank(&self, sides: Option<usize>, is_mate: bool) -> Option<Rank> {
         if let Some((.., copy)) = self.hedge.next() {
-            let (urgency, since) = (Urgency::of(copy, is_mate), self.pace.moved);
-            return Some(Rank { urgency, left: 0, since });
+            return Some(Rank::new(Urgency::of(copy, is_mate), 0, self.pace.moved));
         }
         let window = sides.map_or(3 * PIECE, |sides| sides.clamp(1, SIDES) * STREAM_WINDOW);
         let has_room = !self.again.is_empty() || (self.sent - self.got) as usize + PIECE <= window;
@@ -231,18 +232,14 @@ impl Outgoing {
             (None, _)
                 if self.padding.left > 0 && (sides == Some(SIDES) || !self.padding.takes_sides) =>
             {
-                return Some(Rank {
-                    urgency: Urgency::Aside,
-                    left: usize::MAX,
-                    since: self.pace.moved,
-                });
+                return Some(Rank::new(Urgency::Aside, usize::MAX, self.pace.moved));
             }
             (None, _) => return None,
         };
         // Long messages leave in order, so one is as urgent as any that waits behind it.
         let behind = self.messages().filter(|_| left > 0).chain([message]);
         let urgency = behind.map(|one| Urgency::of(one, is_mate)).min()?;
-        Some(Rank { urgency, left, since: *since })
+        Some(Rank::new(urgency, left, *since))
     }
 
     /// The frame that has a rank, with its side connection and its length.
