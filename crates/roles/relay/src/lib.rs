@@ -53,6 +53,7 @@ pub use totals::Totals;
 use crate::admission::Sender;
 use crate::blame::{Blame, Spent};
 use crate::node::{Cx, Node, Place};
+use crate::pipeline::Backlog;
 use crate::placement::Placement;
 use crate::queries::{Forwarded, Queries};
 use crate::signal::Signal;
@@ -342,8 +343,12 @@ impl Relay {
         }
         let mut wait = self.node.follow(io, |it, io| it.poll(io));
         let cx = &mut Cx::new(&mut self.node, io);
+        // An early epoch leaves most cascades as they were, with their queues.
+        let mut backlogs = BTreeMap::<_, Backlog>::new();
         for placement in self.placements.values_mut() {
-            wait = wait.min(placement.poll(&mut self.blame, cx));
+            let backlog = backlogs.entry(placement.place.ids()).or_default();
+            wait = wait.min(placement.poll(*backlog, &mut self.blame, cx));
+            *backlog = backlog.and(placement.pipeline.backlog(cx));
         }
         wait.min(self.queries.serve(&self.placements, cx)).min(next_look(cx))
     }
@@ -364,6 +369,9 @@ impl Relay {
             {
                 cx.node.heard.extend(place.mates().map(|id| (id, cx.io.now.awake)));
                 place.expect(self.placements.is_empty(), cx);
+                if self.placements.values().last().is_some_and(|it| it.place.ids() != place.ids()) {
+                    cx.node.room.forget_slow_links(&roster.params);
+                }
                 self.placements.insert(roster.epoch, Placement::new(place, cx));
             }
             if let (Some(placement), Some(ends)) = (self.placements.get_mut(&roster.epoch), ends) {

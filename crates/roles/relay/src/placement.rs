@@ -12,7 +12,7 @@ use lanternwire_protocol::{
 use crate::admission::{self, Admission, Closing, Ending, Leave};
 use crate::blame::{Blame, Scene};
 use crate::node::{Cx, Place};
-use crate::pipeline::{self, Pipeline};
+use crate::pipeline::{self, Backlog, Pipeline};
 use crate::proofs::Proofs;
 use crate::signal::Body;
 
@@ -152,7 +152,8 @@ impl Placement {
         self.admission.is_drained(round, is_seen) && self.pipeline.is_idle()
     }
 
-    pub fn poll(&mut self, blame: &mut Blame, cx: &mut Cx) -> Duration {
+    /// `earlier` is what the same five relays still have out from earlier epochs.
+    pub fn poll(&mut self, earlier: Backlog, blame: &mut Blame, cx: &mut Cx) -> Duration {
         if cx.round + 1 < self.renewed {
             self.admission.step_back(cx);
             self.pipeline.step_back();
@@ -172,7 +173,8 @@ impl Placement {
         });
         let leave = Leave { is_convicted: self.proofs.liar().is_some(), late_with };
         wait = wait.min(self.admission.poll(leave, cx));
-        let room = (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(cx)).flatten();
+        let room =
+            (self.place.hop == Hop::ENTRY).then(|| self.pipeline.room(earlier, cx)).flatten();
         let (closing, until) = self.admission.mind_entry(room, cx);
         if let Some(Closing { input, grants }) = closing {
             self.pipeline.start(input, grants, cx);

@@ -76,6 +76,11 @@ impl Room {
         }
     }
 
+    /// For a cascade of other relays, which has the charter's lines until it shows otherwise.
+    pub fn forget_slow_links(&mut self, params: &Params) {
+        self.carried = self.carried.map(|carried| carried.max(usual_room(params)));
+    }
+
     /// Whether a round has lately come near to filling the room that it would offer.
     pub fn is_crowded(&self, now: Round, params: &Params) -> bool {
         let is_full = |packets: usize| 4 * packets >= 3 * self.packets(params);
@@ -122,12 +127,16 @@ fn carriage(params: &Params, link: usize) -> usize {
 pub fn fit_for_exit(room: usize, (seats, mailboxes): (usize, usize), params: &Params) -> usize {
     let added =
         params.noise_for(mailboxes) + usize::from(Params::MOST_LOOPS.min(params.relay_loops));
-    let beyond = seats * burst_of((room / seats) as u32) as usize;
     let (usual, each) = (usual_room(params), carriage(params, HOPS));
     let least = bytes_for_packets(params.least_line, params);
     let left = (room * cost(params)).max(least).saturating_sub(HOPS * added * each);
-    let fits = (left / each).saturating_sub(beyond);
+    let fits = (left / each).saturating_sub(bursts(room, seats));
     room.min(fits.max(usual.div_ceil(2)))
+}
+
+/// What gateways let in beyond their credit.
+pub fn bursts(room: usize, seats: usize) -> usize {
+    seats * burst_of((room / seats) as u32) as usize
 }
 
 /// The room of a cascade on the least line that nothing slows.

@@ -35,6 +35,7 @@ pub use self::event::{Cause, Event, Loss, Sighting};
 use self::exit::Mailboxes;
 use self::held::HeldBatch;
 pub use self::loops::Loops;
+pub use self::pace::Backlog;
 use self::pace::Pace;
 use self::tracked::Tracked;
 use self::tracker::Tracker;
@@ -325,16 +326,20 @@ impl Pipeline {
         self.mailboxes.down()
     }
 
-    /// The packets that the links after an entry could take in another round. `None` while so much
-    /// is out that it could only queue.
-    pub fn room(&self, cx: &Cx) -> Option<usize> {
-        let (params, now) = (&self.place.roster.params, cx.io.now.awake);
+    pub fn backlog(&self, cx: &Cx) -> Backlog {
+        self.pace.backlog(&self.place.roster.params, cx.io.now.awake)
+    }
+
+    /// The packets that the links after an entry could take in another round, given what the same five
+    /// still have out from `earlier` epochs. `None` while so much is out that it could only queue.
+    pub fn room(&self, earlier: Backlog, cx: &Cx) -> Option<usize> {
+        let (params, backlog) = (&self.place.roster.params, self.backlog(cx).and(earlier));
         // Empty batches don't count, so that an honest entry can always send one.
         let is_laden = |held: &HeldBatch| held.is_waiting() && held.entered() > 0;
         let out = self.batches.iter().filter(|(_, held)| is_laden(held));
         let unmixed = self.unmixed().filter(|(_, packets)| *packets > 0).map(|(it, _)| it.round);
         let rounds = BTreeSet::from_iter(out.map(|(batch, _)| batch.round).chain(unmixed)).len();
-        let is_held_up = self.pace.oldest(now) > params.rounds(Schedule::JOURNEY_ROUNDS)
+        let is_held_up = backlog.oldest > params.rounds(Schedule::JOURNEY_ROUNDS)
             || rounds >= params.max_in_flight.into();
         let room = cx.node.room.offer(self.place.neighbours(), params);
         let room = fit_for_exit(
@@ -342,6 +347,6 @@ impl Pipeline {
             (self.place.roster.seats.len(), self.place.roster.mailbox_count().into()),
             params,
         );
-        (!is_held_up).then(|| self.pace.offered(room, params, now))
+        (!is_held_up).then(|| backlog.offered(room, params))
     }
 }

@@ -130,24 +130,40 @@ impl Pace {
         slow
     }
 
+    pub fn backlog(&self, params: &Params, now: Awake) -> Backlog {
+        let lag = |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.signed as u64));
+        let on_their_way = self.out.values().filter(|out| out.signed < HOPS);
+        Backlog {
+            oldest: self.out.values().next().map_or(Duration::ZERO, |out| now - out.sent),
+            overdue: on_their_way.map(lag).max().unwrap_or_default(),
+        }
+    }
+}
+
+/// How far behind a cascade's batches are.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// How long the oldest has been out.
+    pub oldest: Duration,
+    /// The most that one is overdue at a hop. Each hop allows a round more.
+    overdue: Duration,
+}
+
+impl Backlog {
+    pub fn and(self, other: Self) -> Self {
+        Self { oldest: self.oldest.max(other.oldest), overdue: self.overdue.max(other.overdue) }
+    }
+
     /// The room to offer. A queue at a link shows in no batch's own time, and would make every round
-    /// too late for the hop after it, so the entry lets it drain. Each hop allows a round more.
+    /// too late for the hop after it, so the entry lets it drain.
     ///
     /// Short queues at many links add up too. So the room also shrinks as the journey grows, which keeps
     /// about as many packets on their way.
-    pub fn offered(&self, room: usize, params: &Params, now: Awake) -> usize {
-        let lag = |out: &Out| (now - out.sent).saturating_sub(params.rounds(out.signed as u64));
-        let on_their_way = self.out.values().filter(|out| out.signed < HOPS);
-        let halves = on_their_way.map(lag).max().unwrap_or_default().as_millis() * 2
-            / params.round().as_millis();
+    pub fn offered(self, room: usize, params: &Params) -> usize {
+        let halves = self.overdue.as_millis() * 2 / params.round().as_millis();
         let usual = params.rounds(USUAL_JOURNEY);
-        let room = (room as f64 * usual.div_duration_f64(self.oldest(now).max(usual))).ceil();
+        let room = (room as f64 * usual.div_duration_f64(self.oldest.max(usual))).ceil();
         (0..halves.min(MOST_CUTS)).fold(room as usize, |room, _| (room * 5).div_ceil(8))
-    }
-
-    /// How long the oldest batch has been out.
-    pub fn oldest(&self, now: Awake) -> Duration {
-        self.out.values().next().map_or(Duration::ZERO, |out| now - out.sent)
     }
 }
 
@@ -225,7 +241,7 @@ mod tests {
         let mut offer = |(quarters, signed)| {
             let (now, batch) = (Awake(params.round() * quarters / 4), sighting(0, 0, 800, signed));
             pace.follow([batch].into_iter(), (&params, Hop::ENTRY), &mut room, now);
-            pace.offered(800, &params, now)
+            pace.backlog(&params, now).offered(800, &params)
         };
         assert_eq!([(0, 1), (3, 1), (5, 1), (7, 1)].map(&mut offer), [800, 800, 800, 500]);
         assert_eq!([(9, 2), (11, 2), (13, 2)].map(&mut offer), [800, 500, 313]);

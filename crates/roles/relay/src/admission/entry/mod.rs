@@ -25,6 +25,7 @@ use self::responses::{Waiter, tell};
 pub use self::shares::Sender;
 use self::shares::{Allowed, Division, Shares, WHOLE};
 use crate::node::Cx;
+use crate::room::bursts;
 
 pub struct Entry {
     /// The oldest round whose batches are not all closed.
@@ -82,13 +83,15 @@ impl Entry {
 
     /// Begins to gather a round whose placard is `open`, with a pile for each part.
     pub fn open(&mut self, open: Signed<Placard>, room: u32, piles: Vec<Pile>, cx: &mut Cx) {
-        let batch = open.body.batch;
-        let intake = Some(Intake::new(cx.params().most_taken(room as usize), piles));
+        let (batch, seats) = (open.body.batch, cx.node.follower.newest().seats.len());
+        // On a full line, credit is moved from gateways whose bundles are only late, and both then spend it.
+        let most = room as usize + bursts(room as usize, seats);
+        let intake = Some(Intake::new(most.min(cx.params().most_taken(room as usize)), piles));
         let mut offered = Offered {
             open,
             full: None,
             is_full: false,
-            shares: Shares::new(room, cx.node.follower.newest().seats.len()),
+            shares: Shares::new(room, seats),
             next_news: cx.io.now.steady,
             intake,
         };

@@ -126,7 +126,7 @@ impl Shares {
         let Some(seat) = self.seats.get_mut(&sender.seat) else { return false };
         seat.submits = seat.submits.saturating_add(1);
         let credit = seat.credit().min(seat.share.unwrap_or(self.room.div_ceil(self.seat_count)));
-        let paced = u64::from(credit) * u64::from(so_far + WHOLE / 4) / u64::from(WHOLE);
+        let paced = u64::from(credit) * u64::from(WHOLE.min(so_far + WHOLE / 4)) / u64::from(WHOLE);
         u64::from(seat.submits) <= paced + u64::from(burst_of(credit))
     }
 
