@@ -116,8 +116,10 @@ impl Link {
     /// Whether there is credit for a packet, which then takes it.
     pub fn admit(&mut self, origin: Origin, kind: TryKind, cx: &mut Cx) -> bool {
         let paced = cx.schedule().let_in(self.credit.packets, cx.time_into(self.first.round));
-        // A line that is this much emptier brings every answer half a round sooner, and a wake is short.
-        let paced = if kind == TryKind::Extra { paced - paced / 8 } else { paced };
+        // A line that is this much emptier brings every answer a round sooner, and a wake is short. A round of
+        // one part is offered less than its line carries.
+        let spared = if self.parts() == Some(1) { paced / 8 } else { paced / 5 };
+        let paced = if kind == TryKind::Extra { paced - spared } else { paced };
         // What is let in before the first slot is for first tries. Rides that had waited for the round to open would take it all.
         let (all, early) =
             (self.credit.packets, cx.schedule().let_in(self.credit.packets, Duration::ZERO));

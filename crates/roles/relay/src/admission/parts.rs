@@ -55,7 +55,8 @@ impl LaneLoad {
         let fits =
             |parts: &u8| GROUPS.is_multiple_of(*parts) && packets / usize::from(*parts) >= least;
         let parts = (1..=GROUPS).rfind(fits).unwrap_or(1);
-        parts.max(1 + u8::from(packets > room_of_one(room, least) / 10 * 9))
+        // Gateways refuse extras from seven eighths of the room, and moved lanes and rides come on top.
+        parts.max(1 + u8::from(packets > room_of_one(room, least) / 6 * 5))
     }
 }
 
@@ -100,7 +101,16 @@ impl Admission {
         let is_telling = so_far >= 0.5 && self.board.parts(round) > Some(0);
         ((f64::from(packets) * LANE as f64 / so_far) as usize)
             .checked_div(own)
-            .filter(|_| is_telling)
+            .filter(|load| is_telling && !self.is_new_epochs_dip(round, *load, cx))
+    }
+
+    /// Many phones miss an epoch's first round while they fetch its directory.
+    fn is_new_epochs_dip(&self, round: Round, load: usize, cx: &Cx) -> bool {
+        let roster = &self.place.roster;
+        let before = cx.node.follower.roster(roster.epoch - 1);
+        round == roster.starts
+            && load < cx.node.room.lane.last()
+            && before.is_some_and(|before| before.params.lanes == roster.params.lanes)
     }
 
     /// How many groups this cascade has in a round if none is closed.
@@ -137,7 +147,7 @@ mod tests {
     #[test]
     fn a_round_that_would_nearly_fill_a_thin_line_is_cut_in_two() {
         let parts = |(load, room)| after(&[load]).parts(None, LANE, room, 2600);
-        assert_eq!([(4500, 6900), (4000, 6900), (4500, 20_000)].map(parts), [2, 1, 1]);
+        assert_eq!([(3900, 6900), (3700, 6900), (4500, 20_000)].map(parts), [2, 1, 1]);
     }
 
     #[test]
