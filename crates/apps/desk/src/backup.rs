@@ -15,7 +15,7 @@ use crate::desk::{OWED, SETTINGS};
 use crate::staff::Keyholes;
 use crate::team::Log;
 use crate::vault::Vault;
-use crate::{Act, Day, Desk, Error, Login, Recovery, service, staff};
+use crate::{Act, Day, Desk, Error, Login, Recovery, ThreadId, service, staff};
 
 const LABEL: &str = "lanternwire/1/desk-backup";
 
@@ -104,14 +104,19 @@ impl Desk {
         self.check_may(login, Act::BackedUp)?;
         self.settings_mut().keys.record(backup)?;
         self.settings.backed_up = day;
-        self.record(login, Act::BackedUp, &self.store.ids(|_| true))
+        self.record(login, Act::BackedUp, &self.logged_threads())
+    }
+
+    /// A backup has every thread, but the log is for all to read.
+    fn logged_threads(&self) -> Vec<ThreadId> {
+        self.common_access().all().map(|one| one.id).collect()
     }
 
     /// A backup that gets no later key until [`Desk::record_backup`]. The log has it as begun, until
     /// that or [`Desk::abandon_backup`]. It needs no room on the disk.
     pub fn pack(&mut self, login: &Login, io: &mut Io) -> Result<(Vec<u8>, Recovery), Error> {
         let (file, recovery) = self.seal_backup(login, io)?;
-        let (by, threads) = (login.name().to_owned(), self.store.all().count() as u64);
+        let (by, threads) = (login.name().to_owned(), self.logged_threads().len() as u64);
         let begun =
             Begun { backup: Begun::name(&recovery), day: self.today, is_dated: false, by, threads };
         self.settings_mut().later.0.begun.0.push(begun);
@@ -130,7 +135,7 @@ impl Desk {
         // By the time that it is restored, the card may have newer ones.
         settings.later.0.unpublished = Default::default();
         let entry = (self.today, login.name().to_owned(), Act::BackedUp);
-        settings.later.0.undated.0.add(entry, self.store.all().count() as u64, []);
+        settings.later.0.undated.0.add(entry, self.logged_threads().len() as u64, []);
         let vault = Vault(vec![Secret(io.rng.random())]);
         let io = &mut Io { now: io.now, disk, rng: io.rng, actions: io.actions };
         vault.save(SETTINGS, &settings, io)?;

@@ -76,28 +76,22 @@ impl Grouping {
 impl Desk {
     /// What lists the threads that are identical to this one.
     pub fn copies_of(&self, login: &Login, id: ThreadId) -> Result<Grouping, Error> {
-        self.member(login)?;
-        self.undeleted(id)?.print().map(Grouping::Only).ok_or(Error::NoCopy)
+        self.access(login)?.undeleted(id)?.print().map(Grouping::Only).ok_or(Error::NoCopy)
     }
 
-    /// As [`Desk::with_copies`]. A deleted thread's are in [`Folder::Deleted`], and another's outside it.
-    pub fn with_copies_beside(&self, threads: &[ThreadId], as_of: u64) -> Vec<ThreadId> {
-        let within = |folder: Folder| {
-            self.with_copies(&self.those(threads, |one| folder.holds(one, "")), folder, as_of)
-        };
-        [Folder::All, Folder::Deleted].map(within).concat()
-    }
-
-    /// These threads, and their copies in a folder that had come by the listing `as_of`.
-    pub fn with_copies(&self, threads: &[ThreadId], folder: Folder, as_of: u64) -> Vec<ThreadId> {
-        let prints =
-            BTreeSet::from_iter(threads.iter().filter_map(|id| self.store.get(*id)?.print()));
-        let is_copy = |one: &Thread| {
-            one.order <= as_of
-                && folder.holds(one, "")
-                && one.print().is_some_and(|print| prints.contains(&print))
-        };
-        let copies = if prints.is_empty() { Vec::new() } else { self.store.ids(is_copy) };
-        BTreeSet::from_iter(copies.into_iter().chain(threads.iter().copied())).into_iter().collect()
+    /// These threads, and their copies that had come by the listing `as_of`. A deleted thread's are
+    /// in [`Folder::Deleted`], and another's outside it.
+    pub fn with_copies(
+        &self,
+        login: &Login,
+        threads: &[ThreadId],
+        as_of: u64,
+    ) -> Result<Vec<ThreadId>, Error> {
+        let (mine, kind) = (self.access(login)?, |one: &Thread| Some((one.deleted, one.print()?)));
+        let kinds = BTreeSet::from_iter(mine.named(threads).filter_map(kind));
+        let is_copy =
+            |one: &&Thread| one.order <= as_of && kind(one).is_some_and(|it| kinds.contains(&it));
+        let all = mine.all().filter(is_copy).chain(mine.named(threads));
+        Ok(BTreeSet::from_iter(all.map(|one| one.id)).into_iter().collect())
     }
 }

@@ -93,22 +93,23 @@ impl Deletion {
 /// Changes when a source writes, anyone works on the thread, or it is deleted or brought back.
 fn state(one: &Thread) -> u64 {
     let work = (one.starred, one.held, &one.assignee, &one.notes, &one.drafts);
-    mark_of(&codec::bare(&(one.order, one.messages.len() as u64, one.deleted, work)))
+    let details = (&one.title, &one.labels, &one.audience);
+    mark_of(&codec::bare(&(one.order, one.messages.len() as u64, one.deleted, work, details)))
 }
 
 impl Desk {
     pub fn plan_deletion(&self, login: &Login, threads: &[ThreadId]) -> Result<Deletion, Error> {
         self.check_may(login, Act::Deleted)?;
-        let named = threads.iter().filter_map(|id| self.store.get(*id)).collect();
+        let named = self.access(login)?.named(threads).collect();
         Ok(Deletion::of(self, named, |_| false, &self.member(login)?.name))
     }
 
     /// The thread that someone who last saw the desk at `as_of` means to erase. A deleted thread's id
     /// and name pass to a new one when its source writes again. If they may have seen both under
     /// that name, nothing says which they mean.
-    pub fn find_to_erase(&self, name: &str, as_of: u64) -> Result<ThreadId, Error> {
-        match (self.find_deleted(name), self.find(name)) {
-            (Ok(deleted), Ok(newer)) => match self.undeleted(newer)? {
+    pub fn find_to_erase(&self, login: &Login, name: &str, as_of: u64) -> Result<ThreadId, Error> {
+        match (self.find_deleted(login, name), self.find(login, name)) {
+            (Ok(deleted), Ok(newer)) => match self.access(login)?.undeleted(newer)? {
                 unseen if unseen.order > as_of && unseen.messages.len() == 1 => Ok(deleted),
                 _ => Err(Error::PassedOn { deleted, newer }),
             },
@@ -126,7 +127,7 @@ impl Desk {
         as_of: u64,
         for_good: bool,
     ) -> Result<Deletion, Error> {
-        let named = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
+        let named = self.access(login)?.named(threads);
         let is_followed_up =
             |one: &Thread| one.unread() > 0 && !self.has_written_once(one.key.id());
         let spare =
@@ -138,11 +139,12 @@ impl Desk {
     /// the listing `as_of`.
     pub fn plan_sweep(&self, login: &Login, query: &Query, as_of: u64) -> Result<Deletion, Error> {
         self.check_may(login, Act::Deleted)?;
+        let mine = self.access(login)?;
         let found = self.matching(login, query, &Words::of(&query.search)?)?;
         let spare = |one: &Thread| {
             one.order > as_of
                 || (query.folder != Folder::Deleted
-                    && self.parts(one.key.id()).any(Thread::is_tended))
+                    && mine.parts(one.key.id()).any(Thread::is_tended))
         };
         Ok(Deletion::of(self, found, spare, login.name()))
     }
@@ -150,18 +152,21 @@ impl Desk {
     /// The threads that would be past a shorter limit on their age.
     pub fn plan_retention(&self, login: &Login, days: u32) -> Result<Deletion, Error> {
         self.check_admin(login)?;
+        let mine = self.access(login)?;
         let shorter = days < self.settings.retention_days;
         let has_lapsed = |one: &Thread| Some(one.lapses(days)) <= self.certain;
         let past = |one: &&Thread| {
-            shorter && !one.deleted && has_lapsed(one) && self.parts(one.key.id()).all(has_lapsed)
+            shorter && !one.deleted && has_lapsed(one) && mine.parts(one.key.id()).all(has_lapsed)
         };
-        Ok(Deletion::of(self, self.store.all().filter(past).collect(), |_| false, login.name()))
+        Ok(Deletion::of(self, mine.all().filter(past).collect(), |_| false, login.name()))
     }
 
     /// Those of its threads that nobody has written in, worked on, deleted or brought back since.
-    pub fn unchanged(&self, deletion: &Deletion) -> Vec<ThreadId> {
-        let same = |(id, then): &&(ThreadId, u64)| self.store.get(*id).map(state) == Some(*then);
-        deletion.threads.iter().filter(same).map(|(id, ..)| *id).collect()
+    pub fn unchanged(&self, login: &Login, deletion: &Deletion) -> Result<Vec<ThreadId>, Error> {
+        let mine = self.access(login)?;
+        let same =
+            |(id, then): &&(ThreadId, u64)| mine.get(*id).is_ok_and(|one| state(one) == *then);
+        Ok(deletion.threads.iter().filter(same).map(|(id, ..)| *id).collect())
     }
 
     /// Moves all but the held to [`Folder::Deleted`]. Returns how many went.
@@ -180,36 +185,42 @@ impl Desk {
         login: &Login,
         threads: &[ThreadId],
     ) -> Result<usize, Error> {
-        let doomed = self.those(threads, |one| !one.held && !one.deleted);
+        let doomed = self.access(login)?.those(threads, |one| !one.held && !one.deleted);
         self.record(login, Act::Deleted, &doomed)?;
         doomed.iter().for_each(|id| self.condemn_other_letters(*id));
-        self.store.edit(&doomed, |one| (one.deleted, one.grace) = (true, Grace::Granted));
+        self.edit_each(login, &doomed, |one| (one.deleted, one.grace) = (true, Grace::Granted))?;
         Ok(doomed.len())
     }
 
-    pub(crate) fn plan_undo(&self, threads: &[ThreadId]) -> Undo {
-        Undo(threads.iter().filter_map(|id| self.store.get(*id)).map(|one| one.order).collect())
+    pub(crate) fn plan_undo(&self, login: &Login, threads: &[ThreadId]) -> Result<Undo, Error> {
+        Ok(Undo(self.access(login)?.named(threads).map(|one| one.order).collect()))
     }
 
     /// Returns how many came back.
     pub(crate) fn undo(&mut self, login: &Login, undo: &Undo, io: &mut Io) -> Result<usize, Error> {
-        let threads = self.store.ids(|one| one.deleted && undo.0.contains(&one.order));
-        self.undelete(login, &threads, io)
+        let threads =
+            self.access(login)?.all().filter(|one| one.deleted && undo.0.contains(&one.order));
+        self.undelete(login, &Vec::from_iter(threads.map(|one| one.id)), io)
     }
 
     /// The deleted threads that have these ids, or last had them before their sources wrote again.
-    pub(crate) fn among_deleted(&self, ids: &[ThreadId]) -> Vec<ThreadId> {
+    pub(crate) fn among_deleted(
+        &self,
+        login: &Login,
+        ids: &[ThreadId],
+    ) -> Result<Vec<ThreadId>, Error> {
+        let mine = self.access(login)?;
         let meant = |id: &ThreadId| {
-            let now = self.store.get(*id)?;
+            let now = mine.get(*id).ok()?;
             if now.deleted {
                 return Some(*id);
             }
             let name = self.pseudonym(*id);
-            let earlier = self.store.all().filter(|one| one.deleted && one.name == name);
+            let earlier = mine.all().filter(|one| one.deleted && one.name == name);
             let earlier = earlier.filter(|one| one.key.id() == now.key.id());
             earlier.max_by_key(|one| one.order).map(|one| one.id)
         };
-        ids.iter().filter_map(meant).collect()
+        Ok(ids.iter().filter_map(meant).collect())
     }
 
     /// Returns how many came back. One whose source has written since joins that newer thread.
@@ -219,10 +230,11 @@ impl Desk {
         threads: &[ThreadId],
         io: &mut Io,
     ) -> Result<usize, Error> {
-        self.member(login)?;
-        let deleted = self.those(threads, |one| one.deleted);
+        let deleted = self.access(login)?.those(threads, |one| one.deleted);
         self.commit(io, |desk| {
-            desk.store.edit(&deleted, |one| (one.deleted, one.grace) = (false, Grace::Granted));
+            desk.edit_each(login, &deleted, |one| {
+                (one.deleted, one.grace) = (false, Grace::Granted)
+            })?;
             desk.gather();
             Ok(deleted.len())
         })
@@ -244,7 +256,7 @@ impl Desk {
         login: &Login,
         threads: &[ThreadId],
     ) -> Result<usize, Error> {
-        let doomed = self.those(threads, |one| !one.held);
+        let doomed = self.access(login)?.those(threads, |one| !one.held);
         self.record(login, Act::Erased, &doomed)?;
         self.forget(&doomed, Some(self.now));
         Ok(doomed.len())

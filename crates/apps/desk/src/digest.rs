@@ -14,6 +14,7 @@ use jiff::{Timestamp, ToSpan as _};
 use lanternwire_machine::Steady;
 use lanternwire_message::period_rounds;
 
+use crate::access::Access;
 use crate::search::is_follow_up;
 use crate::thread::Thread;
 use crate::{Day, Desk, Error, Login, Service};
@@ -43,20 +44,19 @@ const LABELS: [&str; 5] =
 const WIDTH: usize = 32;
 
 impl Desk {
-    /// The digest as it would be now.
+    /// The digest as it would be now, were it this member's own. The daily one counts no restricted thread.
     pub fn digest(&self, login: &Login, now: Steady) -> Result<String, Error> {
-        self.member(login).map(|_| text(&self.digest_values(now)))
+        Ok(text(&self.digest_values(self.access(login)?, now)))
     }
 
-    fn digest_values(&self, now: Steady) -> [String; 5] {
+    fn digest_values(&self, threads: Access, now: Steady) -> [String; 5] {
         let (line, params) = (self.line().0, &self.network.genesis().params);
         let lately = params.rounds(FRESH_PERIODS * period_rounds(params));
         let is_whole = self.fetched.is_some_and(|at| now - at <= lately)
             && !line.is_cut()
             && self.missing_tips().is_none();
         let more = if is_whole { "" } else { " or more" };
-        let unread =
-            || self.store.all().filter(|one| !one.deleted && !one.muted && one.unread() > 0);
+        let unread = || threads.all().filter(|one| !one.deleted && !one.muted && one.unread() > 0);
         let count = |test: fn(&Thread) -> bool| {
             format!("{}{more}", unread().filter(|one| test(one)).count())
         };
@@ -72,7 +72,7 @@ impl Desk {
 
 impl Service {
     fn digest(&self) -> String {
-        match self.with(|desk, io| Ok(desk.digest_values(io.now.steady))) {
+        match self.with(|desk, io| Ok(desk.digest_values(desk.common_access(), io.now.steady))) {
             Ok(values) => text(&values),
             Err(_) => text(&["Locked, so tips wait unfetched".into()]),
         }

@@ -74,7 +74,7 @@ pub(crate) enum Save {
 impl Desk {
     /// What a new page of the thread starts with: all of this member's drafts there.
     pub(crate) fn typed(&self, login: &Login, id: ThreadId) -> Result<Typed, Error> {
-        let thread = self.store.get(id).ok_or(Error::NoThread)?;
+        let thread = self.access(login)?.get(id)?;
         let mine = || thread.drafts.iter().filter(|one| one.by == login.name());
         let edits: Vec<_> = mine().filter_map(|one| one.notes.as_ref()).collect();
         let now = mark(&thread.notes);
@@ -98,9 +98,8 @@ impl Desk {
     /// A draft that the disk refuses is still shown until the desk is locked. It takes one from a
     /// member who has yet to set up a second factor, since that shows them nothing.
     pub(crate) fn keep(&mut self, login: &Login, typed: &Typed, io: &mut Io) -> Result<(), Error> {
-        self.signed_in(login)?;
-        let by = self.listed(login)?.name.clone();
-        let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
+        let (by, thread) =
+            (login.name().to_owned(), self.access_to_keep(login)?.get(typed.thread)?);
         // A page that only shows another's draft makes no copy, which could outlast the original.
         if typed.is_untouched(thread) {
             return if typed.shown.is_empty() { Ok(()) } else { self.save(io) };
@@ -113,7 +112,7 @@ impl Desk {
         } else if draft.is_empty() && !thread.drafts.iter().any(replaced) {
             return Ok(());
         }
-        let drafts = &mut self.store.get_mut(typed.thread).expect("it was just found").drafts;
+        let drafts = &mut self.thread_mut(login, typed.thread)?.drafts;
         drafts.retain(|old| !replaced(old));
         drafts.extend((!draft.is_empty()).then_some(draft));
         self.save(io)
@@ -122,7 +121,7 @@ impl Desk {
     /// Whether all that was typed in a page is still in some draft, or has been sent or saved.
     /// Another page that was shown it may have replaced it.
     pub(crate) fn is_kept(&self, login: &Login, typed: &Typed) -> Result<bool, Error> {
-        let thread = self.store.get(typed.thread).ok_or(Error::NoThread)?;
+        let thread = self.access(login)?.get(typed.thread)?;
         let Draft { by, reply, notes, .. } = typed.draft(thread, self.member(login)?.name.clone());
         let mine = || thread.drafts.iter().filter(|one| one.by == by);
         let has_reply = reply.trim().is_empty() || mine().any(|one| one.reply.contains(&reply));
@@ -136,7 +135,10 @@ impl Desk {
     /// A text goes once, however often its form arrives and however many tabs hold it.
     pub(crate) fn send(&mut self, login: &Login, typed: &Typed, io: &mut Io) -> Result<(), Error> {
         let me = self.member(login)?.name.clone();
-        if typed.sent_since(self.undeleted(typed.thread)?, &me).any(|text| text == typed.reply) {
+        if typed
+            .sent_since(self.access(login)?.undeleted(typed.thread)?, &me)
+            .any(|text| text == typed.reply)
+        {
             return Ok(());
         }
         let spend = |draft: &mut Draft| {
@@ -155,7 +157,8 @@ impl Desk {
         how: Save,
         io: &mut Io,
     ) -> Result<(), Error> {
-        let (me, thread) = (self.member(login)?.name.clone(), self.undeleted(typed.thread)?);
+        let (me, thread) =
+            (self.member(login)?.name.clone(), self.access(login)?.undeleted(typed.thread)?);
         let theirs = &thread.notes;
         let notes = match how {
             Save::Discard => theirs.clone(),
@@ -170,7 +173,7 @@ impl Desk {
             let held = typed.holds(draft);
             draft.notes.take_if(|(_, text)| held || *text == typed.notes);
         };
-        self.edit(&[typed.thread], io, |thread| {
+        self.edit(login, &[typed.thread], io, |thread| {
             thread.write_notes(&me, &notes);
             clear(thread, &me, spend);
         })

@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use lanternwire_message::{BadText, MAX_WORK_BITS, ThreadId};
+use lanternwire_web::inert;
 
+use crate::details::{MAX_LABEL, MAX_LABELS, MAX_TITLE};
 use crate::draft::MAX_DRAFT;
 use crate::staff::{MAX_NAME, MAX_STAFF, MIN_PASSPHRASE};
 use crate::words::MAX_SEARCH;
@@ -114,8 +116,22 @@ pub enum Error {
     NameTaken,
     #[error("a desk has at most {MAX_STAFF} staff; remove one first")]
     TooManyStaff,
-    #[error("nobody at this desk has that name")]
-    NoMember,
+    #[error("nobody at this desk has that name: {}", inert::line(.0, MAX_NAME))]
+    NoMember(String),
+    #[error("that thread is restricted, and {0} can't see it; let them see it first")]
+    NotInAudience(String),
+    #[error(
+        "a thread's name needs a letter or a digit, and can have {MAX_TITLE} characters at most, \
+         with no control characters"
+    )]
+    BadTitle,
+    #[error(
+        "“{}” can't be a label: one needs a letter or a digit, and can have {MAX_LABEL} characters \
+         at most, with no comma or control character", inert::line(.0, 2 * MAX_LABEL)
+    )]
+    BadLabel(String),
+    #[error("a thread can have {MAX_LABELS} labels at most; take one off first")]
+    ManyLabels,
     #[error("that would leave the desk with no administrator; add another first")]
     LastAdmin,
     #[error("no thread has that name or id; it may have been deleted")]

@@ -38,8 +38,7 @@ impl Desk {
         thread: ThreadId,
         message: MessageId,
     ) -> Result<PictureView, Error> {
-        self.member(login)?;
-        let thread = self.store.get(thread).ok_or(Error::NoThread)?;
+        let thread = self.access(login)?.get(thread)?;
         let found = thread.messages.iter().find(|one| one.id == message);
         found.and_then(|one| thread.picture_of(one)).ok_or(Error::NoThread)
     }

@@ -40,7 +40,7 @@ impl Desk {
         if views.is_empty() {
             return Err(if threads.is_empty() { Error::NoneChosen } else { Error::NoThread });
         }
-        let there = self.those(threads, |_| true);
+        let there = self.access(login)?.those(threads, |_| true);
         match self.commit(io, |desk| desk.record(login, Act::Exported, &there)) {
             // An administrator may need to save threads from a disk that takes no more.
             Err(Error::Unsaved(_)) if self.check_admin(login).is_ok() => {
@@ -60,7 +60,7 @@ impl Desk {
         io: &mut Io,
     ) -> Result<Vec<ThreadView>, Error> {
         self.check_may(login, Act::Exported)?;
-        let there = self.those(threads, |_| true).into_iter().filter_map(|id| self.store.get(id));
+        let there = self.access(login)?.named(threads);
         match there.flat_map(|it| &it.messages).filter_map(|one| one.text.picture()).count() {
             many if format == Format::Zip && many > MAX_PICTURES => Err(Error::ManyPictures(many)),
             _ => self.export(login, threads, io),
@@ -167,6 +167,17 @@ fn zip(threads: &[ThreadView]) -> Result<Vec<u8>, Error> {
 }
 
 impl ThreadView {
+    /// Those that it has, each with its heading.
+    fn details(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let all = [
+            ("Name", self.title.clone()),
+            ("Labels", (!self.labels.is_empty()).then(|| self.labels.join(", "))),
+            ("Written to", self.written_to.clone()),
+            ("Restricted to", self.restricted_to.as_ref().map(|names| names.join(", "))),
+        ];
+        all.into_iter().filter_map(|(heading, detail)| Some((heading, detail?)))
+    }
+
     /// As it is shown in a terminal.
     pub fn transcript(&self) -> String {
         format!("{}\nHand-over code: {}\n", text(self), self.hand_over_code)
@@ -184,6 +195,9 @@ fn text(thread: &ThreadView) -> String {
         let who = by.as_ref().map_or("From the source".into(), |name| format!("Reply by {name}"));
         quote(format!("{who}, {day} {}, {}", thread.zone, one.remarks()), text);
     }
+    for (heading, detail) in thread.details() {
+        quote(heading.into(), &detail);
+    }
     if !thread.notes.is_empty() {
         quote("Notes".into(), &thread.notes);
     }
@@ -194,6 +208,8 @@ fn text(thread: &ThreadView) -> String {
 fn csv(threads: &[ThreadView]) -> String {
     let mut out = String::from("\u{feff}thread,day,from,by,state,text,zone\r\n");
     for thread in threads {
+        let details = thread.details().map(|(heading, it)| (heading.to_lowercase(), it));
+        let details = Vec::from_iter(details);
         let mut row = |day: &str, from, by: &Option<String>, state: &str, text| {
             let by = by.as_deref().unwrap_or_default();
             let fields = [&thread.name, day, from, by, state, text, thread.zone];
@@ -201,6 +217,9 @@ fn csv(threads: &[ThreadView]) -> String {
         };
         for one @ MessageView { day, from, by, text, .. } in &thread.messages {
             row(&day.to_string(), from, by, &one.remarks(), text);
+        }
+        for (heading, detail) in &details {
+            row("", heading, &None, "", detail);
         }
         if !thread.notes.is_empty() {
             row("", "notes", &thread.notes_by, "", &thread.notes);

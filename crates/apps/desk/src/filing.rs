@@ -57,6 +57,7 @@ impl Desk {
             return self.follow_earlier_replies(source);
         }
         let part = self.parts(source).max_by_key(|one| one.order);
+        let any = self.store.of_source(source).next();
         let mut thread = Thread {
             id,
             key: tip.thread.clone(),
@@ -78,6 +79,10 @@ impl Desk {
             crossings: Default::default(),
             is_answered_elsewhere: self.parts(source).any(Thread::is_answered),
             replied_last: false,
+            title: part.and_then(|part| part.title.clone()),
+            labels: part.map(|part| part.labels.clone()).unwrap_or_default(),
+            audience: any.map(|one| one.audience.clone()).unwrap_or_default(),
+            written_to: any.and_then(|one| one.written_to.clone()),
             folded: Default::default(),
             print: Default::default(),
         };

@@ -4,6 +4,7 @@ use lanternwire_inbox::BACKLOG_BYTES;
 use lanternwire_inbox::PERIODS_AHEAD;
 use serde::Serialize;
 
+use crate::access::Access;
 use crate::thread::Thread;
 use crate::{CanaryReport, Day, Desk, Error, GRACE_DAYS, ReadOnly, Report};
 
@@ -189,7 +190,7 @@ impl Desk {
         warnings
     }
 
-    pub(crate) fn warnings(&self, report: &Report) -> Vec<String> {
+    pub(crate) fn warnings(&self, report: &Report, mine: Access) -> Vec<String> {
         let Report { replicas_up, replicas, canary, line, .. } = report;
         let mut warnings = Vec::new();
         if self.is_disk_failing() {
@@ -272,7 +273,7 @@ impl Desk {
         }
         let is_past =
             |one: &&Thread| !one.deleted && one.lapses(report.retention_days) <= self.today;
-        let doomed = self.store.all().filter(is_past).filter_map(|one| {
+        let doomed = mine.all().filter(is_past).filter_map(|one| {
             self.erased_on(one, self.today).filter(|day| day.0 <= self.today.0 + GRACE_DAYS + 1)
         });
         let doomed: Vec<Day> = doomed.filter(|day| *day > self.today).collect();

@@ -4,6 +4,7 @@
 //! one and runs it on a node, and [`web`] serves it on loopback. Without a member's passphrase, the
 //! folder gives away the staff's names and the store's size, and nothing else.
 
+mod access;
 mod backup;
 mod bookmark;
 mod canary;
@@ -11,26 +12,35 @@ mod commit;
 mod copies;
 mod crossing;
 mod deletion;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod desk;
+mod details;
 mod digest;
 mod draft;
 mod error;
 mod evidence;
 mod export;
 mod files;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod filing;
 mod health;
 mod manage;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod owed;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod posting;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod pseudonym;
 mod reserve;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod retention;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod room;
 mod search;
 mod service;
 mod showing;
 mod staff;
+#[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod store;
 mod team;
 mod thread;
@@ -45,6 +55,7 @@ pub use canary::CanaryReport;
 pub use copies::Grouping;
 pub use deletion::Deletion;
 pub use desk::{Desk, Setup};
+pub use details::{Details, LabelCount, label_mark};
 pub use error::Error;
 pub use evidence::PictureView;
 pub use export::Format;

@@ -11,8 +11,8 @@ use serde::Serialize;
 use crate::desk::Settings;
 use crate::staff::{MAX_STAFF, called};
 use crate::{
-    CanaryReport, Day, Deletion, Desk, Error, Line, Login, Member, Offline, ReadOnly, Rights,
-    Standing, ThreadId,
+    CanaryReport, Day, Deletion, Desk, Error, LabelCount, Line, Login, Member, Offline, ReadOnly,
+    Rights, Standing, ThreadId,
 };
 
 #[derive(Clone, Serialize)]
@@ -21,7 +21,9 @@ pub struct Report {
     pub today: Day,
     /// [`Day::ZONE`].
     pub zone: &'static str,
+    /// Of those that whoever asks may see, as are the labels.
     pub threads: usize,
+    pub labels: Vec<LabelCount>,
     pub line: Line,
     /// Why it writes nothing to its mailbox, if that is so.
     pub read_only: Option<ReadOnly>,
@@ -72,12 +74,13 @@ pub(crate) fn check_settings(retention_days: u32, work_bits: u8) -> Result<(), E
 impl Desk {
     pub fn report(&self, login: &Login) -> Result<Report, Error> {
         let (inbox, settings) = (self.inbox.summary(), &self.settings);
-        let (line, canary) = self.line();
+        let ((line, canary), mine) = (self.line(), self.access(login)?);
         let mut report = Report {
             newsroom: settings.newsroom.name.clone(),
             today: self.today,
             zone: Day::ZONE,
-            threads: self.store.all().filter(|one| !one.deleted).count(),
+            threads: mine.all().filter(|one| !one.deleted).count(),
+            labels: mine.labels(),
             line,
             read_only: inbox.read_only,
             replicas: inbox.replicas,
@@ -102,7 +105,7 @@ impl Desk {
             requires_second_factor: settings.team().requires_factor(),
             warnings: Vec::new(),
         };
-        report.warnings = self.warnings(&report);
+        report.warnings = self.warnings(&report, mine);
         Ok(report)
     }
 
@@ -119,7 +122,7 @@ impl Desk {
     ) -> Result<Deletion, Error> {
         let days = rules.retention_days.unwrap_or(self.settings.retention_days);
         let past = self.plan_retention(login, days)?;
-        self.set_rules_taking(login, rules, &self.unchanged(&past), false, io).map(|_| past)
+        self.set_rules_taking(login, rules, &self.unchanged(login, &past)?, false, io).map(|_| past)
     }
 
     /// For someone who has confirmed that these threads go. It takes no others, and returns how many went.
@@ -320,11 +323,13 @@ impl Desk {
         Ok(())
     }
 
-    /// Drops the drafts, assignments and sights that go by a name.
+    /// Drops the drafts, assignments, sights and places in an audience that go by a name.
+    #[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
     fn disown(&mut self, name: &str) {
         let theirs = self.store.ids(|one| {
             one.assignee.as_deref() == Some(name)
                 || one.drafts.iter().any(|draft| draft.by == name)
+                || one.audience.names(name)
                 || one.crossings.has_shown(name)
         });
         for id in theirs {
@@ -332,13 +337,18 @@ impl Desk {
             thread.assignee.take_if(|assignee| *assignee == name);
             thread.drafts.retain(|draft| draft.by != name);
             thread.crossings.forget(name);
+            thread.audience.forget(name);
         }
     }
 
     /// A member's name as the desk spells it.
     pub(crate) fn colleague(&self, name: &str) -> Result<String, Error> {
-        let place = called(name, self.settings.staff.iter()).ok_or(Error::NoMember)?;
-        Ok(self.settings.staff[place].name.clone())
+        Ok(self.member_called(name)?.name.clone())
+    }
+
+    pub(crate) fn member_called(&self, name: &str) -> Result<&Member, Error> {
+        let place = called(name, self.settings.staff.iter());
+        Ok(&self.settings.staff[place.ok_or_else(|| Error::NoMember(name.to_owned()))?])
     }
 
     /// `renewed` is the caller with a new passphrase. The returned login replaces the caller's.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::thread::{Day, Thread};
 use crate::words::{self, Word, Words};
-use crate::{Desk, Error, Grouping, Login};
+use crate::{Desk, Error, Grouping, Login, label_mark};
 
 pub(crate) const MAX_ROWS: usize = 1000;
 const PREVIEW: usize = 140;
@@ -49,8 +49,10 @@ pub enum Folder {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Query {
     pub folder: Folder,
-    /// Words that must all appear in a thread's messages, notes or name, however they are spelt and punctuated.
+    /// Words that must all appear in a thread's messages, notes, names or labels, however they are spelt and punctuated.
     pub search: String,
+    /// Only threads with the label that has this [mark](crate::label_mark).
+    pub label: Option<u64>,
     pub grouping: Grouping,
     /// In rows.
     pub offset: usize,
@@ -78,6 +80,10 @@ pub struct Listing {
 pub struct Row {
     pub id: ThreadId,
     pub name: String,
+    pub title: Option<String>,
+    pub labels: Vec<String>,
+    pub restricted: bool,
+    pub written_to: Option<String>,
     pub day: Day,
     pub unread: usize,
     pub messages: usize,
@@ -183,8 +189,9 @@ impl Desk {
             found.truncate(end);
         }
         found.sort_unstable();
+        let mine = self.access(login)?;
         let row = |(_, id, copies): &(_, ThreadId, usize)| {
-            Some(Row { copies: *copies, ..row(self.store.get(*id)?, words, login.name()) })
+            Some(Row { copies: *copies, ..row(mine.get(*id).ok()?, words, login.name()) })
         };
         let threads = found.iter().skip(query.offset).filter_map(row).collect();
         let (total_deleted, deleted) = Default::default();
@@ -199,9 +206,9 @@ impl Desk {
         })
     }
 
-    pub fn counts(&self, login: &Login) -> Counts {
+    pub fn counts(&self, login: &Login) -> Result<Counts, Error> {
         let mut counts = Counts::default();
-        for thread in self.store.all() {
+        for thread in self.access(login)?.all() {
             let unread = usize::from(thread.unread() > 0);
             for (folder, count) in Folder::ALL.iter().zip(&mut counts) {
                 if folder.holds(thread, login.name()) {
@@ -209,29 +216,32 @@ impl Desk {
                 }
             }
         }
-        counts
+        Ok(counts)
     }
 
-    /// A thread by its pseudonym, or by four or more digits of its id.
-    pub fn find(&self, name: &str) -> Result<ThreadId, Error> {
-        self.find_where(name, false).map_err(|error| match error {
-            Error::NoThread if self.find_deleted(name).is_ok() => Error::Deleted,
+    /// A thread by its pseudonym, by what staff call it, or by four or more digits of its id.
+    pub fn find(&self, login: &Login, name: &str) -> Result<ThreadId, Error> {
+        self.find_where(login, name, false).map_err(|error| match error {
+            Error::NoThread if self.find_deleted(login, name).is_ok() => Error::Deleted,
             error => error,
         })
     }
 
-    pub fn find_deleted(&self, name: &str) -> Result<ThreadId, Error> {
-        self.find_where(name, true).or_else(|error| {
-            let successor = self.find_where(name, false).into_iter().collect::<Vec<_>>();
-            self.among_deleted(&successor).pop().ok_or(error)
+    pub fn find_deleted(&self, login: &Login, name: &str) -> Result<ThreadId, Error> {
+        self.find_where(login, name, true).or_else(|error| {
+            let successor = self.find_where(login, name, false).into_iter().collect::<Vec<_>>();
+            self.among_deleted(login, &successor)?.pop().ok_or(error)
         })
     }
 
-    fn find_where(&self, name: &str, deleted: bool) -> Result<ThreadId, Error> {
-        let name = words::split(name).join(" ").replace(['-', '_'], " ");
-        let found = self.store.filter(|thread| {
+    fn find_where(&self, login: &Login, name: &str, deleted: bool) -> Result<ThreadId, Error> {
+        let plain = |name: &str| words::split(name).join(" ").replace(['-', '_'], " ");
+        let name = plain(name);
+        let found = self.access(login)?.filter(|thread| {
             let by_id = name.len() >= 4 && thread.id.to_string().starts_with(&name);
-            thread.deleted == deleted && (by_id || thread.name.to_string().to_lowercase() == name)
+            let by_title = thread.title.as_ref().is_some_and(|title| plain(title) == name);
+            thread.deleted == deleted
+                && (by_id || by_title || thread.name.to_string().to_lowercase() == name)
         });
         match found[..] {
             [] => Err(Error::NoThread),
@@ -256,8 +266,11 @@ impl Desk {
         let has_code = |thread: &Thread| {
             code.as_ref().is_some_and(|code| thread.key.hand_over_code().replace(' ', "") == *code)
         };
-        Ok(self.store.filter(|thread| {
+        Ok(self.access(login)?.filter(|thread| {
             query.folder.holds(thread, me)
+                && query
+                    .label
+                    .is_none_or(|mark| thread.labels.iter().any(|it| label_mark(it) == mark))
                 && query.grouping.admits(thread)
                 && (words.all().iter().all(|word| has(thread, word)) || has_code(thread))
         }))
@@ -265,6 +278,11 @@ impl Desk {
 }
 
 fn texts(thread: &Thread) -> impl Iterator<Item = &str> {
+    let details = thread.title.iter().chain(&thread.labels).chain(&thread.written_to);
+    prose(thread).chain(details.map(String::as_str))
+}
+
+fn prose(thread: &Thread) -> impl Iterator<Item = &str> {
     thread.messages.iter().map(|one| &*one.text).chain([&*thread.notes])
 }
 
@@ -277,7 +295,7 @@ pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
     let found = words
         .all()
         .first()
-        .and_then(|word| texts(thread).find_map(|text| Some((text, word.position(text)?))));
+        .and_then(|word| prose(thread).find_map(|text| Some((text, word.position(text)?))));
     let preview = match found {
         Some((text, at @ 40..)) => {
             format!("…{}", inert::line(&text[text.floor_char_boundary(at - 30)..], PREVIEW))
@@ -292,6 +310,10 @@ pub(crate) fn row(thread: &Thread, words: &Words, me: &str) -> Row {
     Row {
         id: thread.id,
         name: thread.name.to_string(),
+        title: thread.title.clone(),
+        labels: thread.labels.clone(),
+        restricted: thread.audience.is_restricted(),
+        written_to: thread.written_to.clone(),
         day: thread.last_day(),
         unread: thread.unread(),
         messages: thread.messages.len(),

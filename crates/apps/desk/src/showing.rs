@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_machine::Io;
 use lanternwire_message::{MessageId, ThreadId};
 
+use crate::access::Access;
 use crate::thread::{Message, Thread};
 use crate::{Desk, Error, Login, ThreadView};
 
@@ -27,12 +28,13 @@ impl Desk {
         views: &[ThreadView],
         is_reading: bool,
     ) -> Option<Showing> {
-        let sources = views.iter().filter_map(|it| Some(self.store.get(it.id)?.key.id())).collect();
+        let mine = self.access(login).ok()?;
+        let sources = views.iter().filter_map(|it| Some(mine.get(it.id).ok()?.key.id())).collect();
         let messages = views.iter().flat_map(|it| &it.messages).map(|one| one.id).collect();
         let showing = Showing { sources, messages, is_reading };
         let is_news =
             |part: &Thread| part.is_news_to(login.name()) || is_reading && part.unread() > 0;
-        let has_news = self.threads_in(&showing).any(is_news);
+        let has_news = showing.threads(mine).any(is_news);
         has_news.then_some(showing)
     }
 
@@ -42,10 +44,9 @@ impl Desk {
         showing: &Showing,
         io: &mut Io,
     ) -> Result<(), Error> {
-        self.member(login)?;
-        for id in Vec::from_iter(self.threads_in(showing).map(|part| part.id)) {
+        for id in Vec::from_iter(showing.threads(self.access(login)?).map(|part| part.id)) {
             if showing.is_reading {
-                self.mark_read(id, |one| showing.has(one));
+                self.mark_read(login, id, |one| showing.has(one));
             }
             self.note_sight(login, id, |one| showing.has(one));
         }
@@ -54,16 +55,16 @@ impl Desk {
         self.save(io).ok();
         Ok(())
     }
-
-    fn threads_in<'a>(&'a self, showing: &'a Showing) -> impl Iterator<Item = &'a Thread> {
-        let parts = showing.sources.iter().flat_map(|source| self.store.of_source(*source));
-        parts.filter(|part| part.messages.iter().any(|one| showing.has(one)))
-    }
 }
 
 impl Showing {
     pub fn is_reading(&self) -> bool {
         self.is_reading
+    }
+
+    fn threads<'a>(&'a self, mine: Access<'a>) -> impl Iterator<Item = &'a Thread> {
+        let parts = self.sources.iter().flat_map(move |source| mine.of_source(*source));
+        parts.filter(|part| part.messages.iter().any(|one| self.has(one)))
     }
 
     fn has(&self, message: &Message) -> bool {

@@ -56,11 +56,7 @@ pub(crate) struct Keyholes(Vec<(Member, Vec<u8>)>);
 impl Member {
     /// Takes a fifth of a second and 64 MiB, as each guess at the passphrase will.
     pub fn new(name: &str, passphrase: &str, admin: bool) -> Result<Self, Error> {
-        let name = tidy(name);
-        let legible = fold(&name).contains(char::is_alphanumeric) && inert::terminal(&name) == name;
-        if !legible || name.chars().count() > MAX_NAME {
-            return Err(Error::BadName);
-        }
+        let name = legible(name, MAX_NAME).ok_or(Error::BadName)?;
         if plain(passphrase).chars().count() < MIN_PASSPHRASE {
             return Err(Error::WeakPassphrase);
         }
@@ -158,6 +154,15 @@ pub(crate) fn called<'a>(name: &str, staff: impl Iterator<Item = &'a Member>) ->
     let (folded, spelt) = (fold(name), tidy(name).to_lowercase());
     let alike = staff.enumerate().filter(|(_, one)| fold(&one.name) == folded);
     alike.min_by_key(|(_, one)| one.name.to_lowercase() != spelt).map(|(place, _)| place)
+}
+
+/// Tidied, if it has a letter or a digit, no control character, and at `most` so many characters.
+pub(crate) fn legible(name: &str, most: usize) -> Option<String> {
+    Some(tidy(name)).filter(|name| {
+        name.chars().count() <= most
+            && fold(name).contains(char::is_alphanumeric)
+            && inert::terminal(name) == *name
+    })
 }
 
 fn tidy(name: &str) -> String {

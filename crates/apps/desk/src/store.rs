@@ -294,7 +294,10 @@ impl BorshSerialize for Page {
         Vec::from_iter(self.0.iter().map(|one| &one.turns)).serialize(to)?;
         Vec::from_iter(self.0.iter().map(|one| &one.crossings)).serialize(to)?;
         let answers = self.0.iter().map(|one| (one.is_answered_elsewhere, one.replied_last));
-        Vec::from_iter(answers).serialize(to)
+        Vec::from_iter(answers).serialize(to)?;
+        let details =
+            self.0.iter().map(|one| (&one.title, &one.labels, &one.audience, &one.written_to));
+        Vec::from_iter(details).serialize(to)
     }
 }
 
@@ -316,6 +319,10 @@ impl BorshDeserialize for Page {
             let Later(answers): Later<Vec<_>> = Later::deserialize(rest)?;
             for (one, later) in threads.iter_mut().zip(answers) {
                 (one.is_answered_elsewhere, one.replied_last) = later;
+            }
+            let Later(details): Later<Vec<_>> = Later::deserialize(rest)?;
+            for (one, later) in threads.iter_mut().zip(details) {
+                (one.title, one.labels, one.audience, one.written_to) = later;
             }
         }
         Ok(Self(threads))

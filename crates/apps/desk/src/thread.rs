@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_message::{Body, MessageId, ThreadId, ThreadKey, Tip};
 use serde::Serialize;
 
+use crate::Member;
+use crate::access::Audience;
 use crate::copies::Print;
 use crate::crossing::Crossings;
 use crate::draft::Draft;
@@ -33,7 +35,7 @@ pub(crate) struct Thread {
     pub(crate) notes: String,
     /// Never empty.
     pub(crate) messages: Vec<Message>,
-    // A page stores these nine after all of its threads, where version 1 has nothing.
+    // A page stores these after all of its threads, where version 1 has nothing.
     #[borsh(skip)]
     pub(crate) deleted: bool,
     #[borsh(skip)]
@@ -56,6 +58,17 @@ pub(crate) struct Thread {
     /// A reply was written after its last tip came, though it may stand above that.
     #[borsh(skip)]
     pub(crate) replied_last: bool,
+    /// What staff call it.
+    #[borsh(skip)]
+    pub(crate) title: Option<String>,
+    /// In alphabetical order.
+    #[borsh(skip)]
+    pub(crate) labels: Vec<String>,
+    #[borsh(skip)]
+    pub(crate) audience: Audience,
+    /// The reporter or team that its source chose.
+    #[borsh(skip)]
+    pub(crate) written_to: Option<String>,
     #[borsh(skip)]
     pub(crate) folded: Folded,
     #[borsh(skip)]
@@ -120,7 +133,15 @@ pub struct Day(pub u32);
 #[derive(Clone, Serialize)]
 pub struct ThreadView {
     pub id: ThreadId,
+    /// Its pseudonym.
     pub name: String,
+    /// What staff call it.
+    pub title: Option<String>,
+    pub labels: Vec<String>,
+    /// The only members who see it, if it is restricted.
+    pub restricted_to: Option<Vec<String>>,
+    /// The reporter or team that its source chose.
+    pub written_to: Option<String>,
     pub starred: bool,
     pub muted: bool,
     pub held: bool,
@@ -167,7 +188,12 @@ impl Thread {
 
     /// Whether anyone has put work into it.
     pub(crate) fn is_tended(&self) -> bool {
-        self.is_live() || !self.notes.is_empty() || !self.drafts.is_empty()
+        self.is_live()
+            || !self.notes.is_empty()
+            || !self.drafts.is_empty()
+            || self.title.is_some()
+            || !self.labels.is_empty()
+            || self.audience.is_restricted() && self.written_to.is_none()
     }
 
     pub(crate) fn unread(&self) -> usize {
@@ -265,6 +291,8 @@ impl Thread {
         }
         self.drafts.extend(older.drafts);
         self.assignee = self.assignee.take().or(older.assignee);
+        self.title = self.title.take().or(older.title);
+        crate::details::add_labels(&mut self.labels, older.labels);
         self.starred |= older.starred;
         self.muted |= older.muted;
         self.held |= older.held;
@@ -276,7 +304,7 @@ impl Thread {
         Some(PictureView::new(&self.name.to_string(), message.id, sent))
     }
 
-    pub(crate) fn view(&self, deleted_on: Option<Day>) -> ThreadView {
+    pub(crate) fn view(&self, deleted_on: Option<Day>, staff: &[Member]) -> ThreadView {
         let message = |one: &Message| MessageView {
             id: one.id,
             day: one.day,
@@ -290,6 +318,10 @@ impl Thread {
         ThreadView {
             id: self.id,
             name: self.name.to_string(),
+            title: self.title.clone(),
+            labels: self.labels.clone(),
+            restricted_to: self.audience.among(staff),
+            written_to: self.written_to.clone(),
             starred: self.starred,
             muted: self.muted,
             held: self.held,

@@ -10,7 +10,7 @@ use lanternwire_protocol::fold;
 use crate::crossing::Sight;
 use crate::owed::Word;
 use crate::thread::{Author, Grace, Message, State, Thread, has_words};
-use crate::{Act, Desk, Error, Login, ThreadView};
+use crate::{Act, Desk, Details, Error, Login, Member, ThreadView};
 
 const MAX_NOTES: usize = 64 << 10;
 
@@ -26,13 +26,13 @@ pub enum Change {
     /// Refused if it would drop what a colleague wrote.
     Notes(String),
     ReplaceNotes(String),
+    Details(Details),
 }
 
 impl Desk {
     pub fn thread(&self, login: &Login, id: ThreadId) -> Result<ThreadView, Error> {
-        self.member(login)?;
-        let thread = self.store.get(id).ok_or(Error::NoThread)?;
-        Ok(thread.view(self.erased_on(thread, self.today)))
+        let thread = self.access(login)?.get(id)?;
+        Ok(thread.view(self.erased_on(thread, self.today), &self.settings.staff))
     }
 
     /// A tip's text, and the part of its thread that it is in.
@@ -42,8 +42,7 @@ impl Desk {
         thread: ThreadId,
         id: MessageId,
     ) -> Result<(ThreadId, &str), Error> {
-        self.member(login)?;
-        let found = self.store.of_source(thread).find_map(|part| {
+        let found = self.access(login)?.of_source(thread).find_map(|part| {
             Some((part.id, part.messages.iter().rfind(|one| one.id == id)?.text.as_str()))
         });
         found.ok_or(Error::NoThread)
@@ -52,7 +51,7 @@ impl Desk {
     /// The thread as it stood, which is then marked as read.
     pub fn read(&mut self, login: &Login, id: ThreadId, io: &mut Io) -> Result<ThreadView, Error> {
         let view = self.thread(login, id)?;
-        self.mark_read(id, |_| true);
+        self.mark_read(login, id, |_| true);
         self.tell_mailbox();
         self.note_shown(login, &[id], io);
         Ok(view)
@@ -71,8 +70,9 @@ impl Desk {
         id: ThreadId,
         is_shown: impl Fn(&Message) -> bool,
     ) {
-        if self.store.get(id).is_some_and(|thread| thread.is_news_to(login.name())) {
-            self.store.get_mut(id).expect("it was just found").show(login.name(), is_shown);
+        let thread = self.access(login).and_then(|mine| mine.get(id));
+        if thread.is_ok_and(|thread| thread.is_news_to(login.name())) {
+            self.thread_mut(login, id).expect("it was just found").show(login.name(), is_shown);
         }
     }
 
@@ -87,22 +87,31 @@ impl Desk {
     ) -> Result<ThreadView, Error> {
         let (mut view, me) = (self.thread(login, id)?, login.name());
         view.messages.clear();
-        for part in self.parts(self.undeleted(id)?.key.id()) {
-            let (unseen, all) = (part.unseen_above_a_reply(me), part.view(None).messages);
+        let mine = self.access(login)?;
+        for part in mine.parts(mine.undeleted(id)?.key.id()) {
+            let (unseen, all) = (part.unseen_above_a_reply(me), part.view(None, &[]).messages);
             view.messages.extend(unseen.into_iter().map(|at| all[at].clone()));
         }
-        self.edit(&[id], io, |thread| thread.keep_reply(me, text)).map(|()| view)
+        self.edit(login, &[id], io, |thread| thread.keep_reply(me, text)).map(|()| view)
     }
 
-    pub(crate) fn mark_read(&mut self, id: ThreadId, is_shown: impl Fn(&Message) -> bool) {
-        if self.undeleted(id).is_ok_and(|thread| thread.unread() > 0)
-            && let Some(Thread { key, messages, .. }) = self.store.get_mut(id)
+    pub(crate) fn mark_read(
+        &mut self,
+        login: &Login,
+        id: ThreadId,
+        is_shown: impl Fn(&Message) -> bool,
+    ) {
+        let thread = self.access(login).and_then(|mine| mine.undeleted(id));
+        if thread.is_ok_and(|thread| thread.unread() > 0)
+            && let Ok(Thread { key, messages, .. }) = self.thread_mut(login, id)
         {
+            let mut read = Vec::new();
             for tip in messages.iter_mut().filter(|one| one.is_unread() && is_shown(one)) {
                 tip.state = State::Read;
-                self.untold.push(Word::Read(key.clone(), tip.id));
-                self.owed.read.push((key.clone(), tip.id));
+                read.push((key.clone(), tip.id));
             }
+            self.untold.extend(read.iter().map(|(key, tip)| Word::Read(key.clone(), *tip)));
+            self.owed.read.append(&mut read);
             self.unsaved.owed = true;
         }
     }
@@ -117,7 +126,7 @@ impl Desk {
         io: &mut Io,
     ) -> Result<MessageId, Error> {
         let (id, me) = (MessageId::random(io.rng), &self.member(login)?.name.clone());
-        let sight = self.undeleted(thread)?.sight_of(me);
+        let sight = self.access(login)?.undeleted(thread)?.sight_of(me);
         let spend = |thread: &mut Thread| thread.spend_reply(me, text);
         self.reply_and(login, &[(id, thread, text)], Some(sight), io, spend).map(|()| id)
     }
@@ -147,19 +156,20 @@ impl Desk {
         self.commit(io, |desk| {
             for &(id, thread, text) in replies {
                 check_text(text)?;
-                let open = desk.undeleted(thread)?;
+                let open = desk.access(login)?.undeleted(thread)?;
                 if fold(text).chars().all(|c| c.is_control() || c == ' ') {
                     return Err(BadText::Empty.into());
                 } else if open.has(id) {
                     continue;
                 }
-                sight.map_or(Ok(()), |sight| desk.check_not_answered(open, login.name(), sight))?;
+                sight.map_or(Ok(()), |sight| desk.check_not_answered(login, open, sight))?;
                 let (from, state, text) = (from.clone(), State::Queued, text.to_owned().into());
                 let (source, seen) = (open.key.id(), sight.unwrap_or(open.sight()).tip);
                 let (turn, answered) =
                     (desk.next_turn(source, thread), desk.inbox.answered_before(source, id));
                 let is_answered =
                     |tip| answered.contains(&tip) || desk.inbox.was_answered(source, tip);
+                #[expect(clippy::disallowed_methods, reason = "it has just passed the gate")]
                 let open = desk.store.get_mut(thread).expect("it was just found");
                 open.add_reply(Message { id, day, from, state, text }, seen, is_answered);
                 open.turns.extend(turn.map(|turn| (id, turn)));
@@ -167,7 +177,7 @@ impl Desk {
                 also(open);
                 // A follow-up may have come while the reply was being written.
                 if desk.has_written_once(source) {
-                    desk.mark_read(thread, |_| true);
+                    desk.mark_read(login, thread, |_| true);
                 }
                 // After the receipt, so that one letter has both.
                 desk.untold.push(Word::Reply(source, id));
@@ -180,8 +190,9 @@ impl Desk {
     }
 
     /// `sight` is of the open thread. The other parts of a long one go by what the member was last shown.
-    fn check_not_answered(&self, open: &Thread, me: &str, sight: Sight) -> Result<(), Error> {
-        let mut others = self.parts(open.key.id()).filter(|part| part.id != open.id);
+    fn check_not_answered(&self, login: &Login, open: &Thread, sight: Sight) -> Result<(), Error> {
+        let (mine, me) = (self.access(login)?, login.name());
+        let mut others = mine.parts(open.key.id()).filter(|part| part.id != open.id);
         let elsewhere = |part: &Thread| {
             Some(format!("{}, under {},", part.unseen_answerer(me, part.sight_of(me))?, part.name))
         };
@@ -200,89 +211,89 @@ impl Desk {
         change: Change,
         io: &mut Io,
     ) -> Result<usize, Error> {
-        let me = self.member(login)?.name.clone();
-        let there = self.those(threads, |one| !one.deleted);
+        let (mine, me) = (self.access(login)?, login.name());
+        let there = mine.those(threads, |one| !one.deleted);
         if there.is_empty() {
-            self.undeleted(*threads.first().ok_or(Error::NoneChosen)?)?;
+            mine.undeleted(*threads.first().ok_or(Error::NoneChosen)?)?;
         }
         let changed = match change {
-            Change::Star(on) => self.edit(&there, io, |one| one.starred = on),
-            Change::Mute(on) => self.edit(&there, io, |one| one.muted = on),
-            Change::Junk(on) => self.edit(&there, io, |one| one.junk = on),
+            Change::Star(on) => self.edit(login, &there, io, |one| one.starred = on),
+            Change::Mute(on) => self.edit(login, &there, io, |one| one.muted = on),
+            Change::Junk(on) => self.edit(login, &there, io, |one| one.junk = on),
             Change::Hold(on) => {
-                let named = there.iter().filter_map(|id| self.store.get(*id));
-                let parts = Vec::from_iter(
-                    named.flat_map(|one| self.parts(one.key.id())).map(|one| one.id),
-                );
-                let lifted = self.those(&parts, |one| one.held && !on);
+                let parts = mine.named(&there).flat_map(|one| mine.parts(one.key.id()));
+                let parts = Vec::from_iter(parts.map(|one| one.id));
+                let lifted = mine.those(&parts, |one| one.held && !on);
                 self.commit(io, |desk| {
                     if !lifted.is_empty() {
                         desk.record(login, Act::LiftedHold, &lifted)?;
                     }
-                    desk.store.edit(&parts, |one| (one.held, one.grace) = (on, Grace::Granted));
-                    Ok(())
+                    desk.edit_each(login, &parts, |one| {
+                        (one.held, one.grace) = (on, Grace::Granted)
+                    })
                 })
             }
-            Change::Unread(true) => self.edit(&there, io, |thread| {
+            Change::Unread(true) => self.edit(login, &there, io, |thread| {
                 let last = thread.messages.iter_mut().rfind(|one| one.is_tip());
                 last.into_iter().for_each(|tip| tip.state = State::Unread);
             }),
             Change::Unread(false) => self.commit(io, |desk| {
-                there.iter().for_each(|id| desk.mark_read(*id, |_| true));
+                there.iter().for_each(|id| desk.mark_read(login, *id, |_| true));
                 Ok(())
             }),
             Change::Assign(name) => {
-                let name = name.map(|name| self.colleague(&name)).transpose()?;
-                self.edit(&there, io, |one| one.assignee = name.clone())
+                let member = name.map(|name| self.member_called(&name)).transpose()?;
+                let is_left_out =
+                    |it: &&Member| mine.named(&there).any(|one| !one.audience.admits(it));
+                if let Some(member) = member.filter(is_left_out) {
+                    return Err(Error::NotInAudience(member.name.clone()));
+                }
+                let name = member.map(|member| member.name.clone());
+                self.edit(login, &there, io, |one| one.assignee = name.clone())
             }
             Change::Notes(notes) => {
                 let alone = self.settings.staff.len() == 1;
                 let overwrites = |one: &Thread| {
-                    let mut theirs = one.notes_not_by(&me).into_iter();
+                    let mut theirs = one.notes_not_by(me).into_iter();
                     theirs.any(|(line, author)| {
                         !has_words(&notes, &line) && (author.is_some() || !alone)
                     })
                 };
-                if !self.those(&there, overwrites).is_empty() {
+                if !mine.those(&there, overwrites).is_empty() {
                     return Err(Error::ColleaguesNotes);
                 }
                 self.change(login, &there, Change::ReplaceNotes(notes), io).map(drop)
             }
             Change::ReplaceNotes(notes) => {
                 check_notes(&notes)?;
-                self.edit(&there, io, |one| one.write_notes(&me, &notes))
+                self.edit(login, &there, io, |one| one.write_notes(me, &notes))
+            }
+            Change::Details(details) => {
+                self.commit(io, |desk| desk.describe(login, &there, &details))
             }
         };
         changed.map(|()| BTreeSet::from_iter(threads).len() - there.len())
     }
 
     /// Those of the threads whose sources have not written in them since the listing `as_of`.
-    pub fn not_written_in_since(&self, threads: &[ThreadId], as_of: u64) -> Vec<ThreadId> {
-        self.those(threads, |one| one.order <= as_of)
-    }
-
-    pub(crate) fn undeleted(&self, id: ThreadId) -> Result<&Thread, Error> {
-        let thread = self.store.get(id).ok_or(Error::NoThread)?;
-        if thread.deleted { Err(Error::Deleted) } else { Ok(thread) }
-    }
-
-    /// Those of the threads that exist and pass the test, once each.
-    pub(crate) fn those(&self, ids: &[ThreadId], test: impl Fn(&Thread) -> bool) -> Vec<ThreadId> {
-        let passed = ids.iter().filter(|id| self.store.get(**id).is_some_and(&test));
-        passed.copied().collect::<BTreeSet<_>>().into_iter().collect()
+    pub fn not_written_in_since(
+        &self,
+        login: &Login,
+        threads: &[ThreadId],
+        as_of: u64,
+    ) -> Result<Vec<ThreadId>, Error> {
+        Ok(self.access(login)?.those(threads, |one| one.order <= as_of))
     }
 
     /// An act that only edits threads.
     pub(crate) fn edit(
         &mut self,
+        login: &Login,
         threads: &[ThreadId],
         io: &mut Io,
         edit: impl FnMut(&mut Thread),
     ) -> Result<(), Error> {
-        self.commit(io, |desk| {
-            desk.store.edit(threads, edit);
-            Ok(())
-        })
+        self.commit(io, |desk| desk.edit_each(login, threads, edit))
     }
 }
 

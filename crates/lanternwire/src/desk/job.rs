@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_desk::{
     Change, Code, Day, Deletion, Desk, Error, Format, GRACE_DAYS, Line, Listing, Login, Member,
     MessageId, Query, Recovery, Report, Rights, Row, Rules, Service, Showing, Standing, State,
-    ThreadView,
+    ThreadView, label_mark,
 };
 use lanternwire_machine::Io;
 use lanternwire_web::inert;
@@ -32,8 +32,8 @@ pub struct Job {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Action {
-    /// With the thread whose copies are wanted, if any.
-    List(Query, Option<String>),
+    /// With the thread whose copies are wanted, and the label, if any.
+    List(Query, Option<String>, Option<String>),
     Read(String),
     NoteShowing(Showing),
     Reply(String, String),
@@ -335,28 +335,29 @@ impl Action {
     ) -> Result<(Vec<u8>, Sequel), Error> {
         let (login, json) = (&call.login, call.json);
         let find = |desk: &Desk, names: &[String]| {
-            names.iter().map(|name| desk.find(name)).collect::<Result<Vec<_>, _>>()
+            names.iter().map(|name| desk.find(login, name)).collect::<Result<Vec<_>, _>>()
         };
         let with_copies = |desk: &Desk, threads: Vec<_>, are_wanted| match are_wanted {
-            true => desk.with_copies_beside(&threads, call.as_of),
-            false => threads,
+            true => desk.with_copies(login, &threads, call.as_of),
+            false => Ok(threads),
         };
         let done = |()| say(json, &json!({ "done": true }), "Done.".into());
         let output = match self {
-            Self::List(mut query, like) => {
+            Self::List(mut query, like, label) => {
+                query.label = label.as_deref().map(label_mark);
                 if let Some(name) = like {
-                    query.grouping = desk.copies_of(login, desk.find(&name)?)?;
+                    query.grouping = desk.copies_of(login, desk.find(login, &name)?)?;
                 }
                 desk.list(login, &query).map(|found| say(json, &found, list(&found)))?
             }
             Self::Read(name) => {
-                let thread = desk.thread(login, desk.find(&name)?)?;
+                let thread = desk.thread(login, desk.find(login, &name)?)?;
                 let output = say(json, &thread, thread.transcript());
                 return Ok((output, Sequel::Shows(desk.showing(login, &[thread], true), None)));
             }
             Self::NoteShowing(showing) => desk.note_showing(login, &showing, io).map(done)?,
             Self::Reply(name, text) => {
-                let thread = desk.find(&name)?;
+                let thread = desk.find(login, &name)?;
                 let id = match desk.reply(login, thread, &text, io) {
                     Err(Error::Answered(_)) => {
                         let theirs = desk.hold_reply(login, thread, &text, io)?;
@@ -370,7 +371,7 @@ impl Action {
             }
             Self::Change(names, change @ Change::Unread(false)) => {
                 let named = find(desk, &names)?;
-                let seen = desk.not_written_in_since(&named, call.as_of);
+                let seen = desk.not_written_in_since(login, &named, call.as_of)?;
                 if !seen.is_empty() {
                     desk.change(login, &seen, change, io)?;
                 }
@@ -384,19 +385,19 @@ impl Action {
                 desk.change(login, &find(desk, &names)?, change, io).map(drop).map(done)?
             }
             Self::Delete(names, copies) => {
-                let threads = with_copies(desk, find(desk, &names)?, copies);
+                let threads = with_copies(desk, find(desk, &names)?, copies)?;
                 let deletion = desk.plan_unasked(login, &threads, call.as_of, false)?;
-                let count = desk.delete(login, &desk.unchanged(&deletion), io)?;
+                let count = desk.delete(login, &desk.unchanged(login, &deletion)?, io)?;
                 let undo = format!(" `undelete` brings them back for {GRACE_DAYS} days.");
                 let text = gone(&deletion, false) + &undo;
                 return Ok((say(json, &json!({ "deleted": count }), text), spared(&deletion)));
             }
             Self::Erase(names, copies) => {
-                let named = |name: &String| desk.find_to_erase(name, call.as_of);
+                let named = |name: &String| desk.find_to_erase(login, name, call.as_of);
                 let threads: Vec<_> = names.iter().map(named).collect::<Result<_, _>>()?;
-                let threads = with_copies(desk, threads, copies);
+                let threads = with_copies(desk, threads, copies)?;
                 let deletion = desk.plan_unasked(login, &threads, call.as_of, true)?;
-                let count = desk.erase(login, &desk.unchanged(&deletion), io)?;
+                let count = desk.erase(login, &desk.unchanged(login, &deletion)?, io)?;
                 let mut told = json!({ "deleted": count });
                 let sequel = match deletion.undelivered {
                     _ if deletion.leaves_replies() => Sequel::Unfinished(NOT_WITHDRAWN.into()),
@@ -410,14 +411,14 @@ impl Action {
             }
             Self::Undelete(names) => {
                 let threads: Result<Vec<_>, _> =
-                    names.iter().map(|name| desk.find_deleted(name)).collect();
+                    names.iter().map(|name| desk.find_deleted(login, name)).collect();
                 let count = desk.undelete(login, &threads?, io)?;
                 say(json, &json!({ "undeleted": count }), format!("Brought back {count}."))
             }
             Self::Export(names, format) => {
                 let (found, missing): (Vec<_>, Vec<_>) = names
                     .iter()
-                    .map(|name| (name, desk.find(name)))
+                    .map(|name| (name, desk.find(login, name)))
                     .partition(|(_, id)| id.is_ok());
                 let ids = Vec::from_iter(found.into_iter().flat_map(|(_, id)| id));
                 if ids.is_empty() {
@@ -520,7 +521,7 @@ fn list(listing: &Listing) -> String {
         0 if listing.total_deleted > 0 => "Only deleted threads have those words.".into(),
         0 => "No threads.".into(),
         total => format!(
-            "{}\n{} of {total}. ! follow-up, N new, * starred, H on hold, R replied. Days are in {}.",
+            "{}\n{} of {total}. ! follow-up, N new, * starred, H on hold, R replied, # restricted. Days are in {}.",
             rows(&listing.threads),
             listing.threads.iter().map(|row| row.copies).sum::<usize>(),
             listing.zone
@@ -545,13 +546,23 @@ fn rows(rows: &[Row]) -> String {
             (row.starred, '*'),
             (row.held, 'H'),
             (row.replied, 'R'),
+            (row.restricted, '#'),
         ];
         let flags: String = flags.into_iter().filter_map(|(on, flag)| on.then_some(flag)).collect();
         let (id, preview) = (row.id.to_string(), inert::line(&row.preview, 60));
         let copies =
             if row.copies > 1 { format!("[{} identical] ", row.copies) } else { String::new() };
-        writeln!(out, "{}  {:<21} {}  {flags:<4} {copies}{preview}", &id[..8], row.name, row.day)
-            .ok();
+        let title = row.title.iter().map(|title| format!("{title}: "));
+        let details =
+            String::from_iter(row.labels.iter().map(|it| format!("[{it}] ")).chain(title));
+        writeln!(
+            out,
+            "{}  {:<21} {}  {flags:<4} {copies}{details}{preview}",
+            &id[..8],
+            row.name,
+            row.day
+        )
+        .ok();
     }
     out
 }
@@ -578,9 +589,12 @@ fn status(report: &Report) -> String {
         ("Last backup", day(report.backed_up, "never")),
         ("Staff", staff.collect::<Vec<_>>().join(", ")),
     ];
+    let labels =
+        report.labels.iter().map(|one| ("Label", format!("{} ({})", one.label, one.threads)));
     let warnings = report.warnings.iter().map(|warning| ("Warning", warning.clone()));
     lines
         .into_iter()
+        .chain(labels)
         .chain(warnings)
         .map(|(label, value)| format!("{label:<19} {value}\n"))
         .collect()

@@ -17,8 +17,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use lanternwire_crypto::Rng;
 use lanternwire_desk::{
-    Change, DEFAULT_WORK_BITS, DeskKeys, Error, Folder, Format, Grouping, Member, Query, Rights,
-    Service, Setup, web,
+    Change, DEFAULT_WORK_BITS, DeskKeys, Details, Error, Folder, Format, Grouping, Member, Query,
+    Rights, Service, Setup, web,
 };
 use lanternwire_node::{files, on_stop_signal};
 use rand::SeedableRng;
@@ -56,7 +56,7 @@ const RESTORED: &str = "It opens with the passphrases of the day of the backup. 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each command first fetches what is new at the mailbox. They work whether or not `serve` is running.
-A THREAD is a pseudonym, such as \"Amber Heron 4127\", or the first digits of its id.")]
+A THREAD is a pseudonym, such as \"Amber Heron 4127\", your own name for it, or the first digits of its id.")]
 pub struct Args {
     /// The desk's folder
     #[arg(long, env = "LANTERNWIRE_DESK", default_value = "lanternwire-desk", global = true)]
@@ -134,6 +134,9 @@ enum Command {
         /// Show only the threads that are identical to this one
         #[arg(long, value_name = "THREAD")]
         like: Option<String>,
+        /// Show only the threads that have this label
+        #[arg(long)]
+        label: Option<String>,
     },
     /// Show a thread, and tell its source that it was read
     Read { thread: String },
@@ -153,6 +156,30 @@ enum Command {
     },
     /// Give a thread to a colleague, or to nobody
     Assign { thread: String, colleague: Option<String> },
+    /// Give a thread a name of your own, or take that away
+    Rename {
+        thread: String,
+        #[arg(value_name = "NEW_NAME")]
+        title: Option<String>,
+    },
+    /// Put a label on threads, or take it off
+    Label {
+        label: String,
+        #[arg(required = true)]
+        threads: Vec<String>,
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Let only you and these colleagues see a thread
+    Restrict {
+        thread: String,
+        /// Name yourself to keep it to yourself
+        #[arg(required_unless_present = "undo")]
+        colleagues: Vec<String>,
+        /// Let everyone see it
+        #[arg(long, conflicts_with = "colleagues")]
+        undo: bool,
+    },
     /// Replace a thread's notes
     Note {
         thread: String,
@@ -405,23 +432,26 @@ fn outcome(done: Done) -> Result<()> {
 impl Command {
     fn action(self, json: bool) -> Result<Action> {
         Ok(match self {
-            Self::List { words, folder, limit, offset, like } => {
-                let folder = folder.unwrap_or(if words.is_empty() && like.is_none() {
-                    Folder::Inbox
-                } else {
-                    Folder::All
-                });
+            Self::List { words, folder, limit, offset, like, label } => {
+                let folder =
+                    folder.unwrap_or(if words.is_empty() && like.is_none() && label.is_none() {
+                        Folder::Inbox
+                    } else {
+                        Folder::All
+                    });
                 // A program is given every thread.
                 let grouping = if json { Grouping::Off } else { Grouping::On };
                 Action::List(
                     Query {
                         folder,
                         search: words.join(" "),
+                        label: None,
                         grouping,
                         offset,
                         limit: limit.into(),
                     },
                     like,
+                    label,
                 )
             }
             Self::Read { thread } => Action::Read(thread),
@@ -438,6 +468,22 @@ impl Command {
             }
             Self::Assign { thread, colleague } => {
                 Action::Change(vec![thread], Change::Assign(colleague))
+            }
+            Self::Rename { thread, title } => {
+                let title = Some(title.unwrap_or_default());
+                Action::Change(
+                    vec![thread],
+                    Change::Details(Details { title, ..Details::default() }),
+                )
+            }
+            Self::Label { label, threads, undo } => {
+                let mut details = Details::default();
+                if undo { &mut details.remove_labels } else { &mut details.add_labels }.push(label);
+                Action::Change(threads, Change::Details(details))
+            }
+            Self::Restrict { thread, colleagues, .. } => {
+                let details = Details { restrict_to: Some(colleagues), ..Details::default() };
+                Action::Change(vec![thread], Change::Details(details))
             }
             Self::Note { thread, text, replace } => {
                 let change = if replace { Change::ReplaceNotes } else { Change::Notes };

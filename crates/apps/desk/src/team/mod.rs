@@ -299,7 +299,8 @@ impl Desk {
         if threads.is_empty() && act != Act::BackedUp {
             return Ok(());
         }
-        let named = Vec::from_iter(threads.iter().filter_map(|id| Some(self.store.get(*id)?.name)));
+        // Every member reads the log.
+        let named = Vec::from_iter(self.common_access().named(threads).map(|one| one.name));
         let (today, is_dated) = (self.today, self.certain == Some(self.today));
         let settings = self.settings_mut();
         let log =

@@ -182,17 +182,22 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
         ("reply", Some(typed), _) => {
             visit.with(move |desk, login, io| desk.send(login, &typed, io)).map(|()| here)?
         }
+        ("details", ..) => {
+            let change = Change::Details(super::details::changed(form));
+            visit.with(move |desk, login, io| desk.change(login, &threads, change, io))?;
+            here.saying("Saved.")
+        }
         ("draft", ..) => here.saying("Draft kept."),
         ("delete" | "erase", ..) if threads.is_empty() => return Err(Error::NoneChosen),
         ("delete", ..) => {
             let deletion = visit.with(move |desk, login, _| {
-                desk.plan_deletion(login, &desk.those(&threads, |one| !one.deleted))
+                desk.plan_deletion(login, &desk.access(login)?.those(&threads, |one| !one.deleted))
             })?;
             Question::ask(visit, deletion, Then::Delete, place)
         }
         ("erase", ..) => {
             let deletion = visit.with(move |desk, login, _| {
-                desk.plan_deletion(login, &desk.among_deleted(&threads))
+                desk.plan_deletion(login, &desk.among_deleted(login, &threads)?)
             })?;
             Question::ask(visit, deletion, Then::Erase, place)
         }
@@ -210,7 +215,7 @@ fn perform(visit: &Visit, place: Place, form: &Fields) -> Result<Outcome, Error>
             bring_back(visit, place, move |desk, login, io| desk.undo(login, &undo, io))?
         }
         ("undelete", ..) => bring_back(visit, place, move |desk, login, io| {
-            desk.undelete(login, &desk.among_deleted(&threads), io)
+            desk.undelete(login, &desk.among_deleted(login, &threads)?, io)
         })?,
         _ => {
             let change = change(verb).ok_or(Error::Stale)?;
@@ -249,9 +254,10 @@ fn bring_back(
     undelete: impl FnOnce(&mut Desk, &Login, &mut Io) -> Result<usize, Error> + Send + 'static,
 ) -> Result<Outcome, Error> {
     let (count, joined) = visit.with(move |desk, login, io| {
-        let last = place.thread.and_then(|id| desk.store.get(id)).map(|open| open.last().id);
-        let count = undelete(desk, login, io)?;
-        Ok((count, last.and_then(|id| desk.store.all().find(|one| one.has(id))).map(|one| one.id)))
+        let open = desk.access(login)?.named(place.thread.as_slice()).next();
+        let last = open.map(|open| open.last().id);
+        let (count, mine) = (undelete(desk, login, io)?, desk.access(login)?);
+        Ok((count, last.and_then(|id| mine.all().find(|one| one.has(id))).map(|one| one.id)))
     })?;
     let next = Place { thread: joined.or(place.thread), ..place };
     Ok(Outcome::to(next.link("./")).with(match count {

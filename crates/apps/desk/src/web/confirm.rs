@@ -101,7 +101,7 @@ fn doomed(row: &Row, today: Day) -> Markup {
     html! {
         li {
             span.top {
-                b.name { (row.name) }
+                b.name { (parts::name_of(row)) }
                 @for (_, fact) in facts.iter().filter(|(so, _)| *so) { span.badge.warn { (fact) } }
                 @if let Some(name) = &row.assignee { bdi.badge { (name) } }
                 span.when.muted { (parts::day(row.day, today)) " " (Day::ZONE) }
@@ -134,7 +134,7 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
     let (asked, erase) = (question.clone(), erase || question.then == Then::Erase);
     let (undo, count) = visit.with(move |desk, login, io| {
         // What a colleague has deleted is theirs to undo.
-        let threads = desk.those(&desk.unchanged(&asked.deletion), |one| {
+        let threads = desk.access(login)?.those(&desk.unchanged(login, &asked.deletion)?, |one| {
             !one.deleted || asked.then == Then::Erase
         });
         let count = match asked.then {
@@ -145,7 +145,7 @@ fn carry_out(visit: &Visit, number: u64, erase: bool) -> Result<Outcome, Error> 
             _ if erase => desk.erase(login, &threads, io)?,
             _ => desk.delete(login, &threads, io)?,
         };
-        Ok((desk.plan_undo(&threads), count))
+        Ok((desk.plan_undo(login, &threads)?, count))
     })?;
     let mut news =
         format!("{} {}.", if erase { "Erased" } else { "Deleted" }, parts::threads(count));

@@ -11,7 +11,7 @@ use super::parts::{self, icon};
 use super::reader::{self, Open};
 use super::visit::{Fields, Flash, Visit};
 use crate::words::Words;
-use crate::{Day, Error, Folder, Grouping, Listing, Query, Report, Row, ThreadId};
+use crate::{Day, Error, Folder, Grouping, Listing, Query, Report, Row, ThreadId, label_mark};
 
 const PAGE: usize = 50;
 const DELETED_SHOWN: usize = 3;
@@ -23,6 +23,8 @@ pub(super) struct Place {
     pub(super) folder: Folder,
     /// The number under which the session keeps the words.
     pub(super) search: Option<u64>,
+    /// The [mark](crate::label_mark) of a label.
+    pub(super) label: Option<u64>,
     /// The group that is opened out.
     pub(super) group: Option<u64>,
     pub(super) offset: usize,
@@ -33,6 +35,7 @@ impl Place {
     pub(super) fn link(&self, path: &str) -> String {
         let mut link = format!("{path}?folder={}", self.folder.name());
         link.extend(self.search.map(|search| format!("&search={search}")));
+        link.extend(self.label.map(|label| format!("&label={label}")));
         link.extend(self.group.map(|group| format!("&group={group}")));
         link.extend((self.offset > 0).then(|| format!("&offset={}", self.offset)));
         link.extend(self.thread.map(|thread| format!("&thread={thread}")));
@@ -44,7 +47,8 @@ impl Place {
         let words = |number| visit.memory().searches.get(number).cloned().ok_or(Error::Stale);
         let search = self.search.map(words).transpose()?.unwrap_or_default();
         let grouping = self.group.map_or(Grouping::On, Grouping::Only);
-        Ok(Query { folder: self.folder, search, grouping, offset: self.offset, limit: PAGE })
+        let Self { folder, label, offset, .. } = *self;
+        Ok(Query { folder, search, label, grouping, offset, limit: PAGE })
     }
 }
 
@@ -82,14 +86,14 @@ fn render(visit: &Visit, place: Place, mut query: Query) -> Result<Markup, Error
                 })
             };
             let open = place.thread.and_then(open);
-            Ok((open, listing, desk.counts(login), desk.report(login)?, desk.version()))
+            Ok((open, listing, desk.counts(login)?, desk.report(login)?, desk.version()))
         })?;
     let (mut memory, place) = (visit.memory(), Place { offset, ..place });
     let flash = memory.flash.take_if(|_| !background);
     let ticks = if background { Vec::new() } else { std::mem::take(&mut memory.ticks) };
     let body = html! {
         #desk.reading[open.is_some()] data-version=(parts::version(version, &report)) {
-            (parts::sidebar(&report, &counts, Some(place.folder), memory.login.name()))
+            (parts::sidebar(&report, &counts, Some(place), memory.login.name()))
             section #list aria-label="Threads" {
                 form #search method="post" action="./search" role="search" {
                     input #words type="search" name="words" value=(search) placeholder="Search all threads  ( / )"
@@ -158,7 +162,7 @@ fn list(place: Place, listing: &Listing, report: &Report, ticks: &[String]) -> M
             button hidden disabled {}
             header {
                 input #all type="checkbox" name="all" value=(ids.join(" ")) aria-label="Select this page" data-key="*";
-                h1.idle { @if place.search.is_some() { "Search" @if deleted { " in Deleted" } } @else if place.group.is_some() { "Identical tips" } @else { (parts::title(place.folder)) } }
+                h1.idle { @if place.search.is_some() { "Search" @if deleted { " in Deleted" } } @else if place.group.is_some() { "Identical tips" } @else if let Some(mark) = place.label { bdi { (report.labels.iter().find(|one| label_mark(&one.label) == mark).map_or("Label", |one| &one.label)) } } @else { (parts::title(place.folder)) } }
                 .bulk {
                     @if deleted {
                         (tool("undelete", "z", "reply", "Undelete")) @if report.may.erase { (tool("erase", "#", "delete", "Erase for good")) }
@@ -207,7 +211,7 @@ fn also_deleted(place: Place, listing: &Listing) -> Markup {
             a href=(there.link("./")) { b { (parts::threads(listing.total_deleted)) " in Deleted" } }
             @for row in listing.deleted.iter().take(DELETED_SHOWN) {
                 a href=(Place { thread: Some(row.id), ..there }.link("./")) {
-                    span.name { (row.name) } span.preview dir="auto" { (row.preview) }
+                    span.name { (parts::name_of(row)) } span.preview dir="auto" { (row.preview) }
                 }
             }
         }
@@ -239,21 +243,24 @@ fn row(place: Place, (at, row): (usize, &Row), as_of: u64, today: Day, ticks: &[
             input id={ "tick-" (id) } type="checkbox" name="thread" value=(tick) checked[ticks.contains(&tick)] aria-label={ "Select " (row.name) };
             a id={ "row-" (id) } href=(target.link("./")) aria-current=[open.then_some("true")] {
                 span.top {
-                    @if let Some(group) = group { span.name { (parts::number(group.size)) " identical tips" } } @else { span.name { (row.name) } }
+                    @if let Some(group) = group { span.name { (parts::number(group.size)) " identical tips" } } @else { span.name { (parts::name_of(row)) } }
                     @if row.messages > 1 { span.muted { (row.messages) } }
                     @if row.follow_up { span.badge.warn { "Follow-up" } }
                     span.when.muted {
                         @if row.replied { span title="Replied" { (icon("reply")) } }
+                        @if row.restricted { span title="Restricted" { (icon("lock")) } }
                         @if row.held { span title="On hold" { (icon("held")) } }
                         @if row.starred { span.star title="Starred" { (icon("starred")) } }
                         (parts::day(row.day, today))
                     }
                 }
                 span.preview dir="auto" { (row.preview) }
-                @if row.assignee.is_some() || row.drafted {
+                @if row.assignee.is_some() || row.drafted || row.written_to.is_some() || !row.labels.is_empty() {
                     span.top.marks {
                         @if let Some(name) = &row.assignee { bdi.badge { (name) } }
                         @if row.drafted { span.badge.warn { "Draft" } }
+                        @if let Some(name) = &row.written_to { span.badge { "To " bdi { (name) } } }
+                        @for label in &row.labels { bdi.badge.label { (label) } }
                     }
                 }
             }

@@ -7,6 +7,7 @@
 mod actions;
 mod cards;
 mod confirm;
+mod details;
 mod door;
 mod factor;
 mod group;

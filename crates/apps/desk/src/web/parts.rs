@@ -6,7 +6,7 @@ use maud::{Markup, PreEscaped, html};
 use super::mail::Place;
 use super::visit::{Flash, Visit};
 use crate::draft::mark_of;
-use crate::{Counts, Day, Error, Folder, Line, Report};
+use crate::{Counts, Day, Error, Folder, Line, Report, Row, label_mark};
 
 const SHORTCUTS: [(&str, &str); 21] = [
     ("j k", "Next, previous thread"),
@@ -42,7 +42,7 @@ pub(super) fn wide_page(
     content: impl FnOnce(&Report) -> Markup,
 ) -> Result<Markup, Error> {
     let (report, counts, threads) = visit
-        .with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login), desk.version())))?;
+        .with(|desk, login, _| Ok((desk.report(login)?, desk.counts(login)?, desk.version())))?;
     let mut memory = visit.memory();
     let flash = memory.flash.take_if(|_| !visit.background);
     Ok(page(html! {
@@ -112,6 +112,11 @@ pub(super) fn title(folder: Folder) -> &'static str {
     }
 }
 
+/// What staff call it, or else its pseudonym.
+pub(super) fn name_of(row: &Row) -> Markup {
+    html! { @if let Some(title) = &row.title { bdi { (title) } } @else { (row.name) } }
+}
+
 pub(super) fn icon(name: &str) -> Markup {
     let path = match name {
         "inbox" => "M3 13l3-8h12l3 8v6H3zM3 13h5l1 3h6l1-3h5",
@@ -127,6 +132,7 @@ pub(super) fn icon(name: &str) -> Markup {
         "settings" => "M4 7h16M4 17h16M9 4v6M15 14v6",
         "lock" => "M6 11h12v9H6zM9 11V7a3 3 0 016 0v4",
         "out" => "M10 4H5v16h5M10 12h10M16 8l4 4-4 4",
+        "label" => "M3 4h9l9 9-8 8-10-10zM8 8.5v.5",
         "reply" => "M9 7l-5 5 5 5M4 12h10a6 6 0 016 6",
         _ => "M4 6h16M4 12h16M4 18h16",
     };
@@ -137,7 +143,7 @@ pub(super) fn icon(name: &str) -> Markup {
 pub(super) fn sidebar(
     report: &Report,
     counts: &Counts,
-    current: Option<Folder>,
+    current: Option<Place>,
     me: &str,
 ) -> Markup {
     html! {
@@ -145,13 +151,19 @@ pub(super) fn sidebar(
             .brand { img src="./icon.svg" alt=""; div { "Lanternwire" small.muted dir="auto" { (inert::line(&report.newsroom, 80)) } } }
             #folders data-live {
                 @for (key, (folder, (total, unread))) in (1..).zip(Folder::ALL.iter().zip(counts)) {
-                    a.item id={ (folder.name()) "-folder" } href={ "./?folder=" (folder.name()) } data-key=(key % 10) title={ (title(*folder)) " (" (key % 10) ")" } aria-current=[(current == Some(*folder)).then_some("page")] {
+                    a.item id={ (folder.name()) "-folder" } href={ "./?folder=" (folder.name()) } data-key=(key % 10) title={ (title(*folder)) " (" (key % 10) ")" } aria-current=[current.is_some_and(|at| at.folder == *folder && at.label.is_none()).then_some("page")] {
                         (icon(&folder.name())) span { (title(*folder)) }
                         @if *unread > 0 && matches!(folder, Folder::Inbox | Folder::Live | Folder::Mine) {
                             b.count title="unread" { (number(*unread)) }
                         } @else if *total > 0 {
                             span.count { (number(*total)) }
                         }
+                    }
+                }
+                @for one in &report.labels {
+                    @let label = Some(label_mark(&one.label));
+                    a.item.label id={ "label-" (label_mark(&one.label)) } href=(Place { folder: Folder::All, label, ..Place::default() }.link("./")) aria-current=[current.is_some_and(|at| at.label == label).then_some("page")] {
+                        (icon("label")) span dir="auto" { (one.label) } span.count { (number(one.threads)) }
                     }
                 }
             }

@@ -25,6 +25,8 @@ pub(super) fn thread(place: Place, open: &Open, report: &Report, me: &str) -> Ma
     let in_hex = |id: Option<MessageId>| id.map(|id| hex::encode(id.0)).unwrap_or_default();
     html! {
         form #reader method="post" action=(place.link("./act")) autocomplete="off" {
+            // Enter in a one-line box or a tick box presses a form's first button.
+            @if !thread.deleted { button hidden name="verb" value="details" formnovalidate {} }
             input type="hidden" name="thread" value=(thread.id);
             input type="hidden" name="key" value=(key_field(key));
             (unrecorded())
@@ -67,7 +69,7 @@ pub(super) fn thread(place: Place, open: &Open, report: &Report, me: &str) -> Ma
 
 /// In place of a thread that an address still names.
 pub(super) fn erased() -> Markup {
-    html! { #head data-live hidden {} #messages data-live { p.none.muted { "This thread is no longer here. It has been erased." } } }
+    html! { #head data-live hidden {} #messages data-live { p.none.muted { "This thread is no longer here. It has been erased, or restricted to others." } } }
 }
 
 fn head(place: Place, thread: &ThreadView, report: &Report) -> Markup {
@@ -75,8 +77,14 @@ fn head(place: Place, thread: &ThreadView, report: &Report) -> Markup {
         header #head data-live {
             a.back.tool href=(Place { thread: None, ..place }.link("./")) aria-label="Back to the list" { "‹" }
             div {
-                h2 { (thread.name) @if thread.deleted { " " span.badge.bad { "Deleted" } } }
+                h2 {
+                    @if let Some(title) = &thread.title { bdi { (title) } } @else { (thread.name) }
+                    @if thread.deleted { " " span.badge.bad { "Deleted" } }
+                    @for label in &thread.labels { " " bdi.badge.label { (label) } }
+                }
+                (super::details::audience(thread))
                 small.muted {
+                    @if thread.title.is_some() { (thread.name) " · " }
                     @if let Some(name) = &thread.assignee { "Assigned to " bdi { (name) } " · " }
                     @match thread.deleted_on {
                         Some(day) => { "Will be erased on " (day.in_words()) @if !thread.deleted { " unless held" } }
@@ -108,6 +116,7 @@ fn tool(verb: &str, key: &str, picture: &str, label: &str, on: Option<bool>) -> 
 /// The menus that assign and export: an open thread, or else the ticked ones.
 pub(super) fn menus(open: Option<&ThreadView>, report: &Report) -> Markup {
     let assignee = open.and_then(|thread| thread.assignee.as_ref());
+    let audience = open.and_then(|thread| thread.restricted_to.as_ref());
     let menu = |id: &str, key: &str, picture: &str, label: &str, items: Markup| {
         let id = if open.is_some() { id.to_owned() } else { format!("{id}-ticked") };
         html! {
@@ -121,7 +130,7 @@ pub(super) fn menus(open: Option<&ThreadView>, report: &Report) -> Markup {
         html! { button name="verb" value=(verb) formnovalidate autofocus[first] dir="auto" { (label) } }
     };
     let staff = html! {
-        @for (name, _) in &report.staff {
+        @for (name, _) in report.staff.iter().filter(|(name, _)| audience.is_none_or(|all| all.contains(name))) {
             (item(&format!("assign {name}"), name, assignee == Some(name)))
         }
         // It stands apart from the names, since a colleague may have any.
@@ -145,7 +154,7 @@ fn tools(thread: &ThreadView, report: &Report) -> Markup {
         (tool("hold", "h", "held", "Hold", Some(thread.held)))
         (tool("mute", "m", "muted", "Mute", Some(thread.muted)))
         (tool("unread", "u", "unread", "Mark unread", None))
-        (menus(Some(thread), report))
+        (menus(Some(thread), report)) (super::details::menu(thread, report))
         @if report.may.erase { (tool("delete", "#", "delete", "Delete", None)) }
     }
 }

@@ -97,7 +97,7 @@ fn an_id_that_has_passed_to_a_newer_thread_erases_the_deleted_one_only_if_nobody
     office.follow_up(&mut source, "second");
     let Listing { threads, as_of, .. } = office.list(Folder::Deleted, "");
     let meant = |office: &mut Office, name: &dyn ToString, as_of| {
-        office.with(|desk, _, _| desk.find_to_erase(&name.to_string(), as_of))
+        office.with(|desk, ada, _| desk.find_to_erase(ada, &name.to_string(), as_of))
     };
     assert_eq!(meant(&mut office, &thread, before).unwrap(), threads[0].id);
     assert!(matches!(meant(&mut office, &thread, as_of), Err(Error::PassedOn { .. })));
@@ -116,7 +116,9 @@ fn a_confirmed_shorter_limit_leaves_alone_a_thread_that_has_changed_since_the_qu
     office.change(noted, Change::Notes("important".into()));
     let rules = Rules { retention_days: Some(2), ..Rules::default() };
     office
-        .with(|desk, ada, io| desk.set_rules_taking(ada, rules, &desk.unchanged(&asked), false, io))
+        .with(|desk, ada, io| {
+            desk.set_rules_taking(ada, rules, &desk.unchanged(ada, &asked)?, false, io)
+        })
         .unwrap();
     office.rig.run(1);
     assert_eq!(office.previews(Folder::Deleted, ""), ["as it was"]);

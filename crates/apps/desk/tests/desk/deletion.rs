@@ -85,7 +85,7 @@ fn a_confirmed_deletion_spares_a_thread_that_changed_while_the_question_stood() 
     assert!(office.rig.store(0, &again));
     office.rig.run(2);
     office.change(threads[1], Change::Star(true));
-    assert_eq!(office.with(|desk, _, _| desk.unchanged(&asked)), [threads[2]]);
+    assert_eq!(office.with(|desk, ada, _| desk.unchanged(ada, &asked)).unwrap(), [threads[2]]);
 }
 
 #[test]
@@ -97,7 +97,7 @@ fn a_confirmed_erasure_spares_a_thread_that_was_brought_back_or_worked_on_furthe
     let asked = office.with(|desk, ada, _| desk.plan_deletion(ada, &threads)).unwrap();
     office.undelete(threads[0]);
     office.change(threads[1], Change::Assign(Some("ada".into())));
-    assert_eq!(office.with(|desk, _, _| desk.unchanged(&asked)), [threads[2]]);
+    assert_eq!(office.with(|desk, ada, _| desk.unchanged(ada, &asked)).unwrap(), [threads[2]]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The whole desk, store and all, against real replicas in a simulated world.
 
+mod access;
 mod acts;
 mod aim;
 mod clocks;
@@ -120,7 +121,7 @@ fn a_follow_up_shows_first_under_10_000_junk_tips_which_one_action_deletes() {
     office.tip("came after the listing");
     let deleted = office.with(|desk, ada, io| {
         let sweep = desk.plan_sweep(ada, &Query::default(), listing.as_of)?;
-        desk.delete(ada, &desk.unchanged(&sweep), io)
+        desk.delete(ada, &desk.unchanged(ada, &sweep)?, io)
     });
     assert_eq!(deleted.unwrap(), 10_000);
     assert_eq!(office.previews(Folder::All, ""), ["the follow-up", "came after the listing"]);
@@ -163,7 +164,7 @@ fn search_needs_every_word_in_any_case_or_script_and_takes_no_pattern() {
     ] {
         assert_eq!(office.list(Folder::All, search).total, found, "{search}");
     }
-    assert_eq!(office.with(|desk, _, _| desk.find(&name.to_uppercase())).unwrap(), harbour);
+    assert_eq!(office.with(|desk, ada, _| desk.find(ada, &name.to_uppercase())).unwrap(), harbour);
 }
 
 #[test]

@@ -198,7 +198,11 @@ fn a_page_of_a_deleted_thread_erases_and_undeletes_that_one_though_the_source_ha
     let question = ada.submit(&deleted, "reader", &[("verb", "erase")]);
     assert!(question.contains("first words") && !question.contains("second words"));
     let name = site.thread.to_string();
-    assert!(site.service.with(move |desk, _| desk.find_deleted(&name)).is_ok(), "so can a command");
+    let login = site.service.sign_in("Ada", PASSPHRASE).unwrap();
+    assert!(
+        site.service.with(move |desk, _| desk.find_deleted(&login, &name)).is_ok(),
+        "so can a command"
+    );
     let thread = ada.submit(&deleted, "reader", &[("verb", "undelete")]);
     assert!(thread.contains("first words") && thread.contains("second words"));
 }

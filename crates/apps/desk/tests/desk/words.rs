@@ -136,7 +136,7 @@ fn search_lists_apart_what_it_finds_in_deleted_and_a_pasted_pseudonym_names_its_
     let found = office.list(Folder::All, "harbour");
     assert_eq!((found.total, found.total_deleted, found.deleted[0].id), (1, 1, deleted));
     let pasted = format!("“{}”,", found.threads[0].name);
-    assert_eq!(office.with(|desk, _, _| desk.find(&pasted)).unwrap(), kept);
+    assert_eq!(office.with(|desk, ada, _| desk.find(ada, &pasted)).unwrap(), kept);
 }
 
 #[test]
