@@ -6,6 +6,7 @@ from contextlib import contextmanager
 import pytest
 from playwright.sync_api import Locator, Page, expect
 
+from authenticator import Authenticator
 from newsroom import Newsroom
 
 from .steps import sign_in
@@ -83,3 +84,24 @@ def delay(page: Page, ms: int) -> None:
     link.send("Network.enable")
     speed = {"offline": False, "downloadThroughput": -1, "uploadThroughput": -1}
     link.send("Network.emulateNetworkConditions", {**speed, "latency": ms})
+
+
+def sign_in_with(page: Page, newsroom: Newsroom, name: str, code: str) -> None:
+    page.fill("[name=name]", name)
+    page.fill("[name=passphrase]", newsroom.demo["desk_passphrase"])
+    page.fill("[name=code]", code)
+    with page.expect_navigation():
+        page.click("#login button")
+
+
+def set_up_factor(page: Page, newsroom: Newsroom) -> tuple[Authenticator, list[str]]:
+    page.fill("#factor [name=current]", newsroom.demo["desk_passphrase"])
+    page.click("#begin")
+    app = Authenticator(page.inner_text("#secret"))
+    assert page.is_visible("#qr svg")
+    page.fill("#code", app.code())
+    page.press("#code", "Enter")
+    spares = page.inner_text("#recovery").split()
+    page.click("#done")
+    expect(page.locator("#access")).to_contain_text("On.")
+    return app, spares

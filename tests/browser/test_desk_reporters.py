@@ -1,13 +1,16 @@
 """What is for some reporters alone."""
 
 import subprocess
+from pathlib import Path
 
+import requests
 from playwright.sync_api import Page, expect
 
 from newsroom import COLLEAGUE, Newsroom
+from reverse_proxy import behind_nginx
 
-from .desk_steps import click, either_way, key, open_thread, rows, search
-from .steps import shoot
+from .desk_steps import click, either_way, enter, key, open_thread, rows, search, set_up_factor, sign_in_with
+from .steps import Visit, shoot
 
 
 @either_way
@@ -47,3 +50,62 @@ def test_a_thread_is_named_labelled_and_restricted_and_leaves_a_colleagues_scree
     assert (found["title"], found["labels"], found["restricted"]) == ("Clerk", [label], True)
     expect(rows(colleague)).to_contain_text(["Clerk"])
     newsroom.run("rename", "clerk")
+
+
+def test_a_reporter_comes_in_through_nginx_only_with_a_second_factor(
+    visit: Visit, newsroom: Newsroom, tmp_path: Path
+) -> None:
+    word, passphrase = newsroom.spare_tip(), newsroom.demo["desk_passphrase"]
+    newsroom.run("add-staff", "Cy", "--their-passphrase-file", newsroom.passphrase)
+    with behind_nginx(newsroom, tmp_path) as desk, requests.Session() as other:
+        url, other.verify, other.trust_env = desk["https_url"], desk["root"], False
+        origin = url.rsplit("/", 2)[0]
+        assert newsroom.run("link", "--bookmark")["url"] == url
+
+        def refusal(name: str, code: str, passphrase: str = passphrase) -> str:
+            form = {"name": name, "passphrase": passphrase, "code": code}
+            said = other.post(url + "login", form, headers={"Origin": origin}).text
+            return said.split('role="alert">')[1].split("<")[0]
+
+        alike = {refusal("Cy", ""), refusal("Cy", "", "wrong"), refusal("Nobody", "123456")}
+        local = enter(visit(desk["url"]), newsroom)
+        click(local, "#to-settings")
+        local.click("#staff summary:has-text('Cy')")
+        local.fill("details[open] [name=current]", passphrase)
+        click(local, "details[open] [value=invite]")
+        set_up_code, page = local.inner_text("#set-up-code"), visit(url, ignore_https_errors=True)
+        shoot(local, "desk-set-up-code")
+        shoot(page, "desk-remote")
+        sign_in_with(page, newsroom, "Cy", set_up_code)
+        alike.add(refusal("Cy", set_up_code))
+        page.goto(url + "?folder=all")
+        assert word not in page.content()
+        app, _ = set_up_factor(page, newsroom)
+        click(page, "#inbox-folder")
+        open_thread(page, word).fill("#reply-text", "From home. " * 4000)
+        click(page, "#send")
+        expect(page.locator("article.newsroom")).to_contain_text("From home.")
+
+        (cookie,), (own,) = page.context.cookies(), local.context.cookies()
+        assert cookie["name"].startswith("__Host-") and cookie["secure"] and cookie["httpOnly"]
+        session, inner = f"{cookie['name']}={cookie['value']}", f"http://{desk['proxy_listen']}"
+
+        def status(address: str, method: str = "GET", **headers: str) -> int:
+            headers = {"Cookie": session, **headers}
+            return other.request(method, address, headers=headers, allow_redirects=False).status_code
+
+        assert status(url) == 200
+        assert status(url, Cookie=f"session={own['value']}; __Host-session={own['value']}") == 303
+        assert status(url, Host="elsewhere.example") == 421
+        assert status(origin + "/login") == 403
+        assert status(url + "lock", "POST", Origin=origin.replace("https", "http")) == 403
+        assert status(url.replace(origin, inner), Host=origin.removeprefix("https://")) == 403
+
+        click(page, "[data-lock='./logout']")
+        sign_in_with(page, newsroom, "Cy", code := app.code())
+        assert page.is_visible("#threads")
+        alike |= {refusal("Cy", code), refusal("Cy", "000000")}
+        assert len(alike) == 1 and "Too many" in refusal(" CY", "000001")
+        local.click("[data-lock='./lock']")
+        expect(page.locator("#login")).to_be_visible()
+    newsroom.run("remove-staff", "Cy")

@@ -7,29 +7,8 @@ from playwright.sync_api import Page, expect
 from authenticator import Authenticator
 from newsroom import COLLEAGUE, Newsroom
 
-from .desk_steps import click, either_way, enter, key, open_thread
+from .desk_steps import click, either_way, enter, key, open_thread, set_up_factor, sign_in_with
 from .steps import Visit
-
-
-def sign_in_with(page: Page, newsroom: Newsroom, name: str, code: str) -> None:
-    page.fill("[name=name]", name)
-    page.fill("[name=passphrase]", newsroom.demo["desk_passphrase"])
-    page.fill("[name=code]", code)
-    with page.expect_navigation():
-        page.click("#login button")
-
-
-def set_up_factor(page: Page, newsroom: Newsroom) -> tuple[Authenticator, list[str]]:
-    page.fill("#factor [name=current]", newsroom.demo["desk_passphrase"])
-    page.click("#begin")
-    app = Authenticator(page.inner_text("#secret"))
-    assert page.is_visible("#qr svg")
-    page.fill("#code", app.code())
-    page.press("#code", "Enter")
-    spares = page.inner_text("#recovery").split()
-    page.click("#done")
-    expect(page.locator("#access")).to_contain_text("On.")
-    return app, spares
 
 
 @either_way

@@ -27,8 +27,9 @@ impl Service {
         Ok(secret)
     }
 
-    /// The address to keep, for pages that are served from this origin.
+    /// The address to keep, for pages that are served from this origin. One for HTTPS serves everyone.
     pub fn bookmark_at(&self, origin: &str) -> Option<String> {
+        let origin = self.https.as_ref().map_or(origin.to_owned(), ToString::to_string);
         Some(format!("{origin}/{}/", self.bookmark()?))
     }
 

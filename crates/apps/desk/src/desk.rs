@@ -25,7 +25,7 @@ use crate::pseudonym::FormerNames;
 use crate::retention::Attendance;
 use crate::staff::{KEYHOLES, Keyholes};
 use crate::store::Store;
-use crate::team::{Log, Team};
+use crate::team::{Log, SetUpCodes, Team};
 use crate::thread::{Day, State};
 use crate::twin::Twinned;
 use crate::vault::{self, Later, Sealed, Vault};
@@ -123,6 +123,7 @@ pub(crate) struct LaterSettings {
     /// The bits of work and the hand-over words that someone has set, until a card has them.
     pub(crate) unpublished: Later<(Option<u8>, Option<String>)>,
     pub(crate) former_names: Later<FormerNames>,
+    pub(crate) set_up_codes: Later<SetUpCodes>,
 }
 
 impl Desk {

@@ -18,6 +18,15 @@ pub enum Error {
     Exists(PathBuf),
     #[error("that name and passphrase don't open this desk; check both and try again")]
     Login,
+    #[error(
+        "that name, passphrase and code don't open this desk. A code works once, so wait for your \
+         app's next one. If you have no second factor yet, ask an administrator for a set-up code"
+    )]
+    RemoteLogin,
+    #[error("too many sign-ins have failed; try again in {0} min")]
+    TooManySignIns(u64),
+    #[error("{0} has a second factor already; reset that first if they have lost it")]
+    HasFactor(String),
     #[error("this desk has several staff; say who you are with --name")]
     WhoAreYou,
     #[error("the desk is locked; sign in again")]

@@ -67,7 +67,7 @@ pub use search::{Counts, Folder, Listing, Query, Row};
 pub use service::{GENESIS, Service, create};
 pub use showing::Showing;
 pub use staff::{Login, Member};
-pub use team::{Act, Code, Enrolment, Entry, LOG_DAYS, Rights, Standing};
+pub use team::{Act, Code, Enrolment, Entry, LOG_DAYS, Rights, SET_UP_DAYS, Standing};
 pub use thread::{Day, GRACE_DAYS, MessageView, State, ThreadView};
 pub use triage::Change;
 pub use words::finds;

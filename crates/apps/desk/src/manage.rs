@@ -314,6 +314,7 @@ impl Desk {
         self.commit(io, |desk| {
             desk.settings_mut().staff.retain(|one| one.name != name);
             desk.settings_mut().team_mut().forget(&name);
+            desk.settings.later.0.set_up_codes.0.remove(&name);
             desk.disown(&name);
             desk.replace_key(key);
             Ok(())

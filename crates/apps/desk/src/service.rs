@@ -11,6 +11,7 @@ use lanternwire_machine::{Disk as _, Io, Now, Rng};
 use lanternwire_node::{Handle, Node, Options, Running, files};
 use lanternwire_protocol::{GenesisFile, Network, Roster};
 use lanternwire_store::{Access, FileDisk, Folder};
+use lanternwire_web::Origin;
 use rand::SeedableRng;
 
 use crate::desk::Settings;
@@ -36,6 +37,8 @@ pub struct Service {
     /// who have signed in.
     signing_in: Mutex<u64>,
     left_a_reply: AtomicBool,
+    /// Where colleagues reach the pages through a proxy, if they do.
+    pub(crate) https: Option<Origin>,
 }
 
 /// Makes a desk in `home`, with `name` as its administrator.
@@ -99,7 +102,12 @@ impl Service {
             running: Mutex::default(),
             signing_in: Mutex::default(),
             left_a_reply: false.into(),
+            https: None,
         })
+    }
+
+    pub fn with_https(self, https: Option<Origin>) -> Self {
+        Self { https, ..self }
     }
 
     pub fn home(&self) -> &Folder {

@@ -42,6 +42,8 @@ pub struct Login {
     pub(crate) factor: Option<u64>,
     /// A ticket stood for it.
     pub(crate) by_ticket: bool,
+    /// It came from another machine, so it is good for nothing without a second factor.
+    pub(crate) is_remote: bool,
     /// It spent the last recovery code, so its member may have no other to give.
     pub(crate) by_last_spare: bool,
     /// How many of its member's factors had been removed when it was made.
@@ -140,6 +142,7 @@ impl Keyholes {
                 member: member.clone(),
                 factor: None,
                 by_ticket: false,
+                is_remote: false,
                 by_last_spare: false,
                 resets: 0,
             },

@@ -10,6 +10,8 @@ mod page;
 #[cfg(unix)]
 mod private;
 #[cfg(unix)]
+mod proxied;
+#[cfg(unix)]
 mod server;
 mod session;
 
@@ -17,6 +19,8 @@ pub use language::{Language, Piece};
 pub use page::{asset, base_assets, locked_page, page, signed_in_page, text, unrecorded};
 #[cfg(unix)]
 pub use private::Private;
+#[cfg(unix)]
+pub use proxied::{Origin, Proxied};
 #[cfg(unix)]
 pub use server::{Error, Server, harden};
 pub use session::Sessions;

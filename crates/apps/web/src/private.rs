@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Redirect, Response};
 use lanternwire_forget::wipe_stack;
@@ -71,29 +71,36 @@ impl Private {
     /// No copy of a request or a page outlasts it: each connection carries one, so that its buffers
     /// are freed, and each thread wipes its stack when it runs out of work.
     pub fn run(self, routes: Router) -> io::Result<()> {
-        wipe_stack();
         let admit = middleware::from_fn_with_state(Arc::new(self.launch), admit);
-        let routes = Router::new().fallback_service(harden(routes)).layer(admit);
-        tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(2)
-            .thread_keep_alive(Duration::ZERO)
-            .on_thread_park(wipe_stack)
-            .on_thread_stop(wipe_stack)
-            .enable_all()
-            .build()?
-            .block_on(self.server.serve(routes))
+        run(self.server.serve(Router::new().fallback_service(harden(routes)).layer(admit)))
     }
+}
+
+pub(crate) fn run(serving: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    wipe_stack();
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(2)
+        .thread_keep_alive(Duration::ZERO)
+        .on_thread_park(wipe_stack)
+        .on_thread_stop(wipe_stack)
+        .enable_all()
+        .build()?
+        .block_on(serving)
+}
+
+/// The rest of an address that begins with this secret.
+pub(crate) fn after_secret<'a>(uri: &'a Uri, secret: &str) -> Option<&'a str> {
+    let target = uri.path_and_query()?.as_str().strip_prefix('/')?;
+    let (given, rest) = target.split_at_checked(secret.len())?;
+    bool::from(given.as_bytes().ct_eq(secret.as_bytes())).then_some(rest)
 }
 
 async fn admit(State(launch): State<Arc<Launch>>, mut request: Request, next: Next) -> Response {
     let Launch { secret, bookmark, mark } = &*launch;
-    let target = request.uri().path_and_query().and_then(|all| all.as_str().strip_prefix('/'));
-    let under = |secret: &String| {
-        let parts = target?.split_at_checked(secret.len());
-        parts.filter(|(given, _)| given.as_bytes().ct_eq(secret.as_bytes()).into())
-    };
+    let uri = request.uri().clone();
+    let under = |secret| Some((secret, after_secret(&uri, secret)?));
     let may_enter = |(_, rest): &(&str, &str)| request.method().is_safe() || *rest == "/login";
-    let by_bookmark = bookmark.as_ref().and_then(under).filter(may_enter);
+    let by_bookmark = bookmark.as_deref().and_then(under).filter(may_enter);
     let Some((given, rest)) = under(secret).or(by_bookmark) else {
         let advice = if bookmark.is_some() { USE_BOOKMARK } else { "" };
         return (StatusCode::FORBIDDEN, [NO_SECRET, advice].concat()).into_response();

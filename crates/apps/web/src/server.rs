@@ -38,6 +38,11 @@ pub enum Error {
          tunnel to reach it from another machine"
     )]
     NotLoopback(SocketAddr),
+    #[error(
+        "{0} is not a loopback address, and the proxy's requests are not encrypted; use \
+         127.0.0.1:PORT, and run the proxy on this machine"
+    )]
+    FarProxy(SocketAddr),
     #[error("can't listen on {0}: {1}; choose another port, or port 0 for any free one")]
     Listen(SocketAddr, io::Error),
 }
@@ -63,8 +68,12 @@ impl Server {
     /// Serves `routes`, guarded, on the caller's Tokio runtime.
     pub async fn serve(self, routes: Router) -> io::Result<()> {
         let guarded = routes.layer(middleware::from_fn_with_state(self.address, guard));
+        self.serve_unguarded(guarded).await
+    }
+
+    pub(crate) async fn serve_unguarded(self, routes: Router) -> io::Result<()> {
         let listener = tokio::net::TcpListener::from_std(self.listener)?;
-        Self::accept(listener, guarded, CONNECTIONS, None).await
+        Self::accept(listener, routes, CONNECTIONS, None).await
     }
 
     /// Serves `most` connections at once, for ever. The rest wait in the listener's backlog. One with
@@ -124,15 +133,19 @@ async fn guard(State(address): State<SocketAddr>, request: Request, next: Next) 
         let advice = format!("This page is served only at {address}.\n");
         return (StatusCode::MISDIRECTED_REQUEST, advice).into_response();
     }
-    let own_origin = field(&request, header::ORIGIN) == format!("http://{host}");
-    if !request.method().is_safe() && !own_origin {
-        let advice = "Changes are accepted only from this page itself. Reload it and try again.\n";
-        return (StatusCode::FORBIDDEN, advice).into_response();
+    match refuse_other_origin(&request, &format!("http://{host}")) {
+        Some(refusal) => refusal,
+        None => next.run(request).await,
     }
-    next.run(request).await
 }
 
-fn field(request: &Request, name: HeaderName) -> &str {
+pub(crate) fn refuse_other_origin(request: &Request, own: &str) -> Option<Response> {
+    let advice = "Changes are accepted only from this page itself. Reload it and try again.\n";
+    let is_refused = !request.method().is_safe() && field(request, header::ORIGIN) != own;
+    is_refused.then(|| (StatusCode::FORBIDDEN, advice).into_response())
+}
+
+pub(crate) fn field(request: &Request, name: HeaderName) -> &str {
     request.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 

@@ -21,7 +21,11 @@ use crate::{Language, asset, page};
 /// Past this many sessions, opening one ends the longest idle.
 const MAX_SESSIONS: usize = 64;
 
-const COOKIE: &str = "session=";
+/// How a cookie begins, and the attributes that it has besides the usual ones. A browser lets no other
+/// host set one that begins `__Host-`.
+type Cookie = (&'static str, &'static str);
+const ON_LOOPBACK: Cookie = ("session=", "");
+const OVER_HTTPS: Cookie = ("__Host-session=", "; Secure; Path=/");
 
 /// The line of the script that a language's words replace.
 const NO_WORDS: &str = "const WORDS = {};\n";
@@ -34,6 +38,8 @@ const CURTAIN_CHECK: u8 = 1;
 #[derive(Clone)]
 pub struct Sessions<T> {
     idle_limit: Duration,
+    cookie: Cookie,
+    /// By the cookie's name and value, so that neither kind passes for the other.
     open: Arc<Mutex<HashMap<String, Session<T>>>>,
 }
 
@@ -71,7 +77,12 @@ impl LastUse {
 
 impl<T: Clone + Send + 'static> Sessions<T> {
     pub fn new(idle_limit: Duration) -> Self {
-        Self { idle_limit, open: Arc::default() }
+        Self { idle_limit, cookie: ON_LOOPBACK, open: Arc::default() }
+    }
+
+    /// For the same page behind a proxy. [`Sessions::retain`] on either reaches the sessions of both.
+    pub fn for_https(&self) -> Self {
+        Self { cookie: OVER_HTTPS, ..self.clone() }
     }
 
     /// What a [`signed_in_page`](crate::signed_in_page) asks for. Its script gets `/session` to
@@ -119,8 +130,8 @@ impl<T: Clone + Send + 'static> Sessions<T> {
 
     /// Starts a session. The result is the header to put in the response.
     pub fn open(&self, value: T) -> [(HeaderName, String); 1] {
-        let token = hex::encode(rand::random::<[u8; 32]>());
-        let cookie = format!("{COOKIE}{token}; HttpOnly; SameSite=Strict");
+        let token = format!("{}{}", self.cookie.0, hex::encode(rand::random::<[u8; 32]>()));
+        let cookie = format!("{token}; HttpOnly; SameSite=Strict{}", self.cookie.1);
         let mut open = self.live();
         if open.len() >= MAX_SESSIONS {
             let oldest = open.values().map(|session| session.used.steady).min();
@@ -134,7 +145,7 @@ impl<T: Clone + Send + 'static> Sessions<T> {
     /// session. The cookie stays, since a browser that has pressed again never gets this answer.
     pub fn replace(&self, headers: &HeaderMap, value: T) -> bool {
         let mut open = self.live();
-        let token = tokens(headers).find(|token| open.contains_key(*token));
+        let token = tokens(headers, self.cookie).find(|token| open.contains_key(*token));
         token.and_then(|token| open.insert(token.to_owned(), Session::new(value))).is_some()
     }
 
@@ -150,7 +161,7 @@ impl<T: Clone + Send + 'static> Sessions<T> {
 
     fn find(&self, headers: &HeaderMap, is_use: bool) -> Option<Session<T>> {
         let mut open = self.live();
-        let token = tokens(headers).find(|token| open.contains_key(*token))?;
+        let token = tokens(headers, self.cookie).find(|token| open.contains_key(*token))?;
         let session = open.get_mut(token)?;
         if is_use {
             session.used = LastUse::now();
@@ -160,7 +171,7 @@ impl<T: Clone + Send + 'static> Sessions<T> {
 
     /// Ends the request's session.
     pub fn close(&self, headers: &HeaderMap) {
-        self.live().retain(|held, _| tokens(headers).all(|token| token != held));
+        self.live().retain(|held, _| tokens(headers, self.cookie).all(|token| token != held));
     }
 
     /// Ends every session whose value fails `keep`.
@@ -184,11 +195,14 @@ impl<T: Clone + Send + 'static> Sessions<T> {
 }
 
 /// All of them, since a page on another port can add cookies of the same name.
-fn tokens(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+fn tokens(headers: &HeaderMap, (start, _): Cookie) -> impl Iterator<Item = &str> {
     // Another's may hold any bytes, so each is decoded by itself.
     let lines = headers.get_all(header::COOKIE).iter();
     let pairs = lines.flat_map(|line| line.as_bytes().split(|byte| *byte == b';'));
-    pairs.filter_map(|pair| str::from_utf8(pair).ok()?.trim().strip_prefix(COOKIE))
+    pairs
+        .filter_map(|pair| str::from_utf8(pair).ok())
+        .map(str::trim)
+        .filter(move |pair| pair.starts_with(start))
 }
 
 /// Clear for as long as the session of that number lasts, and then down for good.

@@ -1,6 +1,7 @@
 //! `lanternwire desk`: the journalists' commands, and the server of their pages.
 
 mod digest;
+mod https;
 mod job;
 mod offline;
 mod socket;
@@ -24,6 +25,7 @@ use lanternwire_node::{files, on_stop_signal};
 use rand::SeedableRng;
 
 use self::digest::Digest;
+use self::https::Https;
 use self::job::{Action, Done, Job};
 use self::offline::{KeyFiles, NewKey};
 use self::team::TeamCommand;
@@ -111,6 +113,8 @@ enum Command {
         lock_after: u64,
         #[command(flatten)]
         digest: Digest,
+        #[command(flatten)]
+        https: Https,
     },
     /// Print the address of the pages, which is new at each start of `serve`
     Link {
@@ -320,11 +324,11 @@ impl Args {
                 }
                 return made(&home, json, RESTORED);
             }
-            Command::Serve { listen, unlock, lock_after, digest } => {
+            Command::Serve { listen, unlock, lock_after, digest, https } => {
                 let lock_after = Duration::from_secs(lock_after);
                 return serve(
                     &home,
-                    (listen, json),
+                    (listen, https, json),
                     (lock_after, digest),
                     unlock.then_some(name),
                     passphrase,
@@ -552,29 +556,38 @@ fn made(home: &Path, json: bool, advice: &str) -> Result<()> {
 
 fn serve(
     home: &Path,
-    (listen, json): (SocketAddr, bool),
+    (listen, https, json): (SocketAddr, Https, bool),
     (lock_after, digest): (Duration, Digest),
     unlock: Option<Option<String>>,
     passphrase: Passphrase,
 ) -> Result<()> {
-    let (service, server) =
-        (Arc::new(Service::new(home, true)?), lanternwire_web::Private::bind(listen)?);
+    let service = Arc::new(Service::new(home, true)?.with_https(https.origin.clone()));
+    let (server, proxied) = (lanternwire_web::Private::bind(listen)?, https.bind()?);
     socket::listen(service.clone(), server.url())?;
     // `link --bookmark` says so if the disk had no room for it.
-    let server = server.with_bookmark(service.keep_bookmark().ok());
+    let bookmark = service.keep_bookmark().ok();
+    ensure!(proxied.is_none() || bookmark.is_some(), Error::NoBookmark);
+    let server = server.with_bookmark(bookmark.clone());
     match unlock {
         Some(name) => unlock_when_free(&service, &name.unwrap_or_default(), &passphrase.read()?)?,
         None => passphrase.discard(),
     }
     let served = service.clone();
     on_stop_signal(move || served.exit(), || std::process::exit(1))?;
-    match json {
-        true => println!("{}", serde_json::json!({ "url": server.url() })),
-        false => println!("{}", server.url()),
+    let mut said = (serde_json::json!({ "url": server.url() }), server.url());
+    if let Some((proxied, url)) = proxied.as_ref().zip(service.bookmark_at("")) {
+        said.1 += &format!("\n{url} for colleagues, through a proxy to {}", proxied.address());
+        (said.0["https_url"], said.0["proxy_listen"]) =
+            (url.into(), proxied.address().to_string().into());
     }
+    println!("{}", if json { said.0.to_string() } else { said.1 });
     digest.start(service.clone());
-    let routes = web::routes(service, lock_after);
-    Ok(server.run(routes)?)
+    let (local, remote) = web::local_and_remote_routes(service, lock_after);
+    if let Some((proxied, secret)) = proxied.zip(bookmark) {
+        let stopped = |why| warn(&format!("the pages are not served over HTTPS: {why}"));
+        std::thread::spawn(move || proxied.run(secret, remote).map_err(stopped));
+    }
+    Ok(server.run(local)?)
 }
 
 /// A command that began while no server ran has the desk open itself. A server that gave up at

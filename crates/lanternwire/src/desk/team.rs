@@ -1,7 +1,7 @@
 //! The commands for a desk's staff: second factors, rights, and the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_desk::{Day, Desk, Entry, Error, Login};
+use lanternwire_desk::{Day, Desk, Entry, Error, Login, SET_UP_DAYS};
 use lanternwire_machine::Io;
 use serde_json::json;
 
@@ -36,6 +36,8 @@ pub enum FactorCommand {
     },
     /// Print a ticket, which as LANTERNWIRE_CODE stands for your code in commands until midnight UTC
     Ticket,
+    /// Print the code that a colleague needs for their first sign-in over HTTPS
+    Invite { colleague: String },
     /// Turn yours off, or as an administrator a colleague's
     Off { colleague: Option<String> },
     /// Let nobody use the desk until they have one
@@ -78,6 +80,13 @@ impl TeamCommand {
                     &json!({ "ticket": ticket }),
                     ticket.clone().unwrap_or_default(),
                 ));
+            }
+            Self::SecondFactor(FactorCommand::Invite { colleague }) => {
+                let code = desk.set_up_code(login, &colleague, io)?;
+                let text = format!(
+                    "{code}\n\nGive them that by another way than their passphrase. It works once, for {SET_UP_DAYS} days."
+                );
+                return Ok(say(json, &json!({ "set_up_code": code }), text));
             }
             Self::Log => {
                 let entries = desk.log(login)?;

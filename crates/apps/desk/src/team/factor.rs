@@ -62,8 +62,7 @@ impl Factor {
     }
 
     pub(crate) fn draw_spares(&mut self, rng: &mut Rng) -> Vec<String> {
-        let draw = |_| [(); 4].map(|()| hex::encode(rng.random::<[u8; 2]>())).join("-");
-        let spares = Vec::from_iter((0..SPARES).map(draw));
+        let spares = Vec::from_iter((0..SPARES).map(|_| draw_code(rng)));
         self.spares =
             spares.iter().map(|code| self.derive("spare", tidy(code).as_bytes())).collect();
         spares
@@ -140,8 +139,13 @@ impl Enrolment {
     }
 }
 
+/// Too long to guess, and short enough to write down.
+pub(super) fn draw_code(rng: &mut Rng) -> String {
+    [(); 4].map(|()| hex::encode(rng.random::<[u8; 2]>())).join("-")
+}
+
 /// Case, spaces and dashes don't count, nor does the script of a digit.
-fn tidy(code: &str) -> String {
+pub(super) fn tidy(code: &str) -> String {
     crate::words::split(code).concat().replace('-', "")
 }
 

@@ -3,6 +3,7 @@
 
 mod factor;
 mod log;
+mod set_up;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,8 @@ pub use self::factor::Enrolment;
 use self::factor::Factor;
 pub(crate) use self::log::Log;
 pub use self::log::{Act, Entry, LOG_DAYS};
+pub use self::set_up::SET_UP_DAYS;
+pub(crate) use self::set_up::SetUpCodes;
 use crate::{Day, Desk, Error, Login, Member};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -58,6 +61,8 @@ pub enum Code {
     Once(String),
     /// The same, or the day's [ticket](Desk::ticket).
     OrTicket(String),
+    /// As `Once`, from another machine. A member with no factor gives a [set-up code](Desk::set_up_code).
+    Remote(String),
 }
 
 impl Default for Rights {
@@ -93,7 +98,8 @@ impl Team {
 
     pub(crate) fn check_enrolled(&self, login: &Login) -> Result<(), Error> {
         self.check_shown(login)?;
-        if self.requires_factor && login.factor.is_none() { Err(Error::MustEnrol) } else { Ok(()) }
+        let needs_one = self.requires_factor || login.is_remote;
+        if needs_one && login.factor.is_none() { Err(Error::MustEnrol) } else { Ok(()) }
     }
 
     pub(crate) fn requires_factor(&self) -> bool {
@@ -142,7 +148,12 @@ impl Desk {
         code: &Code,
         io: &mut Io,
     ) -> Result<Login, Error> {
+        let login =
+            Login { is_remote: login.is_remote || matches!(code, Code::Remote(_)), ..login };
         let Some(mut factor) = self.settings.team().factor(login.name()).cloned() else {
+            if let Code::Remote(code) = code {
+                self.spend_set_up_code(login.name(), code, io)?;
+            }
             return Ok(login);
         };
         let login = Login { factor: Some(factor.mark()), ..login };
@@ -151,10 +162,14 @@ impl Desk {
             Code::OrTicket(code) if factor.is_ticket(code, by_clock(io)) => {
                 return Ok(Login { by_ticket: true, ..login });
             }
-            Code::Once(code) | Code::OrTicket(code) if code.trim().is_empty() => {
+            Code::Once(code) | Code::OrTicket(code) | Code::Remote(code)
+                if code.trim().is_empty() =>
+            {
                 return Err(Error::NoCode);
             }
-            Code::Once(code) | Code::OrTicket(code) => factor.spend(code, io.now.wall.0.as_secs()),
+            Code::Once(code) | Code::OrTicket(code) | Code::Remote(code) => {
+                factor.spend(code, io.now.wall.0.as_secs())
+            }
         };
         let login = Login { by_last_spare: had_spares && factor.spares_left() == 0, ..login };
         // Nobody learns whether a code was right until the try is on the disk.
@@ -212,6 +227,7 @@ impl Desk {
         self.change_settings(io, |new| {
             let account = new.team_mut().account(login.name());
             (account.factor, account.offered) = (Some(factor), None);
+            new.later.0.set_up_codes.0.remove(login.name());
         })?;
         Ok((spares, renewed))
     }

@@ -1,6 +1,7 @@
 //! Signing in and out, and locking.
 
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use axum::Form;
 use axum::extract::{Query, Request, State};
@@ -18,12 +19,16 @@ use crate::service::hold;
 use crate::staff::MAX_NAME;
 use crate::{Code, Error};
 
+/// From another machine, the same form is a second click for only so long, and after that a replay.
+const SECOND_CLICK: Duration = Duration::from_secs(10);
+
 type Cookie = [(HeaderName, String); 1];
 
 /// A sign-in that succeeded. After a second click, the browser has not heard of it.
 pub(super) struct Entry {
     cookie: Cookie,
     session: Weak<Session>,
+    made: Instant,
 }
 
 #[derive(Deserialize)]
@@ -60,7 +65,10 @@ pub(super) async fn page(
             }
             label { "Name" input name="name" value=(name) autofocus[is_asked_for && name.is_empty()] autocomplete="username"; }
             label { "Passphrase" input type="password" name="passphrase" required autofocus[!name.is_empty()] autocomplete="current-password"; }
-            label { "Code, if you have a second factor" input name="code" autocomplete="one-time-code"; }
+            label {
+                @if app.failures.is_some() { "Code from your app, or your set-up code" } @else { "Code, if you have a second factor" }
+                input name="code" required[app.failures.is_some()] autocomplete="one-time-code";
+            }
             button.primary { "Unlock" }
         }
     };
@@ -85,18 +93,29 @@ fn enter(app: &Shared, form: &Fields) -> Result<(Cookie, Redirect), Error> {
     // Without the passphrase, of which no quick digest may be kept.
     let number = form.parse("page").map(|page: u64| mark_of(&codec::bare(&(page, name, &code))));
     let mut entries = hold(&app.entries);
-    if let Some(Entry { cookie, session }) = number.and_then(|number| entries.get(number))
+    if let Some(Entry { cookie, session, made }) = number.and_then(|number| entries.get(number))
+        && (app.failures.is_none() || made.elapsed() < SECOND_CLICK)
         && let Some(session) = session.upgrade()
         && app.service.check(name, passphrase).is_ok()
     {
         return Ok((cookie.clone(), session.greet()));
     }
-    let login = app.service.sign_in_with(name, passphrase, Code::Once(code))?;
+    let login = match &app.failures {
+        Some(failures) => hold(failures).sign_in(&app.service, name, passphrase, code)?,
+        None => app.service.sign_in_with(name, passphrase, Code::Once(code))?,
+    };
     let arrival = late::hand_back(app, &login);
     let session = Session::new(login, arrival);
     let cookie = app.sessions.open(session.clone());
     if let Some(number) = number {
-        entries.put(number, Entry { cookie: cookie.clone(), session: Arc::downgrade(&session) });
+        entries.put(
+            number,
+            Entry {
+                cookie: cookie.clone(),
+                session: Arc::downgrade(&session),
+                made: Instant::now(),
+            },
+        );
     }
     Ok((cookie, session.greet()))
 }

@@ -17,6 +17,7 @@ mod mail;
 mod parts;
 mod picture;
 mod reader;
+mod remote;
 mod settings;
 mod visit;
 
@@ -55,7 +56,9 @@ type App = Arc<Shared>;
 struct Shared {
     service: Arc<Service>,
     sessions: Sessions<Arc<Session>>,
-    late: Mutex<late::Late>,
+    late: Arc<Mutex<late::Late>>,
+    /// Only at the door for other machines.
+    failures: Option<Mutex<remote::Failures>>,
     /// Why a sign-in failed, and the name that it gave.
     refusals: Mutex<Recent<(String, String)>>,
     /// By the form that signed in. It is held while one does.
@@ -63,9 +66,22 @@ struct Shared {
 }
 
 pub fn routes(service: Arc<Service>, idle_limit: Duration) -> Router {
-    let sessions = Sessions::new(idle_limit);
-    let (shared, late, refusals) = (sessions.routes(), Mutex::default(), Mutex::default());
-    let app = Arc::new(Shared { service, sessions, late, refusals, entries: Mutex::default() });
+    local_and_remote_routes(service, idle_limit).0
+}
+
+/// For loopback, and for a proxy. The second takes no sign-in without a second factor.
+pub fn local_and_remote_routes(service: Arc<Service>, idle_limit: Duration) -> (Router, Router) {
+    let (sessions, late) = (Sessions::new(idle_limit), Arc::default());
+    let door = |sessions, failures| {
+        let (service, late, (refusals, entries)) =
+            (service.clone(), Arc::clone(&late), Default::default());
+        routes_of(Arc::new(Shared { service, sessions, late, failures, refusals, entries }))
+    };
+    (door(sessions.clone(), None), door(sessions.for_https(), Some(Mutex::default())))
+}
+
+fn routes_of(app: App) -> Router {
+    let shared = app.sessions.routes();
     Router::new()
         .route("/", get(mail::page))
         .route("/pulse", get(mail::pulse))

@@ -223,6 +223,9 @@ fn flash_notice(flash: Option<Flash>, place: Place) -> Markup {
                 button #undo name="verb" value="undo" data-key="z" title="Undo (z)" { "Undo" }
             },
             Some(Flash::Codes(codes)) => #flash.notice.good role="status" { (super::factor::recovery_codes(&codes)) },
+            Some(Flash::SetUpCode(code, name)) => p #flash.notice.good role="status" {
+                "Give " bdi { (name) } " the set-up code " code #set-up-code { (code) } ", by another way than their passphrase. It works once, for " (crate::SET_UP_DAYS) " days."
+            },
             Some(Flash::Orphan(text)) => #flash.notice.bad role="alert" {
                 b { "Nothing was sent or saved: the thread is gone, or the text is too long to keep. Copy it now if you need it." }
                 (lanternwire_web::text(&text))

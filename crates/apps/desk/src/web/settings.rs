@@ -9,7 +9,7 @@ use super::actions::download;
 use super::cards::{self, ALL, Unsaved, changed, changed_rights, rights_in};
 use super::confirm::{Question, Then};
 use super::mail::Place;
-use super::visit::{Fields, Outcome, Visit};
+use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{blocking, parts};
 use crate::draft::mark;
 use crate::manage::check_settings;
@@ -117,10 +117,16 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
             visit.with(move |desk, login, io| desk.permit(login, &name, rights, io))?;
             "Saved."
         }
+        "invite" => {
+            visit.check_with_code(form)?;
+            let whose = name.clone();
+            let code = visit.with(move |desk, login, io| desk.set_up_code(login, &name, io))?;
+            return Ok(Outcome::to(HERE.into()).with(Flash::SetUpCode(code, whose)));
+        }
         "reset" => {
             visit.check_with_code(form)?;
             visit.renew(move |desk, login, io| desk.remove_factor(login, &name, io))?;
-            "Their passphrase alone now signs them in, until they set up another."
+            "Until they set up another, their passphrase alone signs them in on this machine. Over HTTPS they need a set-up code."
         }
         verb @ ("require" | "waive") => {
             visit.check(form.get("current"))?;
@@ -333,10 +339,13 @@ fn change_member(member: &Standing, unsaved: &Unsaved, has_factor: bool) -> Mark
             input type="hidden" form=(ALL) name="shown_erase" value=(member.may.erase);
             @if !member.admin { (rights(may)) }
             (your_passphrase(Some(ALL)))
-            @if member.second_factor && has_factor { (your_code("To reset their second factor, a new code of your own", Some(ALL))) }
+            @if has_factor {
+                (your_code(if member.second_factor { "To reset their second factor, a new code of your own" } else { "For a set-up code, a new code of your own" }, Some(ALL)))
+            }
             .row {
                 button form=(ALL) name="verb" value="permit" hidden[member.admin] disabled[member.admin] { "Save" }
                 @if member.second_factor { button form=(ALL) name="verb" value="reset" { "Reset second factor" } }
+                @else { button form=(ALL) name="verb" value="invite" title="For a first sign-in over HTTPS" { "Make a set-up code" } }
                 button.danger form=(ALL) name="verb" value="remove" { "Remove " bdi { (member.name) } " from this desk" }
             }
         }

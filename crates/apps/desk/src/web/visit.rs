@@ -69,6 +69,8 @@ pub(super) enum Flash {
     Deleted(String, u64),
     /// Text whose thread has been erased.
     Orphan(String),
+    /// A set-up code, and whose it is.
+    SetUpCode(String, String),
     /// A new second factor's recovery codes.
     Codes(Vec<String>),
 }

@@ -1,0 +1,53 @@
+//! The code with which a member who has no second factor signs in from another machine, to set one up.
+//! Without it, whoever had learnt their passphrase could set up a factor of their own.
+
+use std::collections::BTreeMap;
+
+use lanternwire_crypto::Digest;
+use lanternwire_machine::Io;
+
+use super::by_clock;
+use super::factor::{draw_code, tidy};
+use crate::{Day, Desk, Error, Login};
+
+/// One is good on the day on which it is made, and for so many more.
+pub const SET_UP_DAYS: u32 = 7;
+
+/// By member: a code's digest, and the day on which it was made.
+pub(crate) type SetUpCodes = BTreeMap<String, (Digest, Day)>;
+
+impl Desk {
+    /// It replaces any earlier one of theirs.
+    pub fn set_up_code(&mut self, login: &Login, name: &str, io: &mut Io) -> Result<String, Error> {
+        self.check_admin(login)?;
+        login.check_no_ticket()?;
+        let name = self.colleague(name)?;
+        if self.settings.team().factor(&name).is_some() {
+            return Err(Error::HasFactor(name));
+        }
+        let (code, today) = (draw_code(io.rng), by_clock(io));
+        self.change_settings(io, |new| {
+            _ = new.later.0.set_up_codes.0.insert(name, (digest(&code), today))
+        })?;
+        Ok(code)
+    }
+
+    pub(super) fn spend_set_up_code(
+        &mut self,
+        name: &str,
+        code: &str,
+        io: &mut Io,
+    ) -> Result<(), Error> {
+        let is_it = |(held, made): &(Digest, Day)| {
+            *held == digest(code) && (made.0..=made.0 + SET_UP_DAYS).contains(&by_clock(io).0)
+        };
+        if !self.settings.later.0.set_up_codes.0.get(name).is_some_and(is_it) {
+            return Err(Error::WrongCode);
+        }
+        self.change_settings(io, |new| _ = new.later.0.set_up_codes.0.remove(name))
+    }
+}
+
+fn digest(code: &str) -> Digest {
+    Digest::of("lanternwire/1/desk-set-up-code", &[tidy(code).as_bytes()])
+}
