@@ -118,6 +118,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [One way to commit at the desk](one-commit-for-the-desk.md)
 - [Search for words as people paste them](desk-search.md)
 - [A desk for a team](desk-team.md)
+- [Writing to a reporter, and restricted threads](reporters.md)
+- [The desk over HTTPS](desk-over-https.md)
 - [A list that holds still](a-list-that-holds-still.md)
 - [A library that a phone can run](the-phone-library.md)
 - [Pictures](pictures.md)

@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         work_bits: 0,
         annex: None,
         desks: Vec::new(),
-        hand_over: String::new(),
+        words: Default::default(),
     };
     let (mut opener, mut rest) = (Piece::blank(&card, rng), bytes);
     let Ok(flips) = <[u8; 16]>::deserialize(&mut rest) else { return };

@@ -100,13 +100,15 @@ def signed(label: str, **fields: Shape) -> Shape:
 
 
 def card_terms(reader: Reader) -> Value:
-    """The top bit of a card's work says that words about larger files follow its desks."""
-    has_words, work_bits = divmod(U8(reader), 128)
+    """The top two bits of a card's work say that words about larger files, and recipients, follow."""
+    flags, work_bits = divmod(U8(reader), 64)
     if reader.data.startswith(b"\xff" * 4, reader.at):
         generation = record(number=U32, signature=fixed(64))
         record(mark=U32, sole_from=U64, generation=maybe(generation))(reader)
     desks = many(KEY)(reader)
-    return Value(work_bits=work_bits, desks=desks, hand_over=blob(reader) if has_words else b"")
+    hand_over = blob(reader) if flags & 2 else b""
+    recipients = many(record(name=blob, about=blob))(reader) if flags & 1 else []
+    return Value(work_bits=work_bits, desks=desks, hand_over=hand_over, recipients=recipients)
 
 
 def founding_version(reader: Reader) -> int:

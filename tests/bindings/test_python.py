@@ -169,3 +169,16 @@ def test_the_guides_sample_runs_on_a_first_start_with_no_network(own_demo, tmp_p
             assert relays
             exec(sample, given)  # noqa: S102
         assert name in capsys.readouterr().out
+
+
+def test_a_tip_goes_to_a_listed_reporter_or_nowhere(demo, tmp_path):
+    at_desk(demo, "recipient", "add", "Ada", "--about", "Courts", "--staff", demo["desk_name"])
+    source = start(demo, tmp_path)
+    until(lambda: source.newsrooms()[0].recipients)
+    source.create(new_passphrase())
+    newsroom = source.newsrooms()[0]
+    with pytest.raises(SourceError.UnknownRecipient):
+        source.send_to(newsroom.id, "Bo", "For Bo")
+    source.send_to(newsroom.id, newsroom.recipients[0].name, "For the reporter alone")
+    assert [one.recipient for one in source.threads()] == ["Ada"]
+    until(lambda: [one["written_to"] for one in found(demo, "reporter alone")] == ["Ada"])

@@ -6,11 +6,24 @@ from pathlib import Path
 import requests
 from playwright.sync_api import Page, expect
 
-from newsroom import COLLEAGUE, Newsroom
+from newsroom import COLLEAGUE, Newsroom, new_word
 from reverse_proxy import behind_nginx
+from support import until
+from terminal import Phone
 
-from .desk_steps import click, either_way, enter, key, open_thread, rows, search, set_up_factor, sign_in_with
-from .steps import Visit, shoot
+from .desk_steps import (
+    click,
+    either_way,
+    enter,
+    key,
+    open_thread,
+    rows,
+    search,
+    set_up_factor,
+    sign_in_with,
+)
+from .source_steps import expect_draft, unlock
+from .steps import Visit, press, shoot
 
 
 @either_way
@@ -41,7 +54,8 @@ def test_a_thread_is_named_labelled_and_restricted_and_leaves_a_colleagues_scree
     expect(rows(colleague)).to_have_count(0)
     assert label not in colleague.content()
     theirs = newsroom.command("export", newsroom.find(word)[0], "--name", COLLEAGUE)
-    assert b"no thread has that name" in subprocess.run(theirs, capture_output=True).stderr
+    refused = subprocess.run(theirs, check=False, capture_output=True)
+    assert b"no thread has that name" in refused.stderr
 
     newsroom.run("restrict", title, COLLEAGUE)
     newsroom.run("rename", title, "Clerk")
@@ -92,7 +106,9 @@ def test_a_reporter_comes_in_through_nginx_only_with_a_second_factor(
 
         def status(address: str, method: str = "GET", **headers: str) -> int:
             headers = {"Cookie": session, **headers}
-            return other.request(method, address, headers=headers, allow_redirects=False).status_code
+            return other.request(
+                method, address, headers=headers, allow_redirects=False
+            ).status_code
 
         assert status(url) == 200
         assert status(url, Cookie=f"session={own['value']}; __Host-session={own['value']}") == 303
@@ -109,3 +125,53 @@ def test_a_reporter_comes_in_through_nginx_only_with_a_second_factor(
         local.click("[data-lock='./lock']")
         expect(page.locator("#login")).to_be_visible()
     newsroom.run("remove-staff", "Cy")
+
+
+@either_way
+def test_a_source_writes_to_a_team_from_the_cards_list_and_only_its_staff_see_that(
+    editor: Page, colleague: Page, visit: Visit, newsroom: Newsroom, tmp_path: Path, scripts: bool
+) -> None:
+    team, word, paper = "Courts & <police>", new_word(), newsroom.demo["newsroom"]
+    click(editor, "#to-settings")
+    editor.fill("#recipient [name=name]", team)
+    editor.fill("#recipient [name=about]", "Trials and prisons")
+    editor.check(f'#recipient [value="{COLLEAGUE}"]')
+    editor.fill("#recipient [name=current]", newsroom.demo["desk_passphrase"])
+    click(editor, "#list-recipient")
+    newsroom.run("recipient", "add", "Sport", "--staff", newsroom.demo["desk_name"])
+    editor.reload()
+    editor.locator("#recipient").scroll_into_view_if_needed()
+    shoot(editor, "desk-recipients")
+
+    owner = Phone(newsroom.demo, tmp_path / "phone")
+    until(lambda: "Sport" in owner.run("newsrooms").stdout)
+    assert '"Cy"' in owner.error("send", "--to", paper, "--recipient", "Cy", word)
+    with owner.serving() as url:
+        page = visit(url, viewport={"width": 390, "height": 780}, java_script_enabled=scripts)
+        press(unlock(page, owner), "Write to a newsroom")
+        until(lambda: team in page.inner_text("#newsroom") or not page.reload())
+        page.wait_for_load_state()
+        page.select_option("#newsroom", label=f"{paper} › {team} · Trials and prisons")
+        page.fill("#text", word)
+        shoot(page, "write-to-a-team")
+        page.click(".back")
+        expect_draft(page, word)
+        expect(page.locator("#recipient-advice")).to_be_visible()
+        press(page, "Send")
+        expect(page.locator(".recipient")).to_have_text(f"To {team}")
+        shoot(page, "written-to-a-team")
+        until(lambda: newsroom.run("list", word, "--name", COLLEAGUE)["total"])
+    expect(open_thread(colleague, word).locator("#audience")).to_contain_text(f"Written to {team}")
+    shoot(colleague, "desk-written-to")
+    assert newsroom.find(word) == []
+
+    # Its next message names the team too, after a restart.
+    newsroom.run("delete", "--for-good", "--name", COLLEAGUE, colleague.inner_text("#head h2"))
+    owner.json("reply", "1", word + " again")
+    owner.json("send", "--to", paper, "--recipient", "sport", word + " football")
+    theirs = ("list", word, "--name", COLLEAGUE)
+    until(lambda: newsroom.run(*theirs)["total"] and newsroom.find(word))
+    assert [one["written_to"] for one in newsroom.run(*theirs)["threads"]] == [team]
+    assert [one["written_to"] for one in newsroom.run("list", word)["threads"]] == ["Sport"]
+    click(editor, "#listed [value='unlist Sport']")
+    assert newsroom.run("recipient", "remove", team) == {"recipients": []}

@@ -4,7 +4,6 @@ from urllib.parse import urlsplit
 
 from playwright.sync_api import Page, expect
 
-from authenticator import Authenticator
 from newsroom import COLLEAGUE, Newsroom
 
 from .desk_steps import click, either_way, enter, key, open_thread, set_up_factor, sign_in_with

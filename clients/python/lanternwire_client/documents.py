@@ -476,6 +476,12 @@ NO_ANNEX = Annex(-1, None)
 
 
 @dataclass(frozen=True)
+class Recipient:
+    name: str
+    about: str
+
+
+@dataclass(frozen=True)
 class NewsroomCard:
     network: Bytes32
     mailbox: U16
@@ -486,10 +492,17 @@ class NewsroomCard:
     annex: Annex = field(default=NO_ANNEX, kw_only=True, metadata={"marked": True})
     desks: list[Bytes32]
     hand_over: str = field(default="", metadata={"present": lambda card: card.terms >= 128})
+    recipients: list[Recipient] = field(
+        default_factory=list, metadata={"present": lambda card: card.terms & 64}
+    )
 
     def __post_init__(self) -> None:
-        is_sound = self.terms < 128 or 0 < len(self.hand_over.encode()) <= 500
-        require(is_sound, "a card's words are empty or too long")
+        names = {one.name for one in self.recipients} - {""}
+        listed = sum(8 + len((one.name + one.about).encode()) for one in self.recipients)
+        size = len(self.hand_over.encode()) + (listed and 4 + listed)
+        is_flagged = self.terms >> 6 == 2 * bool(self.hand_over) + bool(self.recipients)
+        require(is_flagged and size <= 500, "a card's words are empty or too long")
+        require(len(names) == len(self.recipients) <= 8, "a card's recipients are unsound")
 
     def withdraws(self, reply: bytes) -> bool:
         """Whether a stored card of 0.6.0 says that the reply of this id has been erased."""
@@ -504,7 +517,7 @@ class NewsroomCard:
 
     @property
     def work_bits(self) -> int:
-        return self.terms % 128
+        return self.terms % 64
 
 
 @dataclass(frozen=True)

@@ -11,8 +11,8 @@ use lanternwire_machine::{Disk, Duration, Input, Io, Machine, Steady};
 use lanternwire_message::{Era, MessageId, ThreadId};
 use lanternwire_node::OtherReleases;
 use lanternwire_protocol::{
-    Certified, Epoch, GenesisFile, MailboxId, Network, Newsroom, Roster, Round, SeatKeys,
-    SignedGenesis,
+    CardWords, Certified, Epoch, GenesisFile, MailboxId, Network, Newsroom, Recipient, Roster,
+    Round, SeatKeys, SignedGenesis,
 };
 use rand::Rng as _;
 
@@ -22,6 +22,7 @@ use crate::files::Files;
 use crate::health::REACHING_ROUNDS;
 use crate::owed::{Owed, Word};
 use crate::pseudonym::FormerNames;
+use crate::recipients::RecipientStaff;
 use crate::retention::Attendance;
 use crate::staff::{KEYHOLES, Keyholes};
 use crate::store::Store;
@@ -124,6 +125,10 @@ pub(crate) struct LaterSettings {
     pub(crate) unpublished: Later<(Option<u8>, Option<String>)>,
     pub(crate) former_names: Later<FormerNames>,
     pub(crate) set_up_codes: Later<SetUpCodes>,
+    recipients: Later<Vec<Recipient>>,
+    /// They count while `unpublished` has words.
+    pub(crate) unpublished_recipients: Later<Vec<Recipient>>,
+    pub(crate) recipient_staff: Later<RecipientStaff>,
 }
 
 impl Desk {
@@ -472,10 +477,12 @@ impl Desk {
     fn insist(&mut self) {
         let (bits, words) = self.settings.later.0.unpublished.0.clone();
         let bits = bits.filter(|bits| *bits != self.inbox.work_bits());
-        let words = words.filter(|words| words != self.inbox.hand_over());
+        let recipients = || self.settings.later.0.unpublished_recipients.0.clone();
+        let words = words.map(|hand_over| CardWords { hand_over, recipients: recipients() });
+        let words = words.filter(|words| words != self.inbox.words());
         if bits.is_some() || words.is_some() {
             bits.into_iter().for_each(|bits| self.inbox.set_work_bits(bits));
-            words.into_iter().for_each(|words| self.inbox.set_hand_over(words));
+            words.into_iter().for_each(|words| self.inbox.set_words(words));
             self.put_to_use();
             self.note_keys();
         }
@@ -510,21 +517,26 @@ impl Settings {
     /// The inbox changes these by itself, so its own are the newer.
     pub(crate) fn take_keys_of(&mut self, inbox: &Inbox) {
         (self.keys, self.work_bits) = (inbox.keys().clone(), inbox.work_bits());
-        *self.hand_over_mut() = inbox.hand_over().to_owned();
+        self.set_words(inbox.words().clone());
     }
 
     pub(crate) fn give_keys_to(&self, inbox: &mut Inbox) {
         *inbox.keys_mut() = self.keys.clone();
         inbox.set_work_bits(self.work_bits);
-        inbox.set_hand_over(self.later.0.hand_over.0.clone());
+        inbox.set_words(self.words());
     }
 
     pub(crate) fn team(&self) -> &Team {
         &self.later.0.team.0
     }
 
-    pub(crate) fn hand_over_mut(&mut self) -> &mut String {
-        &mut self.later.0.hand_over.0
+    pub(crate) fn words(&self) -> CardWords {
+        let LaterSettings { hand_over, recipients, .. } = &self.later.0;
+        CardWords { hand_over: hand_over.0.clone(), recipients: recipients.0.clone() }
+    }
+
+    pub(crate) fn set_words(&mut self, CardWords { hand_over, recipients }: CardWords) {
+        (self.later.0.hand_over.0, self.later.0.recipients.0) = (hand_over, recipients);
     }
 
     pub(crate) fn team_mut(&mut self) -> &mut Team {
@@ -539,8 +551,8 @@ impl Settings {
     fn inbox(&self, network: &Network, io: &mut Io) -> Result<Inbox, lanternwire_store::Error> {
         let (newsroom, keys) = (self.newsroom.clone(), self.keys.clone());
         let Self { mailbox, work_bits, .. } = *self;
-        let (network, hand_over) = (network.clone(), self.later.0.hand_over.0.clone());
-        Inbox::open(inbox::Config { network, mailbox, newsroom, keys, work_bits, hand_over }, io)
+        let (network, words) = (network.clone(), self.words());
+        Inbox::open(inbox::Config { network, mailbox, newsroom, keys, work_bits, words }, io)
     }
 
     pub(crate) fn network(&self) -> Result<Network, Error> {

@@ -3,10 +3,12 @@
 use std::path::PathBuf;
 
 use lanternwire_message::{BadText, MAX_WORK_BITS, ThreadId};
+use lanternwire_protocol::CardWords;
 use lanternwire_web::inert;
 
 use crate::details::{MAX_LABEL, MAX_LABELS, MAX_TITLE};
 use crate::draft::MAX_DRAFT;
+use crate::recipients::MAX_ABOUT;
 use crate::staff::{MAX_NAME, MAX_STAFF, MIN_PASSPHRASE};
 use crate::words::MAX_SEARCH;
 
@@ -207,8 +209,24 @@ pub enum Error {
     BadPicture,
     #[error("those threads have {0} pictures, and an export takes {most}; export fewer at a time", most = crate::export::MAX_PICTURES)]
     ManyPictures(usize),
-    #[error("those words take {0} bytes, and the limit is {most}; shorten them", most = lanternwire_protocol::NewsroomCard::MAX_HAND_OVER)]
-    LongHandOver(usize),
+    #[error(
+        "with those words the card would have {0} bytes, and the limit is {most} for the words on \
+         larger files and the list of reporters together; shorten either", most = CardWords::MAX_BYTES
+    )]
+    LongWords(usize),
+    #[error(
+        "the card lists {} reporters or teams at most; remove one first",
+        CardWords::MAX_RECIPIENTS
+    )]
+    ManyRecipients,
+    #[error("the card lists no reporter or team called {}", inert::line(.0, MAX_NAME))]
+    NoRecipient(String),
+    #[error(
+        "the line about a reporter or team can have {MAX_ABOUT} characters at most, with no control characters"
+    )]
+    BadAbout,
+    #[error("name at least one member of staff who is to see those tips")]
+    NoStaff,
     #[error(transparent)]
     Text(#[from] BadText),
     #[error(transparent)]

@@ -6,6 +6,7 @@
 use lanternwire_crypto::Digest;
 use lanternwire_inbox::Shown;
 use lanternwire_message::ThreadId;
+use lanternwire_protocol::RecipientId;
 
 use crate::Desk;
 use crate::thread::{Author, Grace, Message, State, Thread};
@@ -15,6 +16,25 @@ const MAX_THREAD_BYTES: usize = 2 << 20;
 
 impl Desk {
     pub(crate) fn take_tip(&mut self, tip: &Shown) {
+        self.file_tip(tip);
+        tip.text.recipient().into_iter().for_each(|id| self.direct(tip.thread.id(), id));
+    }
+
+    /// Each of a source's tips names its recipient, and the first to come restricts the thread. After
+    /// that, who sees it is up to the staff.
+    fn direct(&mut self, source: ThreadId, recipient: RecipientId) {
+        let undirected =
+            Vec::from_iter(self.store.of_source(source).filter(|one| one.written_to.is_none()));
+        let is_open = undirected.iter().any(|one| !one.audience.is_restricted());
+        let (threads, (name, audience)) =
+            (Vec::from_iter(undirected.iter().map(|one| one.id)), self.written_to(recipient));
+        self.store.edit(&threads, |one| one.written_to = Some(name.clone()));
+        if is_open {
+            self.set_audience(source, &audience);
+        }
+    }
+
+    fn file_tip(&mut self, tip: &Shown) {
         let source = tip.thread.id();
         let is_known = |id| {
             self.owed.deleted.contains(&id) || self.store.of_source(source).any(|one| one.has(id))

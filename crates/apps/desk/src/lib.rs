@@ -31,6 +31,7 @@ mod owed;
 mod posting;
 #[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod pseudonym;
+mod recipients;
 mod reserve;
 #[expect(clippy::disallowed_methods, reason = "upkeep, which shows nobody a thread")]
 mod retention;
@@ -63,6 +64,7 @@ pub use health::Line;
 pub use lanternwire_inbox::{DeskKeys, Offline, ReadOnly, Recovery, hourly_upload};
 pub use lanternwire_message::{DEFAULT_WORK_BITS, MessageId, ThreadId};
 pub use manage::{Report, Rules};
+pub use recipients::RecipientView;
 pub use search::{Counts, Folder, Listing, Query, Row};
 pub use service::{GENESIS, Service, create};
 pub use showing::Showing;

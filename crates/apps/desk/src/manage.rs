@@ -3,7 +3,7 @@
 use lanternwire_crypto::Secret;
 use lanternwire_machine::Io;
 use lanternwire_message::MAX_WORK_BITS;
-use lanternwire_protocol::NewsroomCard;
+use lanternwire_protocol::CardWords;
 use lanternwire_web::inert;
 use rand::Rng as _;
 use serde::Serialize;
@@ -12,7 +12,7 @@ use crate::desk::Settings;
 use crate::staff::{MAX_STAFF, called};
 use crate::{
     CanaryReport, Day, Deletion, Desk, Error, LabelCount, Line, Login, Member, Offline, ReadOnly,
-    Rights, Standing, ThreadId,
+    RecipientView, Rights, Standing, ThreadId,
 };
 
 #[derive(Clone, Serialize)]
@@ -45,6 +45,7 @@ pub struct Report {
     pub work_bits: u8,
     /// What sources are told about sending larger files.
     pub hand_over: String,
+    pub recipients: Vec<RecipientView>,
     pub backed_up: Option<Day>,
     /// Each name, and whether that member is an administrator.
     pub staff: Vec<(String, bool)>,
@@ -96,7 +97,8 @@ impl Desk {
             mailbox_keys_until: inbox.keys_until.map(|round| self.day_of(round)),
             retention_days: settings.retention_days,
             work_bits: settings.work_bits,
-            hand_over: self.inbox.hand_over().to_owned(),
+            hand_over: self.inbox.words().hand_over.clone(),
+            recipients: self.recipients(),
             backed_up: settings.backed_up,
             staff: settings.staff.iter().map(|one| (one.name.clone(), one.admin)).collect(),
             admin: self.member(login)?.admin,
@@ -161,22 +163,21 @@ impl Desk {
         self.check_admin(login)?;
         let days = rules.retention_days.unwrap_or(self.settings.retention_days);
         let bits = rules.work_bits.unwrap_or(self.settings.work_bits);
-        let typed = rules.hand_over.map(|words| inert::with_line_feeds(words.trim()).to_string());
-        let words = typed.clone().unwrap_or_else(|| self.inbox.hand_over().to_owned());
         check_settings(days, bits)?;
-        if words.len() > NewsroomCard::MAX_HAND_OVER {
-            return Err(Error::LongHandOver(words.len()));
+        if let Some(typed) = rules.hand_over {
+            let hand_over = inert::with_line_feeds(typed.trim());
+            self.publish(CardWords { hand_over, ..self.settings.words() })?;
         }
         if days < self.settings.retention_days {
             self.grant_grace(|one| !one.deleted);
         }
         let new = self.settings_mut();
-        let earlier = std::mem::take(&mut new.later.0.unpublished.0);
-        new.later.0.unpublished.0 = (rules.work_bits.or(earlier.0), typed.or(earlier.1));
-        if bits != new.work_bits || words != *new.hand_over_mut() {
+        let unpublished = &mut new.later.0.unpublished.0;
+        unpublished.0 = rules.work_bits.or(unpublished.0);
+        if bits != new.work_bits {
             new.keys.set_on_trial(false);
         }
-        (new.retention_days, new.work_bits, *new.hand_over_mut()) = (days, bits, words);
+        (new.retention_days, new.work_bits) = (days, bits);
         Ok(())
     }
 
@@ -316,6 +317,7 @@ impl Desk {
             desk.settings_mut().team_mut().forget(&name);
             desk.settings.later.0.set_up_codes.0.remove(&name);
             desk.disown(&name);
+            desk.leave_recipients(&name)?;
             desk.replace_key(key);
             Ok(())
         })?;

@@ -8,7 +8,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::Digest;
-use lanternwire_protocol::{Directory, MailboxId, Network};
+use lanternwire_protocol::{Directory, MailboxId, Network, RecipientId};
 use serde::Deserialize;
 
 #[derive(Clone, Copy, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -17,6 +17,9 @@ pub struct Choice {
     id: u16,
     name: Option<u64>,
     root: Option<u64>,
+    /// Only in a form. A draft has the name itself.
+    #[borsh(skip)]
+    pub recipient: Option<RecipientId>,
 }
 
 impl Choice {
@@ -24,13 +27,17 @@ impl Choice {
     pub fn of(id: u16, name: &str, root: Option<[u8; 8]>) -> Self {
         let digest = Digest::of("lanternwire/1/chosen-name", &[name.as_bytes()]);
         let name = digest.0.first_chunk().copied().map(u64::from_le_bytes);
-        Self { id, name, root: root.map(u64::from_le_bytes) }
+        Self { id, name, root: root.map(u64::from_le_bytes), recipient: None }
     }
 
     /// The newsroom that has this number in a directory.
     pub fn at(id: u16, directory: &Directory) -> Self {
         let root = directory.newsroom(MailboxId(id)).and_then(|one| one.root.0.first_chunk());
         Self::of(id, directory.newsroom_name(MailboxId(id)).unwrap_or_default(), root.copied())
+    }
+
+    pub fn to(self, recipient: &str) -> Self {
+        Self { recipient: Some(RecipientId::of(recipient)), ..self }
     }
 
     /// Whether its number could go to another newsroom.
@@ -52,7 +59,8 @@ impl Choice {
 impl fmt::Display for Choice {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.id)?;
-        self.name.iter().chain(&self.root).try_for_each(|print| write!(f, "-{print}"))
+        self.name.iter().chain(&self.root).try_for_each(|print| write!(f, "-{print}"))?;
+        self.recipient.iter().try_for_each(|id| write!(f, "~{}", u64::from_le_bytes(id.0)))
     }
 }
 
@@ -60,9 +68,13 @@ impl TryFrom<String> for Choice {
     type Error = std::num::ParseIntError;
 
     fn try_from(value: String) -> Result<Self, Self::Error> {
+        let (value, recipient) = match value.split_once('~') {
+            Some((value, id)) => (value, Some(RecipientId(id.parse::<u64>()?.to_le_bytes()))),
+            None => (&*value, None),
+        };
         let mut parts = value.splitn(3, '-');
         let id = parts.next().unwrap_or_default().parse()?;
         let mut print = || parts.next().map(str::parse).transpose();
-        Ok(Self { id, name: print()?, root: print()? })
+        Ok(Self { id, name: print()?, root: print()?, recipient })
     }
 }

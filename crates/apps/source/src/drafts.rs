@@ -31,6 +31,10 @@ pub struct Draft {
     /// It comes back as none once its number may stand for another newsroom.
     pub newsroom: Option<u16>,
     pub text: String,
+    /// The name of a new tip's reporter or team.
+    #[cfg_attr(feature = "bindings", uniffi(default = None))]
+    #[borsh(skip)]
+    pub recipient: Option<String>,
 }
 
 /// By draft, for those whose choice [is at risk](Choice::is_at_risk).
@@ -85,7 +89,9 @@ pub struct Late {
 
 impl Late {
     pub fn open(&self, key: &Key) -> Option<(Draft, Option<Choice>)> {
-        borsh::from_slice(&hpke::open(&key.for_drafts(), INFO, &self.sealed)?).ok()
+        let (draft, recipient, choice) =
+            borsh::from_slice(&hpke::open(&key.for_drafts(), INFO, &self.sealed)?).ok()?;
+        Some((Draft { recipient, ..draft }, choice))
     }
 }
 
@@ -115,7 +121,8 @@ impl Waiting {
     ) {
         let saved_as = replaces.and_then(|id| self.saved_form(id));
         self.late.retain(|late| Some(late.id) != replaces);
-        let sealed = hpke::seal(&self.to, INFO, &codec::bare(&(draft, choice)), rng);
+        let sealed =
+            hpke::seal(&self.to, INFO, &codec::bare(&(draft, &draft.recipient, choice)), rng);
         let (id, len) = (draft.id, draft.text.len());
         self.late.push(Late { id, saved_as, len, had_no_room: false, sealed });
     }

@@ -56,6 +56,8 @@ pub enum SourceError {
          the passphrase, and try again after restarting the device"
     )]
     Unreadable,
+    #[error("the newsroom doesn't list that reporter or team, so nothing was sent; choose again")]
+    UnknownRecipient,
 }
 
 impl SourceError {

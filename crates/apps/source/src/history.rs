@@ -56,6 +56,8 @@ pub struct Thread {
     /// From 1.
     pub id: u32,
     pub newsroom: String,
+    /// The reporter or team that it was written to. A restored phone doesn't know.
+    pub recipient: Option<String>,
     /// Replies stand in the order in which they were written, each after the last message that its
     /// writer had seen.
     pub messages: Vec<Message>,

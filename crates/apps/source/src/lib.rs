@@ -39,7 +39,7 @@ pub use drafts::Draft;
 pub use error::SourceError;
 #[cfg(unix)]
 pub use events::{Event, Listener, end_events};
-pub use handset::{Handset, Newsroom, Status, check_body, check_message};
+pub use handset::{Handset, Newsroom, Recipient, Status, check_body, check_message};
 pub use history::{Message, Progress, Thread};
 pub use lanternwire_message::{Body, MAX_TEXT};
 pub use lanternwire_picture::{BadPicture, MAX_FILE};

@@ -108,6 +108,17 @@ impl Source {
         self.send_body(newsroom, text.into())
     }
 
+    /// Like `send`, to one of the newsroom's `recipients`. The desk shows the conversation only to the
+    /// staff behind that name, though its administrators can get at it. The mailbox can't tell.
+    pub fn send_to(
+        &self,
+        newsroom: u16,
+        recipient: String,
+        text: String,
+    ) -> Result<u32, SourceError> {
+        self.send_body(newsroom, Body::from(text).to(Some(&recipient)))
+    }
+
     /// Queues a further message in a conversation. If the newsroom now asks for more work, it takes
     /// as long as a first contact.
     pub fn reply(&self, thread: u32, text: String) -> Result<(), SourceError> {
@@ -250,8 +261,12 @@ impl Source {
         })
     }
 
-    pub(crate) fn standing(&self, choice: Choice) -> Result<u16, SourceError> {
-        self.with(move |phone, _| phone.standing(choice))
+    /// The newsroom's number, and the name of any recipient.
+    pub(crate) fn standing(&self, choice: Choice) -> Result<(u16, Option<String>), SourceError> {
+        self.with(move |phone, _| {
+            let newsroom = phone.standing(choice)?;
+            Ok((newsroom, phone.recipient(newsroom, choice.recipient)?))
+        })
     }
 
     pub(crate) fn queue_reply(&self, thread: u32, text: Body) -> Result<(), SourceError> {

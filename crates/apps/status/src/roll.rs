@@ -122,7 +122,7 @@ mod tests {
                 work_bits: 0,
                 annex: None,
                 desks,
-                hand_over: String::new(),
+                words: Default::default(),
             };
             vec![Signed::new(card, root)]
         };

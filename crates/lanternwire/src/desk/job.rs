@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::offline::KeyFiles;
+use super::recipients::RecipientCommand;
 use super::team::TeamCommand;
 use super::witnesses::follow_directory;
 
@@ -59,6 +60,7 @@ pub enum Action {
     Team(TeamCommand),
     /// Even if that shuts tips which the recovery key would open.
     TakeOverWithoutKeys,
+    Recipient(RecipientCommand),
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -202,7 +204,12 @@ impl Action {
         };
         let changes_key =
             matches!(self, Self::Rotate(_) | Self::TakeOver(_) | Self::TakeOverWithoutKeys);
-        let changes_card = matches!(self, Self::Set(_, Some(_), _) | Self::Set(_, _, Some(_)));
+        let changes_card = matches!(
+            self,
+            Self::Set(_, Some(_), _)
+                | Self::Set(_, _, Some(_))
+                | Self::Recipient(RecipientCommand::Add { .. } | RecipientCommand::Remove { .. })
+        );
         let may_delete = matches!(self, Self::Set(Some(_), ..));
         let shows_tips = matches!(self, Self::List(..) | Self::Read(_) | Self::Export(..));
         // Whoever won't wait at all has asked for just what the desk has.
@@ -445,6 +452,7 @@ impl Action {
                 let text = if past.total() > 0 { gone(&past, false) } else { "Done.".into() };
                 say(json, &json!({ "done": true, "deleted": past.total() }), text)
             }
+            Self::Recipient(command) => command.perform(desk, login, json, io)?,
             Self::Rotate(false) => desk.rotate(login, io).map(done)?,
             Self::Rotate(true) => {
                 desk.cut_off_backups(login, io)?;

@@ -4,6 +4,7 @@ mod digest;
 mod https;
 mod job;
 mod offline;
+mod recipients;
 mod socket;
 mod team;
 mod witnesses;
@@ -28,6 +29,7 @@ use self::digest::Digest;
 use self::https::Https;
 use self::job::{Action, Done, Job};
 use self::offline::{KeyFiles, NewKey};
+use self::recipients::RecipientCommand;
 use self::team::TeamCommand;
 use self::witnesses::{has_a_desk, newest_directory};
 use crate::typed::{Passphrase, Text};
@@ -230,6 +232,9 @@ enum Command {
         #[arg(long, value_name = "WORDS")]
         hand_over: Option<String>,
     },
+    /// The reporters and teams that sources can write to
+    #[command(subcommand)]
+    Recipient(RecipientCommand),
     /// Replace the reading key now. Tips sealed to the old one still open
     Rotate {
         /// Keep the new key, and all later ones, from every backup made so far
@@ -502,6 +507,7 @@ impl Command {
             Self::Undelete { threads } => Action::Undelete(threads),
             Self::Link { bookmark } => Action::Link(bookmark),
             Self::Digest => Action::Digest,
+            Self::Recipient(command) => Action::Recipient(command),
             Self::Team(command) => Action::Team(command),
             Self::Export { threads, format } => {
                 let is_shown = std::io::IsTerminal::is_terminal(&std::io::stdout());

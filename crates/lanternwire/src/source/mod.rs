@@ -65,13 +65,16 @@ enum Command {
         #[arg(long, value_name = "SECONDS", default_value_t = 900, value_parser = clap::value_parser!(u64).range(3..=3600))]
         lock_after: u64,
     },
-    /// List the newsrooms that can be written to
+    /// List the newsrooms that can be written to, with their reporters and teams
     Newsrooms,
     /// Send a tip, and wait until the newsroom has stored it
     Send {
         /// The newsroom's name
         #[arg(long, value_name = "NEWSROOM")]
         to: String,
+        /// One of its reporters or teams, as `newsrooms` lists them
+        #[arg(long, value_name = "NAME")]
+        recipient: Option<String>,
         #[command(flatten)]
         writing: Writing,
     },
@@ -176,9 +179,9 @@ impl Args {
                 serve(online(&home, output)?, listen, Duration::from_secs(lock_after), output)
             }
             Command::Newsrooms => locked()?.newsrooms(),
-            Command::Send { to, writing } => {
-                writing.prepare().and_then(|text| unlocked(passphrase)?.send(&to, text))
-            }
+            Command::Send { to, recipient, writing } => writing
+                .prepare()
+                .and_then(|text| unlocked(passphrase)?.send(&to, recipient.as_deref(), text)),
             Command::Reply { thread, writing } => {
                 writing.prepare().and_then(|text| unlocked(passphrase)?.reply(thread, text))
             }

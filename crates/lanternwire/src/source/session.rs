@@ -10,8 +10,8 @@ use lanternwire_client::Refused;
 use lanternwire_node::files;
 use lanternwire_protocol::fold;
 use lanternwire_source::{
-    Body, Connection, LONG_TEXT, Newsroom, Progress, Source, SourceError, Thread, check_body,
-    outlook, seconds_for,
+    Body, Connection, LONG_TEXT, Newsroom, Progress, Recipient, Source, SourceError, Thread,
+    check_body, outlook, seconds_for,
 };
 use lanternwire_web::inert;
 use serde_json::json;
@@ -153,18 +153,28 @@ impl Session {
         self.connect()?;
         let all = self.source.newsrooms()?;
         let line = |one: &Newsroom| {
-            format!("{}{}\n", one.name, if one.open { "" } else { " (no current key)" })
+            let recipients = one.recipients.iter().map(|Recipient { name, about }| {
+                format!("    {:<24} {}\n", inert::line(name, 40), inert::line(about, 80))
+            });
+            format!(
+                "{}{}\n{}",
+                one.name,
+                if one.open { "" } else { " (no current key)" },
+                String::from_iter(recipients)
+            )
         };
         self.output.print(&all, &all.iter().map(line).collect::<String>())
     }
 
     /// The text is read only once it has somewhere to go, and is then queued whatever the network does.
-    pub fn send(mut self, to: &str, text: Prepared) -> Result<()> {
+    pub fn send(mut self, to: &str, recipient: Option<&str>, text: Prepared) -> Result<()> {
         let connected = self.connect().and_then(|()| self.await_key(to));
         let Ok(newsroom) = self.newsroom(to) else {
             return connected.and(self.newsroom(to)).map(drop).context("the message was not taken");
         };
-        let is_kept = Self::was_kept(self.source.send_body(newsroom.id, self.weigh(text)?))?;
+        let recipient = recipient.map(|name| recipient_called(&newsroom, name)).transpose()?;
+        let is_kept =
+            Self::was_kept(self.source.send_body(newsroom.id, self.weigh(text)?.to(recipient)))?;
         let newest = self.source.threads()?.iter().map(|one| one.id).max();
         self.see_off(newest.context("the message is gone")?, connected, is_kept)
     }
@@ -443,8 +453,20 @@ fn is_answered(threads: &[Thread], before: u32) -> bool {
 }
 
 /// Texts are indented, so that none can pass for a heading.
-fn transcript(Thread { id, newsroom, messages, .. }: &Thread) -> String {
-    let mut words = format!("Conversation {id}, with {newsroom}\n");
+fn recipient_called<'a>(newsroom: &'a Newsroom, name: &str) -> Result<&'a str> {
+    let names = Vec::from_iter(newsroom.recipients.iter().map(|one| &*one.name));
+    let alike = names.iter().filter(|one| fold(one) == fold(name)).min_by_key(|one| **one != name);
+    alike.copied().with_context(|| {
+        format!("nothing was sent, since {:?} lists no reporter or team {name:?}; its list is {names:?}", newsroom.name)
+    })
+}
+
+fn transcript(Thread { id, newsroom, recipient, messages, .. }: &Thread) -> String {
+    let to = recipient
+        .as_ref()
+        .map(|name| format!(", to {}", inert::line(name, 40)))
+        .unwrap_or_default();
+    let mut words = format!("Conversation {id}, with {newsroom}{to}\n");
     for message in messages {
         let why = message.hindrance.as_deref().unwrap_or_default();
         let heading = match message.state {
@@ -484,6 +506,7 @@ mod tests {
             let thread = Thread {
                 id: 1,
                 newsroom: String::new(),
+                recipient: None,
                 messages: states.iter().map(message).collect(),
                 arrivals: Vec::new(),
                 unseen: 0,

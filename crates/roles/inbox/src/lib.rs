@@ -55,7 +55,7 @@ use lanternwire_post::record::Key;
 use lanternwire_post::talk::{MAX_WANTED, Talk, copies};
 use lanternwire_protocol::wire::Message;
 use lanternwire_protocol::{
-    Directory, Identity, MailboxId, Network, Newsroom, Params, Roster, Round, codec,
+    CardWords, Directory, Identity, MailboxId, Network, Newsroom, Params, Roster, Round, codec,
 };
 use lanternwire_store::Error;
 use rand::Rng as _;
@@ -89,8 +89,7 @@ pub struct Config {
     pub keys: DeskKeys,
     /// What the card asks of a first contact.
     pub work_bits: u8,
-    /// What it says about larger files.
-    pub hand_over: String,
+    pub words: CardWords,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -239,7 +238,7 @@ impl Config {
             newsroom: newsroom.clone(),
             keys,
             work_bits: DEFAULT_WORK_BITS,
-            hand_over: String::new(),
+            words: Default::default(),
         })
     }
 }
@@ -350,12 +349,12 @@ impl Inbox {
         self.config.work_bits = bits;
     }
 
-    pub fn set_hand_over(&mut self, words: String) {
-        self.config.hand_over = words;
+    pub fn set_words(&mut self, words: CardWords) {
+        self.config.words = words;
     }
 
-    pub fn hand_over(&self) -> &str {
-        &self.config.hand_over
+    pub fn words(&self) -> &CardWords {
+        &self.config.words
     }
 
     pub fn work_bits(&self) -> u8 {

@@ -55,14 +55,14 @@ impl Publisher {
         if restored {
             // Its settings are older than the card, and are no reason to sign another.
             config.work_bits = card.body.work_bits;
-            config.hand_over.clone_from(&card.body.hand_over);
+            config.words.clone_from(&card.body.words);
         }
         // New words come with no new key. Any other desk puts its own back, as they may be a thief's.
         let is_reworded = config.keys.is_from_a_backup()
             && has_wanted_key(card, config)
-            && config.hand_over != card.body.hand_over;
+            && config.words != card.body.words;
         if is_reworded {
-            config.hand_over.clone_from(&card.body.hand_over);
+            config.words.clone_from(&card.body.words);
         }
         restored || inherited || is_reworded
     }
@@ -164,8 +164,7 @@ impl Publisher {
                 register.add(Name::Recall(serial, now), era);
             }
             if recalls || own.is_none() {
-                let card =
-                    NewsroomCard { serial, hand_over: config.hand_over.clone(), ..body.clone() };
+                let card = NewsroomCard { serial, words: config.words.clone(), ..body.clone() };
                 // A desk whose disk is full would forget this card, and sign another at each unlock.
                 let card = Some(Signed::new(card, config.keys.identity()));
                 self.held_back = Some(Papers { card, ..Papers::default() });
@@ -248,7 +247,7 @@ impl Publisher {
         let reading_key = config.keys.issue(lapses, work_bits, rng);
         let generation = config.keys.id().generation;
         let annex = Some(self.annex(serial, Era::of(&params, now)).with(generation));
-        let hand_over = config.hand_over.clone();
+        let words = config.words.clone();
         let card = NewsroomCard {
             network,
             mailbox,
@@ -258,7 +257,7 @@ impl Publisher {
             work_bits,
             annex,
             desks: Vec::new(),
-            hand_over,
+            words,
         };
         Signed::new(card, config.keys.identity())
     }
@@ -356,7 +355,7 @@ fn may_recall(card: &NewsroomCard, config: &Config, register: &Register, now: Ro
 
 /// Whether a card is as the desk's owner wants it.
 fn is_wanted(card: &Signed<NewsroomCard>, config: &Config) -> bool {
-    has_wanted_key(card, config) && card.body.hand_over == config.hand_over
+    has_wanted_key(card, config) && card.body.words == config.words
 }
 
 /// A tip is judged by the work that goes with its key, so other work takes another key.

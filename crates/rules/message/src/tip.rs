@@ -178,12 +178,13 @@ impl Tip {
         // Its sender may have left out more zeros than the padding has put back.
         let whole = Zeroizing::new([padded, &[0; PIECE_ROOM]].concat());
         let mut tip: Tip<Vec<u8>> = unpad(&whole)?;
-        let text = match content {
-            Content::Tip => std::mem::take(&mut tip.text),
-            Content::Deflated => inflate(&tip.text)?,
-            Content::Former => return None,
+        let unpack = |bytes: Vec<u8>| match content {
+            Content::Tip => Some(bytes),
+            Content::Deflated => inflate(&bytes),
+            Content::Former => None,
         };
-        Some(tip.with_text(Body::from_bytes(text).filter(|text| text.len() <= MAX_TEXT)?))
+        let text = Body::read(std::mem::take(&mut tip.text), unpack)?;
+        (text.len() <= MAX_TEXT).then(|| tip.with_text(text))
     }
 
     /// Opens a tip that a phone of formats 2 to 4 sealed, in no envelope.
@@ -259,7 +260,9 @@ impl SealedTip {
 
 fn pack(text: &Body) -> (Content, Vec<u8>) {
     let plain = text.to_bytes();
-    deflate(&plain).map_or((Content::Tip, plain), |packed| (Content::Deflated, packed))
+    let (content, packed) =
+        deflate(&plain).map_or((Content::Tip, plain), |packed| (Content::Deflated, packed));
+    (content, [text.heading(), packed].concat())
 }
 
 fn info(network: &Digest, mailbox: MailboxId) -> Vec<u8> {
@@ -277,6 +280,37 @@ mod tests {
     use lanternwire_crypto::Secret;
 
     use super::*;
+
+    #[test]
+    fn a_recipient_adds_nine_bytes_whoever_it_is_and_whatever_the_text() {
+        for text in ["Ada", &"Ada Lovelace ".repeat(40), &crate::dense_text(MAX_TEXT)] {
+            for name in ["Ada", "Ada Lovelace", "The team for courts and the police"] {
+                let body = Body::from(text).to(Some(name));
+                let (content, packed) = pack(&body);
+                assert_eq!(packed.len(), pack(&text.into()).1.len() + 9);
+                let (nonce, written, number, seen, stamp, former, rank, waited) =
+                    Default::default();
+                let thread = ThreadKey(Secret([1; 32]));
+                let tip = Tip {
+                    thread,
+                    nonce,
+                    written,
+                    number,
+                    seen,
+                    text: packed,
+                    stamp,
+                    former,
+                    rank,
+                    waited,
+                };
+                assert_eq!(Tip::decode(content, &borsh::to_vec(&tip).unwrap()).unwrap().text, body);
+                assert_eq!(
+                    borsh::from_slice::<Body>(&borsh::to_vec(&body).unwrap()).unwrap(),
+                    body
+                );
+            }
+        }
+    }
 
     #[test]
     fn a_tip_is_read_with_any_number_of_its_last_zeros_left_out() {

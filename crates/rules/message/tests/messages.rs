@@ -33,7 +33,7 @@ fn pair() -> Pair {
         work_bits: 12,
         annex: None,
         desks: vec![],
-        hand_over: String::new(),
+        words: Default::default(),
     };
     let phone = Conversation::new(&Secret([3; 32]), mailbox, 0);
     Pair { params: Params::default(), reading, card, phone, rng: Rng::seed_from_u64(1) }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use lanternwire_crypto::{Digest, HybridKey, MixKey, NodeId, Rng, Signature};
 use rand::seq::IteratorRandom;
 
-use crate::{DeskId, Directory, Generation, MailboxId, Round, Signed, Statement, codec};
+use crate::{CardWords, DeskId, Directory, Generation, MailboxId, Round, Signed, Statement, codec};
 
 /// A ring has the last period's, this one's and the next's.
 const KEYS_A_MAILBOX: usize = 3;
@@ -51,8 +51,7 @@ pub struct NewsroomCard {
     pub annex: Option<CardAnnex>,
     /// Only stored cards of 0.6.0 have any, in place of an annex.
     pub desks: Vec<NodeId>,
-    /// How a source can send larger files, in the newsroom's words. It may be empty.
-    pub hand_over: String,
+    pub words: CardWords,
 }
 
 /// What a card says of its own desk, and of the newsroom's former ones.
@@ -114,12 +113,6 @@ impl BorshDeserialize for LayerKey {
 impl NewsroomCard {
     pub const MAX_DESKS: usize = 16;
 
-    /// In bytes. Every phone fetches every newsroom's.
-    pub const MAX_HAND_OVER: usize = 500;
-
-    /// Added to the bits of work if words follow, so that a card without any keeps its signature.
-    const HAS_HAND_OVER: u8 = 0x80;
-
     pub fn generation(&self) -> Option<Generation> {
         self.annex.as_ref()?.generation
     }
@@ -133,13 +126,11 @@ impl Signed<NewsroomCard> {
 
 impl BorshSerialize for NewsroomCard {
     fn serialize<W: io::Write>(&self, to: &mut W) -> io::Result<()> {
-        let Self { network, mailbox, serial, reading_key, lapses, work_bits, hand_over, .. } = self;
+        let Self { network, mailbox, serial, reading_key, lapses, work_bits, words, .. } = self;
         let desks = codec::Prefixed(self.annex.as_ref(), &self.desks);
-        let words = Some(hand_over).filter(|words| !words.is_empty());
-        let terms =
-            (*work_bits).min(!Self::HAS_HAND_OVER) | words.map_or(0, |_| Self::HAS_HAND_OVER);
+        let terms = (*work_bits).min(!CardWords::FLAGS) | words.flags();
         (network, mailbox, serial, reading_key, lapses, terms, desks).serialize(to)?;
-        words.map_or(Ok(()), |words| words.serialize(to))
+        words.write(to)
     }
 }
 
@@ -148,24 +139,9 @@ impl BorshDeserialize for NewsroomCard {
         let (network, mailbox, serial, reading_key, lapses, terms): (_, _, _, _, _, u8) =
             BorshDeserialize::deserialize_reader(from)?;
         let codec::Prefixed(annex, desks) = BorshDeserialize::deserialize_reader(from)?;
-        let (work_bits, mut hand_over) = (terms & !Self::HAS_HAND_OVER, String::new());
-        if terms != work_bits {
-            hand_over = String::deserialize_reader(from)?;
-            if !(1..=Self::MAX_HAND_OVER).contains(&hand_over.len()) {
-                return Err(io::ErrorKind::InvalidData.into());
-            }
-        }
-        Ok(Self {
-            network,
-            mailbox,
-            serial,
-            reading_key,
-            lapses,
-            work_bits,
-            annex,
-            desks,
-            hand_over,
-        })
+        let (work_bits, words) =
+            (terms & !CardWords::FLAGS, CardWords::read(terms & CardWords::FLAGS, from)?);
+        Ok(Self { network, mailbox, serial, reading_key, lapses, work_bits, annex, desks, words })
     }
 }
 

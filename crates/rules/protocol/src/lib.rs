@@ -3,6 +3,7 @@
 
 pub mod bulk;
 mod bulletin;
+mod card_words;
 mod catalogue;
 mod charter;
 mod claim;
@@ -40,6 +41,7 @@ mod width;
 pub mod wire;
 
 pub use bulletin::*;
+pub use card_words::*;
 pub use catalogue::*;
 pub use charter::*;
 pub use claim::*;

@@ -41,7 +41,7 @@ pub fn add_later_desk(
         let (network, newsroom, keys) =
             (network.clone(), newsroom.clone(), DeskKeys::from_root(&root));
         let config =
-            Config { network, mailbox, newsroom, keys, work_bits: 0, hand_over: String::new() };
+            Config { network, mailbox, newsroom, keys, work_bits: 0, words: Default::default() };
         Inbox::open(config, io).map(|inbox| Desk(inbox, shown.clone()))
     })
 }

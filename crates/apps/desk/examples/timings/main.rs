@@ -179,7 +179,7 @@ fn fill(coalition: &Coalition, threads: usize, rng: &mut Rng) -> Result<(usize, 
         work_bits: 0,
         annex: None,
         desks: vec![],
-        hand_over: String::new(),
+        words: Default::default(),
     };
     let (words, mut bytes, mut puts): (Vec<&str>, _, _) = (WORDS.split(' ').collect(), 0, 0);
     for first in (0..threads).step_by(2000) {

@@ -24,6 +24,8 @@ pub(super) struct Unsaved {
     pub(super) hand_over: Option<(String, u64)>,
     /// A name, and whether it is an administrator's.
     pub(super) newcomer: (String, bool, Rights),
+    /// A name for the card, its line, and its staff.
+    pub(super) recipient: (String, String, Vec<String>),
     /// The members whose forms were in use, and any changes to their rights to export and to erase.
     pub(super) members: BTreeMap<String, (Option<bool>, Option<bool>)>,
 }
@@ -41,6 +43,7 @@ impl Unsaved {
                     typed.filter(|(words, shown)| mark(words) != *shown || card.has("verb"));
             }
             "add" => self.newcomer = (card.text("name"), card.has("admin"), rights_in(card)),
+            "recipient" => self.recipient = recipient_in(card),
             "member" if card.has("verb") || changed_rights(card) != (None, None) => {
                 self.members.insert(card.text("name"), changed_rights(card));
             }
@@ -71,6 +74,10 @@ pub(super) fn part(form: Fields) -> (Fields, Unsaved) {
     let pressed = cards.iter().position(|card| card.has("verb")).map(|at| cards.remove(at));
     cards.iter().for_each(|card| unsaved.keep(card));
     (pressed.unwrap_or(form), unsaved)
+}
+
+pub(super) fn recipient_in(card: &Fields) -> (String, String, Vec<String>) {
+    (card.text("name"), card.text("about"), card.all("staff").map(str::to_owned).collect())
 }
 
 pub(super) fn rights_in(card: &Fields) -> Rights {

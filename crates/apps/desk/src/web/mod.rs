@@ -17,6 +17,7 @@ mod mail;
 mod parts;
 mod picture;
 mod reader;
+mod recipients;
 mod remote;
 mod settings;
 mod visit;

@@ -9,6 +9,7 @@ use super::actions::download;
 use super::cards::{self, ALL, Unsaved, changed, changed_rights, rights_in};
 use super::confirm::{Question, Then};
 use super::mail::Place;
+use super::recipients::{self, UNLIST};
 use super::visit::{Fields, Flash, Outcome, Visit};
 use super::{blocking, parts};
 use crate::draft::mark;
@@ -30,7 +31,7 @@ pub(super) async fn page(visit: Visit, headers: HeaderMap) -> Result<Markup, Err
         html! { #settings {
             h1 { "Settings" } (cards::form())
             @if !report.admin { p.muted { "Only an administrator can change the desk's settings. You can change your own passphrase and second factor." } }
-            .cards { (line(report)) (keys(report)) (rules(report, &unsaved)) (hand_over(report, &unsaved)) (backup(report)) (staff(report, &unsaved, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
+            .cards { (line(report)) (keys(report)) (rules(report, &unsaved)) (hand_over(report, &unsaved)) (backup(report)) (recipients::card(report, &unsaved)) (staff(report, &unsaved, has_factor)) .stack { (access(report, has_factor, bookmark)) (passphrase()) } }
         } }
     };
     blocking(move || parts::wide_page(&visit, content)).await
@@ -105,6 +106,18 @@ fn apply(visit: &Visit, form: &Fields) -> Result<Outcome, Error> {
                 desk.set_hand_over(login, &words, io)
             })?;
             "Saved. Phones get those words with the newsroom's next key, which is being published."
+        }
+        "list" => {
+            visit.check(form.get("current"))?;
+            let (name, about, staff) = cards::recipient_in(form);
+            visit.with(move |desk, login, io| {
+                desk.add_recipient(login, (&name, &about), &staff, io)
+            })?;
+            "Saved. Phones get the list with the newsroom's next card, which is being published."
+        }
+        verb if let Some(name) = verb.strip_prefix(UNLIST).map(str::to_owned) => {
+            visit.with(move |desk, login, io| desk.remove_recipient(login, &name, io))?;
+            "Removed. Conversations that have begun go on."
         }
         "remove" => {
             visit.check(form.get("current"))?;

@@ -1,7 +1,9 @@
-//! Restricted threads, labels and names.
+//! Restricted threads, those that are written to a reporter, labels and names.
 
 use lanternwire_desk::*;
 use lanternwire_machine::Io;
+use lanternwire_message::{Body, Conversation, Era};
+use lanternwire_rig::newsroom::MAILBOX;
 use serde_json::json;
 
 use crate::office::{Office, PASSPHRASE, office};
@@ -135,4 +137,74 @@ fn a_name_and_labels_find_a_thread_and_a_wrong_one_changes_nothing() {
     for export in [Format::Txt, Format::Csv, Format::Json].map(|format| format.write(&views)) {
         assert!(export.contains("The clerk") && export.contains("Port Authority"));
     }
+}
+
+fn write_to(office: &mut Office, source: &mut Conversation, recipient: &str, text: &str) {
+    let (card, rig) = (office.rig.keys().card(MAILBOX).unwrap().clone(), &mut office.rig);
+    source.work(&card, u64::MAX);
+    let heading = source.begin(Era::of(&rig.params, rig.round()), 0, &mut rig.rng);
+    let body = Body::from(text).to(Some(recipient));
+    let tip = source.seal(&rig.params, &card, heading, body, &mut rig.rng);
+    assert!(rig.store(0, &tip));
+    rig.run(2);
+}
+
+fn list(office: &mut Office, name: &str, about: &str) -> Result<(), Error> {
+    office.with(|desk, ada, io| desk.add_recipient(ada, (name, about), &["bo".into()], io))
+}
+
+fn on_the_card(office: &mut Office) -> Vec<String> {
+    office.rig.run(6);
+    let words = office.rig.keys().card(MAILBOX).unwrap().words.clone();
+    words.recipients.into_iter().map(|one| one.name).collect()
+}
+
+#[test]
+fn a_thread_that_is_written_to_a_reporter_starts_restricted_even_after_an_erasure() {
+    let mut office = office();
+    let (both, mut source) = ([office.ada.clone(), office.hire_bo()], office.rig.conversation());
+    let (bo, thread) = (&both[1], [source.thread()]);
+    let seen = |office: &mut Office| both.each_ref().map(|who| sees(office, who));
+    list(&mut office, "Courts", "Trials and the police").unwrap();
+    assert_eq!(on_the_card(&mut office), ["Courts"]);
+    write_to(&mut office, &mut source, "Courts", "first");
+    assert_eq!(seen(&mut office), [0, 1]);
+
+    office.with(|desk, _, io| desk.change(bo, &thread, restrict(&[]), io)).unwrap();
+    write_to(&mut office, &mut source, "Courts", "second");
+    assert_eq!(seen(&mut office), [1, 1], "a follow-up undoes nothing");
+
+    office.with(|desk, _, io| desk.erase(bo, &thread, io)).unwrap();
+    office.with(|desk, ada, io| desk.remove_recipient(ada, "courts", io)).unwrap();
+    assert!(on_the_card(&mut office).is_empty());
+    office.restart();
+    write_to(&mut office, &mut source, "Courts", "third");
+    assert_eq!(seen(&mut office), [0, 1]);
+}
+
+#[test]
+fn a_restored_desk_keeps_the_cards_list_and_shows_a_later_reporters_tips_to_administrators_alone() {
+    let mut office = office();
+    let (both, backup) = ([office.ada.clone(), office.hire_bo()], office.backup());
+    list(&mut office, "Courts", "").unwrap();
+    assert_eq!(on_the_card(&mut office), ["Courts"]);
+    office.restore(&backup);
+    office.take_over();
+    assert_eq!(on_the_card(&mut office), ["Courts"]);
+    let mut source = office.rig.conversation();
+    write_to(&mut office, &mut source, "Courts", "tip");
+    assert_eq!(both.each_ref().map(|who| sees(&mut office, who)), [1, 0]);
+    assert_eq!(office.report().recipients[0].staff, ["Ada"]);
+}
+
+#[test]
+fn a_list_that_the_card_has_no_room_for_is_refused_and_a_reporter_who_leaves_comes_off_it() {
+    let mut office = office();
+    office.hire_bo();
+    office.with(|desk, ada, io| desk.set_hand_over(ada, &"x".repeat(470), io)).unwrap();
+    list(&mut office, "Bo", "Courts").unwrap();
+    assert!(matches!(list(&mut office, "Sport", ""), Err(Error::LongWords(503))));
+    assert_eq!(on_the_card(&mut office), ["Bo"]);
+    office.with(|desk, ada, io| desk.remove_member(ada, "Bo", io)).unwrap();
+    assert!(on_the_card(&mut office).is_empty());
 }

@@ -125,7 +125,15 @@ impl Scene {
         let card = self.office.rig.keys().card(MAILBOX).unwrap().clone();
         self.office.restore(&self.backup);
         let is_cut_off = self.office.report().line == Line::Displaced;
-        json!([replies, given, receipts, card.serial, card.work_bits, card.hand_over, is_cut_off])
+        json!([
+            replies,
+            given,
+            receipts,
+            card.serial,
+            card.work_bits,
+            card.words.hand_over,
+            is_cut_off
+        ])
     }
 }
 

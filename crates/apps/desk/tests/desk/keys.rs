@@ -819,5 +819,5 @@ fn new_words_after_a_loss_get_one_card_and_a_restored_desk_keeps_them() {
     assert_eq!(card(&office).serial, before + 1);
     office.restore(&saved);
     rotate(&mut office);
-    assert_eq!(card(&office).hand_over, "By post");
+    assert_eq!(card(&office).words.hand_over, "By post");
 }

@@ -181,7 +181,7 @@ fn a_restored_desk_keeps_what_was_set_before_it_heard_its_card_and_takes_the_res
             office.with(|desk, ada, io| desk.set_hand_over(ada, words, io)).unwrap();
         });
         let card = office.rig.keys().card(MAILBOX).unwrap().clone();
-        assert_eq!((&*card.hand_over, card.work_bits), (words, 9));
+        assert_eq!((&*card.words.hand_over, card.work_bits), (words, 9));
         assert_eq!(office.report().hand_over, words);
     }
 }

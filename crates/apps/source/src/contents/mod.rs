@@ -2,10 +2,11 @@
 
 mod released;
 
+use std::collections::BTreeMap;
 use std::io::{Read, repeat};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lanternwire_client::{Mail, Tenure};
+use lanternwire_client::{Mail, Tenure, ThreadId};
 use lanternwire_crypto::Digest;
 
 pub use self::released::Released;
@@ -17,8 +18,9 @@ use crate::vault::CAPACITY;
 /// Versions 0.1.0 to 0.4.0 began with their number of conversations, which was never this.
 const MAGIC: [u8; 4] = *b"LWVC";
 
-/// Version 5 ended before [`Papers::tenure`], and the zeros after it read as nothing.
-const VERSIONS: std::ops::RangeInclusive<u16> = 5..=6;
+/// Version 5 ended before [`Papers::tenure`], and the zeros after it read as nothing. So do those
+/// where version 7 has recipients.
+const VERSIONS: std::ops::RangeInclusive<u16> = 5..=7;
 
 /// Zeros follow it in the vault, and are left out of a change to it.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -42,6 +44,9 @@ pub struct Papers {
     /// These come last in the vault.
     #[borsh(skip)]
     pub choices: Choices,
+    /// For each conversation that was written to a reporter or a team, that name.
+    #[borsh(skip)]
+    pub recipients: BTreeMap<ThreadId, String>,
 }
 
 pub enum Decoded {
@@ -54,8 +59,19 @@ pub enum Decoded {
 impl Contents<&Mail, &Papers> {
     pub fn encoding(self) -> impl BorshSerialize {
         let (seen, bindings) = (self.mail.seen(), self.mail.bindings());
-        let choices = &self.papers.choices;
-        (MAGIC, *VERSIONS.end(), self, seen, bindings, choices)
+        let Papers { choices, recipients, notes, .. } = self.papers;
+        let of_drafts =
+            notes.drafts.iter().filter_map(|one| Some((one.id, one.recipient.clone()?)));
+        (
+            MAGIC,
+            *VERSIONS.end(),
+            self,
+            seen,
+            bindings,
+            choices,
+            recipients,
+            BTreeMap::from_iter(of_drafts),
+        )
     }
 }
 
@@ -64,11 +80,17 @@ pub fn decode(plain: &[u8]) -> Result<Decoded, SourceError> {
     let Some(rest) = plain.strip_prefix(&MAGIC) else {
         return read(plain).map(Decoded::Released).ok_or_else(newer);
     };
-    let (version, mut contents, seen, bindings, choices) =
-        read::<(u16, Contents, Vec<_>, Vec<_>, _)>(rest)
+    let (version, mut contents, seen, bindings, choices, recipients, mut of_drafts) =
+        read::<(u16, Contents, Vec<_>, Vec<_>, _, _, BTreeMap<u64, String>)>(rest)
             .filter(|(version, ..)| VERSIONS.contains(version))
             .ok_or_else(newer)?;
-    contents.papers.choices = choices;
+    (contents.papers.choices, contents.papers.recipients) = (choices, recipients);
+    contents
+        .papers
+        .notes
+        .drafts
+        .iter_mut()
+        .for_each(|one| one.recipient = of_drafts.remove(&one.id));
     seen.into_iter()
         .for_each(|(thread, number, seen)| contents.mail.note_seen(thread, number, seen));
     bindings.into_iter().for_each(|(thread, binding)| contents.mail.note_binding(thread, binding));

@@ -123,6 +123,17 @@ pub struct Newsroom {
     pub open: bool,
     /// As in [`Thread`].
     pub mailbox_down: Option<bool>,
+    /// Those whom `send_to` can name. Every phone has every newsroom's list.
+    pub recipients: Vec<Recipient>,
+}
+
+/// A reporter or a team. Only the newsroom vouches for these words, so show them under its name.
+#[derive(Clone, Debug, serde::Serialize)]
+#[cfg_attr(feature = "bindings", derive(uniffi::Record))]
+pub struct Recipient {
+    pub name: String,
+    /// One line, which may be empty.
+    pub about: String,
 }
 
 #[derive(Clone, Debug, serde::Serialize)]
@@ -375,12 +386,18 @@ impl Handset {
                 name: one.name.clone(),
                 open: self.phones.card(id).is_ok(),
                 mailbox_down: self.is_down(id),
+                recipients: self
+                    .card_words(id)
+                    .map_or(&[][..], |words| &words.recipients)
+                    .iter()
+                    .map(|one| Recipient { name: one.name.clone(), about: one.about.clone() })
+                    .collect(),
             })
             .collect()
     }
 
     pub(crate) fn threads(&self) -> Result<Vec<Thread>, SourceError> {
-        let Papers { history, notes, orders, crossings, .. } =
+        let Papers { history, notes, orders, crossings, recipients, .. } =
             &self.unlocked.as_ref().ok_or(SourceError::Locked)?.papers;
         let mail = self.phones.mail_of(ME);
         let shown = |id: ThreadId, record: &Record| {
@@ -421,6 +438,7 @@ impl Handset {
                     .or(self.roster().newsroom_name(record.seed.mailbox))
                     .unwrap_or_default()
                     .into(),
+                recipient: recipients.get(id).cloned(),
                 closed: orphaned_from.is_some()
                     || self.roster().closure(record.seed.mailbox).is_some(),
                 messages,

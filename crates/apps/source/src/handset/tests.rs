@@ -144,7 +144,7 @@ fn a_vault_opens_only_under_the_genesis_that_it_was_made_with() {
             work_bits: 12,
             annex: None,
             desks,
-            hand_over: String::new(),
+            words: Default::default(),
         };
         if names_it {
             disk.lend(|io| phone.save(io)).unwrap();

@@ -3,7 +3,7 @@
 use lanternwire_client::{Refused, ThreadId};
 use lanternwire_machine::Io;
 use lanternwire_message::{BadText, Body, Conversation, Order, check_text};
-use lanternwire_protocol::{MailboxId, NewsroomCard, fold};
+use lanternwire_protocol::{CardWords, MailboxId, NewsroomCard, RecipientId, fold};
 
 use super::room::MESSAGE_COST;
 use super::{Handset, ME};
@@ -41,12 +41,28 @@ impl Handset {
         Ok(choice.standing(&self.network, self.roster()).ok_or(Refused::UnknownNewsroom)?)
     }
 
+    pub(crate) fn card_words(&self, mailbox: MailboxId) -> Option<&CardWords> {
+        Some(&self.phones.likely_card(mailbox).ok()??.words)
+    }
+
+    /// The name of a recipient, if one was chosen. A tip for one that is not listed goes to nobody else.
+    pub(crate) fn recipient(
+        &self,
+        newsroom: u16,
+        id: Option<RecipientId>,
+    ) -> Result<Option<String>, SourceError> {
+        let name = |id| Some(self.card_words(MailboxId(newsroom))?.recipient(id)?.name.clone());
+        id.map(|id| name(id).ok_or(SourceError::UnknownRecipient)).transpose()
+    }
+
     /// A phone that can't keep a message's keys must not send it. A draft gives its room to the
     /// message that it becomes.
     pub(crate) fn check_room(&mut self, place: Place, text: &Body) -> Result<(), SourceError> {
         check_body(text)?;
         let mailbox = match place {
-            Place::Tip { newsroom } => MailboxId(newsroom),
+            Place::Tip { newsroom } => {
+                self.recipient(newsroom, text.recipient()).map(|_| MailboxId(newsroom))?
+            }
             Place::Thread(thread) => {
                 let id = ThreadId(thread.wrapping_sub(1));
                 if self.phones.mail_of(ME).orphaned_from(id, self.roster()).is_some() {
@@ -133,7 +149,9 @@ impl Handset {
     ) -> Result<ThreadId, SourceError> {
         let place = Place::Tip { newsroom: seed.mailbox.0 };
         self.check_newsroom(seed.mailbox).and_then(|()| self.check_room(place, &text))?;
+        let recipient = self.recipient(seed.mailbox.0, text.recipient())?;
         let id = self.start(seed, worked)?;
+        self.open_vault()?.papers.recipients.extend(recipient.map(|name| (id, name)));
         self.queue(id, place, text, io).inspect_err(|_| drop(self.delete(id, io))).map(|()| id)
     }
 
@@ -156,6 +174,8 @@ impl Handset {
     ) -> Result<(), SourceError> {
         let replies = self.record(id)?.replies().count() as u32;
         let papers = &self.unlocked.as_ref().ok_or(SourceError::Locked)?.papers;
+        // Every message names it, since the desk may have erased the earlier ones.
+        let text = text.to(papers.recipients.get(&id).map(String::as_str));
         let (order, unseen) = (papers.orders.get(&id), papers.notes.seen(id) as u32 + 1..=replies);
         let is_seen = |reply| order.unwrap_or(&Order::default()).is_none_of(reply, unseen.clone());
         self.phones.answer(ME, id, text.clone(), is_seen, io)?;
@@ -194,6 +214,7 @@ impl Handset {
         open.papers.orders.remove(&thread);
         open.papers.crossings.remove(&thread);
         open.papers.receipts.remove(&thread);
+        open.papers.recipients.remove(&thread);
         self.phones.delete_thread(ME, thread, io);
         self.withdraw_traces(io);
         let own = self.drafts()?.into_iter().filter(|one| one.is_at(Place::Thread(thread.0 + 1)));

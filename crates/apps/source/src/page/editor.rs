@@ -109,6 +109,8 @@ pub struct Written {
     /// See [`Written::checked`].
     #[serde(skip)]
     newsroom: Option<u16>,
+    #[serde(skip)]
+    recipient: Option<String>,
     text: String,
     /// How many edits its script had counted. A lock's request may overtake a draft's.
     edit: Option<u64>,
@@ -162,7 +164,7 @@ impl Page {
         let attached = editors.attached.iter().find(is_its).cloned();
         let saved = shown.unwrap_or_default();
         let is_one_too_many = has_most && saved.text.is_empty();
-        let mark = Some(mark(&salt, saved.newsroom, &saved.text));
+        let mark = Some(mark(&salt, (saved.newsroom, &saved.recipient), &saved.text));
         let draft = returned.map_or(saved, |(draft, _)| draft);
         let threads = self.source.threads()?;
         let newest = threads.iter().map(|one| one.id).max().unwrap_or(0);
@@ -173,8 +175,10 @@ impl Page {
         Ok(Sheet { ticket, vault, salt, draft, others, room, is_one_too_many, attached })
     }
 
-    pub(super) fn standing(&self, choice: Option<Choice>) -> Option<u16> {
-        self.source.standing(choice?).ok()
+    /// The newsroom and any recipient. If either has gone, nothing is chosen.
+    pub(super) fn standing(&self, choice: Option<Choice>) -> (Option<u16>, Option<String>) {
+        let (newsroom, recipient) = choice.and_then(|it| self.source.standing(it).ok()).unzip();
+        (newsroom, recipient.flatten())
     }
 
     /// For a browser that was reloaded during a Send, and so never got its answer.
@@ -334,7 +338,13 @@ impl Page {
         };
         let sent = match (editor.thread, written.newsroom) {
             (Some(thread), _) => self.source.queue_reply(thread, body),
-            (None, Some(to)) => self.source.queue_tip(to, body).map(|id| editor.thread = Some(id)),
+            (None, Some(to)) => self
+                .source
+                .queue_tip(to, body.to(written.recipient.as_deref()))
+                .map(|id| editor.thread = Some(id)),
+            (None, None) if written.choice.is_some_and(|it| it.recipient.is_some()) => {
+                Err(SourceError::UnknownRecipient)
+            }
             (None, None) => Err(Refused::UnknownNewsroom.into()),
         };
         if sent.is_ok() {
@@ -415,8 +425,8 @@ fn sent_texts(thread: Thread) -> impl Iterator<Item = String> {
 
 /// Tells one text from another. Only the screen has the salt, so that after a lock nothing in this
 /// program can confirm a guess at what was written.
-fn mark(salt: &str, newsroom: Option<u16>, text: &str) -> Digest {
-    let fields = codec::bare(&(salt, newsroom, text));
+fn mark(salt: &str, to: (Option<u16>, &Option<String>), text: &str) -> Digest {
+    let fields = codec::bare(&(salt, to, text));
     Digest::of("lanternwire/1/editor-mark", &[&fields])
 }
 
@@ -443,7 +453,7 @@ pub fn locks(uri: &Uri) -> bool {
 impl Written {
     /// Takes its choice of newsroom, if that is still what its screen showed.
     fn checked(mut self, page: &Page) -> Self {
-        self.newsroom = block_in_place(|| page.standing(self.choice));
+        (self.newsroom, self.recipient) = block_in_place(|| page.standing(self.choice));
         self
     }
 
@@ -457,11 +467,12 @@ impl Written {
     }
 
     fn draft(&self, editor: &Editor) -> Draft {
-        Draft { id: 0, thread: editor.thread, newsroom: self.newsroom, text: self.text() }
+        let (newsroom, recipient) = (self.newsroom, self.recipient.clone());
+        Draft { id: 0, thread: editor.thread, newsroom, recipient, text: self.text() }
     }
 
     fn mark(&self) -> Digest {
-        mark(&self.salt, self.newsroom, &self.text())
+        mark(&self.salt, (self.newsroom, &self.recipient), &self.text())
     }
 }
 

@@ -46,8 +46,10 @@ impl Returned {
     }
 
     /// Keeps only those choices of newsroom that are still `standing`.
-    pub fn review(&mut self, standing: impl Fn(Option<Choice>) -> Option<u16>) {
-        self.0.iter_mut().for_each(|one| one.draft.newsroom = standing(one.choice));
+    pub fn review(&mut self, standing: impl Fn(Option<Choice>) -> (Option<u16>, Option<String>)) {
+        self.0
+            .iter_mut()
+            .for_each(|one| (one.draft.newsroom, one.draft.recipient) = standing(one.choice));
     }
 
     /// Gives a new editor the newest text of its place, with the draft that it began from, unless

@@ -55,19 +55,24 @@ function reportSeen() {
   fetch(part.dataset.seen, request).catch(() => (reported = 0));
 }
 
-// A choice is a number, with prints of a name and a root key. Either print may change.
+// A choice is a number, with prints of a name and a root key. Either print may change. A recipient may follow.
 function isSameNewsroom(one, other) {
-  const [[id, name, root], then] = [one.split("-"), other.split("-")];
-  return id === then[0] && (name === then[1] || root === then[2]);
+  const [[[id, name, root], to], [then, thenTo]] = [one, other].map((value) => {
+    const [newsroom, recipient] = value.split("~");
+    return [newsroom.split("-"), recipient];
+  });
+  return id === then[0] && to === thenTo && (name === then[1] || root === then[2]);
 }
 
 // In place, so that a choice stays made.
 function renewChoices() {
   const list = document.getElementById("newsroom");
+  let above = list?.options[0];
   for (const { value, text } of document.getElementById("choices")?.content.children ?? []) {
     const held = [...list.options].find((option) => isSameNewsroom(value, option.value));
-    if (!held) list.add(new Option(text, value));
+    if (!held) above.after(new Option(text, value));
     else if (held.text !== text || held.value !== value) Object.assign(held, { text, value });
+    above = held ?? above.nextElementSibling;
   }
 }
 

@@ -16,11 +16,15 @@ impl Page {
         let drafts = self.source.drafts()?;
         let owners = || editors.attached.iter().map(|one| one.owner);
         let alone = owners().filter(|owner| drafts.iter().all(|draft| draft.id != owner.draft));
-        let alone = Vec::from_iter(alone.map(|owner| Draft {
-            id: owner.draft,
-            thread: owner.thread,
-            newsroom: self.standing(owner.choice),
-            text: String::new(),
+        let alone = Vec::from_iter(alone.map(|owner| {
+            let (newsroom, recipient) = self.standing(owner.choice);
+            Draft {
+                id: owner.draft,
+                thread: owner.thread,
+                newsroom,
+                recipient,
+                text: String::new(),
+            }
         }));
         let with_picture = |draft: Draft| Unfinished {
             has_picture: owners().any(|owner| owner.draft == draft.id),

@@ -243,6 +243,7 @@ mod tests {
             SourceError::Damaged,
             SourceError::Unreadable,
             SourceError::OtherNetwork,
+            SourceError::UnknownRecipient,
             BadPicture::Unknown.into(),
             BadPicture::Format("HEIC").into(),
             BadPicture::Damaged.into(),

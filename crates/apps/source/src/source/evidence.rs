@@ -61,6 +61,17 @@ impl Source {
         self.send_body(newsroom, picture.with_text(text))
     }
 
+    /// Like `send_picture`, to a reporter or a team as in `send_to`.
+    pub fn send_picture_to(
+        &self,
+        newsroom: u16,
+        recipient: String,
+        text: String,
+        picture: &Picture,
+    ) -> Result<u32, SourceError> {
+        self.send_body(newsroom, picture.with_text(text).to(Some(&recipient)))
+    }
+
     /// Like `send_picture`, in a conversation.
     pub fn reply_picture(
         &self,
@@ -76,7 +87,7 @@ impl Source {
         self.with(move |phone, _| {
             let conversation = phone.conversation(id(thread))?;
             let (code, mailbox) = (conversation.hand_over_code(), conversation.mailbox());
-            let words = phone.likely_card(mailbox).ok().flatten().map(|card| card.hand_over);
+            let words = phone.likely_card(mailbox).ok().flatten().map(|card| card.words.hand_over);
             Ok(HandOver { code, words: words.filter(|words| !words.is_empty()) })
         })
     }

@@ -39,7 +39,7 @@ impl Bench {
             work_bits: 0,
             annex: None,
             desks,
-            hand_over: String::new(),
+            words: Default::default(),
         };
         let mut bench = Self { outbox, file, disk, rng, card };
         bench.stock();

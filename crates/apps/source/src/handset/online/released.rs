@@ -148,6 +148,8 @@ impl Rig {
             phone.save(io).unwrap();
             let mut plain = codec::bare(&phone.contents().unwrap());
             plain[b"LWVC".len()] = version;
+            // The two empty lists of recipients.
+            plain.truncate(plain.len() - 8);
             if version == 5 {
                 let choices = &phone.unlocked.as_ref().unwrap().papers.choices;
                 let later = codec::bare(&(phone.phones.mail_of(ME).bindings(), choices));

@@ -54,7 +54,7 @@ pub fn thread_list(
         @for thread in threads.iter().rev() {
             @let last = thread.messages.last();
             a.card.thread href={ "./thread-" (thread.id) } {
-                strong { (title(t, thread)) }
+                strong { (title(t, thread)) (recipient(t, thread)) }
                 span {
                     @if drafts.iter().any(|one| one.draft.thread == Some(thread.id)) { span.badge { (t.say("badge-draft")) } " " }
                     @if thread.long_reply > 0 { span.badge { (t.say("long-reply")) } " " }
@@ -75,6 +75,10 @@ pub fn thread_list(
 /// With the number that the commands use, since a newsroom knows each conversation as another source.
 fn title(t: Words, thread: &Thread) -> Markup {
     t.fill("conversation", &[("name", &thread.newsroom)], &[("number", thread.id as usize)])
+}
+
+fn recipient(t: Words, thread: &Thread) -> Markup {
+    html! { @if let Some(name) = &thread.recipient { small.recipient.muted { (t.naming("written-to", &lanternwire_web::inert::line(name, 40))) } } }
 }
 
 /// A state's class in the style sheet, and its name.
@@ -111,6 +115,7 @@ pub fn thread(
         }
     };
     let body = html! {
+        (recipient(t, thread))
         div data-live={ "./live-" (thread.id) } data-seen={ "./seen-" (thread.id) } data-new=(t.say("new-reply")) aria-live="polite" {
             (messages(t, &status, thread, notice.is_none()))
         }

@@ -10,7 +10,10 @@ use crate::choice::Choice;
 use crate::page::editor::{Room, Sheet};
 use crate::page::returned::is_blank;
 use crate::page::unfinished::Unfinished;
-use crate::{LONG_TEXT, MAX_TEXT, Newsroom, Source, SourceError, Status};
+use crate::{LONG_TEXT, MAX_TEXT, Newsroom, Recipient, Source, SourceError, Status};
+
+/// A newsroom's number, and the name of any recipient.
+type Chosen<'a> = Option<(u16, Option<&'a str>)>;
 
 pub fn compose(
     t: Words,
@@ -18,13 +21,18 @@ pub fn compose(
     sheet: &Sheet,
     notice: Option<Notice>,
 ) -> Result<Markup, SourceError> {
-    let (status, newsrooms, chosen) = (source.status()?, source.choices()?, sheet.draft.newsroom);
+    let (status, newsrooms, chosen) = (
+        source.status()?,
+        source.choices()?,
+        sheet.draft.newsroom.map(|id| (id, sheet.draft.recipient.as_deref())),
+    );
     let body = html! {
         div data-live="./live-write" { (outlook(t, &status, &newsrooms)) }
         form #editor method="post" action="./editor" {
             (told(t, notice.as_ref(), true))
             label for="newsroom" { (t.say("newsroom")) }
             (chooser(t, &newsrooms, chosen))
+            p #recipient-advice.muted.small { (t.say("recipient-advice")) }
             (editor(t, &status, &t.say("your-tip"), sheet, 11))
         }
         (below_editor(t, sheet, "write", html! { p.muted.small { (t.say("tip-advice")) } }))
@@ -60,8 +68,11 @@ fn outlook(t: Words, status: &Status, newsrooms: &[(Choice, Newsroom)]) -> Marku
 }
 
 /// If nothing were selected, a browser would choose the first newsroom.
-fn chooser(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Option<u16>) -> Markup {
-    let is_listed = newsrooms.iter().any(|(_, one)| chosen == Some(one.id));
+fn chooser(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Chosen) -> Markup {
+    let is_listed = newsrooms.iter().any(|(_, one)| {
+        let names = one.recipients.iter().map(|it| Some(&*it.name));
+        names.chain([None]).any(|name| chosen == Some((one.id, name)))
+    });
     html! {
         select #newsroom name="newsroom" required autocomplete="off" {
             option value="" disabled selected[!is_listed] { (t.say("choose")) }
@@ -70,11 +81,17 @@ fn chooser(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Option<u16>) -> M
     }
 }
 
-fn choices(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Option<u16>) -> Markup {
+fn choices(t: Words, newsrooms: &[(Choice, Newsroom)], chosen: Chosen) -> Markup {
     html! {
         @for (choice, one) in newsrooms {
-            option value=(choice) selected[chosen == Some(one.id)] {
+            option value=(choice) selected[chosen == Some((one.id, None))] {
                 (one.name) @if !one.open { " " (t.say("unreachable")) }
+            }
+            // The newsroom's name comes first, so that none can list a reporter who passes for another's.
+            @for Recipient { name, about } in &one.recipients {
+                option value=(choice.to(name)) selected[chosen == Some((one.id, Some(name)))] {
+                    (one.name) " › " (inert::line(name, 40)) @if !about.is_empty() { " · " (inert::line(about, 80)) }
+                }
             }
         }
     }
@@ -157,13 +174,20 @@ mod tests {
     use crate::page::words::LANGUAGES;
 
     #[test]
-    fn a_draft_whose_newsroom_is_no_longer_listed_opens_with_none_chosen() {
-        let herald = Newsroom { id: 1, name: "Herald".into(), open: true, mailbox_down: None };
+    fn a_draft_whose_newsroom_or_recipient_is_no_longer_listed_opens_with_none_chosen() {
+        let herald = Newsroom {
+            id: 1,
+            name: "Herald".into(),
+            open: true,
+            mailbox_down: None,
+            recipients: vec![Recipient { name: "Ada".into(), about: String::new() }],
+        };
         let listed = [(Choice::of(1, "Herald", None), herald)];
         let asks = |chosen| {
             let list = chooser(Words(&LANGUAGES[0]), &listed, chosen).into_string();
             list.contains(r#"value="" disabled selected"#)
         };
-        assert_eq!([None, Some(1), Some(2)].map(asks), [true, false, true]);
+        assert_eq!([None, Some((1, None)), Some((2, None))].map(asks), [true, false, true]);
+        assert_eq!(["Ada", "Bo"].map(|name| asks(Some((1, Some(name))))), [false, true]);
     }
 }
