@@ -38,16 +38,31 @@ impl Desk {
         code: &str,
         io: &mut Io,
     ) -> Result<(), Error> {
-        let is_it = |(held, made): &(Digest, Day)| {
-            *held == digest(code) && (made.0..=made.0 + SET_UP_DAYS).contains(&by_clock(io).0)
-        };
-        if !self.settings.later.0.set_up_codes.0.get(name).is_some_and(is_it) {
+        let held = self.settings.later.0.set_up_codes.0.get(name);
+        if !held.is_some_and(|held| is_good(held, code, by_clock(io))) {
             return Err(Error::WrongCode);
         }
         self.change_settings(io, |new| _ = new.later.0.set_up_codes.0.remove(name))
     }
 }
 
+fn is_good((held, made): &(Digest, Day), code: &str, today: Day) -> bool {
+    *held == digest(code) && (made.0..=made.0 + SET_UP_DAYS).contains(&today.0)
+}
+
 fn digest(code: &str) -> Digest {
     Digest::of("lanternwire/1/desk-set-up-code", &[tidy(code).as_bytes()])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_set_up_code_lasts_a_week_however_it_is_typed() {
+        let held = (digest("ff07-05db"), Day(100));
+        let days = [99, 100, 107, 108].map(|day| is_good(&held, "FF07 05DB", Day(day)));
+        assert_eq!(days, [false, true, true, false]);
+        assert!(!is_good(&held, "ff07-05dc", Day(100)) && !is_good(&held, "", Day(100)));
+    }
 }
