@@ -16,12 +16,14 @@ Only the last was built. The others' figures are arithmetic.
 | Ask two more seats with a nonce | Two more connections, 8.5 KB | Gateways run out of connections and of time for handshakes first, and this triples both |
 | Believe the date only if a clock that runs from boot shows that nobody has set it | Nothing, and a survey after each boot | A restored virtual machine has both clocks old, and so has a device whose date starts afresh at each boot. Browsers have no such clock |
 | The gateway passes each nonce to two witnesses | One request | Every wake would cost witnesses two signatures, and the public must be kept from them |
-| The gateway passes on a Merkle root of the nonces, as Roughtime's servers sign one. **Chosen** | One request on the same connection | |
+| The gateway passes on a Merkle root of the nonces, as Roughtime's servers sign one. **Chosen** | One request on the same connection, 0.6 KB | |
 
 The request leaves beside the one for the present. Its answer takes one round trip longer, between the gateway and its second or third nearest witness, and up to a hundredth of a round.
 A phone that has objects to fetch hides that behind them. A first slot is due a quarter of a round after the wake at the earliest, so its round doesn't change.
 
 A witness signs at most 100 times a round for each instance, however many phones wake. It learns how many nonces each list has, and no address.
+
+By the client's test `bytes`, a wake went from 44.0 KB to 44.6, a first start from 129.4 to 129.96, and a month from 29.6 MB to 29.8. The cost to a gateway under a surge was not measured.
 
 ## Details that mattered
 
