@@ -241,6 +241,15 @@ mod tests {
     }
 
     #[test]
+    fn the_margin_for_clocks_lets_no_seat_send_more_than_its_credit_and_a_burst() {
+        let mut shares = Shares::new(900, 9);
+        let sender = Sender { gateway: NodeId([0; 32]), seat: NodeId([0; 32]) };
+        shares.add(sender);
+        let taken = (0..900).filter(|_| shares.take_packet(sender, WHOLE)).count();
+        assert_eq!(taken as u32, 100 + burst_of(100));
+    }
+
+    #[test]
     fn a_seat_may_send_no_more_for_having_added_gateways() {
         let taken = |gateways: u8| {
             let mut shares = Shares::new(900, 9);
