@@ -23,6 +23,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [A relay that can't hear](a-hindered-relay.md)
 - [Naming a slow line](naming-a-slow-line.md)
 - [A full cascade on thin lines](thin-lines.md)
+- [The journey on real processes](the-journey.md)
 - [A provider's outage](a-providers-outage.md)
 - [Close a cascade on a notice, or carry its link?](close-or-carry.md)
 - [How fast a cascade closes on a cheat](how-fast-a-cascade-closes.md)

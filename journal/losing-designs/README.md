@@ -24,6 +24,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `one-list-of-rides` (a plain diff of the rule, without its callers), and the model `moves.py` | [the-tail.md](../the-tail.md) |
 | `fewer-products`, `one-waking-a-piece` (plain diffs for `git apply`) | [the-floor.md](../the-floor.md) |
 | `change-of-chain` (a plain diff that puts it back, for `git apply` on the commit that added the file) | [a-lost-epoch-led-the-network-back.md](../bugs/a-lost-epoch-led-the-network-back.md) |
+| `yielding-batches` (a plain diff, whose settings come from `K1` to `K9` in the environment) | [the-journey.md](../the-journey.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 | `machine-bound-backups` | [thief-adds-a-backup.md](../bugs/thief-adds-a-backup.md) |
 

@@ -1,7 +1,5 @@
 //! A spike that fills the lines is refused without blame, and leaves no trace once it is over.
 
-use std::sync::LazyLock;
-
 use lanternwire_machine::Duration;
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Report;
@@ -56,8 +54,6 @@ spike = [{ at_s = 16, for_s = 28, rate = 5000 }]
 }
 
 /// A long overload on the thinnest of lines, in which relays die, restart and cheat.
-static ORDEAL: LazyLock<Report> = LazyLock::new(|| ordeal(14000100));
-
 fn ordeal(seed: u64) -> Report {
     let scenario = r#"
 name = "ordeal"
@@ -74,24 +70,12 @@ adversary = [{ role = "relay", behaviour = "stonewall", count = 1, from_s = 56, 
 
 #[test]
 fn every_accepted_packet_has_a_delivery_or_a_verdict_once_a_long_overload_has_ended() {
-    let packets = &ORDEAL.packets;
+    let report = ordeal(14000100);
+    let packets = &report.packets;
     assert!(packets.named > 0 && packets.delivered > 0, "{packets:?}");
-    assert_eq!(packets.silent_losses, 0, "{:#?}", ORDEAL.broken);
-    // The next test expects these.
-    let known = [
-        "verdicts that name untimely",
-        "verdicts that name overloaded",
-        "sound relays that rested alone",
-    ];
-    let is_known = |one: &String| known.iter().any(|start| one.starts_with(start));
-    assert!(ORDEAL.broken.iter().all(is_known), "{:#?}", ORDEAL.broken);
-}
-
-#[test]
-#[should_panic(expected = "sound links were named")]
-fn a_long_overload_stops_no_line_for_longer_than_a_batch_may_take() {
-    assert_eq!(ORDEAL.packets.untimely_named, 0, "sound links were named");
-    ORDEAL.assert_passed();
+    assert_eq!(packets.silent_losses, 0, "{:#?}", report.broken);
+    assert_eq!(packets.untimely_named, 0, "sound links were named");
+    report.assert_passed();
 }
 
 /// When a cascade closes, its phones' calls must not fill the lines of batches that are on their way.
