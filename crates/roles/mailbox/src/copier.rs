@@ -112,7 +112,7 @@ impl Copier {
             _ => Copied::Part,
         };
         // It is about to make the same pool of a period that has just ended.
-        let is_own = |pool: &Pool| shelf.loose.is_about_to_pool(pool.span, round);
+        let is_own = |pool: &Pool| shelf.is_about_to_pool(pool.span, round);
         if self.download.is_none()
             && let Some(pool) = wanted.find(|pool| !elsewhere.contains(pool) && !is_own(pool))
         {

@@ -511,6 +511,7 @@ impl Replica {
         self.is_flooded = self.ration.is_flooded(io.now.steady);
         self.pool(false, io);
         self.shelf.pools.expire(io.disk, &params, self.confirmed);
+        let is_joining = self.shelf.join_runs(io.disk, round);
         for place in 0..self.peers.len() {
             if !self.has_any_caught_up() {
                 self.peers[place].copier.retry_soon(&self.shelf, &params, io.now.steady);
@@ -520,8 +521,9 @@ impl Replica {
             self.peers[place].copier.poll((&self.shelf, &coming), &params, time, io);
         }
         // Until it has caught up, it would merge the same span again and again.
-        self.caught_up
-            && self.shelf.pools.merge(io.disk, &params, round.min(self.confirmed.round()))
+        is_joining
+            || self.caught_up
+                && self.shelf.pools.merge(io.disk, &params, round.min(self.confirmed.round()))
     }
 
     /// After a failure it tries once a round.

@@ -13,11 +13,11 @@ use crate::pools::{self, Pools, disk_error};
 
 const NAME: &str = "cells";
 
-/// This many make a pool at once, without waiting for their period's end.
+/// This many leave the memory at once, as [runs](Pools::add_run).
 const MAX_CELLS: usize = 100_000;
 
 /// How long after its end a period waits for its last slices, and for the copies that peers have sent.
-const GRACE_ROUNDS: u64 = 2;
+pub(crate) const GRACE_ROUNDS: u64 = 2;
 
 /// After this, no more slices can come for it, and any cell that does is pooled at once.
 const LATE_ROUNDS: u64 = Schedule::SLICE_ROUNDS + 1;
@@ -133,9 +133,13 @@ impl Loose {
         now: Round,
         all: bool,
     ) -> Result<(), Error> {
-        let all = all || self.periods.values().map(BTreeSet::len).sum::<usize>() >= MAX_CELLS;
-        let is_due = |span: &Span| all || self.is_due(*span, now) || span.to + LATE_ROUNDS <= now;
-        for span in Vec::from_iter(self.periods.keys().copied().filter(is_due)) {
+        if all {
+            pools.list_runs(disk);
+        }
+        let is_full = self.periods.values().map(BTreeSet::len).sum::<usize>() >= MAX_CELLS;
+        let is_due = |span: Span| all || self.is_due(span, now) || span.to + LATE_ROUNDS <= now;
+        let spans = self.periods.keys().map(|span| (*span, is_due(*span)));
+        for (span, is_due) in Vec::from_iter(spans.filter(|(_, is_due)| *is_due || is_full)) {
             // A late copy has mostly come in a peer's pool already. A further pool of it would have
             // the desk read all later ones again.
             let cells = self.periods.entry(span).or_default();
@@ -147,7 +151,11 @@ impl Loose {
             let written = pages.try_for_each(|page| draft.push(disk, &page));
             let made = written.and_then(|()| draft.finish(disk, span));
             let made = made.inspect_err(|_| draft.abandon(disk)).map_err(disk_error)?;
-            made.into_iter().for_each(|pool| pools.add(disk, pool));
+            match made {
+                Some(pool) if is_due && !pools.has_runs(span) => pools.add(disk, pool),
+                Some(run) => pools.add_run(disk, run),
+                None => {}
+            }
             self.periods.remove(&span);
             self.begun = None;
         }

@@ -33,7 +33,8 @@ pub(crate) enum Fault {
 }
 
 impl Merge {
-    pub(crate) fn new(span: Span, pools: Vec<Pool>) -> Self {
+    /// Two at once need different names.
+    pub(crate) fn new(name: &str, span: Span, pools: Vec<Pool>) -> Self {
         let input = |pool| Input { pool, page: 0, cells: VecDeque::new(), is_damaged: false };
         Self {
             span,
@@ -41,7 +42,7 @@ impl Merge {
             inputs: pools.into_iter().map(input).collect(),
             heads: BTreeSet::new(),
             last: None,
-            draft: Draft::new("merge"),
+            draft: Draft::new(name),
         }
     }
 
@@ -50,8 +51,14 @@ impl Merge {
         self.inputs.iter().map(|input| (input.pool, input.is_damaged))
     }
 
+    /// Writes a page. After the last it gives the pool, unless that would be empty.
+    pub(crate) fn advance(&mut self, disk: &mut dyn Disk) -> Result<Option<Option<Pool>>, Fault> {
+        let is_last = self.step(disk)?;
+        is_last.then(|| self.draft.finish(disk, self.span).map_err(Fault::Write)).transpose()
+    }
+
     /// Writes a page, and returns whether that was the last. It can't go on after a fault.
-    pub(crate) fn step(&mut self, disk: &mut dyn Disk) -> Result<bool, Fault> {
+    fn step(&mut self, disk: &mut dyn Disk) -> Result<bool, Fault> {
         let mut page = Vec::with_capacity(PAGE_LEN);
         while page.len() < PAGE_LEN {
             for place in self.owing.drain(..) {

@@ -36,6 +36,9 @@ pub(crate) struct Pools {
     /// An index of each pool whose span has since been given more cells.
     heads: BTreeMap<Pool, Vec<pool_file::Head>>,
     merge: Option<Merge>,
+    /// The held pools that are not listed, and a merge of one period's. That waits for no other merge.
+    runs: BTreeSet<Pool>,
+    joining: Option<Merge>,
     /// When a merge last failed, until one works.
     failed: Option<Round>,
     /// The version and the round in which no merge was due.
@@ -81,6 +84,50 @@ impl Pools {
         self.changed(disk);
     }
 
+    /// Takes a **run**: cells that left the memory before their period was over. Each replica cuts its runs
+    /// elsewhere, so they are listed only once they are joined into the pool that all three make alike.
+    pub(crate) fn add_run(&mut self, disk: &mut dyn Disk, run: Pool) {
+        self.runs.insert(run);
+        self.add(disk, run);
+    }
+
+    pub(crate) fn has_runs(&self, span: Span) -> bool {
+        self.runs.iter().any(|run| run.span == span)
+    }
+
+    pub(crate) fn oldest_run(&self) -> Option<Round> {
+        self.runs.first().map(|run| run.span.from)
+    }
+
+    /// Lists the runs as they are, which is what a restart does too.
+    pub(crate) fn list_runs(&mut self, disk: &mut dyn Disk) {
+        self.joining.take().inspect(|merge| merge.draft.abandon(disk));
+        self.version += u64::from(!std::mem::take(&mut self.runs).is_empty());
+    }
+
+    /// Does a step of joining the runs of a period that has `ended` by this round, and returns whether there was one.
+    pub(crate) fn join_runs(&mut self, disk: &mut dyn Disk, ended: Round) -> bool {
+        let Some(span) = self.runs.first().map(|run| run.span).filter(|span| span.to <= ended)
+        else {
+            return false;
+        };
+        let runs = self.runs.iter().copied().filter(|run| run.span == span).take(MAX_INPUTS);
+        let mut merge =
+            self.joining.take().unwrap_or_else(|| Merge::new("runs", span, runs.collect()));
+        match merge.advance(disk) {
+            Ok(None) => self.joining = Some(merge),
+            Ok(Some(made)) => self.replace(disk, &merge, made),
+            Err(fault) => {
+                merge.draft.abandon(disk);
+                self.list_runs(disk);
+                if let Fault::Read(run) = fault {
+                    self.note_unreadable(run);
+                }
+            }
+        }
+        true
+    }
+
     /// Whether a sound pool of this very span has the cell.
     pub(crate) fn has(&mut self, disk: &mut dyn Disk, span: Span, cell: &Cell) -> bool {
         let later = self.held.range(Pool { span, name: MessageId([0; 16]), cells: 0 }..);
@@ -113,7 +160,8 @@ impl Pools {
     pub(crate) fn list(&self, for_desk: bool) -> Vec<Listed> {
         let is_hidden = |pool: &Pool| {
             let covers = |other: &Pool| other.span != pool.span && other.span.contains(pool.span);
-            for_desk && self.failed.is_none() && self.held.keys().any(covers)
+            self.runs.contains(pool)
+                || for_desk && self.failed.is_none() && self.held.keys().any(covers)
         };
         let shown = self.held.iter().filter(|(pool, _)| !is_hidden(pool));
         shown.map(|(pool, it)| Listed { pool: *pool, parts: it.parts.clone() }).collect()
@@ -122,7 +170,7 @@ impl Pools {
     /// Empty if it isn't held, or can't be read.
     pub(crate) fn page(&mut self, disk: &mut dyn Disk, name: MessageId, page: u32) -> Vec<u8> {
         let held = self.held.keys().find(|pool| pool.name == name && page < pool.pages());
-        let Some(&pool) = held else { return Vec::new() };
+        let Some(&pool) = held.filter(|pool| !self.runs.contains(pool)) else { return Vec::new() };
         match pool_file::read(disk, &pool, page) {
             Ok(Some(cells)) => return cells,
             Ok(None) => _ = self.damaged.insert(pool),
@@ -157,6 +205,9 @@ impl Pools {
 
     pub(crate) fn expire(&mut self, disk: &mut dyn Disk, params: &Params, now: Confirmed) {
         let is_due = |pool: &&Pool| pool.span.has_expired(params, now.round());
+        if self.runs.first().as_ref().is_some_and(is_due) {
+            self.list_runs(disk);
+        }
         for pool in Vec::from_iter(self.held.keys().take_while(is_due).copied()) {
             if disk.remove(&pool_file::name_of(&pool)).is_ok() {
                 self.forget(&pool);
@@ -172,6 +223,7 @@ impl Pools {
         self.unreadable.remove(pool);
         self.damaged.remove(pool);
         self.heads.remove(pool);
+        self.runs.remove(pool);
         self.held.remove(pool).unwrap_or_default()
     }
 
@@ -190,12 +242,12 @@ impl Pools {
             (self.failed, self.rested) = (None, Some((self.version, now)));
             return false;
         };
-        let finish = |disk: &mut dyn Disk, merge: &Merge| merge.draft.finish(disk, merge.span);
-        match merge.step(disk).and_then(|is_last| {
-            is_last.then(|| finish(disk, &merge).map_err(Fault::Write)).transpose()
-        }) {
+        match merge.advance(disk) {
             Ok(None) => self.merge = Some(merge),
-            Ok(Some(made)) => self.replace(disk, &merge, made),
+            Ok(Some(made)) => {
+                self.failed = None;
+                self.replace(disk, &merge, made);
+            }
             Err(fault) => {
                 merge.draft.abandon(disk);
                 match fault {
@@ -215,14 +267,14 @@ impl Pools {
     /// some of them can fetch only the rest.
     fn due(&self, params: &Params, now: Round) -> Option<Merge> {
         if let Some(pool) = self.damaged.first() {
-            return Some(Merge::new(pool.span, vec![*pool]));
+            return Some(Merge::new("merge", pool.span, vec![*pool]));
         }
         let target = |pool: &Pool| {
             let spans = [Span::day, Span::hour].map(|of| of(params, pool.span.from));
             spans.into_iter().find(|span| span.to + span.rounds() <= now)
         };
         let mut groups: BTreeMap<Span, Vec<Pool>> = BTreeMap::new();
-        for pool in self.held.keys() {
+        for pool in self.held.keys().filter(|pool| !self.runs.contains(pool)) {
             target(pool).into_iter().for_each(|span| groups.entry(span).or_default().push(*pool));
         }
         let is_due = |(span, pools): &(Span, Vec<Pool>)| {
@@ -232,7 +284,7 @@ impl Pools {
         let (span, mut pools) = groups.into_iter().find(is_due)?;
         pools.truncate(MAX_INPUTS);
         let to = pools.iter().map(|pool| pool.span.to).fold(span.to, Round::max);
-        Some(Merge::new(Span { to, ..span }, pools))
+        Some(Merge::new("merge", Span { to, ..span }, pools))
     }
 
     fn replace(&mut self, disk: &mut dyn Disk, merge: &Merge, made: Option<Pool>) {
@@ -253,7 +305,6 @@ impl Pools {
         // If the others added nothing to one of them, that is still made of what it was.
         lineage.parts = unchanged.unwrap_or(lineage.parts);
         self.held.extend(made.map(|made| (made, lineage)));
-        self.failed = None;
         self.changed(disk);
         // A file that stays is taken up at the next start, and merged again.
         for (pool, _) in merge.inputs().filter(|(pool, _)| Some(*pool) != made) {

@@ -101,8 +101,7 @@ impl Replica {
                 let (caught_up, confirmed) = (self.caught_up, self.confirmed.round());
                 let pooled = self
                     .shelf
-                    .loose
-                    .oldest()
+                    .oldest_unlisted()
                     .map_or(confirmed, |it| it.min(confirmed - u64::from(at_once)));
                 let papers = (peer.is_none() && keys != Some(self.listed_papers.digest()))
                     .then(|| self.listed_papers.clone());
