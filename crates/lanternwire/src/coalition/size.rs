@@ -62,8 +62,9 @@ impl Size {
         println!(
             "A newsroom    fetches {desk} a month at its desk, and sends {replica} from each replica"
         );
-        let upload =
-            volume(Readership::REPLICAS * lanternwire_desk::hourly_upload(&params) * WORKING_HOURS);
+        let upload = volume(
+            lanternwire_desk::hourly_upload(&params, Readership::REPLICAS as usize) * WORKING_HOURS,
+        );
         println!("Its desk      sends {upload} a month, if it is open for {WORKING_HOURS} hours");
         if readership.is_too_small(&params) {
             println!(

@@ -2,12 +2,13 @@
 //!
 //! The newest table alone answers tags, so none is built until the letters of every table that two
 //! replicas list have been read. The next waits for two replicas to hold it, however slow the line is.
+//! One that only keeps the schedule goes to one replica, and the others copy it from there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_crypto::{Rng, Secret};
 use lanternwire_machine::{Duration, Io, NodeId, Steady, Task, Worker};
-use lanternwire_message::{MessageId, Table, period_rounds};
+use lanternwire_message::{Date, MessageId, Table, period_rounds};
 use lanternwire_post::download::{Fetched, Fetching};
 use lanternwire_post::edition::{Blob, Edition, EditionRank, Whole};
 use lanternwire_post::fencing::FencingToken;
@@ -21,13 +22,14 @@ use crate::ancestry::Ancestry;
 use crate::bequest::Bequest;
 use crate::feed::{self, Feed};
 use crate::letters::Letters;
+use crate::padding::padded_len;
 use crate::{Config, notes, sealed};
 
 const PURPOSE: &str = "letters";
 
 /// A table has at least this much for each second of a period, up to [`USUAL_LEN`].
 const BYTES_A_SECOND: usize = 64 << 10;
-const USUAL_LEN: usize = 16 << 20;
+const USUAL_LEN: usize = 4 << 20;
 
 /// The sealed letters are padded to a table's length over this, which holds nearly any that fit it.
 const ROWS_TO_LETTERS: usize = 16;
@@ -56,12 +58,15 @@ pub(crate) struct Editions {
     out: Option<Out>,
     /// It takes the place of one that replicas fetched and failed to store, so its pages are no progress.
     is_retry: bool,
+    /// Somebody waits for the last that was begun, so every replica is offered it at once.
+    pub(crate) is_awaited: bool,
     /// Rises while a table is on its way, in either direction.
     pub(crate) pages: u64,
 }
 
 struct Out {
     whole: Whole,
+    built: Steady,
     offered: Option<Steady>,
     /// When it was built, or a page was last on its way.
     moved: Steady,
@@ -78,6 +83,7 @@ impl Editions {
             inherited,
             is_heir,
             is_retry,
+            is_awaited: false,
             previous,
             reading,
             failed,
@@ -254,9 +260,14 @@ impl Editions {
         let (network, mailbox, mut rng) =
             (config.network.id(), config.mailbox, Rng::from_rng(io.rng));
         let (version, least) = (letters.version, least_len(&params));
+        let last = self.latest.as_ref().map(|(_, edition)| edition);
+        let todays =
+            last.filter(|it| Date::day(&params, it.salt.round) == Date::day(&params, round));
+        let kept = todays.map(|edition| edition.rows.len as usize);
         let task = io.spawn(Worker::Pool, least, move |_| {
-            let table =
-                Table::build_after(desk, &params, round, &letters.slips(CAPACITY), least, &mut rng);
+            let slips = letters.slips(CAPACITY);
+            let len = padded_len(Table::needed(&slips), kept, least, Table::MAX_LEN);
+            let table = Table::build_after(desk, &params, round, &slips, len, &mut rng);
             let padded = table.rows.len() / ROWS_TO_LETTERS;
             let sealed = sealed::seal(&key, PURPOSE, &letters, padded, &mut rng);
             let (salt, rows, letters) = (table.salt, Blob::of(&table.rows), Blob::of(&sealed));
@@ -266,23 +277,33 @@ impl Editions {
         self.building = Some((version, task));
     }
 
-    /// Offers the newest table, once a round, to each replica that lacks it.
+    /// Offers the newest table, once a round, to each replica that lacks it and whose turn has come.
     pub(crate) fn offer(&mut self, feeds: &[Feed], params: &Params, io: &mut Io) {
         let now = io.now.steady;
         if let Some((version, task)) = &mut self.building
             && let Some(whole) = task.take()
         {
             self.previous = self.latest.replace((*version, whole.signed.body.clone()));
-            (self.building, self.out) = (None, Some(Out { whole, offered: None, moved: now }));
+            (self.building, self.out) =
+                (None, Some(Out { whole, built: now, offered: None, moved: now }));
         }
-        if let Some(Out { whole, offered, .. }) = &mut self.out
+        if let Some(Out { whole, built, offered, .. }) = &mut self.out
             && offered.is_none_or(|at| now - at >= params.round())
         {
             *offered = Some(now);
             let has = |feed: &&Feed| {
                 feed.index.tables.iter().any(|it| it.body.covers(&whole.signed.body))
             };
-            for feed in feeds.iter().filter(|feed| !has(feed)) {
+            let is_well = |feed: &Feed| feed.is_up(params, now) && feed.loss == Loss::None;
+            let turns = match self.is_awaited || self.is_retry || !feeds.iter().all(is_well) {
+                true => feeds.len(),
+                false => 1 + (now - *built).div_duration_f64(turn(params)) as usize,
+            };
+            // The first differs from table to table, so one slow replica doesn't hold all of them up.
+            let first =
+                (whole.table.salt.round.0 / period_rounds(params)) as usize % feeds.len().max(1);
+            let in_turn = feeds.iter().cycle().skip(first).take(turns.min(feeds.len()));
+            for feed in in_turn.filter(|feed| !has(feed)) {
                 io.send(
                     feed.replica,
                     Talk::Table(Box::new(whole.signed.clone())).encode(params, 0),
@@ -305,11 +326,16 @@ impl Editions {
     }
 }
 
-/// The least that an open desk sends to one replica in an hour, in tables and notes.
-pub fn hourly_upload(params: &Params) -> f64 {
+/// After this long, the next replica is offered a table. A third's turn leaves it time before the period begins.
+fn turn(params: &Params) -> Duration {
+    params.rounds(params.slot_rounds) / 3
+}
+
+/// The least that an open desk sends in an hour, in tables and notes.
+pub fn hourly_upload(params: &Params, replicas: usize) -> f64 {
     let period = params.rounds(period_rounds(params));
     let [rows, note] = [least_len(params), notes::least_len(period)].map(usize::next_power_of_two);
-    (rows + rows / ROWS_TO_LETTERS + note) as f64 * 3600.0 / period.as_secs_f64()
+    (rows + rows / ROWS_TO_LETTERS + replicas * note) as f64 * 3600.0 / period.as_secs_f64()
 }
 
 fn least_len(params: &Params) -> usize {

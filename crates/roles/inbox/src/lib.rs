@@ -25,6 +25,7 @@ mod lasting;
 mod letters;
 mod notes;
 mod opening;
+mod padding;
 mod parcels;
 mod posting;
 mod progress;

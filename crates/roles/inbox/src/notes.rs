@@ -16,23 +16,27 @@ use rand::Rng as _;
 use crate::ancestry::Ancestry;
 use crate::feed::Feed;
 use crate::lasting::{WHOLE_FROM, YEAR, lasting, plain};
+use crate::padding::padded_len;
 use crate::register::{Name, Register};
 use crate::{Config, sealed};
 
 const PURPOSE: &str = "note";
 
-/// A note is padded to this much for each second of a period: 1 MiB by default.
+/// A note is padded to this much for each second of a period: 256 KiB by default.
 const BYTES_A_SECOND: u64 = 5000;
 
 pub(crate) fn least_len(period: Duration) -> usize {
-    (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(1 << 20) as usize
+    (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(256 << 10) as usize
 }
 
 /// A mark, and the era by which the register keeps it.
 type Entry = (MessageId, u32);
 
+/// The bytes of a note besides its marks.
+const FRAME: usize = sealed::OVERHEAD + 4;
+
 /// Past this many marks, a note leaves out the oldest.
-const MAX_MARKS: usize = (Note::MAX_LEN - sealed::OVERHEAD - 4) / size_of::<Entry>();
+const MAX_MARKS: usize = (Note::MAX_LEN - FRAME) / size_of::<Entry>();
 
 pub(crate) struct Notes {
     params: Params,
@@ -43,6 +47,8 @@ pub(crate) struct Notes {
     needed: u64,
     pub(crate) is_due: bool,
     written: Steady,
+    /// The size of its notes, and when that was chosen.
+    len: Option<(usize, Steady)>,
     out: Option<Out>,
     /// The last note that each replica was sent, and when, until it answers.
     unanswered: BTreeMap<NodeId, (NoteName, Steady)>,
@@ -67,6 +73,7 @@ impl Notes {
             needed: 0,
             is_due: true,
             written: now,
+            len: None,
             out: None,
             unanswered: BTreeMap::new(),
             asked,
@@ -153,7 +160,7 @@ impl Notes {
             && (self.is_due || self.is_owed() && now - self.written > 2 * period)
             && (!more || now - self.written >= params.round())
         {
-            let bytes = self.write((config, feeds, token), marks, least_len(period), io.rng);
+            let bytes = self.write((config, feeds, token), marks, least_len(period), io);
             (self.is_due, self.written) = (false, now);
             self.out = Some(Out { bytes, count: token.body.count, synced: BTreeSet::new() });
         }
@@ -176,15 +183,19 @@ impl Notes {
         (config, feeds, token): (&Config, &[Feed], &Signed<FencingToken>),
         marks: impl Iterator<Item = (MessageId, Era)>,
         least: usize,
-        rng: &mut Rng,
+        io: &mut Io,
     ) -> Bytes {
-        let marks = newest(marks.collect(), MAX_MARKS);
+        let (marks, now) = (newest(marks.collect(), MAX_MARKS), io.now.steady);
+        let day = self.params.rounds(self.params.key_rounds);
+        let (kept, since) = self.len.filter(|(_, since)| now - *since < day).unzip();
+        let len = padded_len(FRAME + marks.len() * size_of::<Entry>(), kept, least, Note::MAX_LEN);
+        self.len = Some((len, since.unwrap_or(now)));
         let listed = Vec::from_iter(feeds.iter().map(|feed| feed.index.notes.clone()));
         let note = Note {
             network: config.network.id(),
             mailbox: config.mailbox,
             heading: self.ancestry.next((self.ancestry.name().serial + 1, token), &listed),
-            sealed: sealed::seal(&config.keys.memory, PURPOSE, &marks, least, rng).into(),
+            sealed: sealed::seal(&config.keys.memory, PURPOSE, &marks, len, io.rng).into(),
         };
         Talk::Note(Box::new(Signed::new(note, config.keys.identity()))).encode(&self.params, 0)
     }

@@ -341,7 +341,8 @@ impl Inbox {
         let is_new_period = editions
             .last_built()
             .is_none_or(|last| period(last) != period(round) && last != round + 1);
-        let is_due = is_new_period || *answered != Some(self.asked) && self.owes_a_table();
+        let is_awaited = *answered != Some(self.asked) && self.owes_a_table();
+        let is_due = is_new_period || is_awaited;
         if now - self.asked >= params.rounds(UP_ROUNDS) {
             self.posting.answered = Some(self.asked);
         }
@@ -359,6 +360,7 @@ impl Inbox {
             if (letters.len(), ids(left)) == before {
                 letters.version = version;
             }
+            editions.is_awaited = is_awaited;
             editions.build(
                 letters.clone(),
                 (&self.config, desk, key),

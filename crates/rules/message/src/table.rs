@@ -59,6 +59,12 @@ impl Table {
         len / ROW_LEN / 4 * 3 / Date::FILED
     }
 
+    /// The bytes that these slips need, before that is rounded up to a valid length.
+    pub fn needed(phones: &[(ReplyKey, Vec<(Filed, Slip)>)]) -> usize {
+        let rows = phones.iter().flat_map(|(_, slips)| slips).map(|(_, slip)| slip.rows());
+        (rows.sum::<usize>() * Date::FILED).div_ceil(3) * 4 * ROW_LEN
+    }
+
     /// The smallest table, of `least` bytes or more, that holds each phone's slips.
     ///
     /// # Panics
@@ -82,11 +88,8 @@ impl Table {
         least: usize,
         rng: &mut Rng,
     ) -> Self {
-        let needed = phones.iter().flat_map(|(_, slips)| slips).map(|(_, slip)| slip.rows()).sum();
-        let len = (Self::MIN_LEN.ilog2()..=Self::MAX_LEN.ilog2())
-            .map(|bits| 1 << bits)
-            .find(|len| *len >= least && Self::capacity(*len) >= needed)
-            .expect("the slips fit the largest table");
+        let len = Self::needed(phones).max(least).max(Self::MIN_LEN).next_power_of_two();
+        assert!(len <= Self::MAX_LEN, "the slips fit the largest table");
         let attempt = |_| {
             let (random, take_overs) = (rng.random(), take_overs as u8);
             let salt = Salt { round, random, take_overs, version: Salt::VERSION };

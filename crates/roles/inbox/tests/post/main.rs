@@ -12,6 +12,7 @@ mod rivals;
 mod sizes;
 mod slow_line;
 mod tables;
+mod upload;
 mod wipes;
 mod withdrawals;
 
