@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use lanternwire_machine::{Action, CallId, Duration, Io, NodeId, Steady};
 use lanternwire_protocol::wire::{Message, Ping, Pong, Request, Response};
-use lanternwire_protocol::{BadDirectory, Bundle, Certified, Epoch, MailboxId, Roster, codec};
-use rand::seq::IteratorRandom;
+use lanternwire_protocol::{BadDirectory, Certified, Epoch, Roster, codec};
 
 use crate::clock::micros;
 use crate::{Follower, Heard};
@@ -17,6 +16,7 @@ pub const ALLOWANCE: u64 = 8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spending {
     Bulletins,
+    Deltas,
     Directories,
     Keys,
     Records,
@@ -34,22 +34,16 @@ impl Follower {
             Message::Pong(pong) => self.take_pong(from, pong, io),
             Message::Bulletin(bulletin) => self.take_bulletin(from, bulletin, io.now),
             Message::Directory(certified) => self.take_directory(from, *certified, io),
-            Message::WantDirectory(epoch) => {
-                // Every relay may ask every other, whose line its cascade needs.
-                let cost = if self.newest().is_witness(self.me) { 1 } else { ALLOWANCE / 2 };
-                if self.roster(epoch).is_some()
-                    && self.allowance.take((from, Spending::WantedDirectories), cost)
-                {
-                    self.roster(epoch).inspect(|roster| send_directory(roster, [from], io));
-                }
+            Message::WantDirectory(epoch) => self.hand_over_directory(from, epoch, None, io),
+            Message::WantDelta(epoch, base) => {
+                self.hand_over_directory(from, epoch, Some(base), io)
             }
+            Message::HasDirectory(epoch, name) => self.take_name(from, (epoch, name), io),
+            Message::Delta(base, name, delta) => self.take_delta(from, (base, name), *delta, io),
             Message::Keys(bundle) => self.take_keys(from, bundle, io),
-            Message::WantKeys => {
-                if self.newest().is_witness(self.me)
-                    && self.allowance.take((from, Spending::WantedKeys), ALLOWANCE)
-                {
-                    io.send(from, self.keys.message());
-                }
+            Message::WantKeys(held) => self.hand_over_keys(from, held, io),
+            Message::KeysBesides(bundle, lacked) => {
+                self.take_keys_besides(from, bundle, lacked, io)
             }
             Message::WantRecord(_) | Message::Record(..) => {
                 return self.exchange_record(from, message, io);
@@ -106,7 +100,7 @@ impl Follower {
     /// Asks a peer that spoke of an epoch for its directory, unless that is held.
     pub fn ask(&mut self, peer: NodeId, epoch: Epoch, io: &mut Io) {
         if self.shelf.lacks(epoch) {
-            io.send(peer, codec::encode(&Message::WantDirectory(epoch)));
+            io.send(peer, codec::encode(&Message::WantDelta(epoch, self.newest().name())));
         }
     }
 
@@ -116,7 +110,7 @@ impl Follower {
         }
     }
 
-    fn take_directory(&mut self, from: NodeId, certified: Certified, io: &mut Io) {
+    pub(crate) fn take_directory(&mut self, from: NodeId, certified: Certified, io: &mut Io) {
         let is_wanted = self.shelf.lacks(certified.directory.epoch) || self.is_news(&certified);
         let account = (from, Spending::Directories);
         if !is_wanted || !self.allowance.take(account, 1) {
@@ -127,37 +121,6 @@ impl Follower {
         };
         if self.adopt(roster, io) {
             self.ask_for_older(from, io);
-        }
-    }
-
-    /// A witness may send any keys, and a replica those of its own mailbox. A relay or a gateway may
-    /// hand a witness a few that it has lost.
-    fn take_keys(&mut self, from: NodeId, mut bundle: Bundle, io: &mut Io) {
-        let roster = self.shelf.newest();
-        let is_relay = |id| !roster.is_witness(id) && mailboxes_of(id, roster).is_empty();
-        if is_relay(from) && !roster.is_witness(self.me)
-            || !self
-                .allowance
-                .take((from, Spending::Keys), if is_relay(from) { ALLOWANCE } else { 1 })
-        {
-            return;
-        }
-        if !roster.is_witness(from) {
-            let own = mailboxes_of(from, roster);
-            bundle.keys.retain(|key| own.is_empty() || own.contains(&key.body.mailbox));
-            bundle.cards.retain(|card| own.is_empty() || own.contains(&card.body.mailbox));
-            bundle.limit(own.len().max(1));
-        }
-        let theirs = bundle.signatures();
-        self.keys.merge(bundle, roster, self.clock.round(io.now));
-        // Phones seal to what gateways hold. Only by way of a witness can its owner learn that it has lost that.
-        let lost =
-            is_relay(self.me).then(|| self.keys.ring.some_besides(&theirs, io.rng)).flatten();
-        if let Some(heard) = self.heard.get_mut(&from) {
-            heard.fetched = lost.is_none().then_some((heard.pong.keys, self.keys.digest));
-        }
-        if let Some(lost) = lost {
-            io.send(from, codec::encode(&Message::Keys(lost)));
         }
     }
 
@@ -245,43 +208,6 @@ impl Follower {
         self.tend_records(io);
     }
 
-    fn hand_over_published(&self, io: &mut Io) {
-        let bundle = self.keys.current(self.newest(), self.round(io.now));
-        if bundle.keys.is_empty() && bundle.cards.is_empty() {
-            return;
-        }
-        let bytes = codec::encode(&Message::Keys(bundle));
-        for witness in self.newest().witnesses().filter(|id| *id != self.me) {
-            if self.heard.get(&witness).is_none_or(|heard| heard.pong.keys != self.keys.digest) {
-                io.send(witness, bytes.clone());
-            }
-        }
-    }
-
-    /// Fetches at most one ring a round. The witness is drawn at random, so a liar whose digest
-    /// always differs can't keep the others from being asked.
-    pub(crate) fn fetch_keys(&mut self, io: &mut Io) {
-        if io.now.steady < self.next_key_fetch {
-            return;
-        }
-        let differing = self.pongs(io.now).filter(|(id, pong)| {
-            pong.keys != self.keys.digest
-                && self.heard[id].fetched != Some((pong.keys, self.keys.digest))
-        });
-        if let Some(witness) = differing.map(|(id, _)| id).choose(io.rng) {
-            io.send(witness, codec::encode(&Message::WantKeys));
-            self.next_key_fetch = io.now.steady + self.network.round();
-        }
-    }
-
-    /// So that a cascade stops and starts together even if some of it can't reach a witness.
-    pub(crate) fn tell_neighbours(&self, before: &Roster, io: &mut Io) {
-        let neighbours = self.neighbours([before, self.newest()]);
-        if !neighbours.is_empty() {
-            send_directory(self.newest(), neighbours, io);
-        }
-    }
-
     /// The relays beside this one in any of these directories.
     pub(crate) fn neighbours<'a>(
         &self,
@@ -296,13 +222,6 @@ impl Follower {
         }
         neighbours
     }
-}
-
-/// Those of which a server is a replica.
-fn mailboxes_of(server: NodeId, roster: &Roster) -> BTreeSet<MailboxId> {
-    let newsrooms = roster.newsroom_mailboxes();
-    let own = newsrooms.filter(|(_, one)| one.replicas.iter().any(|one| one.id == server));
-    own.map(|(mailbox, _)| mailbox).collect()
 }
 
 fn send_directory(roster: &Roster, to: impl IntoIterator<Item = NodeId>, io: &mut Io) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use lanternwire_machine::{Bytes, Disk};
-use lanternwire_protocol::wire::{Message, Response};
+use lanternwire_protocol::wire::Response;
 use lanternwire_protocol::{Bundle, Digest, KeyRing, ObjectName, RingNames, Roster, Round, codec};
 use lanternwire_store::snapshot;
 
@@ -17,8 +17,7 @@ pub struct Keys {
     pub digest: Digest,
     /// This server's own keys and card, including those whose period is still far off.
     pub published: Bundle,
-    /// The ring as a message and as a response, each encoded when first asked for.
-    message: Option<Bytes>,
+    /// The ring as a response, encoded when first asked for.
     response: Option<Bytes>,
     unsaved: bool,
     /// The part of the ring that phones hold, and its name.
@@ -42,7 +41,7 @@ impl Keys {
     pub fn merge(&mut self, bundle: Bundle, roster: &Roster, round: Round) {
         if self.ring.merge(bundle, roster, round) {
             self.digest = self.ring.digest();
-            (self.message, self.response, self.unsaved) = (None, None, true);
+            (self.response, self.unsaved) = (None, true);
             self.periods = None;
         }
         self.name_for_phones(roster, round);
@@ -61,11 +60,6 @@ impl Keys {
         let period = roster.params.key_period(round);
         let keys = self.published.keys.iter().filter(|key| key.body.period.abs_diff(period) <= 1);
         Bundle { keys: keys.cloned().collect(), cards: self.published.cards.clone() }
-    }
-
-    pub fn message(&mut self) -> Bytes {
-        let encode = || codec::encode(&Message::Keys(self.ring.bundle()));
-        self.message.get_or_insert_with(encode).clone()
     }
 
     pub fn response(&mut self) -> Bytes {

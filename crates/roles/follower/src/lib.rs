@@ -11,8 +11,10 @@ mod exchange;
 mod gateways;
 mod keys;
 mod records;
+mod ring;
 mod seeker;
 mod shelf;
+mod spread;
 mod wall;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,6 +63,8 @@ pub struct Follower {
     records: Records,
     seeker: Seeker,
     keys: Keys,
+    parts: ring::Parts,
+    offers: spread::Offers,
     descriptor: Option<Signed<Descriptor>>,
     pleas: Pleas,
     is_caught_up: bool,
@@ -115,6 +119,8 @@ impl Follower {
         let round = clock.round(io.now);
         let follower = Self {
             keys: Keys::open(io.disk, shelf.newest(), round),
+            parts: ring::Parts::of(shelf.newest()),
+            offers: Default::default(),
             period: shelf.newest().params.key_period(round),
             records: Records::open(io.disk),
             own_time: OwnTime::default(),
@@ -211,6 +217,7 @@ impl Follower {
         std::mem::take(&mut self.moved)
     }
 
+    /// A replica has only its own mailbox's.
     pub fn keys(&self) -> &KeyRing {
         &self.keys.ring
     }
@@ -305,6 +312,7 @@ impl Follower {
         self.gateways.follow(self.shelf.newest());
         self.admit(io);
         if self.newest().digest() != before.digest() {
+            self.parts = ring::Parts::of(self.newest());
             // A seat has one voice, so a witness that has been replaced loses its own at once.
             self.heard.retain(|id, _| self.shelf.newest().is_witness(*id));
             if !self.newest().charter().roots().eq(before.charter().roots()) {
@@ -355,7 +363,7 @@ impl Follower {
         if is_placed {
             self.wall.hear_relay(from, ping.wall, now);
         }
-        let (epoch, keys) = (self.newest().epoch, self.keys.digest);
+        let (epoch, keys) = (self.newest().epoch, self.digest_for(from));
         let is_unbroken = self.wall.is_unbroken(&self.clock, self.newest(), now);
         let (sent, time) = (ping.sent, self.own_time(now));
         Pong { sent, time, epoch, keys, is_unbroken, ..Pong::default() }
@@ -423,7 +431,7 @@ impl Follower {
         }
         self.wall.keep(&self.clock, self.shelf.newest(), io);
         let next_round = self.clock.until(self.round(io.now) + 1, io.now);
-        next_round.min(self.next_ping - io.now.steady)
+        next_round.min(self.next_ping - io.now.steady).min(self.ask_for_offers(io))
     }
 
     /// For a witness, the sites of the silent ones that came after the genesis. They may know of

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use lanternwire_machine::{Bytes, Disk, Peer};
-use lanternwire_protocol::wire::Response;
+use lanternwire_protocol::wire::{Message, Response};
 use lanternwire_protocol::{
     Certified, Delta, Epoch, Network, ObjectName, Roster, Round, Schedule, codec,
 };
@@ -25,6 +25,8 @@ pub struct Shelf {
     gap: Option<Epoch>,
     /// Encoded deltas by their two epochs, since the last directory came.
     deltas: BTreeMap<(Epoch, Epoch), Bytes>,
+    /// The same for servers.
+    messages: BTreeMap<(Epoch, Option<Epoch>), Bytes>,
     unsaved: Vec<Epoch>,
     /// The epoch in each file.
     files: BTreeMap<String, Epoch>,
@@ -45,9 +47,9 @@ impl crate::Follower {
 impl Shelf {
     /// The files are a cache of signed, public data. One that can't be read is fetched again.
     pub fn open(network: &Network, disk: &mut dyn Disk) -> Self {
-        let (held, deltas, unsaved, files, forged) = Default::default();
+        let (held, deltas, messages, unsaved, files, forged) = Default::default();
         let newest = Roster::founding(network);
-        let mut shelf = Self { held, newest, gap: None, deltas, unsaved, files, forged };
+        let mut shelf = Self { held, newest, gap: None, deltas, messages, unsaved, files, forged };
         shelf.insert(shelf.newest.clone());
         for name in disk.list().unwrap_or_default().iter().filter(|name| name.starts_with(FILE)) {
             let stored = snapshot::load::<Certified>(disk, name, VERSION).ok().flatten();
@@ -90,9 +92,32 @@ impl Shelf {
 
     /// The response that gives a directory to a holder of `base`, which has the founding one too.
     pub fn named(&mut self, name: ObjectName, base: ObjectName) -> Option<Bytes> {
-        let find = |name| self.all().rfind(|one| one.name() == name).map(|one| one.epoch);
+        let find = |name| self.find(name).map(|one| one.epoch);
         let (base, epoch) = (find(base).unwrap_or(Epoch(0)), find(name)?);
         self.between(Some(base), epoch)
+    }
+
+    pub fn find(&self, name: ObjectName) -> Option<&Roster> {
+        self.all().rfind(|one| one.name() == name)
+    }
+
+    /// The message that gives a directory to a server that holds `base`.
+    pub fn message(&mut self, epoch: Epoch, base: Option<Epoch>) -> Option<Bytes> {
+        let (new, _) = self.held.get(&epoch)?;
+        let old = base.and_then(|base| Some(&self.held.get(&base)?.0));
+        let old = old
+            .filter(|old| (Epoch(1)..epoch).contains(&old.epoch) && old.version() == new.version());
+        let encode = || {
+            // A delta takes the base's charters for granted, which a directory on another fork may lack.
+            let delta = old.map(|old| (old, Delta::between(old, new.certified())));
+            let delta =
+                delta.filter(|(old, it)| it.clone().apply(old).as_ref() == Some(new.certified()));
+            codec::encode(&match delta {
+                Some((old, delta)) => Message::Delta(old.name(), new.name(), Box::new(delta)),
+                None => Message::Directory(Box::new(new.certified().clone())),
+            })
+        };
+        Some(self.messages.entry((epoch, old.map(|old| old.epoch))).or_insert_with(encode).clone())
     }
 
     fn between(&mut self, base: Option<Epoch>, epoch: Epoch) -> Option<Bytes> {
@@ -180,6 +205,7 @@ impl Shelf {
         }
         self.held.insert(roster.epoch, (roster, bytes));
         self.deltas.clear();
+        self.messages.clear();
     }
 
     fn forget_old(&mut self) {

@@ -276,18 +276,12 @@ impl Station {
         self.follower.admit_also(members.chain(self.liaison.peers()).collect(), io);
     }
 
-    /// Sends a new directory to running servers, so that none waits for its next ping. Each gets
-    /// it from enough witnesses to include an honest one, and not from all.
+    /// Tells running servers of a new directory, so that none waits for its next ping.
     pub fn announce(&mut self, io: &mut Io) {
-        let roster = self.follower.newest();
-        if std::mem::replace(&mut self.announced, roster.epoch) == roster.epoch {
-            return;
+        let base = std::mem::replace(&mut self.announced, self.follower.newest().epoch);
+        if base != self.announced {
+            self.follower.announce(base, self.pinged.keys().copied(), io);
         }
-        let (seat, seats) = (self.seat().unwrap_or(0), roster.seats.len());
-        let share = self.follower.newest().thresholds().some_honest;
-        let ours = |id: &&NodeId| (usize::from(id.0[0]) + seat) % seats < share;
-        let message = codec::encode(&Message::Directory(Box::new(roster.certified().clone())));
-        self.pinged.keys().filter(ours).for_each(|id| io.send(*id, message.clone()));
     }
 
     /// Hands checked evidence to the other witnesses and the authorities.

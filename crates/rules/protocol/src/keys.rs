@@ -70,6 +70,11 @@ pub struct Bundle {
     pub cards: Vec<Signed<NewsroomCard>>,
 }
 
+/// Names a key or a card between servers, by its mailbox and ten bytes of its signature's scalar. So
+/// only its owner could make another of that name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct KeyName(MailboxId, [u8; 10]);
+
 /// Checked keys and cards: at most three keys and one card for each mailbox.
 #[derive(Clone, Debug, Default)]
 pub struct KeyRing {
@@ -149,6 +154,18 @@ impl Bundle {
     pub fn signatures(&self) -> BTreeSet<Signature> {
         let cards = self.cards.iter().map(|card| card.signature);
         self.keys.iter().map(|key| key.signature).chain(cards).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.cards.is_empty()
+    }
+
+    /// As many as one mailbox has, at random.
+    pub fn sample(self, rng: &mut Rng) -> Self {
+        Self {
+            keys: self.keys.into_iter().choose_multiple(rng, KEYS_A_MAILBOX),
+            cards: self.cards.into_iter().choose_multiple(rng, 1),
+        }
     }
 
     /// Cuts it to what so many mailboxes have.
@@ -245,16 +262,63 @@ impl KeyRing {
         self.signatures().find(|one| !known.contains(one))?;
         let keys = self.keys.values().filter(|key| !known.contains(&key.signature)).cloned();
         let cards = self.cards.values().filter(|card| !known.contains(&card.signature)).cloned();
-        Some(Bundle {
-            keys: keys.choose_multiple(rng, KEYS_A_MAILBOX),
-            cards: cards.choose_multiple(rng, 1),
-        })
+        Some(Bundle { keys: keys.collect(), cards: cards.collect() }.sample(rng))
     }
 
-    /// Equal for two rings that hold the same.
+    /// The names of the keys and cards of these mailboxes, or with none given of all.
+    pub fn key_names(&self, part: &[MailboxId]) -> Vec<KeyName> {
+        let (keys, cards) = self.part(part);
+        keys.map(name_of_key).chain(cards.map(name_of_card)).collect()
+    }
+
+    /// Those keys and cards of the same part whose names pass the test.
+    pub fn select(&self, part: &[MailboxId], is_wanted: impl Fn(&KeyName) -> bool) -> Bundle {
+        let (keys, cards) = self.part(part);
+        Bundle {
+            keys: keys.filter(|key| is_wanted(&name_of_key(key))).cloned().collect(),
+            cards: cards.filter(|card| is_wanted(&name_of_card(card))).cloned().collect(),
+        }
+    }
+
+    /// Equal for two rings that hold the same in this part.
+    pub fn digest_of(&self, part: &[MailboxId]) -> Digest {
+        Digest::of("lanternwire/2/key-ring", &[&codec::bare(&self.key_names(part))])
+    }
+
     pub fn digest(&self) -> Digest {
-        let all: Vec<_> = self.signatures().collect();
-        Digest::of("lanternwire/1/key-ring", &[&codec::bare(&all)])
+        self.digest_of(&[])
+    }
+
+    fn part(
+        &self,
+        mailboxes: &[MailboxId],
+    ) -> (impl Iterator<Item = &Signed<MailboxKey>>, impl Iterator<Item = &Signed<NewsroomCard>>)
+    {
+        let all = mailboxes.is_empty().then_some((MailboxId(0), MailboxId(u16::MAX)));
+        let spans = mailboxes.iter().map(|one| (*one, *one)).chain(all);
+        let keys = spans.clone().flat_map(|(from, to)| self.keys.range((from, 0)..=(to, u64::MAX)));
+        let cards = spans.flat_map(|(from, to)| self.cards.range(from..=to));
+        (keys.map(|(_, key)| key), cards.map(|(_, card)| card))
+    }
+}
+
+fn name_of_key(key: &Signed<MailboxKey>) -> KeyName {
+    KeyName::of(key.body.mailbox, &key.signature)
+}
+
+fn name_of_card(card: &Signed<NewsroomCard>) -> KeyName {
+    KeyName::of(card.body.mailbox, &card.signature)
+}
+
+impl KeyName {
+    /// The most that a ring has.
+    pub const MOST: usize = (KEYS_A_MAILBOX + 1) * crate::MAX_MAILBOXES;
+
+    fn of(mailbox: MailboxId, signature: &Signature) -> Self {
+        Self(
+            mailbox,
+            *signature.0.last_chunk::<32>().and_then(|it| it.first_chunk()).expect("10 of 64"),
+        )
     }
 }
 

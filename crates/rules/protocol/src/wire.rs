@@ -7,9 +7,10 @@ use lanternwire_crypto::merkle::{Commitment, Path};
 
 use crate::{
     Acceptance, Answers, Batch, BatchId, Bulletin, Bundle, Catalogue, Certified, Change, Delivery,
-    Delta, Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, MailboxId,
-    NodeId, Object, ObjectName, Owed, Placard, Pleas, Progress, Proof, Receipt, Return, Round,
-    Signed, Slice, Standing, Timestamp, Timestamps, ToGateway, Token, Trail, Verdict, Version,
+    Delta, Descriptor, Drain, Epoch, Evidence, FromGateway, GatewayCertificate, Hop, KeyName,
+    MailboxId, NodeId, Object, ObjectName, Owed, Placard, Pleas, Progress, Proof, Receipt, Return,
+    Round, Signed, Slice, Standing, Timestamp, Timestamps, ToGateway, Token, Trail, Verdict,
+    Version,
 };
 
 /// One server to another, over a link that proves who sent it.
@@ -20,7 +21,9 @@ pub enum Message {
     Pong(Pong),
     WantDirectory(Epoch),
     Directory(Box<Certified>),
-    WantKeys,
+    /// To a witness, with the names of those that the sender holds. Answered by `KeysBesides`.
+    WantKeys(Vec<KeyName>),
+    /// Keys for a witness, from their owner or from a server that has found it to lack them.
     Keys(Bundle),
 
     Batch(Batch),
@@ -78,6 +81,15 @@ pub enum Message {
     /// A gateway to the witnesses, with a list of its callers' nonces.
     WantTimestamp(Commitment),
     Timestamp(Box<Signed<Timestamp>>),
+
+    /// "I hold this directory, if nobody hands it to you."
+    HasDirectory(Epoch, ObjectName),
+    /// From a holder of the directory that is named. Answered by `Delta`, or else by `Directory`.
+    WantDelta(Epoch, ObjectName),
+    /// The directory of the second name, for a holder of the first.
+    Delta(ObjectName, ObjectName, Box<Delta>),
+    /// The keys that a `WantKeys` didn't name, and those of its names that the witness lacks.
+    KeysBesides(Bundle, Vec<KeyName>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,7 +116,7 @@ pub struct Pong {
     pub sent: u64,
     /// The witness's own time, in microseconds since 1970. None just after a start.
     pub time: Option<u64>,
-    /// Its newest directory, and the digest of its key ring.
+    /// Its newest directory, and the digest of its key ring: for a replica, of that mailbox's part.
     pub epoch: Epoch,
     pub keys: Digest,
     /// The sender's standing, if it is a relay.

@@ -77,7 +77,8 @@ fn is_a_hidden_batch_traced(had_inquired: bool) -> bool {
                             | Message::Private(_)
                             | Message::ToGateway(_)
                             | Message::Placard(_)
-                            | Message::WantKeys
+                            | Message::WantKeys(_)
+                            | Message::WantDelta(..)
                             | Message::WantDirectory(_))
                     ),
                 },

@@ -120,7 +120,11 @@ fn no_tip_is_lost_across_20_boundaries_when_half_the_relays_hear_late() {
     rig.world.watch(move |passing| {
         if passing.via == Via::Link
             && late.contains(&passing.to)
-            && let Ok(Message::Directory(certified)) = codec::decode(passing.bytes)
+            && let Some(certified) = match codec::decode(passing.bytes) {
+                Ok(Message::Directory(certified)) => Some(*certified),
+                Ok(Message::Delta(_, _, delta)) => Some(delta.rest),
+                _ => None,
+            }
             && passing.at < round * (certified.directory.starts.0 as u32 + 2)
         {
             count.set(count.get() + 1);

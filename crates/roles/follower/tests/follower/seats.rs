@@ -92,7 +92,7 @@ fn answers(is_witness: bool, question: impl Fn() -> Message) -> usize {
 
 #[test]
 fn a_relay_gets_one_key_ring_a_round_from_a_witness_and_little_from_another_relay() {
-    assert_eq!([true, false].map(|one| answers(one, || Message::WantKeys)), [1, 0]);
+    assert_eq!([true, false].map(|one| answers(one, || Message::WantKeys(Vec::new()))), [1, 0]);
     assert_eq!([true, false].map(|one| answers(one, || Message::WantDirectory(Epoch(0)))), [8, 2]);
 }
 

@@ -10,12 +10,20 @@ use lanternwire_world::{Fate, Node};
 
 use crate::rig::{ROUND, Rig, params};
 
+fn directory_in(message: &Message) -> Option<&lanternwire_protocol::Certified> {
+    match message {
+        Message::Directory(one) => Some(one),
+        Message::Delta(_, _, delta) => Some(&delta.rest),
+        _ => None,
+    }
+}
+
 #[test]
 fn relays_that_hear_late_of_twenty_epochs_turn_slots_away_only_until_they_hear() {
     let mut rig = Rig::with(1, Params { epoch_rounds: 15, lead_rounds: 4, ..params() }, 10, 8);
     let late: BTreeSet<Node> = rig.relays.values().step_by(2).map(|one| (*one).into()).collect();
-    rig.meddle(move |passing, message| match message {
-        Message::Directory(one) if late.contains(&passing.to) => {
+    rig.meddle(move |passing, message| match directory_in(message) {
+        Some(one) if late.contains(&passing.to) => {
             let rounds_late = one.directory.epoch.0 as u32 % 4;
             let hears = ROUND * (one.directory.starts.0 as u32 + rounds_late) + ROUND / 3;
             if passing.at < hears { Fate::Lose } else { Fate::Pass }
@@ -36,7 +44,7 @@ fn an_entry_that_has_not_heard_of_the_next_epoch_gets_no_grant_for_a_round_of_it
     let mut rig = Rig::with(1, Params { epoch_rounds: 15, lead_rounds: 4, ..params() }, 10, 8);
     let (entry, ends) = (rig.at(0), rig.roster.due());
     rig.meddle(move |passing, message| match message {
-        Message::Directory(_) if passing.to == entry.into() => Fate::Lose,
+        Message::Directory(_) | Message::Delta(..) if passing.to == entry.into() => Fate::Lose,
         _ => Fate::Pass,
     });
     rig.run_until(30, |rig| rig.round() > ends + 8);

@@ -31,6 +31,7 @@ mod sizing;
 mod threads;
 mod time;
 mod tip_slots;
+mod upkeep;
 mod waivers;
 mod wakes;
 mod width;

@@ -90,7 +90,7 @@ impl Restore {
 }
 
 fn has_directory(bytes: &[u8]) -> bool {
-    matches!(codec::decode(bytes), Ok(Message::Directory(_)))
+    matches!(codec::decode(bytes), Ok(Message::Directory(_) | Message::Delta(..)))
         || matches!(codec::decode(bytes), Ok(Response::Directory(_)))
 }
 

@@ -62,6 +62,11 @@ impl Samples {
             (_, Ok(Message::Directory(one))) => {
                 self.directories.insert(one.directory.epoch, codec::encode(&one));
             }
+            (_, Ok(Message::Delta(_, _, delta))) => {
+                let base = self.directories.get(&delta.base).map(|one| codec::decode(one).unwrap());
+                let made = base.and_then(|base: Certified| delta.apply(&base.directory));
+                self.directories.extend(made.map(|one| (one.directory.epoch, codec::encode(&one))));
+            }
             _ => {}
         }
         self.add("message", bytes.clone());
@@ -103,6 +108,9 @@ impl Samples {
             Message::Seen(account.clone()),
             Message::Waiver(batch, Step::DELIVERED),
             Message::Unrecorded(batch),
+            Message::WantDirectory(batch.epoch),
+            Message::HasDirectory(batch.epoch, [7; 8]),
+            Message::WantDelta(batch.epoch, [7; 8]),
             Message::FromGateway(FromGateway::OutOfCredit(batch, 40)),
             Message::FromGateway(FromGateway::Demand(batch.round, 40)),
             Message::FromGateway(FromGateway::Forward {
