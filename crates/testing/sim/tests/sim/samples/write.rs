@@ -95,7 +95,12 @@ impl Samples {
             seen: vec![Signed::new(Seen { batch, missing: Step::FIRST.next().unwrap() }, relay)],
             heirs: Vec::new(),
         });
+        let Ok(Message::KeysBesides(keys, _)) = codec::decode(&self.named["message KeysBesides"])
+        else {
+            panic!()
+        };
         let messages = [
+            Message::Keys(keys),
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, lanternwire_protocol::MailboxId(4)),
             Message::WantStatements(batch),
