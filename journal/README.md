@@ -138,6 +138,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Threads for a busy port](threads-for-a-busy-port.md)
 - [A relay's memory](a-relays-memory.md)
 - [A thousand relays](a-thousand-relays.md)
+- [Costs that grew with the square, and limits that were silent](what-grew-with-the-square.md)
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [HTTPS in the driver](https-driver.md)
 - [A cheaper gateway, and one that sheds handshakes](a-cheaper-gateway.md)

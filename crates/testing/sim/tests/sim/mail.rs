@@ -1,6 +1,14 @@
 //! How long confirmed mail waits.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use lanternwire_post::talk::Talk;
+use lanternwire_protocol::bulk;
+use lanternwire_protocol::wire::Message;
 use lanternwire_sim::Simulation;
+use lanternwire_world::Fate;
 
 #[test]
 fn a_tip_is_shown_within_a_period_and_all_mail_within_ten_slots_of_the_loads_end() {
@@ -37,4 +45,40 @@ fn a_packet_that_its_mailbox_refuses_is_not_confirmed() {
     // A ration of one cell a second saves up to 21,600, and 36,000 packets are sent.
     let confirmed = report.packets.confirmed_share;
     assert!((0.6..0.85).contains(&confirmed), "{confirmed}");
+}
+
+/// It takes 7 GB of memory.
+#[test]
+#[ignore = "a measurement"]
+fn a_desk_fetches_a_very_busy_mailboxs_cells_once() {
+    let mut simulation = Simulation::of(
+        r#"name = "tenfold"
+        seed = 7
+        duration_s = 410
+        network = { relays = 15, authorities = 4, newsrooms = 1, round_ms = 4000, epoch_rounds = 900 }
+        params = { stored_share = 1.0, relay_loops = 4, max_batch = 32000 }
+        traffic = { phones = 89760, rate = 1870, tip_share = 0.0, reply_share = 0.0, tip_bytes = [100, 1000] }"#,
+    );
+    let pools = Rc::new(RefCell::new(BTreeSet::new()));
+    let listed = pools.clone();
+    simulation.watch(move |passing| {
+        if let Ok(Message::Private(private)) = bulk::decode(passing.bytes)
+            && let Some(Talk::Listing(listing)) = Talk::decode(&private)
+        {
+            listed
+                .borrow_mut()
+                .extend(listing.index.iter().flat_map(|it| &it.pools).map(|it| it.pool));
+        }
+        Fate::Pass
+    });
+    let fetched = simulation.finish().counts["bytes that desks fetched"];
+    let pools = pools.take();
+    let spans = BTreeSet::from_iter(pools.iter().map(|pool| pool.span));
+    let stored: u64 = pools.iter().map(|pool| pool.bytes()).sum();
+    println!(
+        "{fetched} bytes fetched of {stored}, in {} pools of {} periods",
+        pools.len(),
+        spans.len()
+    );
+    assert!(pools.len() == spans.len() && fetched < stored + stored / 50);
 }

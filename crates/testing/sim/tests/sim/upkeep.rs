@@ -51,7 +51,7 @@ fn sum(counts: &BTreeMap<(Node, Node), usize>, is_its: impl Fn(Node, Node) -> bo
     counts.iter().filter(|((from, to), _)| is_its(*from, *to)).map(|(_, bytes)| bytes).sum()
 }
 
-/// The most that a witness sends for a draw, and the time from the first witness's having it to the last relay's.
+/// The most that a witness sends for a draw, and the time from the first message about it until every relay has it.
 fn a_draw(relays: u32, seats: u32, newsrooms: u32) -> (usize, Duration) {
     let mut simulation = network(relays, seats, newsrooms);
     simulation.run_to(6 * ROUND);
@@ -69,8 +69,8 @@ fn a_draw(relays: u32, seats: u32, newsrooms: u32) -> (usize, Duration) {
         now += ROUND / 200;
         assert!(now < 20 * ROUND, "{} relays lack it", waiting.len());
         simulation.run_to(now);
-        let has_it = |node: &Node| simulation.world.status(*node)["epoch"] == Epoch(2).0;
-        first = first.or(witnesses.iter().any(has_it).then_some(now));
+        let has_it = |node: &Node| simulation.world.status(*node)["newest_epoch"] == Epoch(2).0;
+        first = first.or((!counts.borrow().is_empty()).then_some(now));
         waiting.retain(|relay| first.is_none() || !has_it(relay));
     }
     simulation.run_to(now + 2 * ROUND);
