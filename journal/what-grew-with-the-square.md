@@ -11,10 +11,10 @@ A witness sent each whole directory to a third of all servers, and each relay se
 | Whole directories | 5.4 MB | 36.6 MB | 736 KB | Measured |
 | Deltas to the same servers | 1.7 MB | 14 MB | 290 KB | Calculated for 1,000 |
 | Names, and each server fetches a delta from one witness | 0.6 MB | 4.6 MB | | Calculated. It still grows with the square, and every repair waits for a request |
-| **Deltas up to 2 MiB, then names, and neighbours fetch from each other** | 1.7 MB | 2.3 MB | 24 KB | Measured |
+| **Deltas up to 2 MiB, then names, and neighbours fetch from each other** | 1.7 MB | 2.1 MB | 24 KB | Measured |
 
 A repair's delta is a kilobyte or two, so it fits the allowance for every server, and goes out from *f* + 1 witnesses exactly as before. Only a large network's draw uses names, and that is agreed rounds ahead.
-SPREAD
+On links of 20 to 60 ms, the last of 1,000 relays was sent a draw 0.25 s after the first.
 A draw's delta is 35 bytes a relay, and 32 of those are its new key. So nothing is left to compress, and past about 10,000 relays the 2 MiB would seed too few.
 
 A wrong measurement: we first timed the spread by the relays' `epoch`, which is the running one, and got the same half second at every size.
@@ -42,7 +42,7 @@ and each new pool of a period made it read the earlier ones again.
 | Shorter periods under load | Phones and desks count on a period's length, and replicas would have to agree on the load |
 | **Unlisted runs, merged when the period ends** | Chosen. It reuses the merge of hours, and writes such a period twice |
 
-TENFOLD
+At 1,870 cells a second for 212 s, a desk fetched 1,732 MB before and 294 MB after. Part of that fall is the unfinished second period, which used to be listed early. Over two whole periods it now fetches 647 MB of the 646 that are stored.
 A request to pool at once still lists each replica's own runs. So an unlock or a command in a very busy period fetches that one period several times.
 
 ## An open desk's upload

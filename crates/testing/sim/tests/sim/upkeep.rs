@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use lanternwire_machine::Duration;
+use lanternwire_protocol::codec;
 use lanternwire_protocol::wire::Message;
-use lanternwire_protocol::{Epoch, codec};
 use lanternwire_sim::Simulation;
 use lanternwire_trial::Role;
 use lanternwire_world::{Fate, Node, Via};
@@ -30,54 +30,57 @@ fn nodes(simulation: &Simulation, role: Role, count: u32) -> Vec<Node> {
     (0..count).map(|at| simulation.node(role.node(at)).into()).collect()
 }
 
-/// Counts the bytes of these messages from now on, by sender and receiver.
-fn count(
-    simulation: &mut Simulation,
-    is_counted: fn(&Message) -> bool,
-) -> Rc<RefCell<BTreeMap<(Node, Node), usize>>> {
-    let counts = Rc::<RefCell<BTreeMap<_, _>>>::default();
-    let own = counts.clone();
-    simulation.watch(move |passing| {
-        if passing.via == Via::Link && codec::decode(passing.bytes).is_ok_and(|it| is_counted(&it))
-        {
-            *own.borrow_mut().entry((passing.from, passing.to)).or_default() += passing.bytes.len();
-        }
-        Fate::Pass
-    });
-    counts
+#[derive(Default)]
+struct Counts {
+    /// By sender and receiver.
+    bytes: BTreeMap<(Node, Node), usize>,
+    /// When each server was first sent a directory, whole or as a delta.
+    reached: BTreeMap<Node, Duration>,
 }
 
-fn sum(counts: &BTreeMap<(Node, Node), usize>, is_its: impl Fn(Node, Node) -> bool) -> usize {
-    counts.iter().filter(|((from, to), _)| is_its(*from, *to)).map(|(_, bytes)| bytes).sum()
+impl Counts {
+    /// Counts these messages from now on.
+    fn of(simulation: &mut Simulation, is_counted: fn(&Message) -> bool) -> Rc<RefCell<Self>> {
+        let counts = Rc::<RefCell<Self>>::default();
+        let own = counts.clone();
+        simulation.watch(move |passing| {
+            let message = codec::decode(passing.bytes).ok();
+            if let Some(message) = message.filter(|it| passing.via == Via::Link && is_counted(it)) {
+                let mut own = own.borrow_mut();
+                *own.bytes.entry((passing.from, passing.to)).or_default() += passing.bytes.len();
+                if let Message::Directory(_) | Message::Delta(..) = message {
+                    own.reached.entry(passing.to).or_insert(passing.at);
+                }
+            }
+            Fate::Pass
+        });
+        counts
+    }
+
+    fn sum(&self, is_its: impl Fn(Node, Node) -> bool) -> usize {
+        self.bytes.iter().filter(|((from, to), _)| is_its(*from, *to)).map(|(_, len)| len).sum()
+    }
 }
 
-/// The most that a witness sends for a draw, and the time from the first message about it until every relay has it.
+/// The most that a witness sends for a draw, and the time from the first relay's being sent it to the last's.
 fn a_draw(relays: u32, seats: u32, newsrooms: u32) -> (usize, Duration) {
     let mut simulation = network(relays, seats, newsrooms);
     simulation.run_to(6 * ROUND);
-    let counts = count(&mut simulation, |message| {
+    let counts = Counts::of(&mut simulation, |message| {
         use Message::*;
         matches!(
             message,
             Directory(_) | WantDirectory(_) | Delta(..) | WantDelta(..) | HasDirectory(..)
         )
     });
-    let all = nodes(&simulation, Role::Relay, relays);
+    simulation.run_to(18 * ROUND);
+    let (all, counts) = (nodes(&simulation, Role::Relay, relays), counts.take());
+    assert!(all.iter().all(|relay| simulation.world.status(*relay)["newest_epoch"] == 2));
     let witnesses = nodes(&simulation, Role::Witness, seats);
-    let (mut waiting, mut now, mut first) = (all.clone(), 6 * ROUND, None);
-    while !waiting.is_empty() {
-        now += ROUND / 200;
-        assert!(now < 20 * ROUND, "{} relays lack it", waiting.len());
-        simulation.run_to(now);
-        let has_it = |node: &Node| simulation.world.status(*node)["newest_epoch"] == Epoch(2).0;
-        first = first.or((!counts.borrow().is_empty()).then_some(now));
-        waiting.retain(|relay| first.is_none() || !has_it(relay));
-    }
-    simulation.run_to(now + 2 * ROUND);
-    let counts = counts.borrow();
-    let most = witnesses.iter().map(|one| sum(&counts, |from, _| from == *one)).max().unwrap();
-    let each = sum(&counts, |from, _| all.contains(&from)) / all.len();
-    let spread = now - first.unwrap();
+    let most = witnesses.iter().map(|one| counts.sum(|from, _| from == *one)).max().unwrap();
+    let each = counts.sum(|from, _| all.contains(&from)) / all.len();
+    let times = || all.iter().map(|relay| counts.reached[relay]);
+    let spread = times().max().unwrap() - times().min().unwrap();
     println!("{relays} relays: a witness sends {most} bytes, and a relay {each}, in {spread:?}");
     (most, spread)
 }
@@ -86,14 +89,14 @@ fn a_draw(relays: u32, seats: u32, newsrooms: u32) -> (usize, Duration) {
 fn a_change_of_keys(newsrooms: u32) -> [usize; 2] {
     let mut simulation = network(10, 4, newsrooms);
     simulation.run_to(20 * ROUND);
-    let counts = count(&mut simulation, |message| {
+    let counts = Counts::of(&mut simulation, |message| {
         use Message::*;
         matches!(message, Keys(_) | WantKeys(_) | KeysBesides(..))
     });
     simulation.run_to(50 * ROUND);
     let each = [(Role::Mailbox, 3 * newsrooms), (Role::Relay, 10)].map(|(role, count)| {
         let own = nodes(&simulation, role, count);
-        sum(&counts.borrow(), |from, to| own.contains(&from) || own.contains(&to)) / own.len()
+        counts.borrow().sum(|from, to| own.contains(&from) || own.contains(&to)) / own.len()
     });
     println!("{newsrooms} newsrooms: a replica and a relay each pass {each:?} bytes");
     each

@@ -95,12 +95,14 @@ impl Samples {
             seen: vec![Signed::new(Seen { batch, missing: Step::FIRST.next().unwrap() }, relay)],
             heirs: Vec::new(),
         });
-        let Ok(Message::KeysBesides(keys, _)) = codec::decode(&self.named["message KeysBesides"])
-        else {
-            panic!()
-        };
+        let key = LayerKey::Curve(lanternwire_crypto::MixKey([9; 32]));
+        let key =
+            MailboxKey { network: batch.network, mailbox: MailboxId(4), period: 0, serial: 0, key };
+        let keys = Bundle { keys: vec![Signed::new(key, relay)], cards: Vec::new() };
         let messages = [
-            Message::Keys(keys),
+            Message::WantKeys(Vec::new()),
+            Message::Keys(keys.clone()),
+            Message::KeysBesides(keys, Vec::new()),
             Message::Drain(Box::new(Signed::new(Drain { batch, hop }, relay))),
             Message::Carried(batch, lanternwire_protocol::MailboxId(4)),
             Message::WantStatements(batch),
