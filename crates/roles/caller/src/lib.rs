@@ -75,6 +75,8 @@ pub struct Plan {
     /// Whether the sender may have slept through epochs. A gateway could then give it whichever of them
     /// has its lane in a hostile cascade, so an invitation needs bulletins that bear its directory out.
     pub is_waking: bool,
+    /// Whether the sender wants bulletins even if the try needs none.
+    pub wants_bulletins: bool,
     pub ride: Option<Ride>,
     pub rank: Rank,
     /// How many seats it may call after its first, until one brings a token.

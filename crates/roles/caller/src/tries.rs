@@ -194,7 +194,14 @@ impl Try {
         let Some(BatchId { round, cascade, .. }) = self.way(news, cx) else {
             return Some(End::Lost);
         };
-        self.prepare(line, (State::Asking(cascade), &Request::Offer { round, cascade }), cx)
+        // Only bulletins can show why a packet goes through any but its lane's own cascade.
+        let Plan { wants_bulletins, is_waking, ride, .. } = self.plan;
+        let wants_bulletins = wants_bulletins || is_waking || ride.is_some() || news.is_some();
+        self.prepare(
+            line,
+            (State::Asking(cascade), &Request::Offer { round, cascade, wants_bulletins }),
+            cx,
+        )
     }
 
     fn prepare(

@@ -128,8 +128,8 @@ impl Service {
                 Ok(())
             }
             Ok(Request::Timestamp(nonce)) => self.notary.take(caller.request, &nonce, cx),
-            Ok(Request::Offer { round, cascade }) => {
-                self.entries.take(caller, Wish::Offer(round, cascade), cx)
+            Ok(Request::Offer { round, cascade, wants_bulletins }) => {
+                self.entries.take(caller, Wish::Offer { round, cascade, wants_bulletins }, cx)
             }
             Ok(Request::Submit(upload)) => {
                 self.demand.note_packet();

@@ -162,6 +162,7 @@ impl Loops {
                     group,
                     sure_path,
                     is_waking: false,
+                    wants_bulletins: false,
                     ride: None,
                     further_seats: u8::MAX,
                     rank: Rank::First,

@@ -163,6 +163,8 @@ pub enum Request {
     Offer {
         round: Round,
         cascade: u16,
+        /// Without this, an open placard comes with none.
+        wants_bulletins: bool,
     },
     /// With a nonce. Answered by [`Response::Time`].
     Time([u8; 16]),

@@ -38,8 +38,6 @@ const AHEAD: Duration = Duration::from_millis(70);
 
 const FAIR_TURN: u64 = 16;
 
-/// A response of this size costs less than the connection that asked for it.
-const SMALL_RESPONSE: usize = 512;
 const PUBLIC_PARTS: u32 = 4;
 
 /// The public is paced until this long after the cascade has last used the line.
@@ -72,8 +70,8 @@ pub struct Sender<'a> {
     pub is_mate: bool,
 }
 
-/// Responses that wait for the line. Long ones, such as directories, go after all the others.
-pub struct Held<T>([VecDeque<(usize, T)>; 2]);
+/// Responses that wait for the line.
+pub struct Held<T>(VecDeque<(usize, T)>);
 
 /// Frames to write at once, on a side connection or else the main one.
 pub struct Release {
@@ -174,10 +172,10 @@ impl Shaper {
         self.glut.total(now)
     }
 
-    /// Whether a response waits for its turn. An invitation to upload doesn't, unless it is long,
-    /// since a phone goes to another seat if that is late.
-    pub fn holds(len: usize, is_invitation: bool) -> bool {
-        len > if is_invitation { SMALL } else { SMALL_RESPONSE }
+    /// Whether a response waits for its turn. A placard or an answer doesn't, since a phone goes to another
+    /// seat if that is late.
+    pub fn holds(len: usize) -> bool {
+        len > SMALL
     }
 
     /// When the first held response may be written.
@@ -277,7 +275,7 @@ impl<T> Default for Held<T> {
 
 impl<T> Held<T> {
     pub fn push(&mut self, len: usize, response: T) {
-        self.0[usize::from(len > SMALL)].push_back((len, response));
+        self.0.push_back((len, response));
     }
 
     /// The next one whose turn has come. Those that are no longer wanted take no turn.
@@ -287,14 +285,11 @@ impl<T> Held<T> {
         shaper: &mut Shaper,
         now: Duration,
     ) -> Option<T> {
-        for queue in &mut self.0 {
-            while queue.pop_front_if(|(_, one)| !is_wanted(one)).is_some() {}
-        }
-        let queue = self.0.iter_mut().find(|queue| !queue.is_empty())?;
-        queue.pop_front_if(|(len, _)| shaper.answer(*len, now)).map(|(_, response)| response)
+        while self.0.pop_front_if(|(_, one)| !is_wanted(one)).is_some() {}
+        self.0.pop_front_if(|(len, _)| shaper.answer(*len, now)).map(|(_, response)| response)
     }
 
     pub fn wakes_at(&self, shaper: &Shaper) -> Option<Duration> {
-        self.0.iter().any(|queue| !queue.is_empty()).then(|| shaper.answers_at())
+        (!self.0.is_empty()).then(|| shaper.answers_at())
     }
 }

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
-use lanternwire_transport::connections::{Census, OPENING, Use};
+use lanternwire_transport::connections::{Census, Kind, OPENING, Use};
 use lanternwire_transport::http::{Refusal, prefix};
+use lanternwire_transport::shaper::Shaper;
 use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
 use lanternwire_transport::{Limits, patience, request_life};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -91,8 +92,7 @@ struct Request {
     /// When its stage began, and when its caller last had all that there was or took some.
     since: Instant,
     moved: Instant,
-    /// How long its connection stays in use after it.
-    lingering: Duration,
+    kind: Kind,
     load: Load,
     charged: Option<Buffer>,
     /// Its responses, and how much of the first has gone if its prefix has.
@@ -236,7 +236,7 @@ impl Ledger {
             stage: Stage::Reading,
             since: now,
             moved: now,
-            lingering: Duration::ZERO,
+            kind: Kind::Other,
             load: ONE,
             charged: None,
             unsent: VecDeque::new(),
@@ -260,11 +260,11 @@ impl Ledger {
     }
 
     /// Puts a whole request in line for the machine.
-    pub fn ask(&mut self, id: RequestId, bytes: Bytes, lingering: Duration) {
+    pub fn ask(&mut self, id: RequestId, bytes: Bytes, kind: Kind) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         if let Stage::Reading = request.stage {
             (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
-            request.lingering = lingering;
+            request.kind = kind;
             if std::mem::take(&mut self.wakes_node) {
                 // It is woken once this thread has read the rest of its turn's requests.
                 let node = self.node.clone();
@@ -288,11 +288,11 @@ impl Ledger {
                 self.cut(id, Refusal::Overloaded);
                 continue;
             }
-            let bytes = std::mem::take(bytes);
+            let (bytes, kind) = (std::mem::take(bytes), request.kind);
             (request.stage, request.since) = (Stage::Held, Instant::now());
             self.load.bytes -= std::mem::take(&mut request.load.bytes);
             let (crowded, counts, now) = (self.is_crowded_to(origin), self.counts(), self.now());
-            let scarce = self.census.is_scarce(uses(&self.connections), counts, now);
+            let scarce = self.census.is_scarce(kind, uses(&self.connections), counts, now);
             return Some(Input::Request { request: id, origin, crowded, scarce, bytes });
         }
     }
@@ -313,7 +313,7 @@ impl Ledger {
         self.requests.get(&id).is_some_and(|request| matches!(request.stage, Stage::Held))
     }
 
-    /// Counts a last response, which [`respond`](Self::respond) will be given when its turn comes.
+    /// Counts a long last response, which [`respond`](Self::respond) will be given when its turn comes.
     pub fn expect(&mut self, id: RequestId, bytes: &Bytes) {
         let buffer = (bytes.as_ptr().addr(), bytes.len());
         if let Some(request) = self.requests.get_mut(&id).filter(|it| it.charged.is_none())
@@ -340,7 +340,7 @@ impl Ledger {
             if last {
                 (request.stage, request.since) = (Stage::Whole, now);
             }
-            let len = if last { 0 } else { bytes.len() };
+            let len = if last && Shaper::holds(bytes.len()) { 0 } else { bytes.len() };
             request.unsent.push_back(bytes);
             wakers.extend(request.waker.take());
             self.charge(id, len);
@@ -405,7 +405,7 @@ impl Ledger {
         if let Some(one) = request.connection.take().and_then(|it| self.connections.get_mut(&it)) {
             let idle = if one.is_proxy { PROXY_IDLE } else { self.limits.kept_for };
             (one.open, one.idle_until) = (one.open - 1, Instant::now() + idle);
-            one.in_use_until = Awake(self.began.elapsed()) + request.lingering;
+            one.in_use_until = Awake(self.began.elapsed()) + request.kind.lingering();
         }
         match request.stage {
             Stage::Held => (request.unsent, request.waker) = Default::default(),

@@ -61,6 +61,9 @@ pub struct Public {
     responses: Vec<(RequestId, Bytes, bool)>,
     /// Long last responses that wait for the shaper, so that downloads leave the line to links.
     held: Held<(RequestId, Bytes)>,
+    /// Only a server that others dial has more on its line than the public's own work. A gateway's links are
+    /// too thin for the shaper to learn how fast that is.
+    is_paced: bool,
     /// Whether the last turn left requests waiting.
     has_waiting: bool,
     #[cfg(feature = "server")]
@@ -76,7 +79,8 @@ impl Public {
         let server =
             server::Threads::start(listener, &net.options, ledger.clone(), counts.clone())?;
         let (responses, held, has_waiting) = Default::default();
-        Ok(Self { address, ledger, counts, responses, held, has_waiting, server })
+        let is_paced = net.options.peers.is_some();
+        Ok(Self { address, ledger, counts, responses, held, is_paced, has_waiting, server })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -108,8 +112,11 @@ impl Public {
     }
 
     pub fn respond(&mut self, request: RequestId, bytes: Bytes, last: bool) {
-        if last && Shaper::holds(bytes.len(), false) {
+        let is_long = last && Shaper::holds(bytes.len());
+        if is_long {
             lock(&self.ledger).expect(request, &bytes);
+        }
+        if is_long && self.is_paced {
             self.held.push(bytes.len(), (request, bytes));
         } else {
             self.responses.push((request, bytes, last));

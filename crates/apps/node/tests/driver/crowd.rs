@@ -23,7 +23,8 @@ fn ask(phone: &Probe, to: Site, bytes: Bytes) {
 
 #[test]
 fn a_crowd_s_phone_sends_as_many_bytes_as_a_shipped_one() {
-    let offer = codec::encode(&Request::Offer { round: Round(1234), cascade: 5 });
+    let offer =
+        codec::encode(&Request::Offer { round: Round(1234), cascade: 5, wants_bulletins: true });
     let (small, large) = (upload(&"x".repeat(1500)), upload(&"x".repeat(40_000)));
     let requests = [codec::encode(&Request::Present), offer, small.clone(), small, large];
     let server = Probe::start(gateway());

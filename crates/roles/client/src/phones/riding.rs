@@ -13,6 +13,9 @@ use crate::post::reload;
 use crate::rides::{Attempt, Stage};
 use crate::{Event, Slot};
 
+/// An active phone asks for bulletins in one slot of so many.
+const SLOTS_A_BULLETIN: u64 = 8;
+
 impl Phones {
     pub(super) fn begin_try(
         &mut self,
@@ -54,6 +57,10 @@ impl Phones {
         let ends = clock.at(round + 1, 0);
         let ride = (ride > 0).then(|| Ride { rounds: ride, draw: io.rng.random() });
         let sure_path = calendar.sure_path(phone);
+        // Witnesses' word keeps the clock and the cards honest. Every phone asks for it in the same rounds.
+        let gap = calendar.period(&roster.params);
+        let is_due = calendar.visit().is_none() || round.0 % (SLOTS_A_BULLETIN * gap) < gap;
+        let wants_bulletins = slot.place == 0 && is_due || !self.view.is_current();
         let further_seats = calendar.further_seats(phone);
         let plan = Plan {
             sender,
@@ -63,6 +70,7 @@ impl Phones {
             group,
             sure_path,
             is_waking,
+            wants_bulletins,
             ride,
             rank,
             further_seats,

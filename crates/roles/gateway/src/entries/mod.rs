@@ -13,7 +13,7 @@ use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, Steady, Ti
 use lanternwire_protocol::packet::packet_len;
 use lanternwire_protocol::wire::{Decline, Present, Response, TryKind, Upload};
 use lanternwire_protocol::{
-    BatchId, Digest, Placard, Round, Schedule, Signed, Step, ToGateway, codec,
+    BatchId, Digest, Placard, Round, Says, Schedule, Signed, Step, ToGateway, codec,
 };
 
 use self::link::Link;
@@ -41,7 +41,7 @@ pub struct Entries {
 
 /// A request that needs an entry's word.
 pub enum Wish {
-    Offer(Round, u16),
+    Offer { round: Round, cascade: u16, wants_bulletins: bool },
     Submit(Upload),
     Collect(BatchId, Digest),
 }
@@ -90,7 +90,7 @@ impl Entries {
         cx: &mut Cx,
     ) -> Result<Served, Decline> {
         let (round, placard) = match wish {
-            Wish::Offer(round, cascade) => {
+            Wish::Offer { round, cascade, .. } => {
                 let first = cx.follower.running(*round).batch(*cascade, *round);
                 match self.taking(first, cx)? {
                     None => (*round, None),
@@ -140,8 +140,12 @@ impl Entries {
                 };
             }
         };
-        let present = encoded(present(round, placard, cx));
-        cx.io.finish(caller.request, present);
+        let is_open = placard.as_ref().is_some_and(|one| matches!(one.body.says, Says::Open(_)));
+        let mut present = present(round, placard, cx);
+        if is_open && matches!(wish, Wish::Offer { wants_bulletins: false, .. }) {
+            present.bulletins.clear();
+        }
+        cx.io.finish(caller.request, encoded(present));
         Ok(Served::Finished)
     }
 

@@ -140,7 +140,7 @@ fn no_request_is_held_for_over_two_and_a_half_rounds() {
     calls.extend([
         rig.submit(0, 1, &early),
         rig.collect(0, 2, &sent),
-        rig.send(0, 1, &Request::Offer { round: now + 4, cascade: 0 }),
+        rig.send(0, 1, &Request::Offer { round: now + 4, cascade: 0, wants_bulletins: true }),
         rig.send(
             0,
             1,

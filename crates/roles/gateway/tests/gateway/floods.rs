@@ -127,7 +127,7 @@ fn beside_a_flood_for_many_real_packets_a_carrier_collects_a_quarter_of_a_seats_
 #[test]
 fn one_address_cannot_use_up_the_places_of_early_callers() {
     let mut rig = Rig::new(100);
-    let early = Request::Offer { round: rig.round() + 2, cascade: 0 };
+    let early = Request::Offer { round: rig.round() + 2, cascade: 0, wants_bulletins: true };
     let flood = Vec::from_iter((0..4100).map(|_| rig.send(1, 0, &early)));
     rig.world.run_for(ROUND / 100);
     let phone = rig.send(2, 0, &early);

@@ -40,7 +40,11 @@ fn a_gateway_declines_what_cant_be_carried_before_anything_is_acknowledged() {
 fn a_closed_cascade_is_shown_by_its_entrys_signature() {
     let mut rig = Rig::new(1000);
     let says = |rig: &mut Rig| {
-        let call = rig.send(0, 1, &Request::Offer { round: rig.round(), cascade: 0 });
+        let call = rig.send(
+            0,
+            1,
+            &Request::Offer { round: rig.round(), cascade: 0, wants_bulletins: true },
+        );
         rig.world.run_for(ROUND / 2);
         let [Response::Present(shown)] = &rig.told(call)[..] else {
             panic!("{:?}", rig.told(call))
@@ -61,9 +65,10 @@ fn a_closed_cascade_is_shown_by_its_entrys_signature() {
 fn a_caller_that_crowds_the_port_is_turned_away_at_once() {
     let mut rig = Rig::new(1000);
     let sent = rig.packet(rig.round());
-    for request in
-        [Request::Offer { round: rig.round() + 2, cascade: 0 }, Request::Submit(upload_of(&sent))]
-    {
+    for request in [
+        Request::Offer { round: rig.round() + 2, cascade: 0, wants_bulletins: true },
+        Request::Submit(upload_of(&sent)),
+    ] {
         let (bytes, origin) = (codec::encode(&request), Origin(0));
         rig.world.with(rig.witnesses[0], |witness, io| {
             witness.handle(

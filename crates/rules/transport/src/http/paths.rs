@@ -41,7 +41,10 @@ pub fn get_of(network: Digest, request: &Request) -> Option<String> {
     };
     Some(match request {
         Request::Present => "present".into(),
-        Request::Offer { round, cascade } => format!("present/{round}/{cascade}"),
+        Request::Offer { round, cascade, wants_bulletins: true } => {
+            format!("present/{round}/{cascade}")
+        }
+        Request::Offer { round, cascade, .. } => format!("placard/{round}/{cascade}"),
         Request::Directory(None) => "directory".into(),
         Request::Directory(Some(epoch)) => format!("directory/{epoch}"),
         Request::DirectoryAfter(epoch) => format!("directory/after/{epoch}"),
@@ -84,9 +87,11 @@ pub fn read_get(network: Digest, path: &str) -> Option<Request> {
     let name = |text: &str| u64::from_str_radix(text, 16).ok().map(u64::to_be_bytes);
     let request = match Vec::from_iter(path.splitn(SEGMENTS, '/'))[..] {
         ["present"] => Request::Present,
-        ["present", round, cascade] => {
-            Request::Offer { round: Round(round.parse().ok()?), cascade: cascade.parse().ok()? }
-        }
+        [name @ ("present" | "placard"), round, cascade] => Request::Offer {
+            round: Round(round.parse().ok()?),
+            cascade: cascade.parse().ok()?,
+            wants_bulletins: name == "present",
+        },
         ["directory"] => Request::Directory(None),
         ["directory", which] => Request::Directory(Some(epoch(which)?)),
         ["directory", "after", which] => Request::DirectoryAfter(epoch(which)?),

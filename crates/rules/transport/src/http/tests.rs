@@ -18,7 +18,8 @@ fn requests() -> Vec<Bytes> {
     let ask = |question| Request::Ask { batch, hop: Hop::EXIT, question };
     let all = [
         Request::Present,
-        Request::Offer { round: Round(2701), cascade: 12 },
+        Request::Offer { round: Round(2701), cascade: 12, wants_bulletins: true },
+        Request::Offer { round: Round(2701), cascade: 12, wants_bulletins: false },
         Request::Directory(None),
         Request::Directory(Some(Epoch(0))),
         Request::DirectoryAfter(Epoch(7)),

@@ -181,7 +181,6 @@ fn the_public_has_a_quarter_of_the_line_while_a_batch_waits_and_no_limit_after()
     net.links[0].0.push_long(batch(10 * BATCH), Awake(net.now));
     let answer_for_a_second = |net: &mut Net| {
         let (mut held, mut bytes) = (Held::default(), 0);
-        held.push(1_000_000, 1_000_000);
         for _ in 0..1000 {
             net.tick();
             (0..100).for_each(|_| held.push(1000, 1000));
@@ -191,7 +190,7 @@ fn the_public_has_a_quarter_of_the_line_while_a_batch_waits_and_no_limit_after()
         f64::from(bytes) / BYTES_A_SECOND
     };
     let share = answer_for_a_second(&mut net);
-    assert!((0.2..0.35).contains(&share), "{share}, and the directory waits");
+    assert!((0.2..0.35).contains(&share), "{share}");
     net.links[0].0.keep(0);
     answer_for_a_second(&mut net);
     assert!(answer_for_a_second(&mut net) > 8.0);

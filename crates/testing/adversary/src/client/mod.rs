@@ -124,7 +124,10 @@ impl Mob {
 
     /// Asks for a cascade's placard for the present round, and sends these bytes if that is open.
     fn upload(&mut self, cascade: u16, bytes: Bytes, sent: Option<Sent>, io: &mut Io) {
-        let (to, offer) = (self.gateway(io), Request::Offer { round: self.round(io.now), cascade });
+        let (to, offer) = (
+            self.gateway(io),
+            Request::Offer { round: self.round(io.now), cascade, wants_bulletins: true },
+        );
         self.call(to.clone(), codec::encode(&offer), sent, io);
         self.uploads.insert(CallId(self.next_call), (to, bytes));
     }
