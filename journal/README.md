@@ -155,6 +155,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Phones that wake, and what doors give them](wakes-in-the-lab.md)
 - [A slot at each wake](a-slot-at-each-wake.md)
 - [The fifths on real processes](the-fifths-on-real-processes.md)
+- [Gateways that put phones off](putting-phones-off.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)
 - [Bugs that the simulator found](simulator-bugs.md)

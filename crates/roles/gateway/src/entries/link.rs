@@ -120,12 +120,6 @@ impl Link {
         // one part is offered less than its line carries.
         let spared = if self.parts() == Some(1) { paced / 8 } else { paced / 5 };
         let paced = if kind == TryKind::Extra { paced - spared } else { paced };
-        // What is let in before the first slot is for first tries. Rides that had waited for the round to open would take it all.
-        let (all, early) =
-            (self.credit.packets, cx.schedule().let_in(self.credit.packets, Duration::ZERO));
-        let evenly = u64::from(paced.saturating_sub(early)) * u64::from(all)
-            / u64::from((all - early).max(1));
-        let paced = if kind == TryKind::Ride { evenly as u32 } else { paced };
         // Rides come early in a round, before any first try has been refused.
         let is_crowded_out = kind == TryKind::Ride && self.full.is_some();
         let is_admitted = !is_crowded_out && self.credit.admit(origin, kind, paced);

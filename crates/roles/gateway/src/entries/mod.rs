@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, Steady, Timers};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Decline, Present, Response, TryKind, Upload};
+use lanternwire_protocol::wire::{Decline, Present, Response, Upload};
 use lanternwire_protocol::{
     BatchId, Digest, Placard, Round, Says, Schedule, Signed, Step, ToGateway, codec,
 };
@@ -35,8 +35,6 @@ pub struct Entries {
     /// When it next asks for the credit that it lacks.
     next_asking: Steady,
     round: Round,
-    /// By how many the first tries that it has refused outnumber those that it has taken, in the last two rounds.
-    excess: [i64; 2],
 }
 
 /// A request that needs an entry's word.
@@ -50,7 +48,7 @@ impl Default for Entries {
     fn default() -> Self {
         let (links, touched, timers, has_news, next_asking, round) = Default::default();
         let held = FairQueue::new(MOST_HELD.0, MOST_HELD.1);
-        Self { links, touched, timers, held, has_news, next_asking, round, excess: [0; 2] }
+        Self { links, touched, timers, held, has_news, next_asking, round }
     }
 }
 
@@ -109,25 +107,17 @@ impl Entries {
                 if packet.len() != packet_len(cx.params(), 0) {
                     return Err(Decline::Invalid);
                 }
-                // Rides come early in a round, when an entry that has just opened may still seem to have room.
-                let is_swamped = *kind == TryKind::Ride && self.excess.iter().sum::<i64>() > 0;
-                let is_first = i64::from(matches!(kind, TryKind::Own | TryKind::Moved));
                 match self.taking(batch.first(), cx)? {
                     None => (batch.round, None),
                     Some(link) if !link.has_spoken() => return Ok(Served::NotYet),
                     Some(link) => match link.parts() {
                         None => (batch.round, link.closing().cloned()),
                         Some(parts) if batch.part >= parts => return Err(Decline::Invalid),
-                        Some(_) if !is_swamped && link.admit(caller.origin, *kind, cx) => {
+                        Some(_) if link.admit(caller.origin, *kind, cx) => {
                             link.submit((caller, until), upload, cx);
-                            self.excess[0] -= is_first;
                             return Ok(Served::Open);
                         }
-                        Some(_) => {
-                            let full = link.full().cloned();
-                            self.excess[0] += is_first;
-                            (batch.round, Some(full.ok_or(Decline::Busy)?))
-                        }
+                        Some(_) => (batch.round, Some(link.full().cloned().ok_or(Decline::Busy)?)),
                     },
                 }
             }
@@ -252,7 +242,6 @@ impl Entries {
 
     fn renew(&mut self, cx: &mut Cx) {
         let now = cx.round;
-        self.excess = [0, self.excess[0]];
         // A clock steps back when witnesses first correct a wall clock that was ahead.
         let is_gone = |batch: &BatchId| {
             is_over(batch.round, now) || batch.round > now + Schedule::EARLY_ROUNDS

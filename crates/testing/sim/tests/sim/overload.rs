@@ -26,13 +26,13 @@ fn a_small_network_on_thin_lines_carries_a_short_spike_and_is_well_after_it() {
     stays_level(include_str!("../../../../../scenarios/collapse.toml"), 550.0);
 }
 
-/// It is a third of the network of `overload.toml`, which must confirm 5,100 a second. Only its last check is expected to fail.
+/// It is a third of the network of `overload.toml`, which must confirm 5,100 a second.
 #[test]
-#[should_panic(expected = "rides took first tries' places")]
 fn four_times_what_the_lines_carry_costs_them_no_goodput() {
     let report =
         stays_level(include_str!("../../../../../scenarios/overload-third.toml"), 5100.0 / 3.0);
     let rides = report.counts.get("rides accepted").copied().unwrap_or(0);
+    println!("{rides} rides");
     assert!(100 * rides <= report.packets.accepted, "{rides} rides took first tries' places");
 }
 

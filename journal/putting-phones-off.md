@@ -1,0 +1,47 @@
+# Gateways that put phones off
+
+## The problem
+
+On real processes [`siege-world-fifth` collapsed](the-fifths-on-real-processes.md). Each gateway had 42,700 phones and 15,000 connections, and phones made 79,000 calls a second for 24,000 slots.
+
+Closing idle connections is harmless: each slot then pays one handshake. But a round brings each gateway 10,667 slots, and each held its connection until its answer, which comes when two thirds of the next round's
+slots have begun. That is 17,800 at once, before any fault. The port then closed its oldest busy connections, whose answers were about to come. Their phones called other seats, and rode for lack of a receipt.
+
+## What we chose
+
+| Rule | Why | Rejected |
+| --- | --- | --- |
+| A full port closes idle connections, and never a phone's only one that is in use. If it has none to close, it resets the newcomer | That has cost no handshake yet | A 503 for the newcomer, which needs a descriptor and a handshake |
+| With over half in use, an upload ends with its token, and the phone comes back to the same seat | The ticket already kept responses for a `Collect`, so the entry pays nothing and the wire has no new message | Three quarters. Phones that are calling take a third of the siege's connections by themselves |
+| It comes back from `r` + 1¾ to 2.15, and then once a round | Most answers are there, and no slot falls then, so handshakes are spread over the whole round | Coming back at the close. By calculation a whole round's phones then wait together, and nothing is saved. Nor does the gateway name the time, since it could mark a phone with that |
+| Calls to further seats are earned: six at waking, and two for each token | Calls then grow with what the network takes. With no tokens, a phone calls one seat a slot | A fixed budget for each slot. A phone whose home is down needs 1.3, so two would be the least, and that is the storm's own rate |
+| A request that has waited half a second for the machine gets 503, unless it is among the last 256 | Its phone is about to hedge. The limit was three rounds, so a gateway that fell behind did only useless work | |
+
+A cold phone has no history, so the budget bounds a wake at six further seats, and doesn't make a surge of wakes call fewer.
+
+## On real processes
+
+Four gateways, 12,800 phones, 800 slots a second, and a round trip of 90 ms. Each is one run of a development build on four cores of a busy machine. With 1,200 connections each, which is the siege's ratio,
+the old code confirmed 100%: answers came at `r` + 1.55, sooner than in the siege. So we gave each 700.
+
+| | Confirmed | Wait, p50 and p95 | Calls a slot, worst round | Gateways' µs a packet |
+| --- | --- | --- | --- | --- |
+| Before | 82.6% | 1.14, never | 2.94 | 1,319 |
+| The first version of the first four rules | 99.75% | 1.42, 1.90 | 1.53 | 1,075 |
+@REAL@
+The lab's calls leave out a phone's reconnections to its home. The rules were not run apart.
+
+## In the simulator
+
+Each gateway has 1,070 phones and 267 slots a round, so the siege's ratio is 375 connections. Slower relays stand for later answers. Each cell is the share confirmed, and the median wait in rounds.
+
+@SIM@
+## Also found
+
+**A gateway paced its responses as if it were a relay.** Any last response over 512 bytes, so every placard and answer, waited for the shaper whenever a bundle had left in the last 250 ms. The shaper knows a line only
+from its links, and so allowed about the charter's 50 Mbit/s, or a quarter of that, where a gateway in `push-fifth` sends 110. The simulator paced only those over 4 KiB, and so hid it. We found this by reading, after a run in which the driver
+held twice as many requests as the machine. Now only a witness paces any, and only those over 4 KiB. It takes a large run to show what that gains.
+
+**A full fair queue looked through every sender at each push,** which is 8,192 of them. It now keeps its long lanes in order.
+
+@REST@
