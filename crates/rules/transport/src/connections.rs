@@ -14,6 +14,13 @@ use lanternwire_protocol::wire::Request;
 /// How long a connection counts as in use once it is taken.
 pub const OPENING: Duration = Duration::from_secs(2);
 
+/// How long it does after this request: until its next would have come, or else its last response has left.
+pub fn lingering(request: &[u8]) -> Duration {
+    let is_last =
+        matches!(codec::decode(request), Ok(Request::Submit(_) | Request::Collect { .. }));
+    Duration::from_millis(if is_last { 125 } else { 500 })
+}
+
 /// How long a count of a whole port is used.
 const COUNT_LIFE: Duration = Duration::from_millis(25);
 
@@ -23,14 +30,6 @@ pub struct Use<K> {
     pub origin: Origin,
     /// Until when it is in use. `None` while it has a request.
     pub until: Option<Awake>,
-}
-
-/// What a request means for its connection.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Kind {
-    Upload,
-    Collect,
-    Other,
 }
 
 /// What a port last found when it went through its connections.
@@ -51,22 +50,6 @@ enum Reason {
     Flood,
 }
 
-impl Kind {
-    pub fn of(request: &[u8]) -> Self {
-        match codec::decode(request) {
-            Ok(Request::Submit(_)) => Self::Upload,
-            Ok(Request::Collect { .. }) => Self::Collect,
-            _ => Self::Other,
-        }
-    }
-
-    /// How long its connection stays in use after it: until the next request would have come, or else
-    /// the last response has left.
-    pub fn lingering(self) -> Duration {
-        Duration::from_millis(if self == Self::Other { 500 } else { 125 })
-    }
-}
-
 impl<K> Use<K> {
     fn is_idle(&self, now: Awake) -> bool {
         self.until.is_some_and(|until| until <= now)
@@ -74,17 +57,15 @@ impl<K> Use<K> {
 }
 
 impl Census {
-    /// Whether too many of the `most` connections are in use to hold this request for long, of the `open`
-    /// ones that are `all`. Half are left for those who are calling, which can be a third of a round's
-    /// phones at once. Those who come back do so while few others call.
+    /// Whether over half of the `most` connections are in use, of the `open` ones that are `all`. The other
+    /// half is for those who are calling, which can be a third of a round's phones at once.
     pub fn is_scarce<K>(
         &mut self,
-        kind: Kind,
         all: impl Iterator<Item = Use<K>>,
         (open, most): (usize, usize),
         now: Awake,
     ) -> bool {
-        let plenty = if kind == Kind::Collect { most - most / 4 } else { most / 2 };
+        let plenty = most / 2;
         if open > plenty && now >= self.next_count {
             self.in_use = all.filter(|one| !one.is_idle(now)).count();
             self.next_count = now + COUNT_LIFE;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
-use lanternwire_transport::connections::{Census, Kind, OPENING, Use};
+use lanternwire_transport::connections::{Census, OPENING, Use};
 use lanternwire_transport::http::{Refusal, prefix};
 use lanternwire_transport::shaper::Shaper;
 use lanternwire_transport::share::{Heaviest, Holder, Load, to_shed};
@@ -92,7 +92,8 @@ struct Request {
     /// When its stage began, and when its caller last had all that there was or took some.
     since: Instant,
     moved: Instant,
-    kind: Kind,
+    /// How long its connection stays in use after it.
+    lingering: Duration,
     load: Load,
     charged: Option<Buffer>,
     /// Its responses, and how much of the first has gone if its prefix has.
@@ -236,7 +237,7 @@ impl Ledger {
             stage: Stage::Reading,
             since: now,
             moved: now,
-            kind: Kind::Other,
+            lingering: Duration::ZERO,
             load: ONE,
             charged: None,
             unsent: VecDeque::new(),
@@ -260,11 +261,11 @@ impl Ledger {
     }
 
     /// Puts a whole request in line for the machine.
-    pub fn ask(&mut self, id: RequestId, bytes: Bytes, kind: Kind) {
+    pub fn ask(&mut self, id: RequestId, bytes: Bytes, lingering: Duration) {
         let Some(request) = self.requests.get_mut(&id) else { return };
         if let Stage::Reading = request.stage {
             (request.stage, request.since) = (Stage::Waiting(bytes), Instant::now());
-            request.kind = kind;
+            request.lingering = lingering;
             if std::mem::take(&mut self.wakes_node) {
                 // It is woken once this thread has read the rest of its turn's requests.
                 let node = self.node.clone();
@@ -288,11 +289,11 @@ impl Ledger {
                 self.cut(id, Refusal::Overloaded);
                 continue;
             }
-            let (bytes, kind) = (std::mem::take(bytes), request.kind);
+            let bytes = std::mem::take(bytes);
             (request.stage, request.since) = (Stage::Held, Instant::now());
             self.load.bytes -= std::mem::take(&mut request.load.bytes);
             let (crowded, counts, now) = (self.is_crowded_to(origin), self.counts(), self.now());
-            let scarce = self.census.is_scarce(kind, uses(&self.connections), counts, now);
+            let scarce = self.census.is_scarce(uses(&self.connections), counts, now);
             return Some(Input::Request { request: id, origin, crowded, scarce, bytes });
         }
     }
@@ -405,7 +406,7 @@ impl Ledger {
         if let Some(one) = request.connection.take().and_then(|it| self.connections.get_mut(&it)) {
             let idle = if one.is_proxy { PROXY_IDLE } else { self.limits.kept_for };
             (one.open, one.idle_until) = (one.open - 1, Instant::now() + idle);
-            one.in_use_until = Awake(self.began.elapsed()) + request.kind.lingering();
+            one.in_use_until = Awake(self.began.elapsed()) + request.lingering;
         }
         match request.stage {
             Stage::Held => (request.unsent, request.waker) = Default::default(),

@@ -43,8 +43,6 @@ struct Open {
     bytes_left: usize,
     /// Whether its request ends with the entry's first response, so as to free its connection.
     is_brief: bool,
-    /// Whether it has ended one for that, and so holds none for long.
-    was_brief: bool,
     /// What has come while it had no request, and whether the last of that ends it.
     unsent: Vec<Bytes>,
     is_answered: bool,
@@ -91,7 +89,6 @@ impl Tickets {
             part,
             bytes_left,
             is_brief,
-            was_brief: is_brief,
             unsent,
             is_answered,
         }));
@@ -118,8 +115,6 @@ impl Tickets {
         let (_, at) =
             self.unattended.extract_if((*packet, 0)..=(*packet, usize::MAX), |_| true).next()?;
         let open = self.all[at].as_mut()?;
-        let until =
-            if open.was_brief { cx.io.now.steady + cx.schedule().brief_holding() } else { until };
         let (unsent, is_answered) = (std::mem::take(&mut open.unsent), open.is_answered);
         (open.request, open.until, self.attended) = (Some(request), until, self.attended + 1);
         self.set_deadline(until, at);

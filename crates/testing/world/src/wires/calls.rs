@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Awake, Bytes, CallId, Duration, Input, Origin, RequestId, Session};
-use lanternwire_transport::connections::{Census, Kind, OPENING, Use};
+use lanternwire_transport::connections::{Census, OPENING, Use, lingering};
 use lanternwire_transport::http::{HANDSHAKE_BYTES, REQUEST_FRAMING, RESPONSE_FRAMING};
 use lanternwire_transport::shaper::Shaper;
 
@@ -94,8 +94,7 @@ impl Wires {
         self.close_idle(server);
         let kept = session.and_then(|session| self.calls.shared.get(&(caller, session, server)));
         let connection = kept.copied().unwrap_or_else(|| self.connect(&request));
-        let (began, unsent, lingering) =
-            (self.now, Vec::new(), Kind::of(&request.bytes).lingering());
+        let (began, unsent, lingering) = (self.now, Vec::new(), lingering(&request.bytes));
         self.calls
             .open
             .insert(id, Call { call, connection, began, lingering, has_responded: false, unsent });
@@ -203,8 +202,7 @@ impl Wires {
         let Port { uses, census, .. } = &mut self.end(server).port;
         connection.and_then(|id| uses.get_mut(&id)).into_iter().for_each(|one| one.1 = None);
         // No run here has enough requests open to crowd a port.
-        let (crowded, scarce) =
-            (false, census.is_scarce(Kind::of(&bytes), listed(uses), counts, now));
+        let (crowded, scarce) = (false, census.is_scarce(listed(uses), counts, now));
         let input = Input::Request { request: id, origin, crowded, scarce, bytes };
         self.delivered.push(Delivery { from: caller, to: server, request: None, input });
     }

@@ -15,7 +15,7 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Request, Response, StatusCode};
 use lanternwire_machine::{RequestId, lock};
-use lanternwire_transport::connections::Kind;
+use lanternwire_transport::connections::lingering;
 use lanternwire_transport::http::{Head, Lifetime, MEDIA_TYPE, Refusal, Route};
 
 use super::Caller;
@@ -161,8 +161,8 @@ impl Entry {
     }
 
     async fn ask(self, request: Bytes) -> Result<(Self, First), Refusal> {
-        let kind = Kind::of(&request);
-        self.ledger().ask(self.id, request, kind);
+        let lingering = lingering(&request);
+        self.ledger().ask(self.id, request, lingering);
         self.first().await.map(|first| (self, first))
     }
 }
