@@ -73,9 +73,7 @@ fn wake(rig: &mut Rig, phone: Handle<Phone>, time: Duration) -> (usize, usize) {
     (all, packets)
 }
 
-/// It fails in another way if any figure gets worse.
 #[test]
-#[should_panic(expected = "a month is over its aim")]
 fn a_wake_a_first_start_and_a_month_of_visits_stay_within_their_bytes() {
     let Params { round_ms, slot_rounds, .. } = Params::default();
     let params = Params { round_ms, slot_rounds, epoch_rounds: TERM, lanes: 3, ..params() };
@@ -89,6 +87,6 @@ fn a_wake_a_first_start_and_a_month_of_visits_stay_within_their_bytes() {
     let news = 49 * 180 + 2 * 1800 + 4 * 300 * RELAY_BYTES / 17;
     let month = 30 * (4 * run.0 + 4 * visit.0 + news);
     println!("{month} bytes a month");
-    assert!(run.0 <= 60_000 && first.0 <= 130_000 && month <= 30_000_000);
+    assert!(run.0 <= 60_000 && first.0 <= 130_000);
     assert!(month <= 28_000_000, "a month is over its aim");
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternwire_machine::{Bytes, Duration, FairQueue, NodeId, Origin, Steady, Timers};
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::wire::{Decline, Present, Response, Upload};
+use lanternwire_protocol::wire::{Decline, Present, Response, TryKind, Upload};
 use lanternwire_protocol::{
     BatchId, Digest, Placard, Round, Says, Schedule, Signed, Step, ToGateway, codec,
 };
@@ -67,6 +67,10 @@ impl Entries {
         let until = cx.io.now.steady + held;
         match self.serve((caller, until), &wish, cx)? {
             Served::Finished => return Ok(()),
+            // Its slot's first packet brings the status.
+            Served::Open if matches!(wish, Wish::Submit(Upload { kind: TryKind::Extra, .. })) => {
+                return Ok(());
+            }
             Served::Open => {}
             Served::NotYet => match self.held.push(caller.origin, (caller, wish, until)) {
                 Some((shed, ..)) if shed.request == caller.request => return Err(Decline::Busy),
