@@ -28,14 +28,24 @@ the old code confirmed 100%: answers came at `r` + 1.55, sooner than in the sieg
 | --- | --- | --- | --- | --- |
 | Before | 82.6% | 1.14, never | 2.94 | 1,319 |
 | The first version of the first four rules | 99.75% | 1.42, 1.90 | 1.53 | 1,075 |
-@REAL@
+
 The lab's calls leave out a phone's reconnections to its home. The rules were not run apart.
 
 ## In the simulator
 
 Each gateway has 1,070 phones and 267 slots a round, so the siege's ratio is 375 connections. Slower relays stand for later answers. Each cell is the share confirmed, and the median wait in rounds.
 
-@SIM@
+| Connections | Relays of 50 Mbit/s | 25 | 12 |
+| --- | --- | --- | --- |
+| 5,000 | 100%, 1.10 | 100%, 1.35 | 100%, 2.04 |
+| 375 | 100%, 1.43 | 100%, 1.52 | 100%, 2.51 |
+| 215 | 100%, 1.54 | 100%, 1.56 | 100%, 2.57 |
+| 100 | 96.0%, 1.60 | 94.6%, 1.62 | 79.5%, 2.62 |
+
+With 40 connections and 25 Mbit/s it still confirms 54%, at 2.8 calls a slot.
+
+**Lost: holding a returning phone for a third of a round,** until three quarters are in use, in case its answer is about to come. No median moved by over 0.01, and it spared 3% of returns.
+
 ## Also found
 
 **A gateway paced its responses as if it were a relay.** Any last response over 512 bytes, so every placard and answer, waited for the shaper whenever a bundle had left in the last 250 ms. The shaper knows a line only
@@ -44,4 +54,17 @@ held twice as many requests as the machine. Now only a witness paces any, and on
 
 **A full fair queue looked through every sender at each push,** which is 8,192 of them. It now keeps its long lanes in order.
 
-@REST@
+## Fewer bytes and responses
+
+| Lever | A phone's month |
+| --- | --- |
+| Before | 29.8 MB |
+| Bulletins only for a wake's first slot, rides, and one active slot in eight | 28.03 |
+| No `Status` for a slot's second and third packets, which is one write of five | **27.81**, against an aim of 28 |
+
+Handshakes now prefer ChaCha20 with SHA-256, since SHA-384 took 4% of a gateway's profile in a collapse. We did not time that, or a packet's cost at a gateway. None of this bears on the aim of 0.75, which is for phones with one packet a slot and a kept connection.
+
+## Rides under overload
+
+`overload-third` had let in 1.6% rides, and passed its bound of 1% once gateways put phones off. We did not trace why. We then deleted two rules that had never been shown to help: no ride while most first tries are refused, and an even pace for rides.
+Without them it is 0.56%, in one deal. Two hostile seats and one down confirm 99.39%, where it was 99.45%. That may be the deal, or the earning of calls.

@@ -138,7 +138,8 @@ fn a_wake_pays_for_what_has_changed_since_it_last_ran() {
         "asleep_s = [86400, 86400]",
         "new_share = 1",
     ];
-    let [a_delta, a_directory, a_days_keys, everything] = sleeps.map(|sleep| bytes(sleep, "").0);
+    // By the mean, since only some wakes meet a round in which phones ask for bulletins.
+    let [a_delta, a_directory, a_days_keys, everything] = sleeps.map(|sleep| bytes(sleep, "").1);
     // Three mailboxes each have a new key of 176 bytes a day, and two have a card.
     assert!(a_days_keys > a_directory + 2.5 * 176.0, "{a_days_keys} against {a_directory}");
     assert!(
