@@ -56,6 +56,11 @@ These three went in on the cluster's record, and were not measured:
 - A dip in an epoch's first round is ignored. After a repair it had made the next two rounds single batches.
 - Extras get four fifths of a round of several parts, and not seven eighths. That is 5,500, above the surge's 4,500. The model takes 3.1 for 6,000 and 4.25 for 7,200.
 
+On the cluster, every second or third round still went as one batch of 4,000, because the load swings. So a cascade now stays in two parts for 8 rounds after such a load, unless that falls under 2,550. This
+was not measured either. It costs crowds: for those rounds after a surge, a part can have as few as 1,275.
+
+On real processes with the third as many packets, a cascade that was offered the spike's bytes confirmed 85.3% for 18 rounds, with a mean journey of 3.8.
+
 ## What failed
 
 These were tried on the model, and are in `losing-designs/yielding-batches.patch`.

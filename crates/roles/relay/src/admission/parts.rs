@@ -56,7 +56,11 @@ impl LaneLoad {
             |parts: &u8| GROUPS.is_multiple_of(*parts) && packets / usize::from(*parts) >= least;
         let parts = (1..=GROUPS).rfind(fits).unwrap_or(1);
         // Gateways refuse extras from seven eighths of the room, and moved lanes and rides come on top.
-        parts.max(1 + u8::from(packets > room_of_one(room, least) / 6 * 5))
+        let full = room_of_one(room, least) / 6 * 5;
+        // A surge's load swings, and one whole batch at its peak holds up several rounds.
+        let peak = self.rounds.iter().map(|(_, one)| *one).fold(load, usize::max);
+        let is_surging = room.min(groups * peak / LANE) > full && packets > full / 3 * 2;
+        parts.max(1 + u8::from(is_surging))
     }
 }
 
@@ -148,6 +152,13 @@ mod tests {
     fn a_round_that_would_nearly_fill_a_thin_line_is_cut_in_two() {
         let parts = |(load, room)| after(&[load]).parts(None, LANE, room, 2600);
         assert_eq!([(3900, 6900), (3700, 6900), (4500, 20_000)].map(parts), [2, 1, 1]);
+    }
+
+    #[test]
+    fn it_stays_in_two_through_a_surges_dips_but_not_when_that_is_over() {
+        let parts = |loads: &[usize]| after(loads).parts(None, LANE, 6900, 2600);
+        let calm = [&[4200][..], &[3100; 8]].concat();
+        assert_eq!([&calm[..3], &calm, &[4200, 2400]].map(parts), [2, 1, 1]);
     }
 
     #[test]
