@@ -121,3 +121,20 @@ def test_an_unread_tip_goes_again_for_a_new_generation_whose_replies_come(
     until(lambda: read(demo, file) or found(demo, "sloe"))
     answer(demo, "sloe", "Go on")
     assert read(demo, file, wait=True) == ["Go on"]
+
+
+def test_a_card_with_reporters_is_read_and_takes_a_tip_for_the_whole_newsroom(
+    demo, tmp_path, monkeypatch
+):
+    at_desk(demo, "set", "--hand-over", "By post")
+    at_desk(demo, "recipient", "add", "Adá", "--about", "Courts", "--staff", demo["desk_name"])
+    network = cli.open_network(Path(demo["genesis"]))
+
+    def listed():
+        asyncio.run(network.refresh(keys=True))
+        cards = [card.body for card in network.ring.cards.values()]
+        return [(card.hand_over, one.name) for card in cards for one in card.recipients]
+
+    until(lambda: listed() == [("By post", "Adá")])
+    send(demo, tmp_path / "thread", "medlar", monkeypatch)
+    until(lambda: [one["restricted"] for one in found(demo, "medlar")] == [False])

@@ -72,6 +72,8 @@ const session = (() => {
     for (const field of document.querySelectorAll("[data-draft]")) {
       const request = posting(field);
       const response = await ask("./kept", request).catch(() => null);
+      // Its page may have been replaced meanwhile.
+      if (!field.isConnected) break;
       if (!response || unsaved.has(field) || `${posting(field).body}` !== `${request.body}`) continue;
       response.status === 409 ? replaced.add(field) : replaced.delete(field);
     }
