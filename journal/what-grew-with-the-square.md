@@ -72,3 +72,12 @@ A replica starts with six hours' ration saved, so a short run at the default sho
 
 Noise stopped at 252 packets a hop. To raise the range of `relay_loops` would have left every coalition to notice that it must. So 256 now means "all that is needed", and the builder writes the number into each directory,
 where the judge reads it as before. At 512 mailboxes five hops' noise would fill a 50 Mbit/s line by itself. So it may take a third, which is 186 mailboxes, and the next newsroom is refused until `least_line` is raised.
+
+Full noise has a price. Three cascades on 50 Mbit/s lines carried 1,000 packets a second for 40 s, once for each size, and confirmed them all:
+
+| Newsrooms | A relay's bytes a packet | p99 wait, rounds |
+| --- | --- | --- |
+| 40 | 3,336 | 1.9 |
+| 150 | 6,556 | 3.5 |
+
+The limit binds only a new newsroom. A new seat, or a charter that lowers `least_line`, can still leave each mailbox under five packets a hop, and nothing says so.
