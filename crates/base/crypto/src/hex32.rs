@@ -16,13 +16,34 @@ macro_rules! hex32 {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(borsh::BorshSerialize)]
         pub struct $name(pub [u8; 32]);
 
         impl $name {
             /// The first eight digits, for people.
             pub fn short(&self) -> String {
                 hex::encode(&self.0[..4])
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            #[inline]
+            fn deserialize_reader<R: std::io::Read>(from: &mut R) -> std::io::Result<Self> {
+                borsh::BorshDeserialize::deserialize_reader(from).map(Self)
+            }
+
+            /// A batch's lists have thousands. Room is taken only for those that have come.
+            fn vec_from_reader<R: std::io::Read>(
+                len: u32,
+                from: &mut R,
+            ) -> std::io::Result<Option<Vec<Self>>> {
+                let (mut all, mut run) = (Vec::new(), [[0; 32]; 128]);
+                while let left @ 1.. = len as usize - all.len() {
+                    let run = &mut run[..left.min(128)];
+                    from.read_exact(run.as_flattened_mut())?;
+                    all.extend(run.iter().copied().map(Self));
+                }
+                Ok(Some(all))
             }
         }
 
@@ -80,6 +101,17 @@ pub(crate) use hex32;
 #[cfg(test)]
 mod tests {
     use crate::Digest;
+
+    #[test]
+    fn a_list_reads_back_whole_and_one_that_is_cut_short_does_not() {
+        for len in [0, 1, 127, 128, 129, 1000_u32] {
+            let list = Vec::from_iter((0..len).map(|n| Digest::of("n", &[&n.to_le_bytes()])));
+            let bytes = borsh::to_vec(&list).unwrap();
+            assert_eq!(borsh::from_slice::<Vec<Digest>>(&bytes).unwrap(), list);
+            assert!(borsh::from_slice::<Vec<Digest>>(&bytes[..bytes.len() - 1]).is_err());
+        }
+        assert!(borsh::from_slice::<Vec<Digest>>(&[0xff; 100]).is_err());
+    }
 
     #[test]
     fn values_are_in_the_order_of_their_bytes() {
