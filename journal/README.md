@@ -142,6 +142,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Batched X25519, and the rest of a hop](batched-x25519.md)
 - [HTTPS in the driver](https-driver.md)
 - [A cheaper gateway, and one that sheds handshakes](a-cheaper-gateway.md)
+- [Cheaper phones in the lab](cheaper-phones.md)
+- [What five relays cost without phones](five-relays-at-0.7.0.md)
 - [One thread, one loop, and five system calls a packet](driver.md)
 - [Where a trip's time goes](the-trip.md)
 - [The siege with doors](the-siege.md)

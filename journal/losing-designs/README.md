@@ -26,6 +26,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `fewer-products`, `one-waking-a-piece` (plain diffs for `git apply`) | [the-floor.md](../the-floor.md) |
 | `change-of-chain` (a plain diff that puts it back, for `git apply` on the commit that added the file) | [a-lost-epoch-led-the-network-back.md](../bugs/a-lost-epoch-led-the-network-back.md) |
 | `yielding-batches` (a plain diff, whose settings come from `K1` to `K9` in the environment) | [the-journey.md](../the-journey.md) |
+| `keep-all-when-very-large`, `keep-what-was-needed` (plain diffs for `git apply`) | [five-relays-at-0.7.0.md](../five-relays-at-0.7.0.md) |
 | `anonymity-designs` | [measuring-anonymity.md](../measuring-anonymity.md) |
 | `machine-bound-backups` | [thief-adds-a-backup.md](../bugs/thief-adds-a-backup.md) |
 
