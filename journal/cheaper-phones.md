@@ -35,7 +35,7 @@ These pairs are of one scenario, before and after.
 | 75 wakes a second, one run after the other: a phone, µs a packet | 799 | 458 |
 | Their memory, MiB | 116 | 105 |
 
-A first run of those wakes on the new build never reached time 0, on cores that a build was filling. We lost its logs, and don't know why.
+A first run of those wakes on the new build never reached time 0, on cores that a build was filling. We lost its logs, and don't know why. Seven later runs started.
 
 ## Honest counting
 
