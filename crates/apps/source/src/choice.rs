@@ -36,6 +36,7 @@ impl Choice {
         Self::of(id, directory.newsroom_name(MailboxId(id)).unwrap_or_default(), root.copied())
     }
 
+    #[cfg(feature = "page")]
     pub fn to(self, recipient: &str) -> Self {
         Self { recipient: Some(RecipientId::of(recipient)), ..self }
     }
