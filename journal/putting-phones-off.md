@@ -46,11 +46,29 @@ With 40 connections and 25 Mbit/s it still confirms 54%, at 2.8 calls a slot.
 
 **Lost: holding a returning phone for a third of a round,** until three quarters are in use, in case its answer is about to come. No median moved by over 0.01, and it spared 3% of returns.
 
+## Short of processor time
+
+With these rules `siege-world-fifth` still confirmed only 10% to 45% of its spike, on gateways that manage about 4,000 handshakes a second. Slots alone bring 4,400 while they come, and a phone that is put off pays a second.
+Each driver held 15,000 to 19,000 requests while its machine held 300, and most placards were asked for too late.
+
+We reproduced that with four gateways on one core, 1,600 slots a second for 44 s, and about 2,700 connections each for 6,400 phones. Each row is one run on a busy machine, and includes those above it.
+
+| | Confirmed, over the run | A second, in the worst 12 s | Requests open in one driver, in the collapse |
+| --- | --- | --- | --- |
+| The rules above, with responses unpaced | 36% | 77 | 2,400 to 3,700 |
+| A thread that only accepts, and hellos that wait 150 ms in place of 500 | 53% | 199 | 960 to 1,750 |
+| Threads take every second task from other threads | 56% | 360 | 80 to 300 |
+
+The hidden queue was tokio's. New connections and the machine's responses reach a thread from outside, and a busy one took such a task only once in 31.
+
+**It still doesn't degrade evenly.** The core now goes on accepting and refusing: up to four calls a slot, since a phone that is refused at once tries the next seat at once, until its six are spent.
+Untried: fewer saved calls, counting a reset as `Busy`, refusing before the hello is read, and putting off only at three quarters where processors are scarcer than connections.
+
 ## Also found
 
 **A gateway paced its responses as if it were a relay.** Any last response over 512 bytes, so every placard and answer, waited for the shaper whenever a bundle had left in the last 250 ms. The shaper knows a line only
 from its links, and so allowed about the charter's 50 Mbit/s, or a quarter of that, where a gateway in `push-fifth` sends 110. The simulator paced only those over 4 KiB, and so hid it. We found this by reading, after a run in which the driver
-held twice as many requests as the machine. Now only a witness paces any, and only those over 4 KiB. It takes a large run to show what that gains.
+held twice as many requests as the machine. Now only a witness paces any, and only those over 4 KiB. No run has shown what that gains.
 
 **A full fair queue looked through every sender at each push,** which is 8,192 of them. It now keeps its long lanes in order.
 

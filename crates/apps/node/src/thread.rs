@@ -35,6 +35,9 @@ impl Thread {
         let busy_since = Arc::<Mutex<Option<Instant>>>::default();
         let (woke, rests) = (busy_since.clone(), busy_since.clone());
         let mut builder = Builder::new_current_thread();
+        // New connections and the machine's responses come from other threads. By default a busy thread takes
+        // one of those for thirty of its own tasks, and they would queue for seconds where nothing sheds them.
+        builder.global_queue_interval(2);
         builder.on_thread_unpark(move || *lock(&woke) = Some(Instant::now()));
         builder.on_thread_park(move || {
             let worked = lock(&rests).take().map_or(turn, |since| since.elapsed());

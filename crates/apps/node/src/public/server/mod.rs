@@ -87,7 +87,8 @@ impl Threads {
         SockRef::from(&listener).set_tcp_notsent_lowat(SEND_BUFFER as u32)?;
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let start = |_| Thread::start("https", (options.round / TURNS_A_ROUND).min(LONGEST_TURN));
-        let threads = (0..(cores - 1).clamp(1, MOST_THREADS)).map(start);
+        // The first only accepts. Behind handshakes, callers would grow stale in the kernel's queue.
+        let threads = (0..=(cores - 1).clamp(1, MOST_THREADS)).map(start);
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
         let entered = threads[0].tasks.runtime.enter();
         let mut http = auto::Builder::new(TokioExecutor::new());
@@ -105,7 +106,7 @@ impl Threads {
             counts,
             certificates: Certificates::start(options)?,
             http,
-            workers: threads.iter().map(|one| Worker::start(one.tasks.clone())).collect(),
+            workers: threads[1..].iter().map(|one| Worker::start(one.tasks.clone())).collect(),
             is_closing: watch::Sender::new(false),
         });
         tokio::spawn(server.clone().accept(TcpListener::from_std(listener.into())?));
