@@ -176,7 +176,7 @@ fn stop_on_signal<M: Machine + 'static>(node: Handle<M>) -> Result<()> {
 fn tend_replica(replica: Handle<Mailbox>, home: &Home) -> Result<()> {
     let listen = home.settings.listen.expect("a replica's settings were checked");
     let (watched, round) = (replica.clone(), home.network.round());
-    std::thread::spawn(move || watch_whereabouts(&watched, listen, round / 4));
+    std::thread::spawn(move || watch_whereabouts(&watched, listen, round / twins::LOOKS_A_ROUND));
     let knocking = replica.clone();
     std::thread::spawn(move || twins::knock_at_peers(&knocking, round));
     stop_on_signal(replica)
