@@ -15,9 +15,14 @@ That is the [undone patch](losing-designs/change-of-chain.patch) without its gue
 
 A mistaken roll-back can still be undone as long as nobody has renewed on it, and a lone seat that has lost its disk displaces nothing. Those two tests are unchanged.
 
+A review found two faults in the first rule:
+
+- One seat that had kept a lost change of seats made the others set the live chain aside, since too few of that charter's keys had signed it. Now the other chain must also start later, which a lost one never does.
+- A seat never saw a renewal that came after the live chain had passed its lost epoch, as it would if offline keys took days to gather. Now a later document that doesn't follow its own makes it ask for the newest.
+
 ## What is left
 
 - Between the first new document and the renewal, a returning server can still lead the others back. The way out is then by hand, as before.
-- A seat is not shown the fork if the live chain passed its lost epoch before the renewal. Nor does it follow if its `genesis.bin` was exported on the lost chain and contradicts the renewal.
+- A seat doesn't follow if its `genesis.bin` was exported on the lost chain and contradicts the renewal.
 - A newsroom's number can still go to another.
 - All of this ran only in the simulator.

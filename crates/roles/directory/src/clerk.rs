@@ -47,6 +47,8 @@ pub(crate) struct Clerk {
     /// A version that the next document switches on, and that this program lacks.
     pub lacks: Option<Version>,
     pub seconding: Seconding,
+    /// Another chain has gone on past its newest document.
+    pub is_passed: bool,
     /// The seats have [left its chain](crate::fork), and it has yet to start again.
     pub is_abandoned: bool,
 }
@@ -100,6 +102,7 @@ impl Clerk {
             search: Search::new(network, me, io.now),
             lacks: None,
             seconding: Seconding::default(),
+            is_passed: false,
             is_abandoned: false,
         })
     }
@@ -301,6 +304,9 @@ impl Clerk {
 
     /// Takes the next document. Returns whether it was that.
     pub fn take_document(&mut self, from: NodeId, document: Arc<Document>, io: &mut Io) -> bool {
+        if self.is_passed && document.epoch() > self.ledger.next_epoch() {
+            self.weigh(from, &document);
+        }
         let is_worth_checking = self.archive.has_room()
             && document.epoch() == self.ledger.next_epoch()
             && (from == self.me || self.budget.take(from, Work::Documents, Budget::HEAVY));
@@ -321,7 +327,7 @@ impl Clerk {
             }
             return false;
         }
-        (self.source, self.lacks) = (Some(from), None);
+        (self.source, self.lacks, self.is_passed) = (Some(from), None, false);
         self.budget.forgive(from);
         self.archive.push(document);
         self.pool.review(&self.ledger);

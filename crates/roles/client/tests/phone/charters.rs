@@ -38,7 +38,7 @@ pub fn amend(rig: &mut Rig, phone: Handle<Phone>, edit: impl FnOnce(&mut Proposa
     });
 }
 
-fn replace_first_seat(rig: &mut Rig, phone: Handle<Phone>, number: usize) {
+pub fn replace_first_seat(rig: &mut Rig, phone: Handle<Phone>, number: usize) {
     let (keys, seat) = newcomer(number, rig.world.rng());
     let (network, identity) = (rig.coalition.network.clone(), keys.witness.clone());
     add_authority(&mut rig.world, &network, &keys, Authority::open);

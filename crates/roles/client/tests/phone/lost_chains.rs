@@ -7,7 +7,7 @@ use lanternwire_protocol::*;
 use lanternwire_store::MemoryDisk;
 use lanternwire_world::{Handle, Node};
 
-use crate::charters::amend;
+use crate::charters::{amend, replace_first_seat};
 use crate::rig::{Phone, Rig, params, petition};
 use crate::rollbacks::lose_new_keys;
 
@@ -159,6 +159,41 @@ fn a_seat_that_returns_with_a_lost_charter_takes_part_again() {
             assert!(returned.rig.world.disk(server).list().unwrap().contains(&last));
         }
     }
+}
+
+/// Offline keys may take days to gather.
+#[test]
+fn so_it_does_if_the_network_had_passed_its_epoch_before_the_renewal() {
+    let late: Lost = |rig, phone| {
+        rig.run(26 * EPOCH);
+        amend(rig, phone, |_| {});
+    };
+    Returned::after_both(NOTHING, late, last_seat).the_last_seat_takes_part();
+}
+
+/// Too few of the keys that the lost charter lists have signed since, to show that it was lost.
+#[test]
+fn one_seat_that_kept_a_lost_charter_makes_no_other_set_its_documents_aside() {
+    let replaced: Lost = |rig, phone| replace_first_seat(rig, phone, SEATS);
+    let Returned { mut rig, rest, .. } = Returned::after(replaced, last_seat);
+    rig.run(2 * EPOCH);
+    for server in rest {
+        let files = rig.world.disk(server).list().unwrap();
+        assert!(!files.iter().any(|it| it.starts_with("abandoned-")), "{files:?}");
+    }
+}
+
+/// A limit: nothing yet says which chain is meant.
+#[test]
+#[should_panic(expected = "the network has been led back")]
+fn before_a_renewal_servers_that_return_with_a_lost_higher_epoch_lead_no_other_back() {
+    Returned::after(NOTHING, followers).goes_on();
+}
+
+#[test]
+#[should_panic(expected = "they stay with the lost chain")]
+fn before_a_renewal_a_seat_that_returns_with_a_lost_charter_takes_part_again() {
+    Returned::after(CHARTER, last_seat).the_last_seat_takes_part();
 }
 
 /// As `docs/reference/metrics.md` says.
