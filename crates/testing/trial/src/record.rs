@@ -194,6 +194,9 @@ plain! {
         pub wakes: u64,
         /// Those that had a packet confirmed before they ended.
         pub confirmed: u64,
+        /// Those that had a slot, and those that had a packet accepted.
+        pub offered: u64,
+        pub accepted: u64,
         /// The short tips for which one of them was the first wake, and those that it stored.
         pub tips: u64,
         pub stored: u64,

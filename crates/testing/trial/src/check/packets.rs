@@ -69,8 +69,10 @@ pub struct Sample {
     pub slow: BTreeMap<crate::Rode, u64>,
     /// The connections that honest phones opened in this round.
     pub calls: u64,
-    /// The wakes that began in it, and those of them that had a packet confirmed.
+    /// The wakes that began in it, and those of them that had a slot, a packet accepted, and one confirmed.
     pub wakes: u64,
+    pub wakes_offered: u64,
+    pub wakes_accepted: u64,
     pub wakes_confirmed: u64,
     pub wait_rounds: Waits,
     /// The epoch's cascades, and those whose entry signed for a phone's packet in this round.
@@ -230,6 +232,8 @@ impl Run<'_> {
             slow: slots.slow.clone(),
             calls: self.record.calls.get(round).copied().unwrap_or(0),
             wakes: wakes(*round).map(|one| one.wakes).sum(),
+            wakes_offered: wakes(*round).map(|one| one.offered).sum(),
+            wakes_accepted: wakes(*round).map(|one| one.accepted).sum(),
             wakes_confirmed: wakes(*round).map(|one| one.confirmed).sum(),
             wait_rounds: self.waits(&slots.waits, slots.offered),
             cascades: self.running(*round).map_or(0, |one| one.certified.directory.cascades.len()),

@@ -76,6 +76,8 @@ struct Term {
     second: u64,
     ends: Wall,
     next_sleep: Duration,
+    is_offered: bool,
+    is_accepted: bool,
     is_confirmed: bool,
     /// Its tip is short, has had no wake before, and is not yet stored.
     has_fresh_tip: bool,
@@ -248,6 +250,8 @@ impl Wakes {
             second: at.as_secs(),
             ends,
             next_sleep,
+            is_offered: false,
+            is_accepted: false,
             is_confirmed: false,
             has_fresh_tip,
         });
@@ -352,15 +356,18 @@ impl Wake {
             source.see(&event, self.term.is_none(), record, io);
         }
         if let Some(term) = &mut self.term {
-            let is_first = matches!(event, Event::Confirmed { is_refused: false, .. })
-                && !std::mem::replace(&mut term.is_confirmed, true);
+            let first =
+                |is_now: bool, was: &mut bool| (is_now && !std::mem::replace(was, true)).into();
+            let is_confirmed = matches!(event, Event::Confirmed { is_refused: false, .. });
             let is_stored = self.source.as_ref().is_some_and(|source| source.is_stored)
                 && std::mem::take(&mut term.has_fresh_tip);
-            if is_first || is_stored {
-                let (confirmed, stored) = (is_first.into(), is_stored.into());
-                let woken = Woken { confirmed, stored, ..Woken::default() };
-                record.wakes.entry(term.second).or_default().merge(woken);
-            }
+            record.wakes.entry(term.second).or_default().merge(Woken {
+                offered: first(matches!(event, Event::Offered(_)), &mut term.is_offered),
+                accepted: first(matches!(event, Event::Accepted { .. }), &mut term.is_accepted),
+                confirmed: first(is_confirmed, &mut term.is_confirmed),
+                stored: is_stored.into(),
+                ..Woken::default()
+            });
         }
         match &event {
             Event::Accepted { sent, acceptance, .. } => {
