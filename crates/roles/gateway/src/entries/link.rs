@@ -1,7 +1,7 @@
 //! A gateway's dealings with one entry in one round.
 
 use lanternwire_machine::{Awake, Duration, NodeId, Origin, RequestId, Rng, Steady};
-use lanternwire_protocol::packet::packet_digest;
+use lanternwire_protocol::packet::{packet_digest, packet_len};
 use lanternwire_protocol::wire::{Decline, Response, TryKind, Upload};
 use lanternwire_protocol::{
     BUNDLE_BYTES, BatchId, Digest, FromGateway, Health, Offer, Placard, Requests, Responses, Says,
@@ -225,6 +225,18 @@ impl Link {
             cx.io.now.steady + if is_closing { schedule.step() / 2 } else { schedule.bundling() };
     }
 
+    /// How long one of the round's batches takes over the least line, if other gateways used as much of their credit.
+    fn crossing(&self, cx: &Cx) -> Duration {
+        let Some(Offer { parts, room }) = self.open.as_ref().and_then(terms) else {
+            return Duration::ZERO;
+        };
+        let (params, Credit { taken, highest, .. }) = (cx.params(), &self.credit);
+        let packets = u64::from(room) * u64::from(*taken.min(highest)) / u64::from(*highest).max(1);
+        let bytes = packets / u64::from(parts.max(1)) * packet_len(params, 0) as u64;
+        // The entry's word gives the room, so it must not buy much time.
+        Duration::from_millis(1000 * bytes / params.least_line).min(cx.schedule().standstill())
+    }
+
     /// Tells the round's phones, once, if its batches stand still while they could ride. Returns
     /// when to look again.
     fn mind_standstill(&mut self, cx: &mut Cx) -> Option<Duration> {
@@ -233,7 +245,7 @@ impl Link {
         if self.has_stopped || !may_ride || self.tickets.is_empty() {
             return None;
         }
-        let (now, standstill) = (cx.io.now.awake, cx.schedule().standstill());
+        let (now, standstill) = (cx.io.now.awake, cx.schedule().standstill() + self.crossing(cx));
         let stood = now - *self.moved.get_or_insert(now);
         // Where most cascades are slow a ride would do no better, and would slow them more.
         let is_general = stood >= standstill && are_most_troubled(cx);

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use lanternwire_evidence::{check_acceptance, check_answered};
 use lanternwire_machine::{Disk, Duration};
 use lanternwire_protocol::wire::{Decline, Message, Question, Request, Response};
-use lanternwire_protocol::{FromGateway, Hop, Schedule, Step, bulk};
+use lanternwire_protocol::{FromGateway, Hop, Params, Schedule, Step, bulk};
 use lanternwire_world::{Fate, Via};
 
 use crate::rig::{ROUND, Rig, SEATS};
@@ -155,4 +155,22 @@ fn no_request_is_held_for_over_two_and_a_half_rounds() {
     let way_there = Duration::from_millis(6);
     assert!((2 * ROUND..=ROUND * 5 / 2 + way_there).contains(&longest), "{longest:?}");
     assert!(rig.witnesses.iter().all(|one| rig.world.status(*one)["gateway_requests_open"] == 0));
+}
+
+#[test]
+fn a_batch_has_stopped_only_once_its_bytes_no_longer_explain_the_wait() {
+    for (packets, has_stopped) in [(1, true), (64, false)] {
+        let mut rig = Rig::with(Params { least_line: 125_000, ..Params::default() });
+        let third = rig.relays[2].0;
+        rig.meddle(move |passing, message| match message {
+            Message::Batch(_) if passing.to == third => Fate::Delay(ROUND * 45 / 100),
+            _ => Fate::Pass,
+        });
+        rig.run_into_round(ROUND * 7 / 10);
+        let calls = Vec::from_iter((0..packets).map(|n| rig.submit_new(n % 16, 0)));
+        rig.run(2);
+        assert!(rig.is_answered(calls[0]));
+        let heard = calls[0].heard(&rig.world);
+        assert_eq!(heard.contains(&Response::Stopped), has_stopped, "{packets}");
+    }
 }

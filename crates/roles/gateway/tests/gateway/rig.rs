@@ -36,8 +36,12 @@ pub struct Rig {
 impl Rig {
     /// A quarter of the way into a round.
     pub fn new(max_batch: u32) -> Self {
-        let params = Params { lanes: 2, witness_loops: 0, relay_loops: 2, ..Params::default() };
-        let spec = Spec::named(Params { max_batch, ..params }, SEATS, 5, 1);
+        Self::with(Params { max_batch, ..Params::default() })
+    }
+
+    pub fn with(params: Params) -> Self {
+        let params = Params { lanes: 2, witness_loops: 0, relay_loops: 2, ..params };
+        let spec = Spec::named(params, SEATS, 5, 1);
         let (mut world, coalition) = found(spec, 1);
         let relays =
             Vec::from_iter((0..5).map(|n| add_relay(&mut world, &coalition, n, Relay::open)));

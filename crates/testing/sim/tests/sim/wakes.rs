@@ -162,7 +162,9 @@ fn each_share_is_taken_over_its_own_seconds() {
             200..250 => (100, 2),
             300..330 => (80, 9),
         };
-        record.wakes.insert(second, Woken { wakes: 100, confirmed, tips: 10, stored });
+        record
+            .wakes
+            .insert(second, Woken { wakes: 100, confirmed, tips: 10, stored, ..Woken::default() });
     }
     (1..=100).for_each(|bytes| record.wake_bytes.add(bytes));
     let cast = simulation.cast();
