@@ -27,8 +27,8 @@ fn resume(masks: &[u8]) -> usize {
     let (name, span) = ([1u8; 16], [Round(48), Round(96)]);
     let unfinished = (vec![(name, begun(1))], vec![(5u64, span)]);
     let (read, handed) = (vec![(name, span, false)], vec![(name, begun(2))]);
-    let progress =
-        (read, span[1], unfinished, handed, vec![[3u8; 32]], Some((span[0], Intake::Live)));
+    let (left, sweep) = (Some((span[0], Intake::Live)), (span[0], None::<()>));
+    let progress = (read, span[1], unfinished, handed, vec![[3u8; 32]], left, sweep);
     let (first, second) = masks.split_at(masks.len() / 2);
     let progress = flipped(&codec::bare(&progress), first);
     let spill = flipped(&codec::bare(&vec![begun(1), begun(3)]), second);

@@ -23,6 +23,7 @@ use rand::rngs::OsRng;
 use zeroize::Zeroizing;
 
 pub use self::evidence::{HandOver, Picture};
+#[cfg(feature = "page")]
 use crate::choice::Choice;
 use crate::drafts::Place;
 use crate::handset::forget;
@@ -255,6 +256,7 @@ impl Source {
     }
 
     /// The newsrooms, each with what a form posts for it.
+    #[cfg(feature = "page")]
     pub(crate) fn choices(&self) -> Result<Vec<(Choice, Newsroom)>, SourceError> {
         self.with(|phone, _| {
             Ok(phone.newsrooms().into_iter().map(|one| (phone.choice(one.id), one)).collect())
@@ -262,6 +264,7 @@ impl Source {
     }
 
     /// The newsroom's number, and the name of any recipient.
+    #[cfg(feature = "page")]
     pub(crate) fn standing(&self, choice: Choice) -> Result<(u16, Option<String>), SourceError> {
         self.with(move |phone, _| {
             let newsroom = phone.standing(choice)?;
