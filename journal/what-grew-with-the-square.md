@@ -47,18 +47,20 @@ A request to pool at once still lists each replica's own runs. So an unlock or a
 
 ## An open desk's upload
 
-`upload::an_open_desk_sends_a_hundred_megabytes_an_hour` measured 1,062 MB an hour before, and 98.6 after. The steps between are calculated from the sizes.
+`upload::an_open_desk_sends_a_hundred_megabytes_an_hour` measured 1,062 MB an hour before, and 394 now. The aim of 100 is missed.
 
-| Lever | MB an hour |
-| --- | --- |
-| 16 MiB of table, 1 of letters and 1 of note, to each of three replicas | 1,062 |
-| The table goes to one replica, and the others copy it | 393 |
-| The least table is 4 MiB | 142 |
-| The least note is 256 KiB | 98.6 |
+| Option | MB an hour | Letters that must wait before a period can show |
+| --- | --- | --- |
+| 16 MiB of table, 1 of letters and 1 of note, to each of three replicas | 1,062 | 512 KiB |
+| **The table goes to one replica, and the others copy it** | 394 | 512 KiB |
+| That, with a least table of 4 MiB | 142, calculated | 128 KiB |
+| That, with a least note of 256 KiB | 98.6 | 128 KiB, or 13,000 marks in place of 52,000 |
 
-The first lever costs no secrecy. The other two would have: a table that just fits its letters grows in the very period of a reply, and a smaller floor makes that happen to more desks, at 128 KiB of letters in place of 512.
-So sizes are now chosen once a day, at twice the need. A desk with over 512 KiB waiting used to show a period at every doubling, and now hardly ever does. A quiet one that writes over 64 KiB of compressed letters in one day may now show one, and didn't before.
-With the first lever alone, that would not be so.
+A table that just fits its letters grows in the very period of a reply. So sizes are now chosen once a day, at twice the need. A desk with over 512 KiB waiting used to show a period at every doubling, and now does so only if
+one day adds as much as waited, and 256 KiB at the least. The price is that its first doubling comes at 256 KiB, though that shows only a day.
+
+We first took all the levers, and met the aim. But a quiet desk that wrote 64 KiB in one day could then show a period, which 0.6.0 hid. That bought speed with privacy, so we put both floors back.
+The losing design is two constants: `USUAL_LEN` of `4 << 20` in `editions.rs`, and `256 << 10` in `notes::least_len`.
 
 We thought of holding such replies back until the next day, which shows nothing and is too slow. Sending only a table's changes is impossible: it is uniform under a fresh salt, which is what hides its hits from the mailbox.
 Notes still go to all three replicas, since a tip is shown only when two have synced one.

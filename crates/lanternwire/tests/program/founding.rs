@@ -25,8 +25,8 @@ impl Founders {
         let size = format!("--readers 30,000 --relays 10 --newsrooms 2 --seats {seats}");
         let said = it.enter(&format!("coalition begin ceremony --name Test --meet @ {size}"));
         assert!(said.contains("78 phones share a batch") && said.contains("TOO SMALL"), "{said}");
-        // Every 64 s, three replicas get 4 MiB of rows, a sixteenth of that in letters, and half a MiB of note.
-        assert!(said.contains("sends 143 GB a month, if it is open"), "{said}");
+        // Every 64 s, one replica gets 4 MiB of rows and a sixteenth of that in letters, and three get half a MiB of note.
+        assert!(said.contains("sends 58 GB a month, if it is open"), "{said}");
         let charter = it.read("ceremony/charter.toml").replace("round_ms = 4000", "round_ms = 500");
         let charter = charter.replace("epoch_rounds = 900", "epoch_rounds = 20");
         fs::write(it.path().join("ceremony/charter.toml"), charter).unwrap();

@@ -29,7 +29,9 @@ const PURPOSE: &str = "letters";
 
 /// A table has at least this much for each second of a period, up to [`USUAL_LEN`].
 const BYTES_A_SECOND: usize = 64 << 10;
-const USUAL_LEN: usize = 4 << 20;
+
+/// It holds 512 KiB of letters. A smaller one would upload less, and show sooner when a desk replies.
+const USUAL_LEN: usize = 16 << 20;
 
 /// The sealed letters are padded to a table's length over this, which holds nearly any that fit it.
 const ROWS_TO_LETTERS: usize = 16;

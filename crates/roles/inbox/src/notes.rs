@@ -22,11 +22,11 @@ use crate::{Config, sealed};
 
 const PURPOSE: &str = "note";
 
-/// A note is padded to this much for each second of a period: 256 KiB by default.
+/// A note is padded to this much for each second of a period: 1 MiB by default.
 const BYTES_A_SECOND: u64 = 5000;
 
 pub(crate) fn least_len(period: Duration) -> usize {
-    (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(256 << 10) as usize
+    (period.as_millis() as u64 * BYTES_A_SECOND / 1000).min(1 << 20) as usize
 }
 
 /// A mark, and the era by which the register keeps it.
