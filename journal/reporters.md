@@ -41,4 +41,5 @@ otherwise one newsroom could list "Ada, of The Other Paper". If the chosen name 
 The test compares all that a member can ask of a desk that has a restricted thread with the same desk once that thread is erased.
 
 The log is for all to read, so it names no restricted thread, and a backup's entry counts none. The daily digest goes to an address and not to a member, so it counts none
-either. The price is that a tip to a reporter who is away waits unseen.
+either. A tip to a reporter who was away then waited unseen. So after three days the digest and a warning tell everyone that there is one, and nothing else.
+Telling only administrators fails if the reporter is the only one, and lifting the restriction would break the promise to the source.

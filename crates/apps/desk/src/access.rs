@@ -13,7 +13,10 @@ use lanternwire_message::ThreadId;
 
 use crate::store::Store;
 use crate::thread::Thread;
-use crate::{Desk, Error, Login, Member};
+use crate::{Day, Desk, Error, Login, Member};
+
+/// Once a restricted tip has been unread for so long, everyone is told that there is one.
+pub(crate) const OVERDUE_DAYS: u32 = 3;
 
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Audience {
@@ -76,6 +79,15 @@ impl<'a> Access<'a> {
 
     pub(crate) fn all(self) -> impl Iterator<Item = &'a Thread> {
         self.store.all().filter(move |one| self.admits(one))
+    }
+
+    /// All that is told of the other threads, so that no tip waits for ever for a reader who is away.
+    pub(crate) fn hides_an_overdue_tip(self, today: Day) -> bool {
+        let hidden = self.store.all().filter(|one| !self.admits(one));
+        let heeded = hidden.filter(|one| !one.deleted && !one.muted && !one.junk);
+        heeded
+            .flat_map(|one| &one.messages)
+            .any(|tip| tip.is_unread() && tip.day.0 + OVERDUE_DAYS <= today.0)
     }
 
     /// The threads that pass a costly test.

@@ -14,7 +14,7 @@ use jiff::{Timestamp, ToSpan as _};
 use lanternwire_machine::Steady;
 use lanternwire_message::period_rounds;
 
-use crate::access::Access;
+use crate::access::{Access, OVERDUE_DAYS};
 use crate::search::is_follow_up;
 use crate::thread::Thread;
 use crate::{Day, Desk, Error, Login, Service};
@@ -37,8 +37,14 @@ const LAST_RETRY: Duration = Duration::from_secs(3600);
 /// A count is whole if the desk had every pool this lately. One comes in each period.
 const FRESH_PERIODS: u64 = 2;
 
-const LABELS: [&str; 5] =
-    ["The desk", "The line", "Unread threads", "Follow-ups among them", "Unread junk"];
+const LABELS: [&str; 6] = [
+    "The desk",
+    "The line",
+    "Unread threads",
+    "Follow-ups among them",
+    "Unread junk",
+    "Restricted tips",
+];
 
 /// What each value is padded or cut to.
 const WIDTH: usize = 32;
@@ -49,7 +55,7 @@ impl Desk {
         Ok(text(&self.digest_values(self.access(login)?, now)))
     }
 
-    fn digest_values(&self, threads: Access, now: Steady) -> [String; 5] {
+    fn digest_values(&self, threads: Access, now: Steady) -> [String; 6] {
         let (line, params) = (self.line().0, &self.network.genesis().params);
         let lately = params.rounds(FRESH_PERIODS * period_rounds(params));
         let is_whole = self.fetched.is_some_and(|at| now - at <= lately)
@@ -65,8 +71,12 @@ impl Desk {
             count(|one| !one.junk && is_follow_up(one)),
             count(|one| one.junk),
         ];
+        let restricted = match threads.hides_an_overdue_tip(self.today) {
+            true => format!("One or more unread for {OVERDUE_DAYS} days"),
+            false => "None known to be overdue".into(),
+        };
         let [threads, follow_ups, junk] = counts;
-        ["Unlocked".into(), line.headline().into(), threads, follow_ups, junk]
+        ["Unlocked".into(), line.headline().into(), threads, follow_ups, junk, restricted]
     }
 }
 

@@ -4,7 +4,7 @@ use lanternwire_inbox::BACKLOG_BYTES;
 use lanternwire_inbox::PERIODS_AHEAD;
 use serde::Serialize;
 
-use crate::access::Access;
+use crate::access::{Access, OVERDUE_DAYS};
 use crate::thread::Thread;
 use crate::{CanaryReport, Day, Desk, Error, GRACE_DAYS, ReadOnly, Report};
 
@@ -269,6 +269,12 @@ impl Desk {
                  unread. Unlock it at least every two weeks.",
                 from.in_words(),
                 to.in_words()
+            ));
+        }
+        if mine.hides_an_overdue_tip(self.today) {
+            warnings.push(format!(
+                "A tip that is restricted to others has been unread for {OVERDUE_DAYS} days or more. \
+                 Ask your colleagues to look, and any who are away."
             ));
         }
         let is_past =

@@ -208,3 +208,24 @@ fn a_list_that_the_card_has_no_room_for_is_refused_and_a_reporter_who_leaves_com
     office.with(|desk, ada, io| desk.remove_member(ada, "Bo", io)).unwrap();
     assert!(on_the_card(&mut office).is_empty());
 }
+
+#[test]
+fn everyone_learns_that_a_restricted_tip_has_been_unread_for_three_days_and_no_more_than_that() {
+    let mut office = office();
+    let (bo, mut source) = (office.hire_bo(), office.rig.conversation());
+    let told = |office: &mut Office| {
+        let digest = office.with(|desk, ada, io| desk.digest(ada, io.now.steady)).unwrap();
+        assert!(!digest.contains("Courts") && !office.warns("Courts"));
+        [digest.contains("unread for 3 days"), office.warns("unread for 3 days")]
+    };
+    list(&mut office, "Courts", "").unwrap();
+    assert_eq!(on_the_card(&mut office), ["Courts"]);
+    write_to(&mut office, &mut source, "Courts", "tip");
+    office.tip("for all");
+    office.leap(2);
+    assert_eq!(told(&mut office), [false; 2]);
+    office.leap(1);
+    assert_eq!(told(&mut office), [true; 2]);
+    office.with(|desk, _, io| desk.read(&bo, source.thread(), io)).unwrap();
+    assert_eq!(told(&mut office), [false; 2]);
+}
