@@ -17,6 +17,7 @@ call passes refuses it without a factor.
 and failures are rationed: 480 a day for a name, and 9,600 for all. The count goes by name and not by address, since a VPN or a proxy gives many people one address.
 That lets an attacker keep someone out, so the lock screen lies under the bookmark's secret, where only staff and former staff find it.
 
-A refusal for a right passphrase still takes longer, by a write of the wrong code's count, or by an unlock if the desk was locked. We have not measured that.
+A right passphrase used to be refused later, by a write of the wrong code's count, or by a whole unlock. Now a locked desk checks and counts the code in its settings alone, and every refusal waits for a whole second.
+Waiting alone can't hide a large desk's unlock, and not counting would allow 480 guesses a day in place of 100 a month. A desk that can't write the count still opens, to use its reserve.
 
 **Replay.** The same form gets the same session again, so that a double click doesn't fail on its spent code. Over HTTPS that lasts ten seconds.

@@ -1,6 +1,7 @@
 """What is for some reporters alone."""
 
 import subprocess
+import time
 from pathlib import Path
 
 import requests
@@ -78,7 +79,9 @@ def test_a_reporter_comes_in_through_nginx_only_with_a_second_factor(
 
         def refusal(name: str, code: str, passphrase: str = passphrase) -> str:
             form = {"name": name, "passphrase": passphrase, "code": code}
+            began = time.monotonic()
             said = other.post(url + "login", form, headers={"Origin": origin}).text
+            assert "Too many" in said or time.monotonic() - began >= 1
             return said.split('role="alert">')[1].split("<")[0]
 
         alike = {refusal("Cy", ""), refusal("Cy", "", "wrong"), refusal("Nobody", "123456")}

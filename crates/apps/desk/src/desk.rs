@@ -543,7 +543,7 @@ impl Settings {
         &mut self.later.0.team.0
     }
 
-    fn save(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
+    pub(crate) fn save(&self, vault: &Vault, io: &mut Io) -> Result<(), lanternwire_store::Error> {
         let sealed = vault.seal(SETTINGS, self, io);
         SETTINGS_FILES.save(io.disk, &sealed)
     }

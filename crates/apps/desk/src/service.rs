@@ -5,9 +5,9 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use lanternwire_machine::{Disk as _, Io, Now, Rng};
+use lanternwire_machine::{Disk as _, Io, Now, Rng, Wall};
 use lanternwire_node::{Handle, Node, Options, Running, files};
 use lanternwire_protocol::{GenesisFile, Network, Roster};
 use lanternwire_store::{Access, FileDisk, Folder};
@@ -162,7 +162,7 @@ impl Service {
     ) -> Result<(Login, Option<u64>), Error> {
         let mut count = hold(&self.signing_in);
         let (login, unlocked) = match self.open_keyhole(name, passphrase) {
-            Err(Error::Locked) => (self.unlock(name, passphrase)?, true),
+            Err(Error::Locked) => (self.unlock(name, passphrase, code.as_ref())?, true),
             login => (login?, false),
         };
         let checked = self.with(move |desk, io| {
@@ -183,13 +183,19 @@ impl Service {
         Ok(keyholes.open(name, passphrase)?.0)
     }
 
-    fn unlock(&self, name: &str, passphrase: &str) -> Result<Login, Error> {
+    fn unlock(&self, name: &str, passphrase: &str, code: Option<&Code>) -> Result<Login, Error> {
         self.lock();
         let mut disk = FileDisk::in_home(&self.home)?;
         let (login, keys) =
             Keyholes::load(&mut disk)?.ok_or(Error::Login)?.open(name, passphrase)?;
         let (vault, serving) = (Vault(keys), self.serving);
         let settings = Settings::load(&vault, &mut disk)?;
+        if let Some(Code::Remote(code)) = code {
+            let wall = Wall(UNIX_EPOCH.elapsed().unwrap_or_default());
+            let (now, rng) = (Now { wall, ..Now::default() }, &mut Rng::from_os_rng());
+            let io = &mut Io { now, disk: &mut disk, rng, actions: &mut Vec::new() };
+            settings.screen(&vault, login.name(), code, io)?;
+        }
         let network = settings.network()?;
         let exported = self.exported_directory(&network)?;
         let options =

@@ -18,6 +18,9 @@ pub(crate) use self::log::Log;
 pub use self::log::{Act, Entry, LOG_DAYS};
 pub use self::set_up::SET_UP_DAYS;
 pub(crate) use self::set_up::SetUpCodes;
+use crate::desk::Settings;
+use crate::files::Files;
+use crate::vault::Vault;
 use crate::{Day, Desk, Error, Login, Member};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -137,6 +140,30 @@ impl Team {
 
     fn account(&mut self, name: &str) -> &mut Account {
         self.accounts.entry(name.to_owned()).or_default()
+    }
+}
+
+impl Settings {
+    /// Counts and refuses a stranger's wrong code while the desk stays locked, since the time that
+    /// opening takes would show that the passphrase was right. A code that passes is not spent, and
+    /// one that it can't count passes: both are left to [`Desk::check_code`].
+    pub(crate) fn screen(
+        &self,
+        vault: &Vault,
+        name: &str,
+        code: &str,
+        io: &mut Io,
+    ) -> Result<(), Error> {
+        let mut tried = self.clone();
+        let Some(factor) = &mut tried.team_mut().account(name).factor else {
+            return self.check_set_up_code(name, code, by_clock(io));
+        };
+        match factor.spend(code, io.now.wall.0.as_secs()) {
+            Err(why) if Files::default().tidy(io.disk).is_ok() && tried.save(vault, io).is_ok() => {
+                Err(why)
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use lanternwire_machine::Io;
 
 use super::by_clock;
 use super::factor::{draw_code, tidy};
+use crate::desk::Settings;
 use crate::{Day, Desk, Error, Login};
 
 /// One is good on the day on which it is made, and for so many more.
@@ -38,11 +39,20 @@ impl Desk {
         code: &str,
         io: &mut Io,
     ) -> Result<(), Error> {
-        let held = self.settings.later.0.set_up_codes.0.get(name);
-        if !held.is_some_and(|held| is_good(held, code, by_clock(io))) {
-            return Err(Error::WrongCode);
-        }
+        self.settings.check_set_up_code(name, code, by_clock(io))?;
         self.change_settings(io, |new| _ = new.later.0.set_up_codes.0.remove(name))
+    }
+}
+
+impl Settings {
+    pub(super) fn check_set_up_code(
+        &self,
+        name: &str,
+        code: &str,
+        today: Day,
+    ) -> Result<(), Error> {
+        let held = self.later.0.set_up_codes.0.get(name);
+        held.is_some_and(|held| is_good(held, code, today)).then_some(()).ok_or(Error::WrongCode)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Signing in from another machine, where whoever asks may be a stranger.
 //!
-//! Every refusal reads the same, so a passphrase can't be tried without its code, and failures are rationed.
+//! Every refusal reads the same and takes as long, so a passphrase can't be tried without its code, and failures are rationed.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -15,6 +15,9 @@ const PERIOD: Duration = Duration::from_secs(15 * 60);
 const FOR_A_NAME: usize = 5;
 const FOR_ALL: usize = 100;
 
+/// A refusal waits for a whole number of these, which hides the writes that count a wrong code.
+const REFUSAL: Duration = Duration::from_secs(1);
+
 /// Those of the last period, the oldest first. A name counts whether or not anyone has it.
 #[derive(Default)]
 pub(super) struct Failures(VecDeque<(Instant, u64)>);
@@ -27,14 +30,18 @@ impl Failures {
         passphrase: &str,
         code: String,
     ) -> Result<Login, Error> {
-        self.ration(name, Instant::now(), || {
+        let began = Instant::now();
+        self.ration(name, began, || {
             // Or a desk's only member would have a second ration, under no name.
             if fold(name).trim().is_empty() {
                 return Err(Error::RemoteLogin);
             }
-            service
-                .sign_in_with(name, passphrase, crate::Code::Remote(code))
-                .map_err(|_| Error::RemoteLogin)
+            service.sign_in_with(name, passphrase, crate::Code::Remote(code)).map_err(|_| {
+                // The next sign-in waits too, or it could time this one.
+                let spent = began.elapsed();
+                std::thread::sleep(REFUSAL * (spent.div_duration_f64(REFUSAL) as u32 + 1) - spent);
+                Error::RemoteLogin
+            })
         })
     }
 

@@ -430,3 +430,37 @@ fn a_sign_in_that_comes_again_gets_its_session_only_with_the_passphrase() {
     second.post("/logout", &[]);
     assert!(is_login(&first.get("/")));
 }
+
+#[test]
+fn a_strangers_wrong_code_is_counted_and_refused_without_opening_a_locked_desk() {
+    use lanternwire_desk::{Code, Error, GENESIS};
+    let site = site();
+    let (service, genesis) = (&site.service, site.service.home().path().join(GENESIS));
+    let remotely = |code: &str| service.sign_in_with("Ada", PASSPHRASE, Code::Remote(code.into()));
+    // Whatever goes on to open the desk trips over this file.
+    let lock = || {
+        service.lock();
+        std::fs::write(&genesis, "junk").unwrap();
+    };
+    lock();
+    assert!(matches!(remotely("no set-up code"), Err(Error::WrongCode)));
+
+    std::fs::remove_file(&genesis).unwrap();
+    let ada = service.sign_in("Ada", PASSPHRASE).unwrap();
+    let enrolled = service.with(move |desk, io| {
+        let secret = totp_rs::Secret::try_from_base32(desk.offer_factor(&ada, io)?.secret).unwrap();
+        let app = totp_rs::Builder::new().with_secret(secret).build().unwrap();
+        desk.confirm_factor(&ada, &app.generate(io.now.wall.0.as_secs()).to_string(), io)
+    });
+    let (spares, _) = enrolled.unwrap();
+    lock();
+    for _ in 0..5 {
+        assert!(matches!(remotely("wrong"), Err(Error::WrongCode)));
+    }
+    assert!(matches!(remotely("wrong"), Err(Error::TooManyCodes(_))));
+
+    std::fs::remove_file(&genesis).unwrap();
+    remotely(&spares[0]).unwrap();
+    service.lock();
+    assert!(matches!(remotely(&spares[0]), Err(Error::WrongCode)), "it was spent");
+}
