@@ -79,7 +79,10 @@ fn a_desk_says_when_its_mailbox_is_so_full_that_it_rations_tips() {
 fn a_desk_blames_its_disk_for_a_pool_that_does_not_fit_until_it_does() {
     let mut office = office();
     let disk = office.rig.world.disk(office.desk);
-    disk.set_capacity(Some(disk.bytes_used() + (20 << 20)));
+    // Enough for the desk's own files, and too little for the pool even in shares.
+    disk.set_capacity(Some(disk.bytes_used() + (1 << 20)));
+    office.rig.run(60);
+    assert!(!office.warns("disk is full"));
     let rig = &mut office.rig;
     let cell = |number: u32| Cell(Box::new(std::array::from_fn(|at| number.to_le_bytes()[at % 4])));
     for (replica, lot) in (0..3).flat_map(|replica| (0..520).map(move |lot| (replica, lot))) {
