@@ -4,6 +4,9 @@
 //! turn. A turn grows while a long answer is coming, as a slow line would need it to. Only another
 //! server can tell such a line from a server that trickles, so a turn that grows gets a rival: from
 //! the end of its patience until it is twice as old, again from four times that age, and so on.
+//!
+//! An errand with a deadline can be hedged. A server that has sent nothing then keeps its call, and the
+//! next is asked beside it. The first to send anything has the turn, so the line is shared as before.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -35,6 +38,10 @@ struct Errand {
     /// count against `call`.
     shared: Duration,
     shared_until: Steady,
+    /// How long a silent server holds up the next, if that is less than its turn.
+    hedge: Option<Duration>,
+    /// The calls that were passed over in that way.
+    silent: Vec<Call>,
     /// The earliest that a next call is made.
     rested: Steady,
     wake: Steady,
@@ -49,6 +56,7 @@ struct Call {
     began: Steady,
     /// When it is abandoned.
     until: Steady,
+    has_bytes: bool,
 }
 
 impl<K: Ord + Copy> Errands<K> {
@@ -107,10 +115,18 @@ impl<K: Ord + Copy> Errands<K> {
                 window,
                 shared,
                 shared_until,
+                hedge: None,
+                silent: Vec::new(),
                 rested,
                 wake,
             })
         });
+        self.set_wake(key);
+    }
+
+    /// Has an errand ask its next server whenever the last has been silent for this long.
+    pub fn hedge(&mut self, key: K, after: Duration) {
+        self.open.entry(key).and_modify(|errand| errand.hedge = Some(after));
         self.set_wake(key);
     }
 
@@ -144,8 +160,8 @@ impl<K: Ord + Copy> Errands<K> {
     }
 
     pub fn turn(&self, call: CallId) -> Option<&Turn> {
-        let Errand { call: first, rival, .. } = &**self.open.get(&self.owner(call)?)?;
-        first.iter().chain(rival).find(|one| one.id == call).map(|one| &one.server)
+        let Errand { call: first, rival, silent, .. } = &**self.open.get(&self.owner(call)?)?;
+        first.iter().chain(rival).chain(silent).find(|one| one.id == call).map(|one| &one.server)
     }
 
     /// The calls that are open to the same server as this one, itself included.
@@ -167,7 +183,9 @@ impl<K: Ord + Copy> Errands<K> {
         let key = self.calls.remove(&call)?;
         io.hang_up(call);
         let errand = self.open.get_mut(&key)?;
-        if errand.rival.take_if(|rival| rival.id == call).is_none() {
+        errand.silent.retain(|one| one.id != call);
+        errand.rival.take_if(|rival| rival.id == call);
+        if errand.call.as_ref().is_some_and(|first| first.id == call) {
             errand.pass_on(io.now.steady);
         }
         errand.rested = io.now.steady + pause(key);
@@ -178,7 +196,7 @@ impl<K: Ord + Copy> Errands<K> {
     pub fn finish(&mut self, key: K, io: &mut Io) {
         let Some(errand) = self.open.remove(&key) else { return };
         self.wakes.remove(&(errand.wake, key));
-        for call in errand.call.into_iter().chain(errand.rival) {
+        for call in errand.call.into_iter().chain(errand.rival).chain(errand.silent) {
             self.calls.remove(&call.id);
             io.hang_up(call.id);
         }
@@ -199,7 +217,7 @@ impl<K: Ord + Copy> Errands<K> {
                 self.calls.remove(&call);
                 io.hang_up(call);
             }
-            if errand.call.is_none() || (errand.rival.is_none() && errand.due() <= now) {
+            if errand.rival.is_none() && errand.next_call().is_some_and(|at| at <= now) {
                 let Some(server) = errand.servers.pop_front() else {
                     self.finish(key, io);
                     failed.push(key);
@@ -210,7 +228,8 @@ impl<K: Ord + Copy> Errands<K> {
                 self.next_call += 1;
                 self.calls.insert(id, key);
                 io.call(id, server.0.clone(), errand.connection, server.1.clone());
-                errand.begin(Call { id, server, began: now, until: now + errand.patience });
+                let until = now + errand.patience;
+                errand.begin(Call { id, server, began: now, until, has_bytes: false });
             }
             self.set_wake(key);
         }
@@ -225,11 +244,31 @@ impl<K: Ord + Copy> Errands<K> {
 impl Errand {
     /// When a call is next made or abandoned.
     fn due(&self) -> Steady {
-        match (&self.call, &self.rival) {
+        let calls = self.call.iter().chain(&self.rival).chain(&self.silent);
+        let next = match (&self.call, &self.rival) {
+            (Some(call), Some(_)) => Some(self.window_end(call)),
+            _ => self.next_call(),
+        };
+        calls.map(|one| one.until).chain(next).min().unwrap_or(self.rested)
+    }
+
+    /// When it turns to another server or, having none and no call, fails. It must have no rival.
+    fn next_call(&self) -> Option<Steady> {
+        let at = match (&self.call, self.hedge) {
+            (None, _) if self.silent.is_empty() => return Some(self.rested),
+            _ if self.servers.is_empty() => return None,
             (None, _) => self.rested,
-            (Some(call), Some(rival)) => call.until.min(rival.until).min(self.window_end(call)),
-            (Some(call), None) if self.servers.is_empty() => call.until,
-            (Some(call), None) => call.until.min(self.window.max(self.rested)),
+            (Some(call), Some(hedge)) if !call.has_bytes => call.began + hedge,
+            (Some(_), _) => self.window,
+        };
+        Some(at.max(self.rested))
+    }
+
+    /// Passes the call over, if it is hedged and has brought nothing.
+    fn pass_over(&mut self, now: Steady) {
+        if let Some(call) = self.call.take_if(|call| self.hedge.is_some() && !call.has_bytes) {
+            self.silent.push(call);
+            self.pass_on(now);
         }
     }
 
@@ -238,6 +277,15 @@ impl Errand {
     }
 
     fn arriving(&mut self, id: CallId, bytes: usize, now: Steady) {
+        if let Some(at) = self.silent.iter().position(|one| one.id == id) {
+            self.pass_over(now);
+            if self.call.is_some() {
+                (self.silent[at].until, self.silent[at].has_bytes) = (now, true);
+                return;
+            }
+            self.rival = Some(self.silent.remove(at));
+            self.pass_on(now);
+        }
         let Some(call) = &mut self.call else { return };
         // A rival has half of the line.
         let (call, patience, bytes) = match self.rival.as_mut().filter(|rival| rival.id == id) {
@@ -245,11 +293,13 @@ impl Errand {
             None => (call, self.patience + self.shared, bytes),
         };
         call.until = call.began + download::limit(patience, bytes, now - call.began);
+        call.has_bytes = true;
     }
 
     /// Takes a new call as the first, or as its rival.
     fn begin(&mut self, new: Call) {
         let now = new.began;
+        self.pass_over(now);
         self.rival = Some(new);
         let Some(end) = self.call.as_ref().map(|call| self.window_end(call)) else {
             return self.pass_on(now);
@@ -268,6 +318,11 @@ impl Errand {
     /// Ends the calls whose time is up, and names them.
     fn abandon(&mut self, now: Steady) -> Vec<CallId> {
         let mut ended = Vec::new();
+        for call in self.silent.extract_if(.., |one| one.until <= now) {
+            ended.push(call.id);
+            // It began to answer while another had the turn, so it gets one later.
+            self.servers.extend(call.has_bytes.then_some(call.server));
+        }
         let Some(call) = &self.call else { return ended };
         let is_late = call.until <= now;
         let is_shut = !is_late && self.window_end(call) <= now;
@@ -279,6 +334,9 @@ impl Errand {
         if is_late {
             ended.push(call.id);
             self.pass_on(now);
+            if self.call.is_none() {
+                self.rested = now;
+            }
         } else if is_shut {
             self.window = now + (now - call.began);
         }
@@ -386,6 +444,42 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// The seconds in which a hedged errand makes its calls, and gives each up. A turn is of four.
+    fn hedged(servers: usize, speaks: impl Fn(u64, u64) -> bool) -> Vec<(u64, u64)> {
+        let mut errands = Errands::new(0, Connection::Own);
+        let servers = vec!["https://gateway.example:1".parse().unwrap(); servers];
+        errands.start((), &Request::Keys, servers, Duration::from_secs(4));
+        errands.hedge((), Duration::from_secs(1));
+        let (disk, rng) = (&mut MemoryDisk::default(), &mut Rng::seed_from_u64(1));
+        let mut spans = BTreeMap::new();
+        for second in 0..20 {
+            let steady = Steady(Duration::from_secs(second));
+            for call in (0..9).filter(|call| speaks(*call, second)) {
+                errands.arriving(CallId(call), 1, steady);
+            }
+            let now = Now { steady, ..Now::default() };
+            errands.poll(&mut Io { now, disk, rng, actions: &mut Vec::new() });
+            for call in errands.calls.keys() {
+                spans.entry(*call).or_insert((second, 0)).1 = second + 1;
+            }
+        }
+        assert!(!errands.is_open(()));
+        spans.into_values().collect()
+    }
+
+    #[test]
+    fn a_hedged_errand_asks_on_beside_silent_servers_and_each_keeps_its_whole_turn() {
+        assert_eq!(hedged(3, |_, _| false), [(0, 4), (1, 5), (2, 6)]);
+    }
+
+    #[test]
+    fn it_asks_no_more_while_one_answers_and_takes_one_answer_at_a_time() {
+        let first = |call, second| (call, second) == (0, 2);
+        assert_eq!(hedged(3, first), [(0, 5), (1, 5), (5, 9)]);
+        let both = |call, second| first(call, second) || (call, second) == (1, 3);
+        assert_eq!(hedged(2, both), [(0, 5), (1, 3), (5, 9)]);
     }
 
     #[test]

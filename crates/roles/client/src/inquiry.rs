@@ -386,6 +386,8 @@ impl Inquiries {
         } else if let Some(again) = again {
             self.step(batch, Need::Trail, view, io);
             self.errands.delay((batch, Need::Trail), again);
+            // The verdict is due a round and a half after that.
+            self.errands.hedge((batch, Need::Trail), view.params().round() / 4);
         }
     }
 
@@ -435,6 +437,8 @@ impl Inquiries {
             }
         };
         self.errands.start_each((batch, need), turns, 4 * view.patience());
+        // A turn is long enough for a trail to wait at a busy relay. A verdict can't wait out several.
+        self.errands.hedge((batch, need), view.params().round() / 2);
     }
 
     /// No server has given a trail that settles the trace.

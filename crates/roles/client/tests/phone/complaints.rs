@@ -304,6 +304,32 @@ fn a_trace_outwaits_servers_that_are_all_too_busy_for_it() {
 }
 
 #[test]
+fn each_silent_server_costs_a_trace_half_a_round_and_one_request() {
+    for silent in [0, 1, 4] {
+        let mut rig = Rig::new(params(), 5);
+        let phone = rig.phones(1);
+        rig.run(10);
+        let (seen, asks) = std::sync::mpsc::channel();
+        let mut count = 0;
+        rig.world.watch(move |passing| match (passing.via, codec::decode(passing.bytes)) {
+            (Via::Request(_), Ok(Request::Ask { .. } | Request::Trail(_))) => {
+                seen.send(passing.at).unwrap();
+                count += 1;
+                if count <= silent { Fate::Lose } else { Fate::Pass }
+            }
+            _ => Fate::Pass,
+        });
+        assert!(matches!(trace_last(&mut rig, phone, |_| true), Outcome::Delivered { .. }));
+        let asks = Vec::from_iter(asks.try_iter());
+        assert_eq!(asks.len(), silent + 1);
+        assert!(
+            asks.windows(2).all(|two| two[1] - two[0] < rig.params.round() * 3 / 5),
+            "{asks:?}"
+        );
+    }
+}
+
+#[test]
 fn a_trace_waits_for_no_silent_witness_because_the_relays_were_busy_once() {
     let mut rig = Rig::new(params(), 5);
     let phone = rig.phones(1);

@@ -113,10 +113,13 @@ fn a_verdict_is_in_time_though_most_seats_keep_pausing() {
     }
 }
 
+/// In a few deals, a trace's first two requests meet silence.
 #[test]
-#[should_panic(expected = r#"it broke ["late verdicts"]"#)]
 fn a_trace_brings_its_proof_in_time() {
-    Simulation::of(include_str!("../seeds/open/9921575.toml")).finish().assert_passed();
+    let scenario = Scenario::parse(include_str!("../seeds/9921575.toml")).unwrap();
+    for seed in 1..7 {
+        Simulation::new(Scenario { seed, ..scenario.clone() }).unwrap().finish().assert_passed();
+    }
 }
 
 #[test]
