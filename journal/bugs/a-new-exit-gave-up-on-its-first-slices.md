@@ -26,7 +26,7 @@ A newsroom's guess is now a batch over the newsrooms. No wait is longer, so no c
 ## The way back, which is open
 
 The answers are 0.4 times as long as the slice, and come on one connection that no padding has readied. At 100 ms, 670 KB took 0.7 s. At 150 ms, the mailbox answered with 0.63 s left, which was too little.
-`nor_does_one_whose_mailbox_is_a_tenth_of_a_round_away` is expected to fail. With rounds of 4 s, the finder's run at 200 ms named nobody.
+`nor_does_one_whose_mailbox_is_over_a_tenth_of_a_round_away` is expected to fail. With rounds of 4 s, the finder's run at 200 ms named nobody.
 
 | Option | Result |
 | --- | --- |

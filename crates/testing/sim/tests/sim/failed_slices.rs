@@ -89,13 +89,14 @@ fn start_under_load(rate: u32, rtt_ms: u32) {
 #[test]
 fn a_new_exit_gives_up_on_none_of_its_first_long_slices() {
     start_under_load(800, 100);
+    start_under_load(600, 200);
 }
 
-/// The answers come back on a connection that nothing has readied. It takes a tenth of a round or more.
+/// The answers come back on a connection that nothing has readied. It takes over a tenth of a round.
 #[test]
 #[should_panic(expected = "the exit gave up on mailbox")]
-fn nor_does_one_whose_mailbox_is_a_tenth_of_a_round_away() {
-    [200, 300, 400].into_iter().for_each(|rtt_ms| start_under_load(600, rtt_ms));
+fn nor_does_one_whose_mailbox_is_over_a_tenth_of_a_round_away() {
+    [300, 400].into_iter().for_each(|rtt_ms| start_under_load(600, rtt_ms));
 }
 
 /// Every phone of a small batch checks the exit, and calls again each time that it is turned away.

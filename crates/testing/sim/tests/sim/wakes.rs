@@ -95,9 +95,9 @@ fn tries_that_outlast_their_wakes_in_an_outage_are_traced_and_none_is_lost_in_si
     assert_eq!(packets.accepted, packets.delivered + packets.named + packets.abandoned);
 }
 
-/// The median wake's bytes by the report, and the mean of all that a watcher saw of them. A watcher
-/// sees no handshakes or framing, which only a world with limits has.
-fn bytes(traffic: &str, more: &str) -> (f64, f64) {
+/// A wake's bytes by the report's median and 99th percentile, and the mean of all that a watcher saw of them.
+/// A watcher sees no handshakes or framing, which only a world with limits has.
+fn bytes(traffic: &str, more: &str) -> [f64; 3] {
     let mut simulation = waking(10, &format!("wakes_per_s = 20, wake_s = 4, {traffic}"), more);
     simulation.run_to(Duration::ZERO);
     let (seen, phones) = (Rc::new(Cell::new(0)), simulation.node(Role::Phones.node(0)).into());
@@ -119,13 +119,14 @@ fn bytes(traffic: &str, more: &str) -> (f64, f64) {
     let handshake = if has_limits { HANDSHAKE_BYTES.iter().sum() } else { 0 };
     let handshakes = handshake * (simulation.read(connections) - before);
     let (seen, wakes) = ((seen.get() + handshakes) as f64, report.wakes);
-    (wakes.bytes_per_wake.unwrap().p50.into(), seen / wakes.wakes as f64)
+    let reported = wakes.bytes_per_wake.unwrap();
+    [reported.p50.into(), reported.p99.into(), seen / wakes.wakes as f64]
 }
 
 #[test]
 fn a_wakes_bytes_are_what_crossed_the_wire_both_ways() {
     for more in ["", "limits = { rtt_ms = 10 }"] {
-        let (reported, seen) = bytes("new_share = 1", more);
+        let [reported, _, seen] = bytes("new_share = 1", more);
         assert!((0.95..1.1).contains(&(reported / seen)), "{reported} against {seen}");
     }
 }
@@ -138,14 +139,17 @@ fn a_wake_pays_for_what_has_changed_since_it_last_ran() {
         "asleep_s = [86400, 86400]",
         "new_share = 1",
     ];
-    // By the mean, since only some wakes meet a round in which phones ask for bulletins.
-    let [a_delta, a_directory, a_days_keys, everything] = sleeps.map(|sleep| bytes(sleep, "").1);
-    // Three mailboxes each have a new key of 176 bytes a day, and two have a card.
-    assert!(a_days_keys > a_directory + 2.5 * 176.0, "{a_days_keys} against {a_directory}");
-    assert!(
-        everything > a_delta.max(a_directory) + 3.0 * 176.0 + 2.0 * 1216.0,
-        "{everything} {a_delta} {a_directory}"
-    );
+    let all = sleeps.map(|sleep| bytes(sleep, ""));
+    // Not by the median, since only some wakes meet a round in which phones ask for bulletins.
+    for measure in [1, 2] {
+        let [a_delta, a_directory, a_days_keys, everything] = all.map(|one| one[measure]);
+        // Three mailboxes each have a new key of 176 bytes a day, and two have a card.
+        assert!(a_days_keys > a_directory + 2.5 * 176.0, "{a_days_keys} against {a_directory}");
+        assert!(
+            everything > a_delta.max(a_directory) + 3.0 * 176.0 + 2.0 * 1216.0,
+            "{everything} {a_delta} {a_directory}"
+        );
+    }
 }
 
 #[test]
