@@ -66,7 +66,11 @@ impl From<Token> for Source {
 impl Net {
     /// The descriptors that links and files leave for calls and callers.
     pub fn sockets(&self) -> usize {
-        self.options.limits.sockets(self.descriptors(), self.admitted)
+        let (limits, descriptors) = (&self.options.limits, self.descriptors());
+        match self.options.peers {
+            Some(_) => limits.sockets(descriptors, self.admitted),
+            None => limits.sockets_if_undialled(descriptors, self.admitted),
+        }
     }
 
     /// Any further call ends at once. A server keeps a quarter of its sockets for its callers.

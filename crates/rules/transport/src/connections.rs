@@ -33,7 +33,7 @@ pub struct Use<K> {
 }
 
 /// What a port last found when it went through its connections.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Census {
     in_use: usize,
     next_count: Awake,
@@ -57,20 +57,25 @@ impl<K> Use<K> {
 }
 
 impl Census {
-    /// Whether over half of the `most` connections are in use, of the `open` ones that are `all`. The other
-    /// half is for those who are calling, which can be a third of a round's phones at once.
+    /// Whether over three quarters of the `most` connections are in use, of the `open` ones that are `all`. The
+    /// rest are for a rush of callers. No more are kept free, since a phone that is put off may pay a second handshake.
     pub fn is_scarce<K>(
         &mut self,
         all: impl Iterator<Item = Use<K>>,
         (open, most): (usize, usize),
         now: Awake,
     ) -> bool {
-        let plenty = most / 2;
+        let plenty = most - most / 4;
         if open > plenty && now >= self.next_count {
             self.in_use = all.filter(|one| !one.is_idle(now)).count();
             self.next_count = now + COUNT_LIFE;
         }
         self.in_use.min(open) > plenty
+    }
+
+    /// Whether [`Census::to_close`] would go through the port.
+    pub fn would_rank(&self, (open, most): (usize, usize), now: Awake) -> bool {
+        open > most && now >= self.next_ranking
     }
 
     /// Those to close, if more are `open` than the `most`. That frees up to a sixteenth of the port, so
@@ -81,10 +86,11 @@ impl Census {
         (open, most): (usize, usize),
         now: Awake,
     ) -> Vec<K> {
-        if open <= most || now < self.next_ranking {
+        if !self.would_rank((open, most), now) {
             return Vec::new();
         }
-        let (mut all, mut held) = (Vec::from_iter(all), HashMap::<Origin, usize>::new());
+        let (mut all, mut held) =
+            (Vec::from_iter(all), HashMap::<Origin, usize>::with_capacity(open));
         all.sort_by_key(|one| one.until.map(Reverse));
         let ranked = all.into_iter().enumerate().filter_map(|(place, one)| {
             let nth = *held.entry(one.origin).and_modify(|count| *count += 1).or_default();
@@ -97,11 +103,14 @@ impl Census {
             Some((Reverse((reason, nth, place)), one.connection))
         });
         let (mut ranked, wanted) = (Vec::from_iter(ranked), open - (most - most / 16));
-        ranked.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         if ranked.len() < wanted {
             self.next_ranking = now + COUNT_LIFE;
+        } else {
+            ranked.select_nth_unstable_by(wanted - 1, |one, other| one.0.cmp(&other.0));
+            ranked.truncate(wanted);
         }
-        ranked.into_iter().take(wanted).map(|(_, connection)| connection).collect()
+        ranked.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+        ranked.into_iter().map(|(_, connection)| connection).collect()
     }
 }
 

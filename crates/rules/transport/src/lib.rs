@@ -104,6 +104,14 @@ impl Limits {
         descriptors - needed.min(descriptors / 2).min(MOST_KEPT)
     }
 
+    /// The same for a server that no other dials, and which so has no strangers and few links.
+    pub fn sockets_if_undialled(&self, descriptors: usize, peers: usize) -> usize {
+        // Those that a full port has given up take a moment to close.
+        let closing = descriptors.min(self.connections) / 32;
+        let needed = peers.saturating_mul(2).saturating_add(FILES + closing);
+        descriptors.saturating_sub(needed).max(self.sockets(descriptors, peers))
+    }
+
     /// What the public port holds, given this many sockets.
     pub fn public(&self, sockets: usize) -> Load {
         Load { connections: self.connections.min(sockets), bytes: self.public_bytes }
@@ -137,5 +145,7 @@ mod tests {
         let public = |(limit, peers)| limits.public(limits.sockets(limit, peers));
         let cases = [(20_000, 40), (20_000, 450), (1024, 0), (1 << 20, usize::MAX)];
         assert_eq!(cases.map(|case| public(case).connections), [18_160, 16_000, 512, 60_000]);
+        let undialled = |(limit, peers)| limits.public(limits.sockets_if_undialled(limit, peers));
+        assert_eq!(cases.map(|case| undialled(case).connections), [19_039, 18_219, 736, 60_000]);
     }
 }

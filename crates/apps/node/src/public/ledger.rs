@@ -3,12 +3,13 @@
 //! Each has a bound and a time limit. Past a bound, the addresses that hold the most give way.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
-use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
+use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download, lock};
 use lanternwire_transport::connections::{Census, OPENING, Use};
 use lanternwire_transport::http::{Refusal, prefix};
 use lanternwire_transport::shaper::Shaper;
@@ -68,6 +69,9 @@ pub struct Ledger {
     /// Whether the next request is to wake the node, which otherwise comes back by itself.
     pub wakes_node: bool,
 }
+
+/// A connection, and whether it had a request when the port was ranked.
+type Seen = (ConnectionId, bool);
 
 /// Where some bytes are, and how many.
 type Buffer = (usize, usize);
@@ -146,9 +150,12 @@ impl Ledger {
         }
     }
 
-    pub fn set_sockets(&mut self, sockets: usize) {
-        self.most_connections = self.limits.public(sockets).connections;
-        self.shed_connections();
+    /// Takes the lock, and sets the sockets that are left for the port.
+    pub fn with_sockets(shared: &Mutex<Self>, sockets: usize) -> MutexGuard<'_, Self> {
+        let mut ledger = lock(shared);
+        let most = ledger.limits.public(sockets).connections;
+        let has_fallen = most < std::mem::replace(&mut ledger.most_connections, most);
+        if has_fallen { Self::shed_connections(shared, ledger) } else { ledger }
     }
 
     /// Sets what the bandwidth cap leaves for responses. Returns who is to be woken.
@@ -184,21 +191,22 @@ impl Ledger {
     /// Enters a connection, if there is room. The receiver ends when it is to be closed. A proxy's count as
     /// different callers'.
     pub fn connect(
-        &mut self,
+        shared: &Mutex<Self>,
         origin: Option<Origin>,
     ) -> Option<(ConnectionId, oneshot::Receiver<()>)> {
-        self.serial += 1;
-        let (id, (_keep, closed)) = (ConnectionId(self.serial), oneshot::channel());
-        let (is_proxy, origin) = (origin.is_none(), origin.unwrap_or(Origin(self.serial)));
-        let (idle_until, in_use_until) = (Instant::now() + SLOW, self.now() + OPENING);
-        self.connections
-            .insert(id, Connection { origin, is_proxy, open: 0, idle_until, in_use_until, _keep });
-        self.shed_connections();
-        if self.connections.len() > self.most_connections {
-            self.shed += 1;
-            self.disconnect(id);
+        let ((_keep, closed), mut ledger) = (oneshot::channel(), lock(shared));
+        ledger.serial += 1;
+        let id = ConnectionId(ledger.serial);
+        let (is_proxy, origin) = (origin.is_none(), origin.unwrap_or(Origin(ledger.serial)));
+        let (idle_until, in_use_until) = (Instant::now() + SLOW, ledger.now() + OPENING);
+        let connection = Connection { origin, is_proxy, open: 0, idle_until, in_use_until, _keep };
+        ledger.connections.insert(id, connection);
+        let mut ledger = Self::shed_connections(shared, ledger);
+        if ledger.connections.len() > ledger.most_connections {
+            ledger.shed += 1;
+            ledger.disconnect(id);
         }
-        self.connections.contains_key(&id).then_some((id, closed))
+        ledger.connections.contains_key(&id).then_some((id, closed))
     }
 
     fn now(&self) -> Awake {
@@ -210,14 +218,36 @@ impl Ledger {
         (self.connections.len(), self.most_connections)
     }
 
-    fn shed_connections(&mut self) {
-        let (counts, now) = (self.counts(), self.now());
-        let closed = self.census.to_close(uses(&self.connections), counts, now);
+    /// Ranking a full port takes milliseconds, and so does waking those that are closed. Every thread needs the
+    /// lock for every request, so it is let go for both.
+    fn shed_connections<'a>(
+        shared: &'a Mutex<Self>,
+        ledger: MutexGuard<'a, Self>,
+    ) -> MutexGuard<'a, Self> {
+        let (mut census, counts, now) = (ledger.census, ledger.counts(), ledger.now());
+        if !census.would_rank(counts, now) {
+            return ledger;
+        }
+        let all = Vec::from_iter(uses(&ledger.connections));
+        drop(ledger);
+        let chosen = census.to_close(all.into_iter(), counts, now);
+        let closed = lock(shared).take_unchanged(census, chosen);
         if !closed.is_empty() {
             tracing::warn!("the public port is full; closing idle connections and heavy users'");
         }
-        self.shed += closed.len() as u64;
-        closed.into_iter().for_each(|id| self.disconnect(id));
+        drop(closed);
+        lock(shared)
+    }
+
+    /// One that has come into use since it was chosen stays.
+    fn take_unchanged(&mut self, census: Census, chosen: Vec<Seen>) -> Vec<Connection> {
+        let take = |(id, was_asking): Seen| match self.connections.entry(id) {
+            Entry::Occupied(one) if was_asking || one.get().open == 0 => Some(one.remove()),
+            _ => None,
+        };
+        let closed = Vec::from_iter(chosen.into_iter().filter_map(take));
+        (self.census, self.shed) = (census, self.shed + closed.len() as u64);
+        closed
     }
 
     pub fn disconnect(&mut self, id: ConnectionId) {
@@ -466,8 +496,16 @@ impl Ledger {
     }
 
     /// Ends what has had its time. Called about once a second.
-    pub fn sweep(&mut self, now: Instant) {
-        self.connections.retain(|_, one| one.open > 0 || now < one.idle_until);
+    pub fn sweep(shared: &Mutex<Self>, now: Instant) {
+        let mut ledger = Self::shed_connections(shared, lock(shared));
+        ledger.cut_late(now);
+        let is_over = |_: &_, one: &mut Connection| one.open == 0 && now >= one.idle_until;
+        let closed = Vec::from_iter(ledger.connections.extract_if(is_over));
+        drop(ledger);
+        drop(closed);
+    }
+
+    fn cut_late(&mut self, now: Instant) {
         let round = self.round;
         let late = self.requests.iter().filter_map(|(id, request)| {
             let (allowed, why) = match request.stage {
@@ -484,9 +522,9 @@ impl Ledger {
     }
 }
 
-fn uses(all: &FxHashMap<ConnectionId, Connection>) -> impl Iterator<Item = Use<ConnectionId>> {
+fn uses(all: &FxHashMap<ConnectionId, Connection>) -> impl Iterator<Item = Use<Seen>> {
     all.iter().map(|(id, one)| Use {
-        connection: *id,
+        connection: (*id, one.open > 0),
         origin: one.origin,
         until: (one.open == 0).then_some(one.in_use_until),
     })

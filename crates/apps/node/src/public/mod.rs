@@ -143,8 +143,8 @@ impl Public {
     pub fn turn(&mut self, calls: usize, net: &mut Net) {
         self.counts.move_to(&mut net.traffic);
         self.flush(net);
-        let mut ledger = lock(&self.ledger);
-        ledger.set_sockets(net.sockets() - calls.min(net.most_calls()));
+        let sockets = net.sockets() - calls.min(net.most_calls());
+        let mut ledger = Ledger::with_sockets(&self.ledger, sockets);
         let most = if net.may_send() { TURN_REQUESTS } else { 0 };
         let before = net.inputs.len();
         net.inputs.extend(std::iter::from_fn(|| ledger.next_request()).take(most));

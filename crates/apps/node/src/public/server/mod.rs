@@ -128,7 +128,7 @@ impl Server {
     async fn sweep(self: Arc<Self>) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            lock(&self.ledger).sweep(Instant::now());
+            Ledger::sweep(&self.ledger, Instant::now());
         }
     }
 
@@ -175,7 +175,7 @@ impl Server {
             SockRef::from(&stream).set_linger(None).ok();
         }
         let origin = (!is_proxy).then(|| self.options.origins.of(address));
-        let Some((id, closed)) = lock(&self.ledger).connect(origin) else { return };
+        let Some((id, closed)) = Ledger::connect(&self.ledger, origin) else { return };
         let caller = Arc::new(Caller { server: self.clone(), id, address, is_proxy });
         let place = Place::among(&self.workers, is_proxy);
         place.worker.tasks.runtime.clone().spawn(async move {
