@@ -78,8 +78,16 @@ struct Play {
     /// Calls that each has open at once.
     calls: u64,
     requests: Vec<Bytes>,
-    /// Whether it closes its connection after those.
-    is_cold: bool,
+    then: Then,
+}
+
+/// What becomes of a phone's connection after its requests.
+#[derive(Clone, Copy, PartialEq)]
+enum Then {
+    Reused,
+    Closed,
+    /// It stays open until the server closes it, and a new phone calls.
+    Left,
 }
 
 struct Phones {
@@ -87,13 +95,15 @@ struct Phones {
     play: Play,
     /// For each call: its request, and whether that has had a good response.
     calls: Vec<(usize, bool)>,
+    /// How many phones have left each call's place.
+    gone: Vec<u64>,
     done: u64,
     failed: u64,
 }
 
 impl Phones {
     fn session(&self, call: usize) -> Session {
-        Session(call as u64 % self.play.phones)
+        Session(call as u64 % self.play.phones + self.gone[call] * self.play.phones)
     }
 
     fn call(&self, call: usize, io: &mut Io) {
@@ -113,8 +123,11 @@ impl Machine for Phones {
                 self.calls[call] = ((request + 1) % count, false);
                 self.failed += u64::from(!is_answered);
                 self.done += u64::from(is_answered && request + 1 == count);
-                if self.play.is_cold && request + 1 == count {
-                    io.actions.push(Action::EndSession(self.session(call)));
+                match self.play.then {
+                    _ if request + 1 < count => {}
+                    Then::Reused => {}
+                    Then::Closed => io.actions.push(Action::EndSession(self.session(call))),
+                    Then::Left => self.gone[call] += 1,
                 }
                 self.call(call, io);
             }
@@ -129,6 +142,7 @@ impl Machine for Phones {
             (all as f64 * io.now.steady.0.div_duration_f64(WARM_UP * 3 / 4).min(1.0)) as usize;
         while self.calls.len() < due {
             self.calls.push((0, false));
+            self.gone.push(0);
             self.call(self.calls.len() - 1, io);
         }
         Duration::from_millis(10)
@@ -151,14 +165,20 @@ fn usage(pid: u32) -> (f64, f64) {
     ((user + system) / 100.0, pages * 4096.0 / 1e6)
 }
 
-fn measure(name: &str, (options, site, pid): &(Options, Site, u32), play: Play) {
-    let options =
-        Options { spread_sources: Some(([127, 1, 0, 0].into(), 50_000)), ..options.clone() };
+/// Its phones call from addresses of their own.
+fn crowd(number: u8, (options, site, _): &Target, play: Play) -> Running<Phones> {
+    let spread_sources = Some(([127, 1 + number, 0, 0].into(), 50_000));
+    let (site, (calls, gone, done, failed)) = (site.clone(), Default::default());
+    let options = Options { spread_sources, ..options.clone() };
+    start(options, Phones { site, play, calls, gone, done, failed })
+}
+
+/// How to call a server, and its process.
+type Target = (Options, Site, u32);
+
+fn measure(name: &str, target @ (.., pid): &Target, play: Play) {
     let play = Play { phones: play.phones / 2, ..play };
-    let crowds = [(); 2].map(|()| {
-        let (site, play) = (site.clone(), play.clone());
-        start(options.clone(), Phones { site, play, calls: Vec::new(), done: 0, failed: 0 })
-    });
+    let crowds = [0, 1].map(|number| crowd(number, target, play.clone()));
     let [before, after] = [WARM_UP, TIMED].map(|time| {
         std::thread::sleep(time);
         let [one, two] = crowds.each_ref().map(|it| it.with(|it, _| [it.done, it.failed]).unwrap());
@@ -182,10 +202,9 @@ fn keep_to(cores: &[usize]) {
 fn serve() {
     let identity = Identity::from_seed([1; 32]);
     let (key, public) = (identity.id(), Some(([127, 0, 0, 1], 0).into()));
-    let node = start(
-        Options { identity: Some(identity), public, ..Options::default() },
-        Server::default(),
-    );
+    let mut options = Options { identity: Some(identity), public, ..Options::default() };
+    options.limits.connections = 16_000;
+    let node = start(options, Server::default());
     println!("https://{}#{key}", node.listening.public.unwrap());
     std::io::stdin().lines().count();
 }
@@ -194,46 +213,56 @@ fn main() {
     let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap();
     let cores = Vec::from_iter((0..CpuSet::count()).filter(|core| allowed.is_set(*core).unwrap()));
     let present = codec::encode(&Request::Present);
-    let play = |phones, requests: &[&Bytes], is_cold| Play {
+    let play = |phones, requests: &[&Bytes], then| Play {
         phones,
         calls: 1,
         requests: requests.iter().copied().cloned().collect(),
-        is_cold,
+        then,
     };
     match &Vec::from_iter(std::env::args().skip(1))[..] {
         [_] => serve(),
         [genesis, url, pid] => {
             let options = Options::new(&files::read_genesis(genesis.as_ref()).unwrap());
             let gateway = (options, url.parse().unwrap(), pid.parse().unwrap());
-            measure("the present", &gateway, play(1000, &[&present], false));
-            measure("a handshake and the present", &gateway, play(200, &[&present], true));
+            measure("the present", &gateway, play(1000, &[&present], Then::Reused));
+            measure("a handshake and the present", &gateway, play(200, &[&present], Then::Closed));
         }
         _ => {
             let (slot, ride) = (upload(TryKind::Own), upload(TryKind::Ride));
             for (name, play) in [
-                ("the present", play(1000, &[&present], false)),
-                ("an upload and its four responses", play(2000, &[&slot], false)),
-                ("a handshake and the present", play(200, &[&present], true)),
-                ("a handshake, the present and an upload", play(400, &[&present, &slot], true)),
-                ("5,000 phones that wait", play(5000, &[&ride], false)),
+                ("the present", play(1000, &[&present], Then::Reused)),
+                ("an upload and its four responses", play(2000, &[&slot], Then::Reused)),
+                ("a handshake and the present", play(200, &[&present], Then::Closed)),
+                (
+                    "a handshake, the present and an upload",
+                    play(400, &[&present, &slot], Then::Closed),
+                ),
+                ("5,000 phones that wait", play(5000, &[&ride], Then::Reused)),
                 (
                     "a flood of 200,000 open uploads",
-                    Play { calls: 1000, ..play(200, &[&ride], false) },
+                    Play { calls: 1000, ..play(200, &[&ride], Then::Reused) },
                 ),
             ] {
-                keep_to(&cores[..1]);
-                let mut command = Command::new(std::env::current_exe().unwrap());
-                command.arg("serve").stdin(Stdio::piped()).stdout(Stdio::piped());
-                let mut server = command.spawn().unwrap();
-                keep_to(&cores[1..]);
-                let url = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap();
-                measure(
-                    name,
-                    &(Options::default(), url.unwrap().parse().unwrap(), server.id()),
-                    play,
-                );
-                server.wait().unwrap();
+                with_server(&cores, 1, |server| measure(name, server, play));
             }
+            with_server(&cores, cores.len() / 2, |server| {
+                let _waiting = crowd(2, server, play(14_000, &[&ride], Then::Reused));
+                std::thread::sleep(4 * WARM_UP);
+                let callers = play(400, &[&present], Then::Left);
+                measure("on half the cores, newcomers at a full port", server, callers);
+            });
         }
     }
+}
+
+/// Starts a server on the first `count` cores, and leaves the rest for phones.
+fn with_server(cores: &[usize], count: usize, work: impl FnOnce(&Target)) {
+    keep_to(&cores[..count]);
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.arg("serve").stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut server = command.spawn().unwrap();
+    keep_to(&cores[count..]);
+    let url = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap();
+    work(&(Options::default(), url.unwrap().parse().unwrap(), server.id()));
+    server.wait().unwrap();
 }
