@@ -24,6 +24,10 @@ pub fn lingering(request: &[u8]) -> Duration {
 /// How long a count of a whole port is used.
 const COUNT_LIFE: Duration = Duration::from_millis(25);
 
+/// About a second of all the handshakes that a gateway can make. To keep more connections free for callers would
+/// only put off more phones, each of which may cost a second handshake.
+const MOST_CALLING: usize = 5000;
+
 /// What a port knows of one connection.
 pub struct Use<K> {
     pub connection: K,
@@ -57,15 +61,15 @@ impl<K> Use<K> {
 }
 
 impl Census {
-    /// Whether over three quarters of the `most` connections are in use, of the `open` ones that are `all`. The
-    /// rest are for a rush of callers. No more are kept free, since a phone that is put off may pay a second handshake.
+    /// Whether too many of the `most` connections are in use, of the `open` ones that are `all`. Up to half
+    /// are for those who are calling, which can be a third of a round's phones at once.
     pub fn is_scarce<K>(
         &mut self,
         all: impl Iterator<Item = Use<K>>,
         (open, most): (usize, usize),
         now: Awake,
     ) -> bool {
-        let plenty = most - most / 4;
+        let plenty = (most / 2).max(most.saturating_sub(MOST_CALLING));
         if open > plenty && now >= self.next_count {
             self.in_use = all.filter(|one| !one.is_idle(now)).count();
             self.next_count = now + COUNT_LIFE;

@@ -134,7 +134,7 @@ fn a_port_whose_connections_are_all_in_use_says_so_and_keeps_them() {
         let Input::Request { request, scarce, .. } = server.next() else { panic!("no request") };
         (request, scarce)
     }));
-    assert_eq!(held.iter().position(|(_, scarce)| *scarce), Some(12));
+    assert_eq!(held.iter().position(|(_, scarce)| *scarce), Some(8));
     assert!(connect(&server, 2).read(&mut [0]).is_err());
     for (phone, (request, _)) in phones.iter().zip(held) {
         server.act(Action::Respond { request, bytes: "answer".into(), last: true });

@@ -181,7 +181,7 @@ fn a_call_on_a_new_connection_takes_three_round_trips() {
 #[test]
 fn a_port_that_fills_says_so_and_then_turns_newcomers_away() {
     let mut net = Net::new(None, 0);
-    for count in [12_000, 4500] {
+    for count in [11_000, 5500] {
         net.call(count, 1);
         net.world.run_for(2 * SECOND);
     }
