@@ -4,6 +4,7 @@
 mod arrivals;
 mod backups;
 mod crossings;
+mod deferred;
 mod desk;
 mod fetches;
 mod observer;

@@ -12,9 +12,10 @@ use lanternwire_client::{
 use lanternwire_machine::{Action, CallId, Duration, Input, Io, Machine, Steady};
 use lanternwire_protocol::packet::Sent;
 use lanternwire_protocol::packet::packet_len;
-use lanternwire_protocol::{Digest, Group, Receipt, Round, Schedule, Signed};
+use lanternwire_protocol::{BatchId, Digest, Group, Receipt, Round, Schedule, Signed};
 use rand::seq::IndexedRandom as _;
 
+use super::deferred::Deferred;
 use super::fetches::Fetches;
 use super::real::Writer;
 use super::sessions::Sessions;
@@ -49,6 +50,8 @@ pub struct Sources {
     ended_early: BTreeSet<Digest>,
     /// The tries of ended wakes that wait to be traced.
     audits: VecDeque<(Arc<Sent>, Signed<Receipt>)>,
+    /// Oldest round first.
+    deferred: Deferred<(Round, BatchId), Arc<Sent>>,
     waits: Waits,
     unanswered: Unanswered,
     part: Part,
@@ -111,6 +114,7 @@ impl Sources {
             slices: Slices::default(),
             ended_early: BTreeSet::new(),
             audits: VecDeque::new(),
+            deferred: Deferred::new(plan.params.round()),
             waits: Waits::new(
                 plan.params.round(),
                 match plan.scenario.has_wakes() {
@@ -242,8 +246,16 @@ impl Sources {
         }
     }
 
-    fn audit(&mut self) {
-        while self.accounts.tracing() < self.audits.len() + AUDITS_AT_ONCE
+    fn trace(&mut self, sent: Arc<Sent>, io: &Io) {
+        let batch = (sent.batch.round, sent.batch);
+        if let Some(sent) = self.deferred.offer(batch, sent, io.now.steady) {
+            self.phones.trace(sent);
+        }
+    }
+
+    fn audit(&mut self, now: Steady) {
+        self.deferred.due(now).into_iter().for_each(|sent| self.phones.trace(sent));
+        while self.accounts.tracing() < self.audits.len() + self.deferred.count() + AUDITS_AT_ONCE
             && let Some((sent, receipt)) = self.audits.pop_front()
         {
             self.phones.trace_with(sent, Some(receipt));
@@ -281,6 +293,7 @@ impl Sources {
             (Ending::SliceFailed, Some(gateway)) => {
                 self.slices.ask(sent, gateway, self.stage.cast.plan.params.rounds(2), io);
             }
+            (Ending::Batch(_), _) => self.trace(sent, io),
             _ => self.phones.trace(sent),
         }
     }
@@ -356,7 +369,10 @@ impl Sources {
                     self.owed.remove(&(phone, number));
                 }
             }
-            Event::Unconfirmed(_) => record.count("packets given up", 1),
+            Event::Unconfirmed(_) => {
+                self.deferred.note_given_up(io.now.steady);
+                record.count("packets given up", 1);
+            }
             Event::Piece(..)
             | Event::Found(..)
             | Event::Carries(..)
@@ -422,7 +438,7 @@ impl Sources {
             self.wakes.as_ref().map_or((0, 0), |it| (it.in_flight(), it.unsent()));
         let unsent =
             self.unstored.len() + self.phones.complaints() + self.keep_awake(round) + waiting;
-        let flying = flying + self.phones.in_flight() + self.audits.len();
+        let flying = flying + self.phones.in_flight() + self.audits.len() + self.deferred.count();
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
             in_flight: (flying + self.slices.waiting()) as u64 + u64::from(!cue.is_closed()),
@@ -534,7 +550,7 @@ impl Machine for Sources {
             own.wakes.as_mut().map_or(wait, |wakes| wakes.poll(io).min(wait))
         });
         self.take_events(io);
-        self.audit();
+        self.audit(io.now.steady);
         if !is_settling {
             self.wake(io);
         }
