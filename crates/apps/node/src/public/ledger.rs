@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
-use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download, lock};
+use lanternwire_machine::{Awake, FairQueue, Input, Origin, RequestId, download};
 use lanternwire_transport::connections::{Census, OPENING, Use};
 use lanternwire_transport::http::{Refusal, prefix};
 use lanternwire_transport::shaper::Shaper;
@@ -37,6 +37,9 @@ const MOST_WAITING: usize = 4096;
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// How long a ranking of the addresses that crowd the port is used.
 const RANKING_LIFE: Duration = Duration::from_millis(250);
+
+/// About the longest that the ledger is locked for, which is to go through a full port.
+const LONGEST_SPIN: Duration = Duration::from_micros(200);
 
 /// The most of a response that leaves the ledger at once.
 const CHUNK: usize = 16 << 10;
@@ -519,6 +522,20 @@ impl Ledger {
             (is_unread || now - request.since > allowed).then_some((*id, why))
         });
         Vec::from_iter(late).into_iter().for_each(|(id, why)| self.cut(id, why));
+    }
+}
+
+/// Every thread takes this lock many times for each request, and briefly. Once one has slept on a `Mutex`, all
+/// who come after sleep at once, and waking a virtual core takes far longer than the lock is held. So it spins first.
+pub fn lock(shared: &Mutex<Ledger>) -> MutexGuard<'_, Ledger> {
+    let mut began = None;
+    loop {
+        if let Ok(ledger) = shared.try_lock() {
+            return ledger;
+        } else if began.get_or_insert_with(Instant::now).elapsed() > LONGEST_SPIN {
+            return lanternwire_machine::lock(shared);
+        }
+        (0..16).for_each(|_| std::hint::spin_loop());
     }
 }
 

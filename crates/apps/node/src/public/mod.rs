@@ -17,10 +17,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ipnet::IpNet;
-use lanternwire_machine::{RequestId, lock};
+use lanternwire_machine::RequestId;
 use lanternwire_transport::shaper::{Held, Shaper};
 
-use self::ledger::Ledger;
+use self::ledger::{Ledger, lock};
 #[cfg(feature = "server")]
 pub use self::server::certificate::check_certificate;
 use crate::counted::Counts;

@@ -14,12 +14,12 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Request, Response, StatusCode};
-use lanternwire_machine::{RequestId, lock};
+use lanternwire_machine::RequestId;
 use lanternwire_transport::connections::lingering;
 use lanternwire_transport::http::{Head, Lifetime, MEDIA_TYPE, Refusal, Route};
 
 use super::Caller;
-use crate::public::ledger::{First, Ledger};
+use crate::public::ledger::{First, Ledger, lock};
 
 const FORWARDED_FOR: HeaderName = HeaderName::from_static("x-forwarded-for");
 const BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");

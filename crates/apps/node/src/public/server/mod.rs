@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
-use lanternwire_machine::lock;
 use lanternwire_transport::http::Routes;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -27,7 +26,7 @@ use tokio::sync::watch;
 
 use self::certificate::Certificates;
 use self::share::{Place, Worker};
-use super::ledger::{ConnectionId, Ledger};
+use super::ledger::{ConnectionId, Ledger, lock};
 use crate::counted::{Counted, Counts};
 use crate::thread::Thread;
 use crate::{Error, Options};
