@@ -186,7 +186,7 @@ fn a_port_that_fills_says_so_and_then_turns_newcomers_away() {
         net.world.run_for(2 * SECOND);
     }
     let calm = net.times(net.relay, |one| matches!(one, Input::Request { scarce: false, .. }));
-    assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (8000, 500));
+    assert_eq!((calm.len(), net.times(net.crowd, is_ending).len()), (11_000, 500));
     let taken = net.times(net.relay, |one| matches!(one, Input::Request { .. }));
     assert_eq!(taken.len(), 16_000, "a caller was dropped after its request was taken");
 }
