@@ -453,6 +453,8 @@ impl Usage {
 impl Woken {
     pub(crate) fn merge(&mut self, more: Self) {
         self.wakes += more.wakes;
+        self.offered += more.offered;
+        self.accepted += more.accepted;
         self.confirmed += more.confirmed;
         self.tips += more.tips;
         self.stored += more.stored;

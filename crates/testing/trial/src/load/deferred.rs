@@ -40,8 +40,13 @@ impl<B: Ord, T> Deferred<B, T> {
         if now >= self.overloaded_until {
             return Some(trace);
         }
-        self.waiting.entry(batch).or_default().push(trace);
+        self.hold(batch, trace);
         None
+    }
+
+    /// For a try whose wake has ended. It always waits its turn, since a surge leaves thousands a second.
+    pub fn hold(&mut self, batch: B, trace: T) {
+        self.waiting.entry(batch).or_default().push(trace);
     }
 
     /// Two batches go in a round, and four once the overload is over.

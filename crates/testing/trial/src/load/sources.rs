@@ -2,7 +2,7 @@
 //! the plan says, however the network fares. A real phone is a share of one, with nothing changed.
 //! A share of the crowd also hosts its part of the [`Wakes`], and keeps the accounts of their packets.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -37,9 +37,6 @@ const ASK_AGAIN_ROUNDS: u64 = 8;
 /// After the load, a phone whose last payload went unanswered takes up to this many more slots.
 const LAST_SLOTS: u64 = 2;
 
-/// Phones that have gone to sleep trace nothing, so the lab's own traces must not add to an overload.
-const AUDITS_AT_ONCE: usize = 8;
-
 pub struct Sources {
     stage: Stage,
     node: Node,
@@ -48,10 +45,8 @@ pub struct Sources {
     slices: Slices,
     /// The open tries that have been accounted for, since their slices are known to have failed.
     ended_early: BTreeSet<Digest>,
-    /// The tries of ended wakes that wait to be traced.
-    audits: VecDeque<(Arc<Sent>, Signed<Receipt>)>,
     /// Oldest round first.
-    deferred: Deferred<(Round, BatchId), Arc<Sent>>,
+    deferred: Deferred<(Round, BatchId), Audit>,
     waits: Waits,
     unanswered: Unanswered,
     part: Part,
@@ -65,6 +60,9 @@ pub struct Sources {
     asked: Option<Round>,
     report_at: Steady,
 }
+
+/// A packet to trace, with its receipt if its phone has gone to sleep.
+type Audit = (Arc<Sent>, Option<Signed<Receipt>>);
 
 /// The phones that stay awake after the load, so that their last slots' waits can be measured.
 type Unanswered = Arc<Mutex<BTreeSet<PhoneId>>>;
@@ -113,7 +111,6 @@ impl Sources {
             accounts: Accounts::new(network.clone()),
             slices: Slices::default(),
             ended_early: BTreeSet::new(),
-            audits: VecDeque::new(),
             deferred: Deferred::new(plan.params.round()),
             waits: Waits::new(
                 plan.params.round(),
@@ -242,23 +239,20 @@ impl Sources {
             record.batches.entry((&sent.batch).into()).or_default().abandoned += 1;
         } else {
             self.accounts.abandoned(&sent, at, record);
-            self.audits.push_back((sent, receipt));
+            self.deferred.hold((sent.batch.round, sent.batch), (sent, Some(receipt)));
         }
     }
 
     fn trace(&mut self, sent: Arc<Sent>, io: &Io) {
         let batch = (sent.batch.round, sent.batch);
-        if let Some(sent) = self.deferred.offer(batch, sent, io.now.steady) {
+        if let Some((sent, _)) = self.deferred.offer(batch, (sent, None), io.now.steady) {
             self.phones.trace(sent);
         }
     }
 
     fn audit(&mut self, now: Steady) {
-        self.deferred.due(now).into_iter().for_each(|sent| self.phones.trace(sent));
-        while self.accounts.tracing() < self.audits.len() + self.deferred.count() + AUDITS_AT_ONCE
-            && let Some((sent, receipt)) = self.audits.pop_front()
-        {
-            self.phones.trace_with(sent, Some(receipt));
+        for (sent, receipt) in self.deferred.due(now) {
+            self.phones.trace_with(sent, receipt);
         }
     }
 
@@ -438,7 +432,7 @@ impl Sources {
             self.wakes.as_ref().map_or((0, 0), |it| (it.in_flight(), it.unsent()));
         let unsent =
             self.unstored.len() + self.phones.complaints() + self.keep_awake(round) + waiting;
-        let flying = flying + self.phones.in_flight() + self.audits.len() + self.deferred.count();
+        let flying = flying + self.phones.in_flight() + self.deferred.count();
         let backlog = Backlog {
             as_of: (round, now.0.as_millis() as u64),
             in_flight: (flying + self.slices.waiting()) as u64 + u64::from(!cue.is_closed()),

@@ -82,11 +82,6 @@ impl Accounts {
         Some(sent)
     }
 
-    /// The tries whose traces have yet to end.
-    pub fn tracing(&self) -> usize {
-        self.traces.len()
-    }
-
     /// Takes a try that was late when its phone's wake ended, and must be traced.
     pub fn abandoned(&mut self, sent: &Sent, at: Round, record: &mut Record) {
         let ended = Ended { in_time: false, told: None, is_untraced: false, stopped: Some(at) };
