@@ -177,12 +177,13 @@ fn crowd(number: u8, (options, site, _): &Target, play: Play) -> Running<Phones>
 type Target = (Options, Site, u32);
 
 fn measure(name: &str, target @ (.., pid): &Target, play: Play) {
-    let play = Play { phones: play.phones / 2, ..play };
-    let crowds = [0, 1].map(|number| crowd(number, target, play.clone()));
+    let play = Play { phones: play.phones / 4, ..play };
+    let crowds = [0, 1, 2, 3].map(|number| crowd(number, target, play.clone()));
     let [before, after] = [WARM_UP, TIMED].map(|time| {
         std::thread::sleep(time);
-        let [one, two] = crowds.each_ref().map(|it| it.with(|it, _| [it.done, it.failed]).unwrap());
-        (std::time::Instant::now(), (one[0] + two[0]) as f64, one[1] + two[1], usage(*pid))
+        let all = crowds.each_ref().map(|it| it.with(|it, _| [it.done, it.failed]).unwrap());
+        let [done, failed] = [0, 1].map(|count| all.iter().map(|one| one[count]).sum::<u64>());
+        (std::time::Instant::now(), done as f64, failed, usage(*pid))
     });
     let (seconds, done) = ((after.0 - before.0).as_secs_f64(), after.1 - before.1);
     let (busy, memory, failed) = (after.3.0 - before.3.0, after.3.1, after.2 - before.2);
@@ -245,8 +246,12 @@ fn main() {
             ] {
                 with_server(&cores, 1, |server| measure(name, server, play));
             }
+            with_server(&cores, cores.len() * 2 / 3, |server| {
+                let uploaders = play(14_000, &[&slot], Then::Reused);
+                measure("on two thirds of the cores, uploads", server, uploaders);
+            });
             with_server(&cores, cores.len() / 2, |server| {
-                let _waiting = crowd(2, server, play(14_000, &[&ride], Then::Reused));
+                let _waiting = crowd(4, server, play(11_000, &[&ride], Then::Reused));
                 std::thread::sleep(4 * WARM_UP);
                 let callers = play(400, &[&present], Then::Left);
                 measure("on half the cores, newcomers at a full port", server, callers);
