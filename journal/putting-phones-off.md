@@ -12,7 +12,7 @@ slots have begun. That is 17,800 at once, before any fault. The port then closed
 | Rule | Why | Rejected |
 | --- | --- | --- |
 | A full port closes idle connections, and never a phone's only one that is in use. If it has none to close, it resets the newcomer | That has cost no handshake yet | A 503 for the newcomer, which needs a descriptor and a handshake |
-| With over half in use, an upload ends with its token, and the phone comes back to the same seat | The ticket already kept responses for a `Collect`, so the entry pays nothing and the wire has no new message | Three quarters. Phones that are calling take a third of the siege's connections by themselves |
+| With over half in use, and under 5,000 not, an upload ends with its token, and the phone comes back to the same seat | The ticket already kept responses for a `Collect`, so the entry pays nothing and the wire has no new message | Three quarters. Phones that are calling take a third of the siege's connections by themselves |
 | It comes back from `r` + 1¾ to 2.15, and then once a round | Most answers are there, and no slot falls then, so handshakes are spread over the whole round | Coming back at the close. By calculation a whole round's phones then wait together, and nothing is saved. Nor does the gateway name the time, since it could mark a phone with that |
 | Calls to further seats are earned: six at waking, and two for each token | Calls then grow with what the network takes. With no tokens, a phone calls one seat a slot | A fixed budget for each slot. A phone whose home is down needs 1.3, so two would be the least, and that is the storm's own rate |
 | A request that has waited half a second for the machine gets 503, unless it is among the last 256 | Its phone is about to hedge. The limit was three rounds, so a gateway that fell behind did only useless work | |
@@ -62,7 +62,28 @@ We reproduced that with four gateways on one core, 1,600 slots a second for 44 s
 The hidden queue was tokio's. New connections and the machine's responses reach a thread from outside, and a busy one took such a task only once in 31.
 
 **It still doesn't degrade evenly.** The core now goes on accepting and refusing: up to four calls a slot, since a phone that is refused at once tries the next seat at once, until its six are spent.
-Untried: fewer saved calls, counting a reset as `Busy`, refusing before the hello is read, and putting off only at three quarters where processors are scarcer than connections.
+Untried: fewer saved calls, and refusing before the hello is read.
+
+## Idle cores
+
+On 35 machines the spike then confirmed 10% to 45%, while each gateway used 3.5 of its 8 cores and dropped most hellos for having waited. The hosts of phones were short of cores too.
+We suspected the ledger's one lock, and did not prove it. The `gateway` example, on eight cores of a busy machine, gave these in two runs of a development build. Each row includes those above it.
+
+| | Uploads a second, on five cores | Cores in use | Handshakes a second at a full port, on four |
+| --- | --- | --- | --- |
+| Before | 22,500 and 24,000 | 2.5 and 2.7 | 6,700 and 7,800 |
+| A full port is ranked, and its connections closed, outside the lock | 24,000 and 17,500 | 3.0 and 2.4 | 7,200 and 6,700 |
+| Threads spin for 200 µs before they sleep on the lock | 26,700 and 25,500 | 3.6 and 3.3 | 8,400 and 9,300 |
+
+So the first shows no gain here, where ranking took only about 4% of a core, and we built no list of idle connections. The second gains a tenth to a fifth.
+
+| Other levers | Gain |
+| --- | --- |
+| A gateway that is no witness keeps back fewer files | About 18,700 connections of 20,000, where it was 16,000. By calculation |
+| At most 5,000 connections are kept free for callers | With those, phones are put off past 13,700 in use, where it was 8,000. By calculation |
+| The lab's own traces wait while its phones give up many packets | Two batches' lists a round for each process, where we reckon 13. Not measured. They began after the collapse, and so did not cause it |
+| **Lost:** putting off at three quarters of any port | In the simulator, 215 connections confirmed 98.3% in place of 100%, and 40 confirmed 47% in place of 54% |
+| **Not taken:** [two resets end a try](losing-designs/two-resets-end-a-try.patch) | With 40 connections, 1.6 calls a slot in place of 2.8, and 55% confirmed for 54%. With 100, 93.6% for 94.8%. A reset looks like a seat that is down, so two dead seats of nine would lose 2.8% of slots, by calculation |
 
 ## Also found
 

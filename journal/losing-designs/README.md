@@ -8,6 +8,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | `smaller-packets` | [packet-size.md](../packet-size.md) |
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
 | `holding-a-returning-phone` (a plain diff against the commit "Don't hold a returning phone, which gained nothing") | [putting-phones-off.md](../putting-phones-off.md) |
+| `two-resets-end-a-try` (a plain diff against the commit "Time a gateway's driver on several cores") | [putting-phones-off.md](../putting-phones-off.md) |
 | `late-close` (a plain diff against `e68d909`, for `git apply`) | [cost-of-a-packet.md](../cost-of-a-packet.md) |
 | `late-acceptance` (a plain diff against `d3f0d06`) | [kept-calls.md](../kept-calls.md) |
 | `no-token` (a plain diff against the commit "Let a phone on a kept call upload without a hello") | [four-messages.md](../four-messages.md) |
