@@ -67,7 +67,7 @@ Untried: fewer saved calls, and refusing before the hello is read.
 ## Idle cores
 
 On 35 machines the spike then confirmed 10% to 45%, while each gateway used 3.5 of its 8 cores and dropped most hellos for having waited. The hosts of phones were short of cores too.
-We suspected the ledger's one lock, and did not prove it. The `gateway` example, on eight cores of a busy machine, gave these in two runs of a development build. Each row includes those above it.
+We suspected the ledger's one lock. The `gateway` example, on eight cores of a busy machine, gave these in two runs of a development build. Each row includes those above it.
 
 | | Uploads a second, on five cores | Cores in use | Handshakes a second at a full port, on four |
 | --- | --- | --- | --- |
@@ -84,6 +84,10 @@ So the first shows no gain here, where ranking took only about 4% of a core, and
 | The lab's own traces wait while its phones give up many packets | Two batches' lists a round for each process, where we reckon 13. Not measured. They began after the collapse, and so did not cause it |
 | **Lost:** putting off at three quarters of any port | In the simulator, 215 connections confirmed 98.3% in place of 100%, and 40 confirmed 47% in place of 54% |
 | **Not taken:** [two resets end a try](losing-designs/two-resets-end-a-try.patch) | With 40 connections, 1.6 calls a slot in place of 2.8, and 55% confirmed for 54%. With 100, 93.6% for 94.8%. A reset looks like a seat that is down, so two dead seats of nine would lose 2.8% of slots, by calculation |
+
+**The siege still fails with all that we took.** Its spike confirmed about 43%, at 1.5 to 4 calls a slot. The gateway that we looked at held up to 18,560 connections, and took in 10 to 17 MB/s on its links, where it had been up to 26.
+It still used 3.3 to 3.7 cores, and was held up as much as before. Threads that spun on a contended lock would have used more, so the lock is probably not the limit.
+We have yet to rule out the allocator's locks, an uneven load on its threads, and virtual cores that are not all there.
 
 ## Also found
 
