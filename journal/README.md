@@ -19,6 +19,7 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [What a proof needs, and what escapes one](what-a-proof-needs.md)
 - [A second key, and a second return](two-ways-to-frame.md)
 - [When a relay blames its neighbour](when-a-relay-blames.md)
+- [Blame that asks nobody to diagnose itself](blame-without-diagnosis.md)
 - [Whom a witness may report as silent](who-is-reported.md)
 - [A relay that can't hear](a-hindered-relay.md)
 - [Naming a slow line](naming-a-slow-line.md)
@@ -157,6 +158,8 @@ describe a mechanism that has since been replaced. [bugs/](bugs) has a file for 
 - [Phones that wake, and what doors give them](wakes-in-the-lab.md)
 - [A slot at each wake](a-slot-at-each-wake.md)
 - [The fifths on real processes](the-fifths-on-real-processes.md)
+- [What a surge of wakes ran into](a-surge-of-wakes.md)
+- [The push at full size](the-push-at-full-size.md)
 - [Gateways that put phones off](putting-phones-off.md)
 - [Counting what phones get, and what they cost](counting-honestly.md)
 - [A stricter checker, and what it found](a-stricter-checker.md)

@@ -6,6 +6,7 @@ Each file holds the commits of the branch of that name, as the journal cites the
 | Branch | Decided in |
 | --- | --- |
 | `smaller-packets` | [packet-size.md](../packet-size.md) |
+| `blame-without-diagnosis` (a plain diff against `86fc1b20`) | [blame-without-diagnosis.md](../blame-without-diagnosis.md) |
 | `carry-cut-links` | [close-or-carry.md](../close-or-carry.md) |
 | `holding-a-returning-phone` (a plain diff against the commit "Don't hold a returning phone, which gained nothing") | [putting-phones-off.md](../putting-phones-off.md) |
 | `two-resets-end-a-try` (a plain diff against the commit "Time a gateway's driver on several cores") | [putting-phones-off.md](../putting-phones-off.md) |

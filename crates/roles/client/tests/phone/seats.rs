@@ -95,6 +95,7 @@ fn a_phone_that_has_missed_a_slot_keeps_its_home() {
         one.phones.set_awake(|slot, _| (slot.round.0 / SLOT).is_multiple_of(2))
     });
     let slots = greetings(&mut rig, 10, |_| Fate::Pass);
+    rig.until(2, "the last answer", |rig| rig.phone(phone).phones.in_flight() == 0);
     assert_eq!((rig.phone(phone).waits().len(), unconfirmed(&rig, phone)), (5, 0));
     assert!(slots.len() == 5 && slots.values().all(|asked| *asked == [rig.node(home)]));
 }

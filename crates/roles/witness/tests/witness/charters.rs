@@ -10,9 +10,9 @@ use lanternwire_world::Place;
 
 #[test]
 fn a_witness_takes_a_charter_that_is_longer_than_any_proof() {
-    let (mut world, keys) = found(Spec::named(Params::default(), 19, 0, 0), 1);
+    let (mut world, keys) = found(Spec::named(Params::default(), 28, 0, 0), 1);
     let base = keys.network.known();
-    let proposal = Proposal { leaving: vec![base.seats[18].signer], ..Proposal::unchanged(&base) };
+    let proposal = Proposal { leaving: vec![base.seats[27].signer], ..Proposal::unchanged(&base) };
     let change = ratify(&keys.network, &base, proposal, &keys.authorities, world.rng());
     let bytes = codec::encode(&Request::Change(change.into()));
     assert!(bytes.len() > lanternwire_evidence::MAX_PROOF_BYTES + 16);
