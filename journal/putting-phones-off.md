@@ -59,6 +59,8 @@ We reproduced that with four gateways on one core, 1,600 slots a second for 44 s
 | A thread that only accepts, and hellos that wait 150 ms in place of 500 | 53% | 199 | 960 to 1,750 |
 | Threads take every second task from other threads | 56% | 360 | 80 to 300 |
 
+Hellos wait 500 ms again. With 150, a gateway on a busy core dropped some of a single burst of 300 callers, and no run on separate machines showed a gain.
+
 The hidden queue was tokio's. New connections and the machine's responses reach a thread from outside, and a busy one took such a task only once in 31.
 
 **It still doesn't degrade evenly.** The core now goes on accepting and refusing: up to four calls a slot, since a phone that is refused at once tries the next seat at once, until its six are spent.

@@ -13,9 +13,8 @@ use tokio::sync::{Notify, oneshot};
 const MOST_WAITING: usize = 1024;
 const AT_ONCE: usize = 16;
 
-/// A phone calls another seat after half a second to a second, of which its round trips take most. So a
-/// later answer would be wasted, while a phone that is refused at once still has the time for another.
-const LONGEST_WAIT: Duration = Duration::from_millis(150);
+/// A phone calls another seat after a second, so a later answer would most likely be wasted.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 pub struct Handshakes {
     waiting: Mutex<FairQueue<Origin, (Instant, oneshot::Sender<()>)>>,
