@@ -41,6 +41,9 @@ const RANKING_LIFE: Duration = Duration::from_millis(250);
 /// About the longest that the ledger is locked for, which is to go through a full port.
 const LONGEST_SPIN: Duration = Duration::from_micros(200);
 
+/// The connections that even a small port may have given up and not yet closed.
+const CLOSING: usize = 128;
+
 /// The most of a response that leaves the ledger at once.
 const CHUNK: usize = 16 << 10;
 
@@ -56,6 +59,8 @@ pub struct Ledger {
     serial: u64,
     connections: FxHashMap<ConnectionId, Connection>,
     most_connections: usize,
+    /// Those connections, and the ones that have been given up and that their threads have yet to close.
+    descriptors: usize,
     census: Census,
     requests: FxHashMap<RequestId, Request>,
     /// That of the requests, each of which counts as a connection.
@@ -139,6 +144,7 @@ impl Ledger {
             serial: 0,
             connections: FxHashMap::default(),
             most_connections: limits.public(sockets).connections,
+            descriptors: 0,
             census: Census::default(),
             requests: FxHashMap::default(),
             load: Load::default(),
@@ -198,18 +204,26 @@ impl Ledger {
         origin: Option<Origin>,
     ) -> Option<(ConnectionId, oneshot::Receiver<()>)> {
         let ((_keep, closed), mut ledger) = (oneshot::channel(), lock(shared));
-        ledger.serial += 1;
+        // A busy thread may be slow to close them, and the rest of the process needs descriptors too.
+        if ledger.descriptors >= ledger.most_connections + CLOSING.max(ledger.most_connections / 32)
+        {
+            ledger.shed += 1;
+            return None;
+        }
+        (ledger.serial, ledger.descriptors) = (ledger.serial + 1, ledger.descriptors + 1);
         let id = ConnectionId(ledger.serial);
         let (is_proxy, origin) = (origin.is_none(), origin.unwrap_or(Origin(ledger.serial)));
         let (idle_until, in_use_until) = (Instant::now() + SLOW, ledger.now() + OPENING);
         let connection = Connection { origin, is_proxy, open: 0, idle_until, in_use_until, _keep };
         ledger.connections.insert(id, connection);
         let mut ledger = Self::shed_connections(shared, ledger);
-        if ledger.connections.len() > ledger.most_connections {
-            ledger.shed += 1;
+        let is_refused = ledger.connections.len() > ledger.most_connections;
+        if is_refused || !ledger.connections.contains_key(&id) {
+            ledger.shed += u64::from(is_refused);
             ledger.disconnect(id);
+            return None;
         }
-        ledger.connections.contains_key(&id).then_some((id, closed))
+        Some((id, closed))
     }
 
     fn now(&self) -> Awake {
@@ -253,7 +267,9 @@ impl Ledger {
         closed
     }
 
+    /// Once for each connection, when its socket is closed.
     pub fn disconnect(&mut self, id: ConnectionId) {
+        self.descriptors -= 1;
         self.connections.remove(&id);
     }
 
@@ -467,7 +483,7 @@ impl Ledger {
         let is_owed = request.is_owed();
         (request.unsent, request.unwritten) = Default::default();
         if is_owed && self.connections.get(&connection).is_some_and(|one| !one.is_proxy) {
-            self.disconnect(connection);
+            self.connections.remove(&connection);
         }
     }
 
@@ -573,5 +589,22 @@ impl Request {
             self.unsent.pop_front_if(|_| self.sent.is_none());
         }
         chunk
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_takes_no_newcomer_while_too_many_that_it_has_given_up_are_still_open() {
+        let poll = mio::Poll::new().unwrap();
+        let waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let ledger = Mutex::new(Ledger::new(&Options::default(), 64, waker));
+        let connect = || Ledger::connect(&ledger, Some(Origin(0))).map(|(id, _)| id);
+        let taken = Vec::from_iter((0..2000).filter_map(|_| connect()));
+        assert_eq!(taken.len(), 64 + CLOSING);
+        taken.into_iter().for_each(|id| lock(&ledger).disconnect(id));
+        assert!(connect().is_some());
     }
 }

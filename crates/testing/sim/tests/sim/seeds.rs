@@ -130,6 +130,18 @@ fn a_trace_brings_its_proof_in_time() {
     }
 }
 
+#[test]
+#[should_panic(expected = "sound relays that rested alone")]
+fn a_sound_relay_that_disputes_and_restarts_does_not_rest_alone() {
+    Simulation::of(include_str!("../seeds/open/510000008.toml")).finish().assert_passed();
+}
+
+#[test]
+#[should_panic(expected = "cascades that stayed closed")]
+fn a_cascade_opens_again_after_a_short_blackout() {
+    Simulation::of(include_str!("../seeds/open/510000866.toml")).finish().assert_passed();
+}
+
 /// About half of all deals rest a pair.
 #[test]
 #[should_panic(expected = "honest relays that rested as a pair")]
