@@ -5,7 +5,7 @@
 Do `push-fifth` and `siege-world-fifth` keep their bounds on real processes, and what gives first? At the last measured costs, their spikes need about 55 cores for gateways and phones alone,
 and handshakes come on top. One machine has 32.
 
-**Neither does.** In both, gateways' connections gave first.
+**Neither did.** In both, gateways' connections gave first. [Later runs](a-surge-of-wakes.md) found the causes.
 
 ## The method
 

@@ -5,7 +5,7 @@
 `push-fifth` now carries its surge. What gives first at five times that, where each gateway has 2½ times as many wakes, and each witness and mailbox five times the packets?
 A fifth takes 35 machines, so this needs about 100.
 
-**The gateways do, at about 12,000 wakes a second, and phones' retries then hold them down.** The network came back by itself 16 s after the surge.
+**The gateways do, as the surge nears its top, and phones' retries then hold them down.** The network came back by itself 16 s after the surge.
 
 ## The run
 
@@ -15,14 +15,14 @@ This is `push.toml` as written, once, in a release build of `bcfabd2a` without l
 | | Got | The bound |
 | --- | --- | --- |
 | Wakes confirmed in the 20 s before the surge, at 2,000 a second | 99.8% or more | |
-| In the full surge, at 18,700 | 5% to 17% | 99% |
+| In the full surge, at 18,700 | 5% to 27% | 99% |
 | In the outage's minute | 11.5% | 90% |
 | From 16 s after the surge, with 84 relays and two seats still out | 98.9% or more | |
 | Tips stored in one wake: in calm; in the surge | 98.1%; 10.3% | 95%; 70% |
 | The median batch: in calm; in all | 1,966; 1,885 | 2,000 |
 | A wake's bytes; a relay's month | 45 KB; 1.80 TB | 60 KB; 2 TB |
 
-No honest relay was expelled and no link was cut. At most seven honest relays rested at once. There were 44 late verdicts, of up to 47 rounds or more, since traces go through the same gateways.
+No honest relay was expelled and no link was cut. At most seven honest relays rested at once. There were 44 late verdicts, some after 47 rounds. The lab's traces wait in an overload, and go through the same gateways.
 
 ## Where the time went
 
@@ -57,3 +57,10 @@ The last mailbox was a witness, as far as we can tell: those were overloaded, an
 ## Two more questions
 
 Does `siege-world-fifth` hold if each seat has four gateways, so that every phone keeps its connection? And does one cascade carry 50,000 a second? Each needs over 50 cores.
+
+**Neither run answers its question,** since these machines were short of processor time. On the one that held the siege's witnesses and its record, the host took 60% to 70% of it.
+
+| Run, on 52 machines in all | Result |
+| --- | --- |
+| `siege-world-fifth` with `gateways = 4`, four to a machine, stopped after 190 s | About 75% of the spike was confirmed, where one gateway a seat gave 43%. Those machines were 88% busy |
+| `one-cascade-full` | It kept up to about 20,000 a second, and confirmed 30% in all. Processes of phones then fell behind their own slots, and two thirds of the packets were never accepted. Relays used half a core |
