@@ -282,6 +282,8 @@ impl<M: Machine + 'static> Node<M> {
                     break;
                 }
             }
+            // Those turns may have taken a command's waking, and a node that sleeps would get no other.
+            self.run_commands();
         }
         Ok(())
     }
